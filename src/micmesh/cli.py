@@ -1,0 +1,36 @@
+"""The `micmesh` command."""
+
+import argparse
+import importlib
+import sys
+from collections.abc import Sequence
+
+from micmesh.errors import InputError
+
+# A command's module is imported only when it is asked for, so that a node never loads the room simulator.
+COMMANDS = {
+    "demo": "one simulated room, a live page, then a report",
+    "run": "run a scenario, as real processes or on virtual time",
+    "check": "hold a run against the promises and measure it",
+}
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    words = list(sys.argv[1:] if argv is None else argv)
+    parser = argparse.ArgumentParser(prog="micmesh", description="One clean live audio stream per talker.")
+    commands = parser.add_subparsers(metavar="COMMAND", required=True)
+    for name, summary in COMMANDS.items():
+        command = commands.add_parser(name, help=summary, formatter_class=argparse.RawDescriptionHelpFormatter)
+        if words[:1] == [name]:
+            module = importlib.import_module(f"micmesh.commands.{name}")
+            command.description = module.__doc__
+            command.set_defaults(run=module.run)
+            module.add_arguments(command)
+    arguments = parser.parse_args(words)
+    try:
+        return int(arguments.run(arguments))
+    except InputError as error:
+        print(f"micmesh: {error}", file=sys.stderr)
+        return 2
+    except KeyboardInterrupt:
+        return 130

@@ -1,0 +1,1 @@
+"""What a node decides. Nothing here does I/O or reads a clock."""

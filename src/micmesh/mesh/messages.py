@@ -1,0 +1,120 @@
+"""All that stations say to each other, and the topics that they say it on."""
+
+from enum import IntEnum
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from micmesh.mesh.plan import NodeId, Plan, Serial, Slot
+
+
+class Topic(IntEnum):
+    NEWS = 0  # a plan that has just changed: worth waking for
+    HEARTBEATS = 1
+    TIME = 2
+    SKETCHES = 3
+    FRAMES = 4
+    CHOICES = 5
+    REPORTS = 6
+    SIGNATURES = 7
+
+
+def signal_topic(node: int) -> int:
+    return 1024 + node
+
+
+def inbox_topic(station: int) -> int:
+    return 2048 + station
+
+
+class Wire(Struct, array_like=True, frozen=True):
+    """A message is a MessagePack array that starts with its tag."""
+
+
+# Time: tags 0 to 9.
+
+
+# Groups: tags 10 to 19.
+
+
+class Heartbeat(Wire, frozen=True, tag=10):
+    """The coordinator's newest plan, and how many nodes it hears: after a partition the larger side prevails."""
+
+    plan: Plan
+    following: int
+
+
+class Sketches(Wire, frozen=True, tag=11):
+    """One node's sketches of consecutive slots. They also tell the coordinator that the node is alive."""
+
+    first_slot: Slot
+    sketches: tuple[bytes, ...]
+
+
+class Signature(Wire, frozen=True, tag=12):
+    """How to know a stream's talker again, for whoever coordinates next."""
+
+    stream: Serial
+    signature: bytes
+
+
+class Ready(Wire, frozen=True, tag=13):
+    """An understudy has learned enough to head this stream."""
+
+    stream: Serial
+
+
+class Closed(Wire, frozen=True, tag=14):
+    """The gateway has ended this stream for good, so a plan that still has it must give its talker a new one."""
+
+    stream: Serial
+
+
+# Sound: tags 20 to 29.
+
+
+class Signal(Wire, frozen=True, tag=20):
+    """One coded block from one node. A fused one is a blend of its microphones, and so no use as a fallback."""
+
+    slot: Slot
+    coded: bytes
+    fused: bool = False
+
+
+class Frame(Wire, frozen=True, tag=21):
+    """A head's version of one slot of a stream. No bytes means silence."""
+
+    stream: Serial
+    slot: Slot
+    epoch: Serial
+    reference: NodeId
+    nodes: tuple[NodeId, ...]
+    borrowed: tuple[NodeId, ...]
+    coded: bytes
+
+
+class SignalsWanted(Wire, frozen=True, tag=22):
+    """Asks a node, sender or not, for blocks of its recent audio. Each that it has comes to the asker's inbox."""
+
+    slots: tuple[Slot, ...]
+
+
+class Unrecorded(Wire, frozen=True, tag=23):
+    """The slots of a `SignalsWanted` that are past, and that this node never recorded or has let go."""
+
+    slots: tuple[Slot, ...]
+
+
+class FrameWanted(Wire, frozen=True, tag=24):
+    """Asks a head to send a frame again, if it has made it."""
+
+    stream: Serial
+    slot: Slot
+
+
+# Choosing and keeping: tags 30 to 49.
+
+
+Message: TypeAlias = (
+    Heartbeat | Sketches | Signature | Ready | Closed | Signal | Frame | SignalsWanted | Unrecorded | FrameWanted
+)

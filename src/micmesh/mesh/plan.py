@@ -1,0 +1,46 @@
+"""A plan says who does what in a room. Its coordinator is its only author, so a node has one group an epoch."""
+
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct
+
+GATEWAY_ID = 1023  # the gateway's name on the radio; nodes have the numbers below it
+
+NodeId: TypeAlias = Annotated[int, Meta(ge=0, le=GATEWAY_ID)]
+Slot: TypeAlias = Annotated[int, Meta(ge=0, lt=2**40)]
+Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]  # an epoch or a stream id; JavaScript holds it exactly
+
+_BOOT_BITS = 19
+_AUTHOR_BITS = 10
+
+
+def next_serial(after: int, author: int, boot: int) -> int:
+    """A number above `after` that no other node can make, nor this one in another life."""
+    count = (after >> (_AUTHOR_BITS + _BOOT_BITS)) + 1
+    return (count << _AUTHOR_BITS | author) << _BOOT_BITS | boot % 2**_BOOT_BITS
+
+
+class Group(Struct, array_like=True, frozen=True):
+    stream: Serial
+    born_slot: Slot
+    nodes: tuple[NodeId, ...]  # best first, and each sends its signal; empty if no node is left for this talker
+    head: NodeId | None  # filters and emits the stream; another group's head while the understudy learns
+    understudy: NodeId | None = None  # filters without emitting, until it has learned enough to be head
+
+    @property
+    def reference(self) -> int:
+        """The node at whose first microphone the voice is estimated."""
+        return self.nodes[0]
+
+
+class Plan(Struct, array_like=True, frozen=True):
+    epoch: Serial
+    from_slot: Slot
+    coordinator: NodeId
+    groups: tuple[Group, ...] = ()
+    ended: tuple[Serial, ...] = ()  # only this ends a stream: one that is merely absent may be news to the author
+    thrift: Annotated[int, Meta(ge=0, le=8)] = 0  # how far senders cut their rates to fit a shrunken channel
+
+    @property
+    def senders(self) -> frozenset[int]:
+        return frozenset(node for group in self.groups for node in group.nodes)

@@ -1,0 +1,82 @@
+"""All that passes between a station (a node or a gateway) and its devices.
+
+A station does no I/O. Its driver gives it the time and what happened since the last step, carries out the effects
+that come back, and steps it again at `wake_at_s`, or sooner if an urgent datagram arrives or a sync finishes.
+Every time here is in seconds on the station's own clock.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Protocol, TypeAlias
+
+from micmesh.dsp.units import Samples
+
+MAX_DATAGRAM_BYTES = 1400
+
+
+@dataclass(frozen=True, slots=True)
+class Arrival:
+    datagram: bytes
+    at_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class Capture:
+    """New audio, (microphone, sample). A node's clock is its sample clock: sample i is taken at i / RATE_HZ."""
+
+    first_sample: int
+    samples: Samples
+
+
+@dataclass(frozen=True, slots=True)
+class Synced:
+    """The end of the `Append` with this token. If not `ok`, any part of it may or may not be on the disk."""
+
+    token: int
+    ok: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Send:
+    topic: int
+    datagram: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class Tune:
+    """Replaces the subscriptions. An urgent topic wakes the station; a lazy one waits for its next step."""
+
+    lazy: frozenset[int]
+    urgent: frozenset[int]
+
+
+@dataclass(frozen=True, slots=True)
+class Append:
+    """Adds to a file in the station's folder and syncs it, off the audio path."""
+
+    file: str
+    data: bytes
+    token: int
+
+
+@dataclass(frozen=True, slots=True)
+class Remove:
+    file: str
+
+
+@dataclass(frozen=True, slots=True)
+class Note:
+    """A line for the log. Nothing in the mesh ever reads it."""
+
+    kind: str
+    fields: Mapping[str, object]
+
+
+Input: TypeAlias = Arrival | Capture | Synced
+Effect: TypeAlias = Send | Tune | Append | Remove | Note
+
+
+class Station(Protocol):
+    wake_at_s: float
+
+    def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]: ...
