@@ -1,0 +1,115 @@
+"""What a room tells its clients, and how that looks on the WebSocket. docs/api.md says the same in prose.
+
+A frame is one binary message: a line of JSON, a newline, then its audio. Any other event is one text message of JSON.
+"""
+
+import hashlib
+from collections.abc import Sequence
+from typing import TypeAlias
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+RATE_HZ = 16_000
+_FULL_SCALE = 32768
+
+
+class _Tagged(Struct, frozen=True, tag_field="type", gc=False):
+    room: str
+
+
+class Frame(_Tagged, frozen=True, tag="frame"):
+    stream: str
+    seq: int
+    epoch: int
+    nodes: tuple[int, ...]
+    borrowed: tuple[int, ...]
+    reference: int
+    degraded: bool
+    lost: bool
+    samples: int
+    digest: str
+    captured_at: float
+    emitted_at: float
+    audio: bytes = b""  # 16-bit little-endian PCM; silence is no bytes at all
+
+    @property
+    def pcm(self) -> bytes:
+        """The audio with silence written out."""
+        return self.audio or bytes(2 * self.samples)
+
+    @property
+    def waveform(self) -> NDArray[np.float32]:
+        return np.array(np.frombuffer(self.pcm, np.int16) / _FULL_SCALE, np.float32)
+
+    def is_intact(self) -> bool:
+        return self.digest == digest(
+            self.stream, self.seq, self.epoch, self.nodes, self.reference, self.degraded, self.pcm
+        )
+
+
+class Saved(_Tagged, frozen=True, tag="saved"):
+    stream: str
+    seq: int
+    digest: str
+    on: tuple[int, ...]
+
+
+class Groups(_Tagged, frozen=True, tag="groups"):
+    epoch: int
+    groups: dict[str, tuple[int, ...]]
+
+
+class End(_Tagged, frozen=True, tag="end"):
+    stream: str
+    seq: int  # of the stream's last frame
+
+
+Event: TypeAlias = Frame | Saved | Groups | End
+
+_encode = msgspec.json.Encoder().encode
+_decode = msgspec.json.Decoder(Event).decode
+_decode_frame = msgspec.json.Decoder(Frame).decode
+
+
+def to_audio(waveform: NDArray[np.floating]) -> bytes:
+    """A frame's `audio` from samples whose full scale is 1."""
+    whole = np.rint(waveform * _FULL_SCALE).clip(-_FULL_SCALE, _FULL_SCALE - 1).astype("<i2")
+    return whole.tobytes() if whole.any() else b""
+
+
+def digest(stream: str, seq: int, epoch: int, nodes: Sequence[int], reference: int, degraded: bool, pcm: bytes) -> str:
+    """128 bits of SHA-256 over a frame's labels and its `pcm`, in which silence is written out as zeros."""
+    labels = f"{stream} {seq} {epoch} {','.join(map(str, nodes))} {reference} {int(degraded)}\n"
+    return hashlib.sha256(labels.encode() + pcm).hexdigest()[:32]
+
+
+def labels(event: Event) -> bytes:
+    """An event as a JSON object, without any audio."""
+    if isinstance(event, Frame):
+        # `audio` is the last field; cutting it off is cheaper than building a dict without it.
+        return _encode(msgspec.structs.replace(event, audio=b"")).removesuffix(b',"audio":""}') + b"}"
+    return _encode(event)
+
+
+def to_message(event: Event) -> bytes | str:
+    if isinstance(event, Frame):
+        return labels(event) + b"\n" + event.audio
+    return labels(event).decode()
+
+
+def from_message(message: bytes | str) -> Event:
+    """Raises ValueError if the message is not an event."""
+    try:
+        if isinstance(message, str):
+            event: Event = _decode(message)
+            return event
+        header, _, audio = message.partition(b"\n")
+        frame = _decode_frame(header)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"not an event: {error}") from error
+    if len(audio) not in (0, 2 * frame.samples):
+        raise ValueError(f"a frame of {frame.samples} samples came with {len(audio)} bytes")
+    return msgspec.structs.replace(frame, audio=audio) if audio else frame
