@@ -1,11 +1,13 @@
 """All that stations say to each other, and the topics that they say it on."""
 
 from enum import IntEnum
-from typing import TypeAlias
+from typing import Annotated, TypeAlias
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from micmesh.mesh.plan import NodeId, Plan, Serial, Slot
+
+MAX_THRIFT = 5  # how far senders can be told to cut their rates, to fit a shrunken channel
 
 
 class Topic(IntEnum):
@@ -38,10 +40,11 @@ class Wire(Struct, array_like=True, frozen=True):
 
 
 class Heartbeat(Wire, frozen=True, tag=10):
-    """The coordinator's newest plan, and how many nodes it hears: after a partition the larger side prevails."""
+    """The coordinator's newest plan, and how many nodes follow it: after a partition the larger side prevails."""
 
     plan: Plan
     following: int
+    thrift: Annotated[int, Meta(ge=0, le=MAX_THRIFT)] = 0
 
 
 class Sketches(Wire, frozen=True, tag=11):
@@ -49,6 +52,9 @@ class Sketches(Wire, frozen=True, tag=11):
 
     first_slot: Slot
     sketches: tuple[bytes, ...]
+    follows: NodeId | None
+    drift_ppm: int
+    sent_kbps: int
 
 
 class Signature(Wire, frozen=True, tag=12):
@@ -68,6 +74,28 @@ class Closed(Wire, frozen=True, tag=14):
     """The gateway has ended this stream for good, so a plan that still has it must give its talker a new one."""
 
     stream: Serial
+
+
+class Outdated(Wire, frozen=True, tag=15):
+    """Tells a coordinator of a plan above its own, which it must outbid before the sender can follow it."""
+
+    plan: Plan
+
+
+class NodeHealth(Struct, array_like=True, frozen=True):
+    node: NodeId
+    alive: bool
+    faulty: bool
+    drift_ppm: int
+    x: int  # from -100 to 100, on a map drawn from coherence alone
+    y: int
+
+
+class Census(Wire, frozen=True, tag=16):
+    """What the coordinator knows of some of the nodes, for people to look at, and the air that all of them use."""
+
+    nodes: tuple[NodeHealth, ...]
+    nodes_kbps: int
 
 
 # Sound: tags 20 to 29.
@@ -116,5 +144,16 @@ class FrameWanted(Wire, frozen=True, tag=24):
 
 
 Message: TypeAlias = (
-    Heartbeat | Sketches | Signature | Ready | Closed | Signal | Frame | SignalsWanted | Unrecorded | FrameWanted
+    Heartbeat
+    | Outdated
+    | Census
+    | Sketches
+    | Signature
+    | Ready
+    | Closed
+    | Signal
+    | Frame
+    | SignalsWanted
+    | Unrecorded
+    | FrameWanted
 )

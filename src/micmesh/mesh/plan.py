@@ -17,7 +17,7 @@ _AUTHOR_BITS = 10
 def next_serial(after: int, author: int, boot: int) -> int:
     """A number above `after` that no other node can make, nor this one in another life."""
     count = (after >> (_AUTHOR_BITS + _BOOT_BITS)) + 1
-    return (count << _AUTHOR_BITS | author) << _BOOT_BITS | boot % 2**_BOOT_BITS
+    return (count << _AUTHOR_BITS | author) << _BOOT_BITS | boot % (1 << _BOOT_BITS)
 
 
 class Group(Struct, array_like=True, frozen=True):
@@ -39,7 +39,6 @@ class Plan(Struct, array_like=True, frozen=True):
     coordinator: NodeId
     groups: tuple[Group, ...] = ()
     ended: tuple[Serial, ...] = ()  # only this ends a stream: one that is merely absent may be news to the author
-    thrift: Annotated[int, Meta(ge=0, le=8)] = 0  # how far senders cut their rates to fit a shrunken channel
 
     @property
     def senders(self) -> frozenset[int]:

@@ -1,0 +1,8 @@
+"""What an operator may choose for a room's nodes."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class NodeSettings:
+    caution: float = 1.0  # trades gain for the 1 dB promise: 1 keeps it, more is safer still, 0 turns the guard off

@@ -1,0 +1,48 @@
+"""The codec's error is what its step says, its size is what it was allowed, and junk cannot crash it."""
+
+import contextlib
+
+import numpy as np
+import pytest
+from scipy.signal import lfilter
+
+from micmesh.dsp.codec import MAX_BYTES, NoiseFloor, decode, encode, step_of
+from micmesh.dsp.units import BLOCK, Samples
+
+
+def voice_like(rms: float, seed: int = 0) -> Samples:
+    block = lfilter([1], [1, -1.7, 0.8], np.random.default_rng(seed).standard_normal(BLOCK))
+    return np.asarray(block * rms / block.std(), np.float32)
+
+
+@pytest.mark.parametrize("rms", [1e-4, 1e-2, 0.5])
+def test_error_is_a_twelfth_of_the_squared_step(rms: float) -> None:
+    block = voice_like(rms)
+    coded = encode(block, rms / 30)
+    assert rms / 36 < step_of(coded) <= rms / 30
+    assert np.mean((decode(coded) - block) ** 2) == pytest.approx(step_of(coded) ** 2 / 12, rel=0.15)
+
+
+@pytest.mark.parametrize("max_bytes", [100, 400, MAX_BYTES])
+def test_a_block_fills_its_allowance_and_no_more(max_bytes: int) -> None:
+    assert 0.8 * max_bytes < len(encode(voice_like(0.1), 0, max_bytes)) <= max_bytes
+
+
+def test_silence_and_a_lone_tone_survive() -> None:
+    assert not decode(encode(np.zeros(BLOCK, np.float32), 1e-4)).any()
+    tone = np.cos(np.pi * 100 * (np.arange(BLOCK, dtype=np.float32) + 0.5) / BLOCK)
+    assert abs(decode(encode(tone, 0)) - tone).max() < 1e-2
+
+
+def test_junk_is_refused_or_decodes_to_something_finite() -> None:
+    random = np.random.default_rng(1)
+    for _ in range(2000):
+        with contextlib.suppress(ValueError):
+            assert np.isfinite(decode(random.bytes(1 + 4 * int(random.integers(40))))).all()
+
+
+def test_the_noise_floor_ignores_speech_and_a_muted_input() -> None:
+    floor = NoiseFloor()
+    for seed, rms in enumerate([0.1, 0, 0.001] + [0.1] * 50):
+        floor.update(voice_like(rms, seed))
+    assert floor.rms == pytest.approx(0.001, rel=0.2)
