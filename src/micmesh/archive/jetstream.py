@@ -1,0 +1,117 @@
+"""One room's log as a NATS JetStream stream with three replicas."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Sequence
+
+import nats
+from nats.aio.client import Client
+from nats.js import JetStreamContext, api
+from nats.js.errors import APIError, NoStreamResponseError, NotFoundError
+
+from micmesh.archive.log import Batch, NoAnswer, Offer, Tip, pack, unpack
+
+REPLICAS = 3
+_TIMEOUT_S = 1.5
+_POLL_REPLICAS_EVERY_S = 5.0
+_WRONG_LAST_SEQUENCE = (10071, 10164)
+_FAILURES = (nats.errors.Error, OSError, TimeoutError, ValueError)
+
+
+class ArchiveUnreachableError(Exception):
+    pass
+
+
+class RoomArchive:
+    """Connects when first used, and after any failure to the next server. Use it from one task at a time."""
+
+    def __init__(self, urls: Sequence[str], room: str, token: str | None = None) -> None:
+        self._urls = list(urls)
+        self._token = token
+        self._name = "micmesh-" + "".join(c if c.isascii() and c.isalnum() else f"_{ord(c):x}_" for c in room)
+        self._client: Client | None = None
+        self._everywhere = False
+        self._polled_at_s = time.monotonic()
+
+    async def exchange(self, offer: Offer) -> Tip | NoAnswer:
+        """Never raises, and answers within a few seconds."""
+        try:
+            async with self._connected() as jetstream:
+                return await self._exchange(jetstream, offer)
+        except ArchiveUnreachableError:
+            return NoAnswer()
+
+    async def batches(self, since: float | None = None) -> AsyncIterator[Batch]:
+        """Every batch from a Unix time on, until the end is reached. Raises ArchiveUnreachableError."""
+        async with self._connected() as jetstream:
+            state = (await jetstream.stream_info(self._name)).state
+            position, end = max(state.first_seq, 1), state.last_seq + 1
+            while since is not None and position < end:
+                middle = (position + end) // 2
+                if (await self._read(jetstream, middle)).at < since:
+                    position = middle + 1
+                else:
+                    end = middle
+            while position <= (last := (await jetstream.stream_info(self._name)).state.last_seq):
+                for wanted in range(position, last + 1):
+                    yield await self._read(jetstream, wanted)
+                position = last + 1
+
+    async def close(self) -> None:
+        client, self._client = self._client, None
+        if client is not None:
+            with contextlib.suppress(*_FAILURES):
+                await asyncio.wait_for(client.close(), _TIMEOUT_S)
+
+    async def _exchange(self, jetstream: JetStreamContext, offer: Offer) -> Tip:
+        if offer.batch is not None:
+            expected = {api.Header.EXPECTED_LAST_SUBJECT_SEQUENCE.value: str(offer.after)}
+            try:
+                ack = await jetstream.publish(self._name, pack(offer.batch), headers=expected)
+                return Tip(ack.seq, offer.batch, await self._is_everywhere(jetstream))
+            except NoStreamResponseError:
+                pass  # either a leader is being elected, or every server has lost its disk
+            except APIError as error:
+                if error.err_code not in _WRONG_LAST_SEQUENCE:
+                    raise
+        try:
+            info = await jetstream.stream_info(self._name)
+        except NotFoundError:
+            replicas = REPLICAS if len(self._urls) > 1 else 1
+            info = await jetstream.add_stream(name=self._name, subjects=[self._name], num_replicas=replicas)
+        if info.cluster is not None and not info.cluster.leader:
+            raise TimeoutError("no leader, so the answer may be stale")
+        last = info.state.last_seq
+        return Tip(last, await self._read(jetstream, last) if last else None)
+
+    async def _read(self, jetstream: JetStreamContext, position: int) -> Batch:
+        return unpack((await jetstream.get_msg(self._name, position)).data or b"")
+
+    async def _is_everywhere(self, jetstream: JetStreamContext) -> bool:
+        if time.monotonic() - self._polled_at_s > _POLL_REPLICAS_EVERY_S:
+            self._polled_at_s, self._everywhere = time.monotonic(), False
+            cluster = (await jetstream.stream_info(self._name)).cluster
+            followers = (cluster.replicas if cluster else None) or []
+            self._everywhere = all(peer.current and not peer.offline for peer in followers)
+        return self._everywhere
+
+    @contextlib.asynccontextmanager
+    async def _connected(self) -> AsyncIterator[JetStreamContext]:
+        try:
+            if self._client is None:
+                self._client = Client()
+                connecting = self._client.connect(
+                    self._urls[0], token=self._token, allow_reconnect=False, max_reconnect_attempts=1,
+                    reconnect_time_wait=0, error_cb=_ignore,
+                )  # fmt: skip
+                await asyncio.wait_for(connecting, _TIMEOUT_S)
+            yield self._client.jetstream(timeout=_TIMEOUT_S)
+        except _FAILURES as error:
+            await self.close()
+            self._urls.append(self._urls.pop(0))  # a frozen server keeps its connections open, so always move on
+            raise ArchiveUnreachableError(f"the archive does not answer: {error!r}") from error
+
+
+async def _ignore(error: Exception) -> None:
+    """Every failure also ends the request that it hits, and is handled there."""

@@ -1,0 +1,53 @@
+"""What is stored in a room's log, and the one exchange by which a gateway adds to it."""
+
+import zlib
+from dataclasses import dataclass
+
+import msgspec
+from msgspec import Struct
+
+from micmesh.events import Event
+
+
+class Batch(Struct, frozen=True):
+    at: float  # Unix time; no event in the batch was published later
+    events: tuple[Event, ...]  # each frame comes before its `saved`
+    checkpoint: bytes  # all that the next gateway needs of this batch and those before it; readers ignore it
+
+
+@dataclass(frozen=True, slots=True)
+class Offer:
+    """Appends a batch, but only if the log still ends at position `after`. With no batch it only asks."""
+
+    batch: Batch | None = None
+    after: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Tip:
+    """How the log ended after an offer: with the offered batch if it was taken."""
+
+    position: int  # counts from 1; 0 is an empty log
+    batch: Batch | None
+    everywhere: bool = False  # every replica was up to date a few seconds ago
+
+
+@dataclass(frozen=True, slots=True)
+class NoAnswer:
+    """The offer may or may not have been taken."""
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Batch).decode
+
+
+def pack(batch: Batch) -> bytes:
+    """Compressed mostly for the sake of zlib's checksum."""
+    return zlib.compress(_encode(batch), 1)
+
+
+def unpack(packed: bytes) -> Batch:
+    try:
+        return _decode(zlib.decompress(packed))
+    except (zlib.error, msgspec.DecodeError) as error:
+        raise ValueError(f"a damaged batch: {error}") from error
