@@ -1,0 +1,113 @@
+"""What the native module `_spatial` computes, in plain numpy: its documentation, and what tests hold it against.
+
+A frame x (mic, bin) has the covariance S = sum of v R over classes: a power v (class, bin) times a shape R.
+Q is the inverse of S, the precision, and u = Q x is the whitened frame. Results go into the last arguments.
+
+A Hermitian matrix for each bin is packed as (tile, mics^2, lane), a tile being 16 neighbouring bins. Row i starts at
+i^2, and holds the real and imaginary parts of its entries left of the diagonal, then the diagonal.
+"""
+
+from math import isqrt
+
+import numpy as np
+from numpy.typing import NDArray
+
+from micmesh.dsp.units import Floats, Spectra
+
+LANES = 16
+
+
+def unpack(packed: Floats) -> NDArray[np.complex128]:
+    """(..., tile, mics^2, lane) to (..., bin, mic, mic)."""
+    mics = isqrt(packed.shape[-2])
+    flat = packed.swapaxes(-1, -2).reshape(*packed.shape[:-3], -1, mics**2)
+    full = np.zeros((*flat.shape[:-1], mics, mics), np.complex128)
+    i, j = np.tril_indices(mics, -1)
+    full[..., i, j] = flat[..., i * i + 2 * j] + 1j * flat[..., i * i + 2 * j + 1]
+    k = np.arange(mics)
+    full[..., k, k] = flat[..., k * k + 2 * k] / 2
+    return full + full.conj().mT
+
+
+def pack(full: NDArray[np.complexfloating]) -> Floats:
+    """(..., bin, mic, mic) to (..., tile, mics^2, lane)."""
+    mics = full.shape[-1]
+    flat = np.zeros((*full.shape[:-2], mics**2), np.float32)
+    i, j = np.tril_indices(mics)
+    flat[..., i * i + 2 * j] = full[..., i, j].real
+    i, j = np.tril_indices(mics, -1)
+    flat[..., i * i + 2 * j + 1] = full[..., i, j].imag
+    return np.ascontiguousarray(flat.reshape(*full.shape[:-3], -1, LANES, mics**2).swapaxes(-1, -2))
+
+
+def fit(
+    shapes: Floats,
+    power: Floats,
+    frame: Spectra,
+    doubt: Floats,
+    precision: Floats,
+    whitened: Spectra,
+    explained: Floats,
+    due: Floats,
+) -> None:
+    """Q and u; then u^H R u for each class, and tr(Q R), which it equals on average if the powers are right.
+
+    `doubt` is each mic's own noise as a share of its power. A huge one takes that mic out of the frame.
+    """
+    full = unpack(shapes)
+    inverse = np.linalg.inv(np.einsum("cf,cfmn->fmn", power, full) * (1 + np.diag(doubt)))
+    precision[:] = pack(inverse)
+    whitened[:] = np.einsum("fmn,nf->mf", inverse, frame)
+    explained[:] = np.einsum("mf,cfmn,nf->cf", whitened.conj(), full, whitened).real
+    due[:] = np.einsum("fmn,cfnm->cf", inverse, full).real
+
+
+def steer(
+    shapes: Floats,
+    references: NDArray[np.int32],
+    precision: Floats,
+    whitened: Spectra,
+    voices: Spectra,
+    reach: Floats,
+    level: Floats,
+) -> None:
+    """With r the reference's column of each class's shape: r^H u, r^H Q r, and the reference's own entry of r."""
+    classes = np.arange(len(shapes))
+    columns = unpack(shapes)[classes, :, :, references]
+    voices[:] = np.einsum("cfm,mf->cf", columns.conj(), whitened)
+    reach[:] = np.einsum("cfm,fmn,cfn->cf", columns.conj(), unpack(precision), columns).real
+    level[:] = columns[classes, :, references].real
+
+
+def spread(shape: Floats, whitened: Spectra, images: Spectra) -> None:
+    """R u, which times v is the Wiener estimate of one class at every mic."""
+    images[:] = np.einsum("fmn,nf->mf", unpack(shape), whitened)
+
+
+def gather(
+    gradient: Floats, evidence: Floats, precision: Floats, whitened: Spectra, weight: Floats, keep: Floats
+) -> None:
+    """Adds a frame to the likelihood's gradient for one shape, v (u u^H - Q), and to the evidence behind it, v Q."""
+    weight, keep = weight.reshape(-1, 1, LANES), keep.reshape(-1, 1, LANES)
+    gradient += weight * (pack(np.einsum("mf,nf->fmn", whitened, whitened.conj())) - precision)
+    evidence[:] = keep * evidence + weight * precision
+
+
+def reshape(shape: Floats, gradient: Floats, evidence: Floats, anchor: Floats, settings: Floats) -> None:
+    """Spends the gradient on a bounded step R <- T R T^H, which keeps R positive definite.
+
+    The result is scaled so that its diagonal, weighted by `anchor`, sums to 1.
+    """
+    prior, rate, bound, loading = settings
+    full = unpack(shape)
+    identity = np.eye(len(anchor))
+    curvature = (unpack(evidence) + prior * np.linalg.inv(full)) * (1 + 1e-4 * identity)
+    step = rate * np.linalg.solve(curvature, unpack(gradient))
+    step /= np.sqrt(np.maximum(np.einsum("fmn,fnm->f", step, step).real / bound**2, 1))[:, None, None]
+    full = (identity + step) @ full @ (identity + step).conj().mT
+    diagonal = np.einsum("fmm->fm", full).real
+    full += loading * (diagonal + 0.01 * diagonal.mean(1, keepdims=True))[..., None] * identity
+    level = np.einsum("fmm,m->f", full, anchor).real
+    shape[:] = pack(full / level[:, None, None])
+    evidence *= level.reshape(-1, 1, LANES)
+    gradient[:] = 0

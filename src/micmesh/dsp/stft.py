@@ -1,0 +1,25 @@
+"""Between blocks and spectra. The window that ends with slot n + 1 completes slot n, so the delay is 128 ms."""
+
+import numpy as np
+from scipy.fft import irfft, rfft
+
+from micmesh.dsp.units import BLOCK, RATE_HZ, Samples, Spectra
+
+WINDOW_SLOTS = 2
+WINDOW = WINDOW_SLOTS * BLOCK
+BIN_HZ = RATE_HZ / WINDOW
+BINS = round(7000 / BIN_HZ)  # speech has next to nothing above, and the resampler is not exact there
+
+_ANALYSIS = np.sin(np.pi * (np.arange(WINDOW) + 0.5) / WINDOW).astype(np.float32)
+_SYNTHESIS = _ANALYSIS
+
+
+def analyse(windows: Samples) -> Spectra:
+    """(..., WINDOW) to (..., BINS), scaled so that white noise has its own power in each bin."""
+    return np.asarray(rfft(windows * _ANALYSIS)[..., :BINS] / BLOCK**0.5, np.complex64)
+
+
+def synthesise(spectra: Spectra) -> Samples:
+    """(..., bins) to (..., 2, BLOCK): what these spectra add to their window's last two slots."""
+    samples = irfft(spectra * BLOCK**0.5, WINDOW)[..., -2 * BLOCK :] * _SYNTHESIS
+    return np.asarray(samples, np.float32).reshape(*spectra.shape[:-1], 2, BLOCK)

@@ -1,0 +1,50 @@
+"""The native loops compute what their numpy twin does."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+
+from micmesh.dsp import _spatial, spatial_twin
+
+CLASSES, BINS = 3, 32
+
+
+def arguments(name: str, mics: int) -> list[Any]:
+    random = np.random.default_rng(mics)
+
+    def spectra(*shape: int) -> Any:
+        return (random.normal(size=shape) + 1j * random.normal(size=shape)).astype(np.complex64)
+
+    def matrices(*shape: int) -> Any:
+        factor = spectra(*shape, BINS, mics, 2 * mics + 2)
+        return spatial_twin.pack(factor @ factor.conj().mT / mics)
+
+    def positive(*shape: int) -> Any:
+        return random.uniform(0.1, 1, shape).astype(np.float32)
+
+    shapes, frame, powers = matrices(CLASSES), spectra(mics, BINS), positive(3, CLASSES, BINS)
+    references = random.integers(mics, size=CLASSES, dtype=np.int32)
+    return {
+        "fit": [shapes, powers[0], frame, positive(mics), matrices(), frame.copy(), powers[1], powers[2]],
+        "steer": [shapes, references, matrices(), frame, spectra(CLASSES, BINS), powers[0], powers[1]],
+        "spread": [matrices(), frame, frame.copy()],
+        "gather": [matrices(), matrices(), matrices(), frame, positive(BINS), positive(BINS)],
+        "reshape": [matrices(), matrices() - matrices(), matrices(), positive(mics), positive(4)],
+    }[name]
+
+
+@pytest.mark.parametrize("mics", [1, 2, 7, 24])
+@pytest.mark.parametrize("name", ["fit", "steer", "spread", "gather", "reshape"])
+def test_native_loop_matches_its_twin(name: str, mics: int) -> None:
+    native, twin = arguments(name, mics), arguments(name, mics)
+    getattr(_spatial, name)(*native)
+    getattr(spatial_twin, name)(*twin)
+    for got, expected in zip(native, twin, strict=True):
+        np.testing.assert_allclose(got, expected, rtol=0, atol=1e-4 * abs(expected).max())
+
+
+def test_an_array_of_the_wrong_size_is_refused_and_not_overrun() -> None:
+    shape, whitened, images = arguments("spread", 4)
+    with pytest.raises(ValueError, match="contiguous arrays"):
+        _spatial.spread(shape, whitened, images[:3])
