@@ -45,7 +45,9 @@ class PlanFollower:
         if self.newest is None or plan.epoch > self.newest.epoch:
             self._plans.append(plan)
             groups = {str(group.stream): list(group.nodes) for group in plan.groups}
-            self._link.emit(Note("plan", {"epoch": plan.epoch, "groups": groups}))
+            heads = {str(group.stream): group.head for group in plan.groups}
+            roles = {"coordinator": plan.coordinator, "heads": heads}
+            self._link.emit(Note("plan", {"epoch": plan.epoch, "groups": groups, **roles}))
 
     def _consider(self, beat: Heartbeat, at_s: float) -> None:
         newest = self.newest

@@ -10,7 +10,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from micmesh.mesh.messages import Message
-from micmesh.mesh.station import Arrival, Effect, Send, Tune
+from micmesh.mesh.station import HEADER_BYTES, Arrival, Effect, Send, Tune
 
 _NONCE = struct.Struct(">HQI")  # sender, the number it drew at boot, datagrams sent since
 _encode = msgspec.msgpack.Encoder().encode
@@ -29,6 +29,7 @@ class Link:
         self.me = me
         self.boot = random.getrandbits(64)
         self._cipher = AESGCM(key)
+        self.sent_bytes = 0
         self._sent = 0
         self._effects: list[Effect] = []
         self._wishes: dict[object, Tune] = {}
@@ -36,7 +37,9 @@ class Link:
     def send(self, topic: int, message: Message) -> None:
         self._sent += 1
         nonce = _NONCE.pack(self.me, self.boot, self._sent)
-        self.emit(Send(topic, nonce + self._cipher.encrypt(nonce, _encode(message), None)))
+        datagram = nonce + self._cipher.encrypt(nonce, _encode(message), None)
+        self.sent_bytes += len(datagram) + HEADER_BYTES
+        self.emit(Send(topic, datagram))
 
     def open(self, arrival: Arrival) -> Heard | None:
         """The message in a datagram, or None if it is forged or malformed."""

@@ -12,6 +12,7 @@ from typing import Protocol, TypeAlias
 from micmesh.dsp.units import Samples
 
 MAX_DATAGRAM_BYTES = 1400
+HEADER_BYTES = 28  # what IP and UDP add to each datagram
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,29 @@
+"""What a plan asks of one head: which streams it filters, and from which nodes."""
+
+from dataclasses import dataclass
+from itertools import zip_longest
+
+from micmesh.mesh.plan import Group, Plan
+
+_NODES = 16  # the filter's cost grows with the cube of this
+
+
+@dataclass(frozen=True)
+class Duties:
+    emits: tuple[Group, ...] = ()
+    studies: tuple[Group, ...] = ()
+    nodes: tuple[int, ...] = ()  # whose signals it needs, most needed first
+
+
+def duties_of(me: int, plan: Plan) -> Duties:
+    staffed = [group for group in plan.groups if group.nodes]
+    emits = tuple(group for group in staffed if group.head == me)
+    studies = tuple(group for group in staffed if group.understudy == me)
+    if not emits and not studies:
+        return Duties()
+    # Every talker's reference, then this node's own group, then the other groups a rank at a time.
+    references = [group.reference for group in staffed]
+    own = [node for group in staffed if me in group.nodes for node in group.nodes]
+    rest = [node for rank in zip_longest(*(group.nodes for group in staffed)) for node in rank if node is not None]
+    wanted = list(dict.fromkeys([me, *references, *own, *rest]))
+    return Duties(emits, studies, tuple(wanted[1 : max(_NODES, 1 + len(references))]))

@@ -1,0 +1,120 @@
+"""The head of a group: filters its members' signals and the other groups', guards the result, and emits frames."""
+
+import math
+
+from micmesh.dsp import codec
+from micmesh.dsp.guard import Guard
+from micmesh.dsp.separator import Channel, Estimate, Separator
+from micmesh.dsp.units import SLOT_S, Samples
+from micmesh.mesh.duties import Duties, duties_of
+from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.gathering import Gatherer
+from micmesh.mesh.link import Heard, Link
+from micmesh.mesh.messages import Frame, FrameWanted, Ready, Topic, inbox_topic
+from micmesh.mesh.plan import Group, Plan
+from micmesh.mesh.settings import NodeSettings
+from micmesh.mesh.timekeeper import Timekeeper
+
+_STALE_S = 0.11  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
+_READY_EVERY_SLOTS = 16
+
+
+class Head:
+    """Lives for as long as its node heads or understudies a stream, and keeps what it learned through every plan."""
+
+    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, settings: NodeSettings) -> None:
+        self._link = link
+        self._plans = plans
+        self._time = time
+        self._settings = settings
+        self._gatherer = Gatherer(link)
+        self._separator = Separator()
+        self._guards: dict[int, Guard] = {}
+        self._own: dict[int, Samples] = {}
+        self._emitted: dict[tuple[int, int], Frame] = {}
+        self._plan: Plan | None = None
+        self._duties = Duties()
+        self._pushed_slot: int | None = None
+        self._tuned_epoch = -1
+
+    def hear(self, slot: int, block: Samples) -> None:
+        self._own[slot] = block
+
+    def receive(self, heard: Heard) -> None:
+        if isinstance(wanted := heard.message, FrameWanted):
+            if frame := self._emitted.get((wanted.stream, wanted.slot)):
+                self._link.send(Topic.FRAMES, frame)
+        else:
+            self._gatherer.receive(heard, self._time.room_s(heard.at_s))
+
+    def step(self, now_s: float) -> float:
+        room_s = self._time.room_s(now_s)
+        self._tune()
+        self._own = {slot: block for slot, block in self._own.items() if room_s < (slot + 1) * SLOT_S + _STALE_S}
+        for slot in sorted(self._own):
+            if (look_at_s := self._gatherer.wait(slot, self._duties.nodes, room_s)) is not None:
+                return self._time.local_s(look_at_s)
+            self._filter(slot, self._own.pop(slot))
+        return math.inf
+
+    def resign(self) -> None:
+        self._gatherer.tune(())
+
+    def _tune(self) -> None:
+        """Listens for a coming plan's signals as soon as it is known."""
+        newest = self._plans.newest
+        if newest and newest.epoch != self._tuned_epoch:
+            self._gatherer.tune({*self._duties.nodes, *duties_of(self._link.me, newest).nodes})
+            self._tuned_epoch = newest.epoch
+
+    def _filter(self, slot: int, own: Samples) -> None:
+        """The block of one slot completes the frame of the slot before."""
+        plan = self._plans.at(slot - 1)
+        if plan is None or not self._duties.nodes + self._duties.emits:
+            plan = self._plans.newest  # not yet on duty: start early, so that the first frame has a whole window
+        if plan is None:
+            return
+        if plan is not self._plan:
+            self._arrange(plan, microphones=len(own))
+        if self._pushed_slot is not None and slot > self._pushed_slot + 1:
+            self._separator.skip(slot - self._pushed_slot - 1)
+        self._pushed_slot = slot
+
+        blocks = self._blocks(slot) | {(self._link.me, microphone): block for microphone, block in enumerate(own)}
+        estimates = self._separator.push(blocks, self._blocks(slot - 1))
+        self._gatherer.move_on(slot)
+        self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - 4}
+        if plan.from_slot < slot:
+            self._deliver(plan, slot - 1, estimates)
+
+    def _blocks(self, slot: int) -> dict[Channel, Samples]:
+        return {(node, 0): block for node, block in self._gatherer.take(slot).items() if node in self._duties.nodes}
+
+    def _arrange(self, plan: Plan, microphones: int) -> None:
+        me = self._link.me
+        self._plan, self._duties, self._tuned_epoch = plan, duties_of(me, plan), -1
+        wanted = [group.stream for group in self._duties.emits + self._duties.studies]
+        self._guards = {stream: self._guards.get(stream) or Guard(self._settings.caution) for stream in wanted}
+        if wanted:
+            channels = [(me, microphone) for microphone in range(microphones)] + [(n, 0) for n in self._duties.nodes]
+            talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
+            self._separator.arrange(channels, talkers, wanted)
+
+    def _deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate]) -> None:
+        for group in self._duties.emits:
+            if (estimate := estimates.get(group.stream)) and (frame := self._frame(plan, group, slot, estimate)):
+                self._emitted[group.stream, slot] = frame
+                self._link.send(Topic.FRAMES, frame)
+        for group in self._duties.studies:
+            if slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
+                self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
+
+    def _frame(self, plan: Plan, group: Group, slot: int, estimate: Estimate) -> Frame | None:
+        """None if no frame that keeps the promise can be made: the gateway then sends a degraded one."""
+        verdict = self._guards[group.stream].judge(estimate)
+        if verdict is None:
+            return None
+        coded = b"" if verdict.samples is None else codec.encode(verdict.samples, verdict.step)
+        used = {node for node, _ in estimate.channels} | {group.reference} if verdict.filtered else {group.reference}
+        nodes = tuple(node for node in group.nodes if node in used)
+        return Frame(group.stream, slot, plan.epoch, group.reference, nodes, tuple(sorted(used - {*nodes})), coded)

@@ -1,0 +1,124 @@
+"""A node: the one program that every microphone runs. It passes sound and messages to the roles that it holds."""
+
+import math
+from collections.abc import Mapping, Sequence
+from random import Random
+
+from micmesh.dsp.units import SLOT_S
+from micmesh.mesh.coordinator import Coordinator
+from micmesh.mesh.election import Election
+from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.head import Head
+from micmesh.mesh.keeper import Keeper
+from micmesh.mesh.link import Heard, Link
+from micmesh.mesh.member import Member
+from micmesh.mesh.messages import Signature, Topic, inbox_topic
+from micmesh.mesh.settings import NodeSettings
+from micmesh.mesh.sketching import Sketcher
+from micmesh.mesh.station import Arrival, Capture, Effect, Input, Synced
+from micmesh.mesh.tape import Tape
+from micmesh.mesh.timekeeper import Timekeeper
+
+_UNTIMED_STEP_S = 0.1
+_SIGNATURES_KEPT = 64
+
+
+class Node:
+    def __init__(self, me: int, key: bytes, random: Random, settings: NodeSettings, files: Mapping[str, bytes]) -> None:
+        self._link = Link(me, key, random)
+        self._settings = settings
+        self._time = Timekeeper(self._link, random)
+        self._plans = PlanFollower(self._link)
+        self._election = Election(self._link, self._plans, random)
+        self._keeper = Keeper(self._link, files)
+        self._signatures: dict[int, bytes] = {}
+        self._coordinator: Coordinator | None = None
+        self._head: Head | None = None
+        self._start_era()
+        self.wake_at_s = -math.inf
+
+    def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
+        self._election.wake(now_s)
+        self._hold_office(now_s)
+        for happened in inputs:
+            self._take(happened)
+        wakes_s = [self._election.step(now_s), self._time.step(now_s, self._election.leading), self._keeper.step(now_s)]
+        if self._time.era != self._era:
+            self._start_era()
+        self._hold_office(now_s)
+        wakes_s.append(self._pass_sound(now_s) if self._time.locked else now_s + _UNTIMED_STEP_S)
+        if self._coordinator:
+            wakes_s.append(self._coordinator.step(now_s))
+        self.wake_at_s = min(wakes_s)
+        return self._link.flush()
+
+    def _start_era(self) -> None:
+        """All that is counted in slots starts again if room time has had to step."""
+        self._era = self._time.era
+        self._tape = Tape(self._time)
+        self._member = Member(self._link, self._plans, self._tape)
+        self._sketcher = Sketcher(self._link, self._plans, self._time)
+        self._leave_head()
+
+    def _take(self, happened: Input) -> None:
+        match happened:
+            case Arrival() if heard := self._link.open(happened):
+                self._receive(heard)
+            case Capture():
+                self._tape.record(happened)
+            case Synced():
+                self._keeper.synced(happened)
+
+    def _receive(self, heard: Heard) -> None:
+        if isinstance(signed := heard.message, Signature):
+            self._signatures.pop(signed.stream, None)
+            self._signatures[signed.stream] = signed.signature
+            if len(self._signatures) > _SIGNATURES_KEPT:
+                del self._signatures[next(iter(self._signatures))]
+        self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
+        for role in (self._coordinator, self._plans, self._time, self._keeper, self._member, self._head):
+            if role:
+                role.receive(heard)
+
+    def _hold_office(self, now_s: float) -> None:
+        if self._election.leading and not self._coordinator:
+            self._coordinator = Coordinator(self._link, self._plans, self._time, self._signatures, now_s)
+        elif self._coordinator and not self._election.leading:
+            self._coordinator.resign()
+            self._coordinator = None
+
+    def _pass_sound(self, now_s: float) -> float:
+        room_s = self._time.room_s(now_s)
+        slot = int(room_s / SLOT_S)
+        self._hold_headship(slot)
+        sent_bytes = self._link.sent_bytes
+        for cut_slot, block in self._tape.cut():
+            self._member.hear(cut_slot, block, room_s)
+            self._sketcher.hear(cut_slot, block)
+            if self._head:
+                self._head.hear(cut_slot, block)
+        self._member.step(room_s)
+        wake_at_s, sketches = self._sketcher.step(now_s)
+        if sketches and self._coordinator:  # the radio does not bring a station its own words
+            self._coordinator.receive(Heard(self._link.me, sketches, now_s))
+
+        inbox = [inbox_topic(self._link.me)]
+        sending = self._member.sends(slot)
+        self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if sending or self._head else ())
+        if sending or self._head:
+            wake_at_s = min(wake_at_s, self._tape.next_block_at_s(now_s))
+        if self._head:  # what is already said must not wait for the filter
+            wake_at_s = min(wake_at_s, now_s if self._link.sent_bytes > sent_bytes else self._head.step(now_s))
+        return wake_at_s
+
+    def _hold_headship(self, slot: int) -> None:
+        plans = [plan for plan in (self._plans.at(slot - 3), self._plans.newest) if plan]
+        if not any(self._link.me in (group.head, group.understudy) for plan in plans for group in plan.groups):
+            self._leave_head()
+        elif not self._head:
+            self._head = Head(self._link, self._plans, self._time, self._settings)
+
+    def _leave_head(self) -> None:
+        if self._head:
+            self._head.resign()
+            self._head = None
