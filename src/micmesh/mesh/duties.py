@@ -22,8 +22,8 @@ def duties_of(me: int, plan: Plan) -> Duties:
     if not emits and not studies:
         return Duties()
     # Every talker's reference, then this node's own group, then the other groups a rank at a time.
-    references = [group.reference for group in staffed]
+    references = [group.reference for group in (*emits, *studies, *staffed)]
     own = [node for group in staffed if me in group.nodes for node in group.nodes]
     rest = [node for rank in zip_longest(*(group.nodes for group in staffed)) for node in rank if node is not None]
     wanted = list(dict.fromkeys([me, *references, *own, *rest]))
-    return Duties(emits, studies, tuple(wanted[1 : max(_NODES, 1 + len(references))]))
+    return Duties(emits, studies, tuple(wanted[1 : max(_NODES, 1 + len(staffed))]))

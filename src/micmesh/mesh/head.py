@@ -51,10 +51,13 @@ class Head:
         room_s = self._time.room_s(now_s)
         self._tune()
         self._own = {slot: block for slot, block in self._own.items() if room_s < (slot + 1) * SLOT_S + _STALE_S}
-        for slot in sorted(self._own):
+        if self._own:
+            slot = min(self._own)
             if (look_at_s := self._gatherer.wait(slot, self._duties.nodes, room_s)) is not None:
                 return self._time.local_s(look_at_s)
             self._filter(slot, self._own.pop(slot))
+            return now_s  # the frames go out before the filter learns from them
+        self._separator.learn()
         return math.inf
 
     def resign(self) -> None:
