@@ -35,6 +35,29 @@ class Wire(Struct, array_like=True, frozen=True):
 
 # Time: tags 0 to 9.
 
+RoomSeconds: TypeAlias = Annotated[float, Meta(ge=0, le=1e10)]
+Microseconds: TypeAlias = Annotated[int, Meta(ge=0, le=10**6)]
+
+
+class Beacon(Wire, frozen=True, tag=0):
+    """The time source's reading of room time as it sent this."""
+
+    room_s: RoomSeconds
+    founding: Annotated[int, Meta(ge=0, lt=2**32)]  # drawn by whoever began this count of time
+    doubt_ppb: Annotated[int, Meta(ge=0, le=10**9)]  # how far its rate may be from the founder's; the least prevails
+    delay_us: Microseconds | None  # the radio's least delay, once round trips have shown it
+
+
+class Echo(Wire, frozen=True, tag=1):
+    """The quickest recent beacon, sent back with the time for which it was held added: a round trip."""
+
+    room_s: RoomSeconds
+    unsure: bool  # asks for dense beacons
+
+
+class TimeWanted(Wire, frozen=True, tag=2):
+    """This station has no room time, and has heard no beacon."""
+
 
 # Groups: tags 10 to 19.
 
@@ -144,7 +167,10 @@ class FrameWanted(Wire, frozen=True, tag=24):
 
 
 Message: TypeAlias = (
-    Heartbeat
+    Beacon
+    | Echo
+    | TimeWanted
+    | Heartbeat
     | Outdated
     | Census
     | Sketches

@@ -1,0 +1,38 @@
+"""A station's map between its own clock and room time: unbroken, rising, and never rewritten in the past."""
+
+from collections import deque
+from typing import NamedTuple
+
+_SLEW_S = 0.5  # a correction runs out by itself, so that a station that is paused does not overshoot
+_KNOTS = 128
+
+
+class _Knot(NamedTuple):
+    local_s: float
+    room_s: float
+    drift: float  # from here on, room seconds to a local second, less one
+
+
+class RoomClock:
+    def __init__(self, local_s: float, room_s: float, drift: float = 0.0) -> None:
+        self._knots = deque([_Knot(local_s, room_s, drift)], maxlen=_KNOTS)  # newest first
+
+    def room_s(self, local_s: float) -> float:
+        for knot in self._knots:
+            if knot.local_s <= local_s:
+                break
+        return knot.room_s + (local_s - knot.local_s) * (1 + knot.drift)
+
+    def local_s(self, room_s: float) -> float:
+        for knot in self._knots:
+            if knot.room_s <= room_s:
+                break
+        return knot.local_s + (room_s - knot.room_s) / (1 + knot.drift)
+
+    def steer(self, now_s: float, drift: float, slew: float) -> None:
+        """From now on runs at this drift, and for a moment faster by `slew`."""
+        room_s = self.room_s(now_s)
+        if self._knots[0].local_s > now_s and len(self._knots) > 1:
+            self._knots.popleft()
+        self._knots.appendleft(_Knot(now_s, room_s, drift + slew))
+        self._knots.appendleft(_Knot(now_s + _SLEW_S, room_s + _SLEW_S * (1 + drift + slew), drift))

@@ -1,0 +1,76 @@
+"""The station whose clock is room time for now. It sends beacons, and learns the radio's least delay from echoes."""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+from micmesh.dsp.units import SLOT_S
+from micmesh.mesh.link import Link
+from micmesh.mesh.messages import Beacon, Echo, Topic
+from micmesh.mesh.roomtime.clock import RoomClock
+
+_QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slot
+_DENSE, _SPARSE, _RIVALLED = 14, 4, 1  # beacons a slot
+_DENSE_FOR_S = 4.0
+_TRIPS_FOR_S = 4.0
+_DELAY_SLACK_S = 200e-6
+
+
+class Claim(NamedTuple):
+    """Who is a source. Of two with the same founding, the lesser prevails."""
+
+    doubt_ppb: int
+    station: int
+    founding: int
+
+
+class Source:
+    def __init__(self, link: Link, claim: Claim, delay_s: float | None, now_s: float) -> None:
+        self.claim = claim
+        self._link = link
+        self._delay_s = delay_s
+        self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
+        self._due_s = now_s
+        self._delay_due_s = now_s
+        # Several may stand in for a dead source at once, and must not fill the channel before they hear each other.
+        self._rivalled_until_s = now_s + (0.0 if claim.doubt_ppb == 0 else 0.6)
+        self._dense_until_s = now_s + _DENSE_FOR_S
+
+    def hurry(self, at_s: float) -> None:
+        self._dense_until_s = max(self._dense_until_s, at_s + _DENSE_FOR_S)
+
+    def take(self, echo: Echo, at_s: float, clock: RoomClock) -> None:
+        trip_s = clock.room_s(at_s) - echo.room_s
+        if -_DELAY_SLACK_S < trip_s < 2:
+            self._trips.append((at_s, max(trip_s, 0.0)))
+        if echo.unsure:
+            self.hurry(at_s)
+
+    def step(self, now_s: float, clock: RoomClock) -> float:
+        if now_s < self._due_s:
+            return self._due_s
+        room_s = clock.room_s(now_s)
+        delay_us = None if self._delay_s is None else round(self._delay_s * 1e6)
+        self._link.send(Topic.TIME, Beacon(room_s, self.claim.founding, self.claim.doubt_ppb, delay_us))
+        if now_s >= self._delay_due_s:
+            self._delay_due_s = now_s + 2 * SLOT_S
+            self._review_delay(now_s)
+        self._due_s = now_s + self._wait_s(now_s, room_s % SLOT_S)
+        return self._due_s
+
+    def _wait_s(self, now_s: float, into_slot_s: float) -> float:
+        count = _RIVALLED if now_s < self._rivalled_until_s else _DENSE if now_s < self._dense_until_s else _SPARSE
+        gap_s = (SLOT_S - _QUIET_FROM_S) / count
+        turn = max(0, math.floor((into_slot_s - _QUIET_FROM_S) / gap_s + 0.25) + 1)
+        return _QUIET_FROM_S + (turn * gap_s if turn < count else SLOT_S) - into_slot_s
+
+    def _review_delay(self, now_s: float) -> None:
+        """Half the quickest recent round trip. Every follower's time rests on it, so it changes only when it must."""
+        while self._trips and self._trips[0][0] < now_s - _TRIPS_FOR_S:
+            self._trips.popleft()
+        halves_s = sorted(trip_s / 2 for _, trip_s in self._trips)
+        if len(halves_s) < 2:
+            return
+        spacing_s = (halves_s[len(halves_s) // 2] - halves_s[0]) / (len(halves_s) // 2)
+        if self._delay_s is None or not -_DELAY_SLACK_S < halves_s[0] - self._delay_s < _DELAY_SLACK_S + 5 * spacing_s:
+            self._delay_s = halves_s[0]
