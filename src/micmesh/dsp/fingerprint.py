@@ -1,0 +1,105 @@
+"""A fingerprint is how sound from one place reaches every node: a direct path, and the echoes that follow it.
+
+The direct path is a delay and a strength for each node. It says where the talker is and survives small movements.
+The echoes are learned bin by bin. They say nothing of place, but make the talker's bins far easier to pick out.
+"""
+
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from micmesh.dsp.delays import SAMPLES_PER_M, chance, steering, strongest_delays
+from micmesh.dsp.sketch import BINS
+from micmesh.dsp.units import Floats, Spectra
+
+REACH = 320  # samples: beyond 7 m, too little of the direct sound falls in the same block
+SWAY = 8  # samples: the most that a delay is followed in one step
+SIGNIFICANT = 4.0  # standard deviations: chance seldom reaches it anywhere within REACH
+PRIOR_BINS = 6.0  # the direct path counts as this many observations of each bin
+MEMORY_BINS = 5000.0
+FORGET_SHIFT = 8.0
+
+
+class Evidence(NamedTuple):
+    """Each node's phasors relative to the talker's phase, summed over the talker's bins, and how many they were."""
+
+    sums: Spectra  # (bin, node)
+    counts: Floats  # (bin, node)
+
+
+class Match(NamedTuple):
+    """How some evidence compares with a fingerprint."""
+
+    shifts: Floats  # (node): how far each delay seems to have moved
+    certainty: float  # in standard deviations, that sound came by the fingerprint's direct path
+    agreement: float  # the share of the evidence's strongest paths that are that one
+
+
+class Fingerprint:
+    """Never changed in place: learning gives a new one."""
+
+    def __init__(self, evidence: Evidence) -> None:
+        self.evidence = evidence
+        self.delays, heights = strongest_delays(evidence.sums, REACH)
+        deviations = chance(evidence.sums)
+        trust = np.clip(heights / deviations - (SIGNIFICANT - 1), 0, 1)
+        self.strengths: Floats = trust * heights / (evidence.counts.sum(axis=0) + 1)
+        """For each node, the coherence of the direct path: 0.8 at arm's length, 0 where it is lost in the echoes."""
+
+    @classmethod
+    def of_direct_path(cls, delays: Floats, strengths: Floats) -> "Fingerprint":
+        counts = np.broadcast_to((strengths > 0).astype(np.float32), (BINS, len(delays)))
+        return cls(Evidence(steering(delays) * strengths.astype(np.float32), counts))
+
+    @cached_property
+    def _steering(self) -> Spectra:
+        return steering(self.delays)
+
+    @cached_property
+    def template(self) -> Spectra:
+        """The phasor (bin, node) to expect from this talker, shrunk toward 0 as far as it is in doubt."""
+        sums, counts = self.evidence
+        template: Spectra = (sums + np.float32(PRIOR_BINS) * self.strengths * self._steering) / (counts + PRIOR_BINS)
+        return template
+
+    def widened(self, nodes: int) -> "Fingerprint":
+        more = ((0, 0), (0, nodes - len(self.delays)))
+        return Fingerprint(Evidence(np.pad(self.evidence.sums, more), np.pad(self.evidence.counts, more)))
+
+    def match(self, evidence: Evidence) -> Match:
+        aligned = evidence.sums * self._steering.conj()
+        deviations = chance(aligned)
+        shifts, near = strongest_delays(aligned, SWAY)
+        _, anywhere = strongest_delays(evidence.sums, REACH)
+        shifts *= np.clip(near / deviations - 2.5, 0, 1) * (self.strengths > 0)
+        excess = np.maximum(near / deviations - 1.5, 0) * (deviations > 1e-3)
+        heard_by = self.strengths * (deviations > 1e-3)
+        certainty = heard_by @ excess / (np.linalg.norm(heard_by) + 1e-9)
+        clear = anywhere > SIGNIFICANT * deviations
+        agreement = np.sum(np.maximum(near[clear], 0) ** 4) / (np.sum(anywhere[clear] ** 4) + 1e-9)
+        return Match(shifts, float(certainty), float(agreement))
+
+    def shifted(self, shifts: Floats) -> "Fingerprint":
+        """The fingerprint after a small move. The longer the move, the less of the echoes still holds."""
+        weights = self.strengths**2 + 1e-9
+        shifts = shifts - np.average(shifts, weights=weights) * (shifts != 0)
+        kept = np.float32(np.exp(-np.average(shifts**2, weights=weights) / FORGET_SHIFT**2))
+        return Fingerprint(Evidence(self.evidence.sums * steering(shifts) * kept, self.evidence.counts * kept))
+
+    def learned(self, evidence: Evidence) -> "Fingerprint":
+        kept = np.exp(-evidence.counts.sum(axis=0) / np.float32(MEMORY_BINS))
+        sums = self.evidence.sums * kept + evidence.sums
+        # Only differences of phase are observed, so each bin's common phase would wander if it were not pinned.
+        common = (sums * self._steering.conj()) @ self.strengths
+        pin = np.exp(-1j * np.angle(common)).astype(np.complex64)
+        origin = steering(-self.delays[[self.strengths.argmax()]])
+        return Fingerprint(Evidence(sums * (pin[:, None] * origin), self.evidence.counts * kept + evidence.counts))
+
+    def distance_m(self, other: "Fingerprint") -> float:
+        """About how far apart two places are. A move of 1 m makes some paths 1 m shorter, and others 1 m longer."""
+        weights = self.strengths * other.strengths
+        if np.count_nonzero(weights) < 3:
+            return np.inf
+        low, high = np.quantile(self.delays - other.delays, [0.12, 0.88], weights=weights, method="inverted_cdf")
+        return float(high - low) / (1.4 * SAMPLES_PER_M)
