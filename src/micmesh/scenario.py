@@ -18,7 +18,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from micmesh.errors import InputError
-from micmesh.scene.recording import inspect_recording
+from micmesh.recording import inspect_recording
 
 _LARGEST = 1e9  # keeps out TOML's inf and nan
 _QUIET_END_S = 10  # a repeating fault stops this long before the end
@@ -71,7 +71,7 @@ class Room(_Table, frozen=True):
     at_once: Positive = 1.3
     skew: Annotated[float, Meta(ge=0, le=10)] = 0.0
     sway_cm: Annotated[float, Meta(ge=0, le=30)] = 3
-    snr_db: Annotated[float, Meta(ge=-30, le=120)] = 25
+    snr_db: Annotated[float, Meta(ge=-10, le=120)] = 25
     drift_ppm: Annotated[float, Meta(ge=0, le=2000)] = 100
     wander_ppm: Annotated[float, Meta(ge=0, le=200)] = 1
     walks: tuple[Walk, ...] = ()

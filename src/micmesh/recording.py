@@ -6,7 +6,7 @@ import numpy as np
 import soundfile
 
 from micmesh.errors import InputError
-from micmesh.scene.signals import RATE_HZ, Samples
+from micmesh.sound import RATE_HZ, Samples
 
 
 def inspect_recording(folder: Path, nodes: int | None) -> tuple[int, int]:

@@ -1,0 +1,44 @@
+"""A node's microphones in the lab: the room's sound, sampled on the node's own clock by a 16-bit converter."""
+
+import math
+
+import numpy as np
+
+from micmesh.dsp.resample import REACH, read_at
+from micmesh.lab.clocks import Clock
+from micmesh.recording import Recording
+from micmesh.sound import RATE_HZ, Samples, to_pcm16
+
+# Samples converted at a time. The clock's rate is steady over so few, and the result never depends on how it is read.
+_PAGE = 8192
+
+
+class LabMicrophone:
+    """Sample i is taken when the clock reads i / RATE_HZ. The room sounds from `first_sample` up to `end_sample`."""
+
+    def __init__(self, source: Recording, node: int, clock: Clock, duration_s: float) -> None:
+        self._source = source
+        self._node = node
+        self._clock = clock
+        self.first_sample = math.ceil(clock.local_s(0) * RATE_HZ)
+        self.end_sample = math.ceil(clock.local_s(duration_s) * RATE_HZ)
+        self._page_number = self.first_sample // _PAGE
+        self._page = self._convert(self._page_number)
+
+    def read(self, start: int, stop: int) -> Samples:
+        """Samples [start, stop) as (microphone, sample)."""
+        pieces = [self._page[:, :0]]
+        while start < stop:
+            number, offset = divmod(start, _PAGE)
+            if number != self._page_number:
+                self._page_number, self._page = number, self._convert(number)
+            pieces.append(self._page[:, offset : offset + stop - start])
+            start += pieces[-1].shape[1]
+        return np.concatenate(pieces, axis=1)
+
+    def _convert(self, number: int) -> Samples:
+        start, stop = (self._clock.true_s(page * _PAGE / RATE_HZ) * RATE_HZ for page in (number, number + 1))
+        first = math.floor(start) - REACH
+        sound = self._source.recorded(self._node, first, math.ceil(stop) + REACH)
+        pcm = to_pcm16(read_at(sound, start - first, (stop - start) / _PAGE, _PAGE))
+        return np.divide(pcm, 32768, dtype=np.float32)

@@ -1,0 +1,5 @@
+"""Simulated rooms: from a scenario to folders that `micmesh.scene` reads."""
+
+from micmesh.lab.rooms.rendering import render
+
+__all__ = ["render"]

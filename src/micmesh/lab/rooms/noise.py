@@ -1,0 +1,111 @@
+"""All that a microphone records besides the talkers: ventilation, its own hiss, and its faults."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from scipy import signal
+
+from micmesh.lab.rooms.acoustics import Mirrors
+from micmesh.lab.rooms.staging import SPEECH_RMS, Order
+from micmesh.scene.propagation import CHUNK, Spectra, convolved, transform
+from micmesh.scene.truth import Truth
+from micmesh.scene.voices import Voices
+from micmesh.sound import RATE_HZ, Samples
+
+VENTS_FILE = "vents.npy"  # (node, microphone, vent, tap), scaled so that white noise comes out at a mean power of 1
+_VENT_SHARE = 0.7  # of the noise's power; the rest is each microphone's own
+_RUMBLE = signal.butter(1, (80, 500), "bandpass", fs=RATE_HZ, output="sos")
+_LEVEL_TURNS = 3  # a talker's level at its nearest nodes is measured on this many turns
+_LEVEL_NODES = 2
+
+# Faults, relative to a talker at its best microphone. A dead microphone has a gain of 0.
+_CLIPS_AT = 0.7
+_HISS_WHEN_NOISY = 0.7
+_HUM = 1.0
+_MAINS_HZ = 50
+_HUM_HARMONICS = 20
+
+
+@dataclass(frozen=True)
+class Levels:
+    """Rms before a node's gain."""
+
+    speech: float  # a talker at its best microphone, averaged over talkers in dB
+    noise: float
+
+
+def prepare_noise(folder: Path, truth: Truth, mirrors: Mirrors) -> Levels:
+    """Writes the vents' responses, and finds the level that gives the room its `snr_db`."""
+    layout = truth.layout
+    responses = [
+        [[mirrors.response(vent_m, mic_m, truth.absorption) for vent_m in layout.vents_m] for mic_m in mics_m]
+        for mics_m in layout.mics_m
+    ]
+    vents = signal.sosfilt(_RUMBLE, responses)
+    np.save(folder / VENTS_FILE, (vents / np.sqrt(np.square(vents).sum(axis=(2, 3)).mean())).astype(np.float32))
+    voices = Voices(folder, truth)
+    levels = [level for talker in range(truth.room.talkers) if (level := _best_level(voices, talker))]
+    speech = math.exp(np.log(levels).mean()) if levels else SPEECH_RMS
+    return Levels(speech, speech * 10 ** (-truth.room.snr_db / 20))
+
+
+def _best_level(voices: Voices, talker: int) -> float:
+    truth = voices.truth
+    turns = [turn for turn in truth.turns if turn.talker == talker][:_LEVEL_TURNS]
+    if not turns:
+        return 0.0
+    mouth_m = truth.routes[talker].mouth_m(np.array([turns[0].start / RATE_HZ]))
+    by_distance = np.argsort(np.linalg.norm(truth.layout.nodes_m - mouth_m, axis=1)).tolist()
+    levels = [0.0]
+    for node in [node for node in by_distance if truth.gains[node][0]][:_LEVEL_NODES]:
+        image = np.concatenate([voices.image(talker, node, turn.start, turn.stop) for turn in turns])
+        levels.append(float(image.std()) / truth.gains[node][0])
+    return max(levels)
+
+
+class Noise:
+    """The noise of some chunks. Each chunk has its own draws, so chunks can be made in any order and still join up."""
+
+    def __init__(self, order: Order, folder: Path, truth: Truth, levels: Levels, chunks: range) -> None:
+        self._order = order
+        self._truth = truth
+        self._levels = levels
+        self._chunks = chunks
+        self._responses = np.load(folder / VENTS_FILE, mmap_mode="r")
+        self._taps = self._responses.shape[-1]
+        self._vents = [self._vent_spectra(chunk) for chunk in chunks]
+
+    def added_to(self, voices: Samples, node: int, mic: int) -> Samples:
+        """What the microphone records, given the sum of the talkers' images."""
+        faults = {bad.kind for bad in self._truth.room.bad_mics if bad.node == node}
+        speech, noise, gain = self._levels.speech, self._levels.noise, self._truth.gains[node][mic]
+        responses = transform(self._responses[node, mic], self._taps)
+        vents = np.concatenate([convolved(vents, responses, self._taps) for vents in self._vents])
+        hiss = np.concatenate([self._white("hiss", node, mic, chunk) for chunk in self._chunks])
+        hiss *= noise * math.sqrt(1 - _VENT_SHARE) + speech * _HISS_WHEN_NOISY * ("noisy" in faults)
+        recorded = voices + gain * (noise * math.sqrt(_VENT_SHARE) * vents + hiss)
+        if "hum" in faults:
+            recorded += gain * speech * _HUM * self._hum(node)
+        if "clipping" in faults:
+            recorded = recorded.clip(-gain * speech * _CLIPS_AT, gain * speech * _CLIPS_AT)
+        return np.asarray(recorded, np.float32)
+
+    def _vent_spectra(self, chunk: int) -> Spectra:
+        reach = range(chunk - math.ceil(self._taps / CHUNK), chunk + 1)
+        vents = range(len(self._truth.layout.vents_m))
+        white = np.array([np.concatenate([self._white("vent", vent, each) for each in reach]) for vent in vents])
+        return transform(white[:, -CHUNK - self._taps :], self._taps)
+
+    def _white(self, *purpose: str | int) -> Samples:
+        return self._order.random(*purpose).standard_normal(CHUNK, np.float32)
+
+    def _hum(self, node: int) -> Samples:
+        """Mains and its harmonics, at an rms of 1."""
+        period = RATE_HZ // _MAINS_HZ
+        harmonics = np.arange(1, _HUM_HARMONICS + 1)[:, None]
+        phases = self._order.random("hum", node).random(harmonics.shape)
+        cycle = (np.sin(math.tau * (harmonics * np.arange(period) / period + phases)) / harmonics).sum(axis=0)
+        samples = np.arange(self._chunks.start * CHUNK, self._chunks.stop * CHUNK)
+        return np.asarray(cycle[samples % period] / cycle.std(), np.float32)

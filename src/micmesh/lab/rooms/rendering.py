@@ -1,0 +1,134 @@
+"""Renders the rooms of a scenario that are not in the cache yet, a few seconds at a time on every core."""
+
+import math
+import shutil
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import Executor, Future, ThreadPoolExecutor, as_completed
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import soundfile
+from threadpoolctl import threadpool_limits
+from tqdm import tqdm
+
+from micmesh.errors import InputError
+from micmesh.lab.rooms.acoustics import check_rt60
+from micmesh.lab.rooms.cache import cache_folder, fill_once, folders_for
+from micmesh.lab.rooms.mixing import Stretch, mix, snr_db
+from micmesh.lab.rooms.noise import VENTS_FILE, Levels, prepare_noise
+from micmesh.lab.rooms.speech import Reader, librispeech_readers
+from micmesh.lab.rooms.staging import Order, stage, write_reflections
+from micmesh.lab.rooms.synthetic import synthetic_readers
+from micmesh.lab.rooms.workers import job_limit, start_workers
+from micmesh.scenario import Room, Scenario, random_for
+from micmesh.scene.propagation import CHUNK
+from micmesh.scene.scene import MIC_SNR_FILE, TRUTH_FILE
+from micmesh.scene.truth import Truth
+from micmesh.sound import RATE_HZ
+
+_STRETCH_CHUNKS = 10  # about 15 s: a worker's task
+_MICS_PER_JOB = 8  # a smaller room is done sooner than more workers are started
+
+
+def render(scenario: Scenario, speech: Path | str | None = None) -> dict[str, Path]:
+    """The folder of each simulated room, for `Scene.load`. `speech` is in LibriSpeech layout, or None for eSpeak."""
+    readers = synthetic_readers() if speech is None else librispeech_readers(Path(speech))
+    orders = [_order(scenario, room, readers) for room in scenario.rooms if room.recording is None]
+    folders = folders_for(orders)
+    missing = {folder: order for folder, order in zip(folders, orders, strict=True) if not folder.exists()}
+    if missing:
+        _make_space(list(missing.values()))
+        _render_all(missing)
+    return {order.room.name: folder for order, folder in zip(orders, folders, strict=True)}
+
+
+def _order(scenario: Scenario, room: Room, readers: list[Reader]) -> Order:
+    check_rt60(room)
+    if room.talkers > len(readers):
+        raise InputError(f"room {room.name}: talkers: {room.talkers} is more than the {len(readers)} voices there are")
+    cast = random_for(scenario.seed, room.name, "voices").permutation(len(readers))[: room.talkers]
+    return Order(scenario.seed, room, math.ceil(scenario.duration_s * RATE_HZ), [readers[reader] for reader in cast])
+
+
+def _make_space(orders: list[Order]) -> None:
+    try:
+        cache_folder().mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"cannot make {cache_folder()}: {error.strerror}; set MICMESH_CACHE") from error
+    needed = sum(2 * order.samples * order.room.nodes * order.room.mics_per_node for order in orders)
+    if needed > shutil.disk_usage(cache_folder()).free:
+        raise InputError(f"duration_s: the rooms need over {needed / 1e9:.1f} GB, and {cache_folder()} has less")
+
+
+def _render_all(orders: dict[Path, Order]) -> None:
+    mics = sum(order.room.nodes * order.room.mics_per_node * len(_stretches(order)) for order in orders.values())
+    jobs = min(job_limit(), math.ceil(mics / _MICS_PER_JOB))
+    samples = sum(order.samples for order in orders.values())
+    workers = start_workers(jobs)
+    style = "rendering rooms {percentage:3.0f}% {bar} {remaining} to go"
+    tqdm.monitor_interval = 0  # its thread would live on, in a process that is about to fork the nodes
+    with (
+        threadpool_limits(1),
+        tqdm(total=samples, bar_format=style, mininterval=1) as progress,
+        ThreadPoolExecutor(jobs) as rooms,
+    ):
+        renderer = _Renderer(workers, 1 + math.ceil(jobs / len(orders)), progress)
+        try:
+            fills = [rooms.submit(fill_once, folder, partial(renderer.fill, order)) for folder, order in orders.items()]
+            for fill in as_completed(fills):
+                fill.result()
+        finally:
+            rooms.shutdown(wait=False, cancel_futures=True)
+            workers.shutdown(cancel_futures=True)
+
+
+def _stretches(order: Order) -> list[range]:
+    chunks = range(math.ceil(order.samples / CHUNK))
+    return [chunks[first : first + _STRETCH_CHUNKS] for first in chunks[::_STRETCH_CHUNKS]]
+
+
+@dataclass(frozen=True)
+class _Renderer:
+    workers: Executor
+    stretches_ahead: int  # of one room's writing, which bounds the memory however long the run
+    progress: "tqdm[Any]"
+
+    def fill(self, order: Order, folder: Path) -> None:
+        truth, mirrors = self.workers.submit(stage, order, folder).result()
+        places = [(talker, place) for talker, route in enumerate(truth.routes) for place in range(len(route.places_m))]
+        for written in [self.workers.submit(write_reflections, folder, truth, mirrors, *place) for place in places]:
+            written.result()
+        levels = self.workers.submit(prepare_noise, folder, truth, mirrors).result()
+
+        products = np.zeros((order.room.talkers, order.room.nodes, 3))
+        for stretch in self._mixed(order, folder, truth, levels):
+            products += stretch.products
+            for node, pcm in enumerate(stretch.pcm):
+                _append(folder / f"{node}.wav", pcm)
+            self.progress.update(stretch.pcm.shape[1])
+        (folder / VENTS_FILE).unlink()
+        np.save(folder / MIC_SNR_FILE, snr_db(products))
+        (folder / TRUTH_FILE).write_bytes(msgspec.json.encode(truth))
+
+    def _mixed(self, order: Order, folder: Path, truth: Truth, levels: Levels) -> Iterator[Stretch]:
+        under_way: deque[Future[Stretch]] = deque()
+        for chunks in _stretches(order):
+            under_way.append(self.workers.submit(mix, order, folder, truth, levels, chunks))
+            if len(under_way) > self.stretches_ahead:
+                yield under_way.popleft().result()
+        while under_way:
+            yield under_way.popleft().result()
+
+
+def _append(file: Path, pcm: np.ndarray) -> None:
+    if not file.exists():
+        soundfile.write(file, pcm, RATE_HZ, "PCM_16")
+        return
+    with soundfile.SoundFile(file, "r+") as wav:
+        wav.seek(0, soundfile.SEEK_END)
+        wav.write(pcm)
