@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from micmesh.devices.protocols import Devices
 from micmesh.mesh.station import Append, Effect, Input, Note, Remove, Send, Station, Tune
 
-_LONGEST_SLEEP_S = 1.0
+LONGEST_SLEEP_S = 1.0
 
 
 class Driver:
@@ -31,7 +31,7 @@ class Driver:
         if devices.microphone is not None and (capture := devices.microphone.read(now_s)) is not None:
             inputs.append(capture)
         self._perform(self._station.step(now_s, inputs))
-        wake_at_s = devices.radio.rest(min(self._station.wake_at_s, now_s + _LONGEST_SLEEP_S))
+        wake_at_s = devices.radio.rest(min(self._station.wake_at_s, now_s + LONGEST_SLEEP_S))
         return max(0.0, wake_at_s - devices.clock.now_s())
 
     def _perform(self, effects: Iterable[Effect]) -> None:

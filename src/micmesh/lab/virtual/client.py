@@ -1,0 +1,47 @@
+"""A client of the live API on virtual time. Like a real one, it resumes where it was when a gateway is replaced."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+
+from micmesh.events import End, Event, Frame, Groups, Saved
+
+
+class VirtualClient:
+    def __init__(self, receive: Callable[[Event], None]) -> None:
+        self._receive = receive
+        self._next_seq: Counter[str] = Counter()
+        self._unsaved: defaultdict[str, dict[int, str]] = defaultdict(dict)
+        self._ended: set[str] = set()
+        self._epoch = -1
+
+    def resume(self, archived: Iterable[Event]) -> None:
+        for event in archived:
+            if self._missed(event):
+                self.hear(event)
+
+    def hear(self, event: Event) -> None:
+        """Drops only the exact repeat of a frame. Any other mistake of the gateway's is left for the checker."""
+        match event:
+            case Frame() if self._unsaved[event.stream].get(event.seq) == event.digest:
+                return
+            case Frame():
+                self._next_seq[event.stream] = event.seq + 1
+                self._unsaved[event.stream][event.seq] = event.digest
+            case Saved():
+                self._unsaved[event.stream].pop(event.seq, None)
+            case Groups():
+                self._epoch = event.epoch
+            case End():
+                self._ended.add(event.stream)
+        self._receive(event)
+
+    def _missed(self, event: Event) -> bool:
+        match event:
+            case Frame():
+                return event.seq >= self._next_seq[event.stream]
+            case Saved():
+                return event.seq in self._unsaved[event.stream]
+            case Groups():
+                return event.epoch > self._epoch
+            case End():
+                return event.stream not in self._ended
