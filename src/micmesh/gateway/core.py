@@ -1,13 +1,13 @@
 """All that a room's gateway decides, with no I/O. Its clock is Unix time, and it needs no disk."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
 from micmesh.archive.log import NoAnswer, Offer, Tip
 from micmesh.events import Event
-from micmesh.mesh.link import Link
+from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.station import Effect, Input
 
 
@@ -26,11 +26,12 @@ class Gateway:
         self.caught_up = False
         self.finished = False
         self.deposed = False
-        self._link = Link(1023, key, random)
+        self.observers: list[Callable[[Heard], None]] = []
+        self.link = Link(1023, key, random)
 
     def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
         self.wake_at_s = now_s + 1
-        return self._link.flush()
+        return self.link.flush()
 
     def collect(self) -> Outbox:
         return Outbox()

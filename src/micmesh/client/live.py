@@ -1,0 +1,133 @@
+"""A client of the live API that reconnects and resumes by itself."""
+
+import asyncio
+import logging
+import math
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from typing import Any
+
+import aiohttp
+from yarl import URL
+
+from micmesh.client.progress import Progress
+from micmesh.errors import InputError
+from micmesh.events import Event, Frame, from_message
+
+DEFAULT_URL = "http://127.0.0.1:8700"
+
+_FIRST_CONTACT_S = 5.0
+_RETRY_S = 0.1
+_HANDSHAKE_S = 5.0
+_QUIET_S = 2.0  # then a ping, and half as long again for its answer: this is how a frozen gateway is noticed
+_GONE = 4410
+
+_log = logging.getLogger(__name__)
+
+
+class Client:
+    """`url` is the front door's address, or one gateway's.
+
+    A server that has answered once is waited for until it has been away for `patience_s`.
+    """
+
+    def __init__(self, url: str = DEFAULT_URL, token: str | None = None, patience_s: float = math.inf) -> None:
+        self._url = _parse(url)
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._patience_s = patience_s
+
+    async def frames(self, room: str, *, from_start: bool = False) -> AsyncGenerator[Frame, None]:
+        """Every stream of a room, each in order and with no gap, until the room closes."""
+        async with aclosing(self.events(room, from_start=from_start)) as events:
+            async for event in events:
+                if isinstance(event, Frame):
+                    yield event
+
+    async def events(self, room: str, *, from_start: bool = False) -> AsyncGenerator[Event, None]:
+        """As `frames`, with the `saved`, `groups` and `end` events too."""
+        progress = Progress(from_start)
+        clock = asyncio.get_running_loop().time
+        give_up_at = clock() + _FIRST_CONTACT_S
+        async with self._session() as session:
+            while True:
+                try:
+                    async with await self._connect(session, room, progress) as socket:
+                        give_up_at = math.inf
+                        async for message in socket:
+                            if message.type is aiohttp.WSMsgType.ERROR:
+                                break
+                            if progress.note(event := from_message(message.data)):
+                                yield event
+                        if socket.close_code == aiohttp.WSCloseCode.OK:
+                            return
+                        if socket.close_code == _GONE:
+                            raise InputError(
+                                f"room {room!r} cannot be resumed: the archive no longer has the next frame"
+                            )
+                        _log.warning("connection lost", extra={"room": room, "code": socket.close_code})
+                        give_up_at = clock() + self._patience_s
+                except (aiohttp.ClientError, OSError) as error:
+                    # A refusal with 503 comes from a front door that is up, and waiting for the room's gateway.
+                    if isinstance(error, aiohttp.WSServerHandshakeError) and self._patience_s == math.inf:
+                        give_up_at = math.inf
+                    give_up_at = min(give_up_at, clock() + self._patience_s)
+                    if clock() >= give_up_at:
+                        raise self._unreachable(error) from error
+                await asyncio.sleep(_RETRY_S)
+
+    async def rooms(self) -> list[str]:
+        return [room["room"] for room in (await self._get("v1", "rooms"))["rooms"]]
+
+    async def status(self, room: str) -> dict[str, Any]:
+        """The room's streams, nodes, delay and troubles, as docs/api.md describes them."""
+        return await self._get("v1", "rooms", room, "status")
+
+    async def _connect(
+        self, session: aiohttp.ClientSession, room: str, progress: Progress
+    ) -> aiohttp.ClientWebSocketResponse[bool]:
+        url = self._url.joinpath("v1", "rooms", room, "live").with_query(progress.query())
+        try:
+            async with asyncio.timeout(_HANDSHAKE_S):
+                return await session.ws_connect(url, heartbeat=_QUIET_S)
+        except aiohttp.WSServerHandshakeError as refusal:
+            if refusal.status >= 500:
+                raise
+            # A failed handshake hides the server's explanation, which a plain request brings.
+            async with session.get(url) as response:
+                raise InputError(await _explanation(response)) from None
+
+    async def _get(self, *path: str) -> dict[str, Any]:
+        try:
+            async with (
+                asyncio.timeout(_HANDSHAKE_S),
+                self._session() as session,
+                session.get(self._url.joinpath(*path)) as response,
+            ):
+                if not response.ok:
+                    raise InputError(await _explanation(response))
+                return dict(await response.json())
+        except (aiohttp.ClientError, OSError) as error:
+            raise self._unreachable(error) from error
+
+    def _session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(headers=self._headers)
+
+    def _unreachable(self, error: Exception) -> InputError:
+        why = str(error) or "no answer"
+        return InputError(f"cannot reach micmesh at {self._url} ({why}); check that it is running, and the address")
+
+
+def _parse(address: str) -> URL:
+    try:
+        url = URL(address if "://" in address else f"http://{address}")
+        if url.host and url.scheme in ("http", "https", "ws", "wss"):
+            return url.with_scheme(url.scheme.replace("ws", "http"))
+    except ValueError:
+        pass
+    raise InputError(f"{address!r} is not an address; give one like {DEFAULT_URL}")
+
+
+async def _explanation(response: aiohttp.ClientResponse) -> str:
+    if response.content_type == "application/json" and isinstance(body := await response.json(), dict):
+        return str(body.get("error"))
+    return f"{response.url.origin()} answered {response.status} {response.reason}; is that micmesh's address?"

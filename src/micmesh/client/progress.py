@@ -1,0 +1,51 @@
+"""What a client has received of one room, and so where it must resume."""
+
+from collections import defaultdict
+
+from micmesh.events import End, Event, Frame, Groups, Saved
+
+_FINISHED_STREAMS_NAMED = 32  # older ones lie too far back for a resume to meet, and would only lengthen the URL
+
+
+class Progress:
+    def __init__(self, from_start: bool) -> None:
+        self._from_start = from_start
+        self._next_seq: dict[str, int] = {}
+        self._unsaved: defaultdict[str, set[int]] = defaultdict(set)
+        self._ended: list[str] = []
+        self._epoch: int | None = None
+
+    def note(self, event: Event) -> bool:
+        """Whether the event is news. A frame always counts as news: the client hides no fault of the server's."""
+        match event:
+            case Frame():
+                self._next_seq[event.stream] = event.seq + 1
+                self._unsaved[event.stream].add(event.seq)
+            case Saved():
+                self._unsaved[event.stream].discard(event.seq)
+            case Groups():
+                self._epoch = event.epoch
+            case End() if event.stream in self._ended:
+                return False
+            case End():
+                self._ended.append(event.stream)
+                self._forget_oldest()
+        return True
+
+    def query(self) -> dict[str, str]:
+        query = {}
+        if self._next_seq or self._from_start:
+            query["from"] = ",".join(f"{stream}:{seq}" for stream, seq in self._next_seq.items())
+        if self._next_seq:
+            query["saved"] = ",".join(
+                f"{stream}:{min(self._unsaved[stream], default=seq)}" for stream, seq in self._next_seq.items()
+            )
+        if self._epoch is not None:
+            query["epoch"] = str(self._epoch)
+        return query
+
+    def _forget_oldest(self) -> None:
+        if len(self._ended) > _FINISHED_STREAMS_NAMED and not self._unsaved[self._ended[0]]:
+            stream = self._ended.pop(0)
+            del self._unsaved[stream]
+            self._next_seq.pop(stream, None)

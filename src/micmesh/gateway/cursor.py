@@ -1,0 +1,149 @@
+"""One client's place in a room's history. Shown events, even overlapping runs of them, it picks those that it lacks.
+
+`from=` names only frames, but it also says when the client left: it has seen every `groups` and `end` that was
+published before the last frame it has. Until that frame has been shown, those events wait in doubt.
+"""
+
+import math
+import re
+from collections.abc import Mapping
+from typing import Self
+
+from micmesh.events import End, Event, Frame, Groups, Saved
+from micmesh.gateway.access import RefusalError
+from micmesh.gateway.recent import Extent
+
+YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
+_SLACK_S = 1.0
+_SAVING_S = 15.0  # the archive may have taken a frame this long before the gateway heard so, and said `saved`
+_MOST_IN_DOUBT = 20_000  # over a minute's events with no frame of a stream that the client named: it had left by then
+
+_POSITION = re.compile(r"([^:,]{1,64}):([0-9]{1,15})")
+
+
+class GapError(Exception):
+    """The events shown skip a frame that the client lacks, which was published after `since`."""
+
+    def __init__(self, stream: str, seq: int, since: float) -> None:
+        super().__init__(f"{stream}:{seq}")
+        self.since = since - _SLACK_S
+
+
+class Cursor:
+    def __init__(self, next_seq: dict[str, int], next_saved: dict[str, int] | None, epoch: int | None) -> None:
+        self.named = frozenset(next_seq)
+        self.ready: list[Event] = []  # what to send next; the caller empties it
+        self._next_seq = next_seq
+        self._next_saved = next_saved or {}
+        self._told_saved = next_saved is not None
+        self._told_epoch = epoch is not None
+        self._epoch = -1 if epoch is None else epoch
+        self._ended: set[str] = set()
+        self._left_at = -math.inf
+        self._whole_if_born_after = math.inf
+        self._in_doubt: list[tuple[Event, float]] | None = [] if next_seq else None
+
+    @classmethod
+    def resuming(cls, query: Mapping[str, str]) -> Self:
+        if not re.fullmatch(r"[0-9]{1,18}", query.get("epoch", "0")):
+            raise RefusalError(400, "epoch= must be a whole number")
+        next_saved = _positions(query, "saved") if "saved" in query else None
+        return cls(_positions(query, "from"), next_saved, int(query["epoch"]) if "epoch" in query else None)
+
+    @classmethod
+    def joining(cls, extents: Mapping[str, Extent], groups: Groups | None, now: float) -> Self:
+        """A fresh client, which must be shown the last `YOUNG_S` of history."""
+        old = {
+            stream: extent.last_seq + 1
+            for stream, extent in extents.items()
+            if extent.ended or extent.captured_at(0) < now - YOUNG_S
+        }
+        cursor = cls(old, dict(old), groups.epoch if groups else None)
+        cursor.ready = [groups] if groups else []
+        cursor._ended = {stream for stream, extent in extents.items() if extent.ended}
+        cursor._in_doubt = None
+        return cursor
+
+    def look_back(self, extents: Mapping[str, Extent]) -> float:
+        """The time from which a resuming client must be shown the room's history."""
+        known = {stream: extents[stream] for stream in self.named if stream in extents}
+        if not known:
+            self._whole_if_born_after = -math.inf
+            return -math.inf
+        left_at = max(e.captured_at(min(self._next_seq[stream], e.last_seq)) for stream, e in known.items())
+        self._whole_if_born_after = left_at - _SLACK_S
+        since = left_at if self._told_saved else left_at - _SAVING_S
+        for stream in self.named:
+            first = min(self._next_seq[stream], self._next_saved.get(stream, self._next_seq[stream]))
+            if stream in known and first <= known[stream].last_seq:
+                since = min(since, known[stream].captured_at(first))
+            elif first == 0:
+                return -math.inf
+        return since - _SLACK_S
+
+    def show(self, event: Event, published_at: float) -> None:
+        """Raises GapError."""
+        if self._in_doubt is None:
+            if self._lacks(event, published_at):
+                self.ready.append(event)
+            return
+        named_frame = event if isinstance(event, Frame) and event.stream in self.named else None
+        if named_frame and named_frame.seq < self._next_seq[named_frame.stream]:
+            self._left_at = max(self._left_at, named_frame.emitted_at)
+            return
+        self._in_doubt.append((event, published_at))
+        if named_frame or len(self._in_doubt) > _MOST_IN_DOUBT:
+            self.settle()
+
+    def settle(self) -> None:
+        """Says that the client's last frame has been shown by now, if it ever will be. Raises GapError."""
+        in_doubt, self._in_doubt = self._in_doubt or [], None
+        # A stream that the client must have met, that has ended, and that it does not name, is one it is done with.
+        met = {e.stream for e, _ in in_doubt if isinstance(e, Frame) and e.emitted_at < self._left_at}
+        self._ended |= {e.stream for e, _ in in_doubt if isinstance(e, End) and e.stream in met - self.named}
+        for event, published_at in in_doubt:
+            self.show(event, published_at)
+
+    def _lacks(self, event: Event, published_at: float) -> bool:
+        if isinstance(event, Groups):
+            is_news = event.epoch > self._epoch and (self._told_epoch or published_at >= self._left_at)
+            self._epoch = max(self._epoch, event.epoch)
+            return is_news
+        if isinstance(event, Frame):
+            return self._lacks_frame(event)
+        next_seq = self._next_seq.get(event.stream)
+        if next_seq is None:
+            return False
+        if event.seq >= next_seq:
+            raise GapError(event.stream, next_seq, Extent(event.seq, published_at, False).captured_at(next_seq))
+        if isinstance(event, Saved):
+            is_news = event.seq >= self._next_saved.get(event.stream, 0)
+            if is_news:
+                self._next_saved[event.stream] = event.seq + 1
+            return is_news
+        is_news = event.stream not in self._ended and (self._told_saved or published_at >= self._left_at)
+        self._ended.add(event.stream)
+        return is_news
+
+    def _lacks_frame(self, frame: Frame) -> bool:
+        next_seq = self._next_seq.get(frame.stream)
+        if next_seq is None:
+            if frame.stream in self._ended:
+                return False
+            born_at = Extent.up_to(frame).captured_at(0)
+            next_seq = 0 if born_at >= self._whole_if_born_after else frame.seq
+            self._next_seq[frame.stream] = self._next_saved[frame.stream] = next_seq
+        if frame.seq > next_seq:
+            raise GapError(frame.stream, next_seq, Extent.up_to(frame).captured_at(next_seq))
+        if frame.seq == next_seq:
+            self._next_seq[frame.stream] += 1
+        return frame.seq == next_seq
+
+
+def _positions(query: Mapping[str, str], name: str) -> dict[str, int]:
+    positions: dict[str, int] = {}
+    for item in query[name].split(",") if query[name] else ():
+        if not (match := _POSITION.fullmatch(item)) or match[1] in positions:
+            raise RefusalError(400, f"{name}= must be STREAM:SEQ,... with each stream once, not {item[:80]!r}")
+        positions[match[1]] = int(match[2])
+    return positions

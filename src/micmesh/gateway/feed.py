@@ -1,0 +1,122 @@
+"""All that one client is to be sent: what it missed, from the archive and from memory, and then the room as it goes."""
+
+import asyncio
+import math
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import suppress
+from typing import Protocol
+
+from micmesh.archive.jetstream import ArchiveUnreachableError
+from micmesh.archive.log import Batch
+from micmesh.events import Event, Frame
+from micmesh.gateway.access import GONE, DropError
+from micmesh.gateway.cursor import YOUNG_S, Cursor, GapError
+from micmesh.gateway.recent import Extent, Recent
+
+_RETRY_S = 0.2
+_OVERLAP_S = 2.0
+_ACKNOWLEDGED_IN_S = 0.1  # a batch's `groups` and `end` are published when the archive has answered
+_SEARCH_BACK_S = (2.0, 60.0, 1800.0, math.inf)
+
+
+class Past(Protocol):
+    def batches(self, since: float | None = None) -> AsyncIterator[Batch]: ...
+
+
+class Feed:
+    """With no cursor, the client is a fresh one. Runs of events come until the room closes. Raises DropError."""
+
+    def __init__(self, recent: Recent, past: Past, cursor: Cursor | None, unix_s: Callable[[], float]) -> None:
+        self._recent = recent
+        self._past = past
+        self._asked = cursor
+        self._unix_s = unix_s
+
+    async def runs(self) -> AsyncGenerator[list[Event], None]:
+        since, needs_archive = await self._place()
+        missing = None
+        while True:
+            in_archive = needs_archive
+            try:
+                if needs_archive:
+                    with suppress(ArchiveUnreachableError):
+                        async for run in self._from_archive(since):
+                            yield run
+                        needs_archive = False
+                in_archive = False
+                async for run in self._from_memory(since, frames_only=needs_archive):
+                    yield run
+                if not needs_archive:
+                    return
+                await asyncio.sleep(_RETRY_S)
+            except GapError as gap:
+                yield self._take()
+                if str(gap) == missing:
+                    if in_archive:
+                        raise DropError(GONE, f"frame {gap} has been deleted from the archive") from None
+                    await asyncio.sleep(_RETRY_S)
+                missing, since, needs_archive = str(gap), min(since, gap.since - _OVERLAP_S), True
+
+    async def _place(self) -> tuple[float, bool]:
+        """From when the client must be shown the room's history, and whether that is further back than memory goes."""
+        recent = self._recent
+        while recent.opened_at is None:
+            await recent.changed()
+        self._opened_at = recent.opened_at
+        if self._asked is None:
+            self._cursor = Cursor.joining(recent.extents, recent.groups, self._unix_s())
+            return self._unix_s() - YOUNG_S - _OVERLAP_S, False
+        self._cursor = self._asked
+        since = self._cursor.look_back(await self._extents())
+        return since, since < max(self._opened_at, recent.trimmed_until)
+
+    async def _extents(self) -> dict[str, Extent]:
+        """Of at least one stream that the client names, if there ever was one."""
+        named, found = self._cursor.named, dict[str, Extent]()
+        searches = list(_SEARCH_BACK_S)
+        while searches and named and named.isdisjoint(found | self._recent.extents):
+            since = min(self._unix_s(), self._opened_at) - searches[0]
+            try:
+                async for batch in self._past.batches(since if math.isfinite(since) else None):
+                    found |= {e.stream: Extent.up_to(e) for e in batch.events if isinstance(e, Frame)}
+                searches.pop(0)
+            except ArchiveUnreachableError:
+                await asyncio.sleep(_RETRY_S)
+        return found | self._recent.extents
+
+    async def _from_archive(self, since: float) -> AsyncGenerator[list[Event], None]:
+        # Each batch is held until the next is read, to know whether it was the last before this gateway took over.
+        held: Batch | None = None
+        async for batch in self._past.batches(since if math.isfinite(since) else None):
+            if held is not None:
+                yield self._show_batch(held, batch.at)
+            held = batch
+            if batch.at >= max(self._opened_at, self._recent.trimmed_until + _OVERLAP_S):
+                break
+        else:
+            if held is not None:
+                yield self._show_batch(held, math.inf)
+
+    def _show_batch(self, batch: Batch, next_at: float) -> list[Event]:
+        # A gateway may have died between storing its last batch and publishing it.
+        maybe_unpublished = batch.at < self._opened_at <= next_at
+        published_at = self._opened_at if maybe_unpublished else batch.at + _ACKNOWLEDGED_IN_S
+        for event in batch.events:
+            self._cursor.show(event, published_at)
+        return self._take()
+
+    async def _from_memory(self, since: float, frames_only: bool) -> AsyncGenerator[list[Event], None]:
+        """With `frames_only`, stops at any other event: that one shows that the archive is back."""
+        async for entries in self._recent.follow(self._recent.position_at(since)):
+            for published_at, event in entries:
+                if frames_only and not isinstance(event, Frame):
+                    yield self._take()
+                    return
+                self._cursor.show(event, published_at)
+            if not entries and not frames_only:
+                self._cursor.settle()
+            yield self._take()
+
+    def _take(self) -> list[Event]:
+        run, self._cursor.ready = self._cursor.ready, []
+        return run

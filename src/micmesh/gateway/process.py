@@ -1,0 +1,118 @@
+"""A room's gateway as a process: joins the core to the radio, the archive and the live API."""
+
+import asyncio
+import gc
+import logging
+import math
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
+from random import SystemRandom
+
+from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.log import Offer
+from micmesh.devices.driver import Driver
+from micmesh.devices.protocols import Devices
+from micmesh.gateway.access import Access
+from micmesh.gateway.core import Gateway
+from micmesh.gateway.live import LiveApi
+from micmesh.gateway.monitor import Monitor
+from micmesh.gateway.recent import Recent
+from micmesh.gateway.web import http_protocol, listening
+
+_log = logging.getLogger(__name__)
+
+
+async def serve(
+    room: str,
+    key: bytes,
+    devices: Devices,
+    access: Access,
+    *,
+    archive_urls: Sequence[str],
+    archive_token: str | None = None,
+    closing_at: float | None = None,
+) -> None:
+    """Runs until it is cancelled, or another gateway takes the room over. `devices.clock` must tell Unix time."""
+
+    @asynccontextmanager
+    async def open_archive() -> AsyncIterator[RoomArchive]:
+        archive = RoomArchive(archive_urls, room, archive_token)
+        try:
+            yield archive
+        finally:
+            await archive.close()
+
+    core = Gateway(room, key, SystemRandom())
+    if closing_at is not None:
+        core.close(closing_at)
+    recent = Recent()
+    monitor = Monitor(room, core.link, recent)
+    core.observers.append(monitor.receive)
+    api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s)
+    async with http_protocol(api.routes(), access) as protocol, listening(protocol, access), open_archive() as archive:
+        gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
+        await _Host(core, devices, archive, recent, monitor).run()
+    _log.warning("another gateway has taken over", extra={"room": room})
+
+
+class _Host:
+    """Steps the core from the event loop's callbacks, with no task switch between a datagram and its frame."""
+
+    def __init__(self, core: Gateway, devices: Devices, archive: RoomArchive, recent: Recent, monitor: Monitor) -> None:
+        self._core = core
+        self._driver = Driver(core, devices)
+        self._unix_s: Callable[[], float] = devices.clock.now_s
+        self._archive = archive
+        self._recent = recent
+        self._monitor = monitor
+        self._loop = asyncio.get_running_loop()
+        self._offers = asyncio.Queue[Offer]()
+        self._stopped = self._loop.create_future()
+        self._timer: asyncio.Handle = self._loop.call_soon(self._step)
+
+    async def run(self) -> None:
+        for fileno in self._driver.filenos:
+            self._loop.add_reader(fileno, self._step)
+        archiving = asyncio.create_task(self._take_offers_to_the_archive())
+        try:
+            done, _ = await asyncio.wait([self._stopped, archiving], return_when=asyncio.FIRST_COMPLETED)
+            done.pop().result()
+        finally:
+            archiving.cancel()
+            self._timer.cancel()
+            for fileno in self._driver.filenos:
+                self._loop.remove_reader(fileno)
+
+    async def _take_offers_to_the_archive(self) -> None:
+        while True:
+            self._core.answered(await self._archive.exchange(await self._offers.get()))
+            self._step()
+
+    def _step(self) -> None:
+        self._timer.cancel()
+        if self._stopped.done():
+            return
+        try:
+            rest_s = self._driver.step()
+            self._publish()
+        except Exception as error:  # the loop would only log it, and leave a gateway that no timer wakes
+            self._stopped.set_exception(error)
+        else:
+            # uvloop rounds to the nearest millisecond, and would spin through the last half of one.
+            self._timer = self._loop.call_later(math.ceil(rest_s * 1000) / 1000, self._step)
+
+    def _publish(self) -> None:
+        core, recent = self._core, self._recent
+        outbox = core.collect()
+        if core.deposed:
+            self._stopped.set_result(None)
+            return
+        if core.caught_up and recent.opened_at is None:
+            recent.open(self._unix_s())
+        if outbox.events:
+            recent.extend(outbox.events, self._unix_s())
+            self._monitor.count(outbox.events)
+        if outbox.offer is not None:
+            self._offers.put_nowait(outbox.offer)
+        if core.finished and not recent.closed:
+            recent.close()

@@ -1,0 +1,45 @@
+"""A room as a technician needs to see it. The page, the health endpoint and the metrics are all made from this."""
+
+from msgspec import Struct, field
+
+
+class NodeStatus(Struct):
+    node: int
+    alive: bool
+    faulty: bool
+    drift_ppm: int
+    x: int  # from -100 to 100, on a map drawn from coherence alone
+    y: int
+
+
+class StreamStatus(Struct):
+    stream: str
+    nodes: tuple[int, ...]  # best first
+    head: int | None
+
+
+class Totals(Struct):
+    """Since the gateway started."""
+
+    frames: int = 0
+    degraded_frames: int = 0
+    lost_frames: int = 0
+    saved_frames: int = 0
+    dropped_clients: int = 0
+
+
+class RoomStatus(Struct, kw_only=True):
+    room: str
+    troubles: list[str]  # worst first; none if all is well
+    reachable: bool = True
+    epoch: int | None = None
+    coordinator: int | None = None
+    streams: list[StreamStatus] = []
+    nodes: list[NodeStatus] = []
+    air_kbps: int | None = None
+    delay_p50_ms: float | None = None  # these three are over the last few seconds' frames
+    delay_p99_ms: float | None = None
+    degraded_share: float | None = None
+    unsaved_s: float = 0.0  # how far saving lags behind the live streams
+    clients: int = 0
+    totals: Totals = field(default_factory=Totals)

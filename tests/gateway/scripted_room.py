@@ -1,0 +1,152 @@
+"""A room whose events follow a script, behind the real live API and front door."""
+
+import asyncio
+import socket
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, nullcontext
+from random import Random
+
+import numpy as np
+
+from micmesh.archive.jetstream import ArchiveUnreachableError
+from micmesh.archive.log import Batch
+from micmesh.dsp.units import BLOCK, SLOT_S
+from micmesh.events import End, Event, Frame, Groups, Saved, digest, to_audio
+from micmesh.gateway.access import Access
+from micmesh.gateway.door import serve_door
+from micmesh.gateway.live import LiveApi
+from micmesh.gateway.monitor import Monitor
+from micmesh.gateway.recent import Recent
+from micmesh.gateway.web import http_protocol, listening
+from micmesh.mesh.link import Link
+
+
+def tone(stream: str, seq: int) -> bytes:
+    """A pitch of its own for each stream, continuous from frame to frame; every fourth second is silent."""
+    at = np.arange(seq * BLOCK, (seq + 1) * BLOCK) / 16_000
+    return b"" if seq % 64 >= 48 else to_audio(0.05 * np.sin(2 * np.pi * (200 + 50 * (int(stream) % 20)) * at))
+
+
+class ScriptedRoom:
+    """Stands in for the core: frames are published at once, and all else only when its batch is in the archive."""
+
+    def __init__(self, name: str = "aspen", now: float = 1_700_000_000.0) -> None:
+        self.name = name
+        self.now = now
+        self.archive: list[Batch] = []
+        self.archive_is_up = True
+        self.history: list[Event] = []
+        self._next_seq: dict[str, int] = {}
+        self._epoch = 0
+        self._unstored: list[Event] = []
+        self.restart()
+
+    def restart(self) -> None:
+        """A new gateway knows only the archive, and the frames that the nodes still hold."""
+        self.recent = Recent()
+        self.monitor = Monitor(self.name, Link(1023, bytes(16), Random(0)), self.recent)
+        self.now += 0.001
+        self.recent.open(self.now)
+        self._publish([event for event in self._unstored if isinstance(event, Frame)])
+
+    def begin(self, stream: str) -> None:
+        self._next_seq[stream] = 0
+        self.regroup()
+
+    def end(self, stream: str) -> None:
+        self._note(End(self.name, stream, self._next_seq.pop(stream) - 1))
+        self.regroup()
+
+    def regroup(self) -> None:
+        self._epoch += 1
+        self._note(Groups(self.name, self._epoch, {stream: (int(stream),) for stream in self._next_seq}))
+
+    def close(self) -> None:
+        for stream in list(self._next_seq):
+            self.end(stream)
+        self.store()
+        self.recent.close()
+
+    def advance(self, slots: int = 1, *, degraded: bool = False) -> None:
+        for _ in range(slots):
+            self.now += SLOT_S
+            self._publish([self._next_frame(stream, degraded) for stream in self._next_seq])
+            if self.archive_is_up and round(self.now / SLOT_S) % 4 == 0:
+                self.store()
+
+    def store(self) -> None:
+        for frame in [event for event in self._unstored if isinstance(event, Frame)]:
+            self._note(Saved(self.name, frame.stream, frame.seq, frame.digest, (1, 2)))
+        events = sorted(self._unstored, key=lambda event: isinstance(event, End))
+        self._unstored = []
+        self.archive.append(Batch(self.now, tuple(events), b""))
+        self.now += 0.001
+        self._publish([event for event in events if not isinstance(event, Frame)])
+
+    async def batches(self, since: float | None = None) -> AsyncIterator[Batch]:
+        if not self.archive_is_up:
+            raise ArchiveUnreachableError
+        for batch in self.archive:
+            if since is None or batch.at >= since:
+                yield batch
+
+    @asynccontextmanager
+    async def serving(self, access: Access) -> AsyncIterator[None]:
+        api = LiveApi(self.name, self.recent, self.monitor, lambda: nullcontext(self), lambda: self.now)
+        async with http_protocol(api.routes(), access) as protocol, listening(protocol, access):
+            yield
+
+    def _next_frame(self, stream: str, degraded: bool) -> Frame:
+        seq, node, audio = self._next_seq[stream], int(stream), tone(stream, self._next_seq[stream])
+        self._next_seq[stream] += 1
+        mark = digest(stream, seq, self._epoch, (node,), node, degraded, audio or bytes(2 * BLOCK))
+        times = self.now - 0.18, self.now
+        frame = Frame(
+            self.name, stream, seq, self._epoch, (node,), (), node, degraded, False, BLOCK, mark, *times, audio
+        )
+        self._note(frame)
+        return frame
+
+    def _note(self, event: Event) -> None:
+        self.history.append(event)
+        self._unstored.append(event)
+
+    def _publish(self, events: list[Event]) -> None:
+        self.recent.extend(events, self.now)
+        self.monitor.count(events)
+
+
+def free_access(token: str | None = None) -> Access:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return Access(port=probe.getsockname()[1], token=token)
+
+
+@asynccontextmanager
+async def door(gateways: dict[str, str], access: Access, lab_url: str | None = None) -> AsyncIterator[None]:
+    task = asyncio.create_task(serve_door(gateways, access, lab_url=lab_url))
+    while not task.done():
+        try:
+            _, writer = await asyncio.open_connection(access.host, access.port)
+            writer.close()
+            break
+        except OSError:
+            await asyncio.sleep(0.01)
+    try:
+        yield
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
+@asynccontextmanager
+async def venue(room: ScriptedRoom, token: str | None = None) -> AsyncIterator[Access]:
+    """The room behind a front door, whose address this gives."""
+    inner, outer = free_access(token), free_access(token)
+    async with room.serving(inner), door({room.name: inner.url}, outer):
+        yield outer
+
+
+async def until_connected(room: ScriptedRoom, clients: int = 1) -> None:
+    while room.monitor.clients < clients:
+        await asyncio.sleep(0.005)
+    await asyncio.sleep(0)

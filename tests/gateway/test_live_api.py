@@ -1,0 +1,204 @@
+"""The live API over real sockets, through the front door."""
+
+import asyncio
+import logging
+import ssl
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+
+import aiohttp
+import pytest
+import uvloop
+from prometheus_client.parser import text_string_to_metric_families
+
+from micmesh.client import Client
+from micmesh.errors import InputError
+from micmesh.events import Event, Frame
+from micmesh.gateway import live
+from micmesh.gateway.access import TOO_SLOW, Access
+from tests.gateway.certificate import self_signed
+from tests.gateway.scripted_room import ScriptedRoom, door, free_access, until_connected, venue
+
+
+async def everything(url: str, room: str = "aspen", token: str | None = None) -> list[Event]:
+    return [event async for event in Client(url, token).events(room, from_start=True)]
+
+
+def frames(events: list[Event]) -> list[Frame]:
+    return [event for event in events if isinstance(event, Frame)]
+
+
+def short_meeting(name: str = "aspen") -> ScriptedRoom:
+    room = ScriptedRoom(name)
+    room.begin("1")
+    room.advance(70)
+    room.close()
+    return room
+
+
+def test_the_client_rides_out_a_gateway_restart() -> None:
+    async def story() -> None:
+        room, inner, outer = ScriptedRoom(), free_access(), free_access()
+        room.begin("1")
+        async with door({"aspen": inner.url}, outer):
+            async with room.serving(inner):
+                following = asyncio.create_task(everything(outer.url))
+                await until_connected(room)
+                room.advance(30)
+                await asyncio.sleep(0.02)
+            room.begin("2")
+            room.advance(31)
+            room.restart()
+            async with room.serving(inner):
+                room.advance(10)
+                room.close()
+                received = await following
+        assert frames(received) == frames(room.history)
+        assert sorted(map(repr, received)) == sorted(map(repr, room.history))
+
+    uvloop.run(story())
+
+
+def test_a_stuck_client_is_told_why_it_is_dropped_and_delays_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(live, "STUCK_S", 1.0)
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        for stream in "12345678":
+            room.begin(stream)
+        async with venue(room) as access, aiohttp.ClientSession() as session:
+            stuck = await session.ws_connect(f"{access.url}/v1/rooms/aspen/live")
+            following = asyncio.create_task(everything(access.url))
+            await until_connected(room, 2)
+            room.advance(600)
+            room.close()
+            assert frames(await following) == frames(room.history)
+            while not room.monitor.totals.dropped_clients:
+                await asyncio.sleep(0.05)
+            await asyncio.sleep(2.5)  # the reason must outlast the gateway's patience with the closing handshake
+            while (message := await stuck.receive()).type is not aiohttp.WSMsgType.CLOSE:
+                assert message.type in (aiohttp.WSMsgType.TEXT, aiohttp.WSMsgType.BINARY)
+            assert (message.data, "too slow" in str(message.extra)) == (TOO_SLOW, True)
+
+    uvloop.run(story())
+
+
+def test_a_frozen_gateway_is_noticed_and_holds_up_no_other_room() -> None:
+    async def story() -> None:
+        frozen = await asyncio.start_server(lambda *connection: held.append(connection), "127.0.0.1", 0)
+        room, inner, outer = short_meeting(), free_access(), free_access()
+        gateways = {"aspen": inner.url, "birch": f"http://127.0.0.1:{frozen.sockets[0].getsockname()[1]}"}
+        async with room.serving(inner), door(gateways, outer), aiohttp.ClientSession(outer.url) as session:
+            waiting = asyncio.create_task(everything(outer.url, "birch"))
+            assert len(frames(await everything(outer.url))) == 70
+            assert await Client(outer.url).rooms() == ["birch", "aspen"]
+            assert await (await session.get("/health")).json() == {"rooms": 2, "gateways_up": 1, "rooms_in_trouble": 1}
+            families = text_string_to_metric_families(await (await session.get("/metrics")).text())
+            metrics = {(s.name, s.labels["room"]): s.value for family in families for s in family.samples}
+            assert metrics["micmesh_gateway_up", "birch"] == 0
+            assert metrics["micmesh_frames_total", "aspen"] == 70
+            waiting.cancel()
+        frozen.close()
+
+    held: list[object] = []
+    uvloop.run(story())
+
+
+@pytest.mark.parametrize(
+    ("room", "token", "complaint"),
+    [("oak", "sesame", "no room 'oak'; the rooms are aspen"), ("aspen", "guess", "token"), ("aspen", None, "token")],
+)
+def test_an_unknown_room_or_a_wrong_token_is_a_clear_error(room: str, token: str | None, complaint: str) -> None:
+    async def story() -> None:
+        async with venue(short_meeting(), "sesame") as access:
+            with pytest.raises(InputError, match=complaint):
+                await everything(access.url, room, token)
+            with pytest.raises(InputError, match=complaint):
+                await Client(access.url, token).status(room)
+            assert len(frames(await everything(access.url, "aspen", "sesame"))) == 70
+
+    uvloop.run(story())
+
+
+def test_listening_beyond_loopback_needs_a_token() -> None:
+    with pytest.raises(InputError, match="needs a token"):
+        Access(host="0.0.0.0")
+
+
+@pytest.mark.parametrize("header", [{"Origin": "https://example.org"}, {"Host": "rebound.example.org"}])
+@pytest.mark.parametrize("path", ["/v1/rooms", "/v1/rooms/aspen/status"])
+def test_another_web_site_cannot_listen_through_a_browser(header: dict[str, str], path: str) -> None:
+    async def story() -> None:
+        async with venue(short_meeting()) as access, aiohttp.ClientSession(access.url) as session:
+            assert (await session.get(path, headers=header)).status == 403
+
+    uvloop.run(story())
+
+
+def test_the_front_door_speaks_tls_when_given_a_certificate(tmp_path: Path) -> None:
+    async def story() -> None:
+        pem, inner = self_signed(tmp_path / "door.pem"), free_access()
+        outer = replace(free_access(), tls_cert=pem)
+        trusting = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=pem))
+        async with (
+            short_meeting().serving(inner),
+            door({"aspen": inner.url}, outer),
+            aiohttp.ClientSession(outer.url, connector=trusting) as session,
+        ):
+            assert (await session.get("/health")).status == 200
+            socket = await session.ws_connect("/v1/rooms/aspen/live?from=")
+            assert sum([message.type is aiohttp.WSMsgType.BINARY async for message in socket]) == 70
+
+    uvloop.run(story())
+
+
+UPGRADE = (
+    b"Host: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+    b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+)
+REQUESTS = [
+    b"GET /v1/rooms/aspen/live?from=1:5,2:0&saved=1:2&epoch=1 HTTP/1.1\r\n" + UPGRADE + b"\x89\x80\0\0\0\0",
+    b"GET /v1/rooms/aspen/streams/1/pcm?token=x HTTP/1.1\r\n" + UPGRADE,
+    b"GET /v1/rooms/aspen/nodes/1/pcm HTTP/1.1\r\n" + UPGRADE,
+    b"GET /v1/rooms/aspen/status HTTP/1.1\r\nHost: localhost\r\nOrigin: http://[::1]:1\r\n\r\n",
+    b'PUT /v1/rooms/aspen/names/1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 14\r\n\r\n{"name":"Ada"}',
+    b"POST /v1/lab/faults HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n",
+    b"GET /page/index.html HTTP/1.1\r\nHost: localhost\r\nRange: bytes=0-5\r\n\r\n",
+]
+SPLINTERS = [b"%", b"%00", b"%ff", b"/../", b":", b",", b"-1", b"9" * 30, b"\r\n", b"\xff", b"[", b"A" * 40_000]
+
+
+def mangle(random: Random) -> bytes:
+    request = bytearray(random.choice(REQUESTS))
+    for _ in range(random.randrange(1, 4)):
+        at = random.randrange(random.choice([min(60, len(request)), len(request)]))
+        request[at : at + random.randrange(3)] = random.choice([*SPLINTERS, random.randbytes(random.randrange(1, 9))])
+    return bytes(request)
+
+
+async def fuzz(requests: int, seed: int) -> None:
+    async def attack(port: int, request: bytes) -> None:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(request)
+        try:
+            assert b" 500 " not in await asyncio.wait_for(reader.read(16), 0.2), request
+        except (TimeoutError, ConnectionError):
+            pass
+        finally:
+            writer.transport.abort()
+
+    random, room, inner, outer = Random(seed), ScriptedRoom(), free_access(), free_access()
+    room.begin("1")
+    async with room.serving(inner), door({"aspen": inner.url}, outer):
+        following = asyncio.create_task(everything(outer.url))
+        for _ in range(requests // 200):
+            room.advance()
+            await asyncio.gather(*(attack(port, mangle(random)) for port in [inner.port, outer.port] * 100))
+        room.close()
+        assert frames(await following) == frames(room.history)
+
+
+def test_malformed_requests_crash_nothing_and_change_no_output(caplog: pytest.LogCaptureFixture) -> None:
+    uvloop.run(fuzz(3000, seed=1))
+    assert [record.getMessage() for record in caplog.records if record.levelno >= logging.ERROR] == []

@@ -1,0 +1,169 @@
+"""A client that leaves and resumes, wherever it likes, misses nothing and is sent no frame twice."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from random import Random
+
+import pytest
+
+from micmesh.client.progress import Progress
+from micmesh.events import End, Event, Frame, Groups, Saved
+from micmesh.gateway import feed
+from micmesh.gateway.access import GONE, DropError
+from micmesh.gateway.cursor import Cursor
+from micmesh.gateway.feed import Feed
+from tests.gateway.scripted_room import ScriptedRoom
+
+
+@pytest.fixture(autouse=True)
+def no_waiting(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(feed, "_RETRY_S", 0)
+
+
+@asynccontextmanager
+async def connected(room: ScriptedRoom, query: dict[str, str] | None) -> AsyncIterator[list[Event]]:
+    received: list[Event] = []
+
+    async def follow() -> None:
+        cursor = None if query is None else Cursor.resuming(query)
+        async for run in Feed(room.recent, room, cursor, lambda: room.now).runs():
+            received.extend(run)
+
+    task = asyncio.create_task(follow())
+    await drain()
+    yield received
+    await drain()
+    if task.done():
+        task.result()
+    task.cancel()
+
+
+async def drain() -> None:
+    for _ in range(100):
+        await asyncio.sleep(0)
+
+
+def seqs(events: list[Event], stream: str) -> list[int]:
+    return [event.seq for event in events if isinstance(event, Frame) and event.stream == stream]
+
+
+def of_kind(events: list[Event], kind: type[Event]) -> list[Event]:
+    return [event for event in events if isinstance(event, kind)]
+
+
+def live_a_while(room: ScriptedRoom, random: Random, streams: list[str]) -> None:
+    for _ in range(random.randrange(1, 4)):
+        if random.random() < 0.4:
+            streams.append(str(len(room.history)))
+            room.begin(streams[-1])
+        room.advance(random.choice([6, 7, 9, 40, 1100 if random.random() < 0.1 else 13]))
+        if len(streams) > 1 and random.random() < 0.4:
+            room.end(streams.pop(random.randrange(len(streams))))
+        room.advance(random.randrange(6, 10))
+
+
+@pytest.mark.parametrize("says", ["only from", "only unended streams", "all it knows"])
+@pytest.mark.parametrize("seed", range(12))
+def test_nothing_is_missed_or_repeated_across_absences_and_restarts(seed: int, says: str) -> None:
+    async def story() -> None:
+        random, room, progress, streams = Random(seed), ScriptedRoom(), Progress(from_start=True), ["1"]
+        got: list[Event] = []
+        room.begin("1")
+        for last in [False] * 5 + [True]:
+            query = progress.query()
+            if says != "all it knows":
+                ended = {event.stream for event in got if isinstance(event, End) and says != "only from"}
+                query = {"from": ",".join(item for item in query["from"].split(",") if item.split(":")[0] not in ended)}
+            async with connected(room, query) as received:
+                for _ in range(random.randrange(3, 9)):
+                    room.advance()
+                if last:
+                    room.close()
+            kept = received if last else received[: random.randrange(len(received) + 1)]
+            got += [event for event in kept if progress.note(event)]
+            if not last:
+                live_a_while(room, random, streams)
+                if random.random() < 0.6:
+                    room.restart()
+
+        for stream in {event.stream for event in room.history if isinstance(event, Frame)}:
+            assert seqs(got, stream) == seqs(room.history, stream)
+        assert set(of_kind(got, Saved)) == set(of_kind(room.history, Saved))
+        assert sorted(map(repr, of_kind(got, End))) == sorted(map(repr, of_kind(room.history, End)))
+        epochs = [event.epoch for event in got if isinstance(event, Groups)]
+        assert sorted(set(epochs)) == list(range(1, len(of_kind(room.history, Groups)) + 1))
+        if says == "all it knows":
+            assert epochs == sorted(set(epochs))
+            assert len(of_kind(got, Saved)) == len(of_kind(room.history, Saved))
+
+    asyncio.run(story())
+
+
+def test_a_fresh_client_gets_the_groups_then_old_streams_from_now_and_young_ones_whole() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(300)
+        room.begin("2")
+        room.advance(20)
+        async with connected(room, None) as received:
+            room.begin("3")
+            room.advance(8)
+        assert received[0] == Groups("aspen", 2, {"1": (1,), "2": (2,)})
+        assert seqs(received, "1") == list(range(320, 328))
+        assert seqs(received, "2") == list(range(28))
+        assert seqs(received, "3") == list(range(8))
+        assert min(event.seq for event in received if isinstance(event, Saved) and event.stream == "1") == 320
+
+    asyncio.run(story())
+
+
+def test_frames_flow_while_the_archive_is_away_and_the_missed_saves_follow() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.archive_is_up = False
+        room.advance(4)
+        room.restart()
+        async with connected(room, {"from": "1:44"}) as received:
+            room.advance(10)
+            await drain()
+            assert seqs(received, "1") == list(range(44, 54))
+            room.archive_is_up = True
+            room.close()
+        assert [event.seq for event in received if isinstance(event, Saved)] == list(range(54))
+
+    asyncio.run(story())
+
+
+def test_a_client_can_rewind_a_stream_that_ended_under_an_earlier_gateway() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(50)
+        room.end("1")
+        room.advance(3000)
+        room.restart()
+        async with connected(room, {"from": "1:20"}) as received:
+            pass
+        assert seqs(received, "1") == list(range(20, 50))
+
+    asyncio.run(story())
+
+
+def test_resuming_at_a_deleted_frame_is_refused_rather_than_skipped() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(100)
+        room.restart()
+        room.advance()
+        del room.archive[:10]
+        with pytest.raises(DropError) as drop:
+            async with connected(room, {"from": "1:3"}):
+                pass
+        assert drop.value.code == GONE
+
+    asyncio.run(story())
