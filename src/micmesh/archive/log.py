@@ -9,9 +9,18 @@ from msgspec import Struct
 from micmesh.events import Event
 
 
+class Extent(Struct, array_like=True, frozen=True):
+    """How much of a stream is in the log."""
+
+    began_at: float  # `captured_at` of its first frame
+    frames: int
+    ended: bool
+
+
 class Batch(Struct, frozen=True):
     at: float  # Unix time; no event in the batch was published later
     events: tuple[Event, ...]  # each frame comes before its `saved`
+    streams: dict[str, Extent]  # up to and with this batch: every open stream, and the last few hundred that ended
     checkpoint: bytes  # all that the next gateway needs of this batch and those before it; readers ignore it
 
 

@@ -1,14 +1,31 @@
 """All that a room's gateway decides, with no I/O. Its clock is Unix time, and it needs no disk."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from random import Random
+from typing import Protocol
 
 from micmesh.archive.log import NoAnswer, Offer, Tip
 from micmesh.events import Event
+from micmesh.gateway.air import Air
+from micmesh.gateway.earshot import Earshot
+from micmesh.gateway.takeover import Takeover
+from micmesh.gateway.term import Term
+from micmesh.gateway.track import Senses
+from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.station import Effect, Input
+from micmesh.mesh.messages import Recalled, Topic, inbox_topic, signal_topic
+from micmesh.mesh.plan import GATEWAY_ID, Plan
+from micmesh.mesh.station import Arrival, Effect, Input, Note
+from micmesh.mesh.timekeeper import Timekeeper
+
+_RETUNE_EVERY_S = 0.5
+_WAITING_SLOTS = 2000  # of what is heard before the gateway leads
+
+
+class Listener(Protocol):
+    def receive(self, heard: Heard) -> None: ...
 
 
 @dataclass(slots=True)
@@ -19,25 +36,109 @@ class Outbox:
 
 class Gateway:
     """A `Station` with two more devices. After each step its host calls `collect`, publishes the events in order,
-    takes the offer to the archive, and hands the answer to `answered` before stepping it again."""
+    takes the offer to the archive, and hands the answer to `answered` before stepping it again.
+
+    All that it publishes follows what the archive held when it took over. It may repeat frames that its predecessor
+    published, unchanged. `saved`, `groups` and `end` are published only once they are in the archive.
+    """
 
     def __init__(self, room: str, key: bytes, random: Random) -> None:
         self.wake_at_s = -math.inf
-        self.caught_up = False
-        self.finished = False
-        self.deposed = False
-        self.observers: list[Callable[[Heard], None]] = []
-        self.link = Link(1023, key, random)
+        self.finished = False  # the sound has stopped, and every stream is ended and saved
+        self.link = link = Link(GATEWAY_ID, key, random)
+        self._room = room
+        self._random = random
+        self._senses = senses = Senses(link, Timekeeper(link, random), PlanFollower(link), Earshot(), Air())
+        self.listeners: list[Listener] = [senses.earshot, senses.time, senses.plans]
+        self._takeover = Takeover(senses)
+        self._term: Term | None = None
+        self._outbox = Outbox()
+        self._answer: Tip | NoAnswer | None = None
+        self._sound_ends_s = math.inf
+        self._plan: Plan | None = None
+        self._senders: dict[int, float] = {}  # with when a plan last named each
+        self._retune_at_s = -math.inf
 
-    def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
-        self.wake_at_s = now_s + 1
-        return self.link.flush()
+    @property
+    def caught_up(self) -> bool:
+        """Whether it leads, and so may answer clients."""
+        return self._term is not None
 
-    def collect(self) -> Outbox:
-        return Outbox()
-
-    def answered(self, answer: Tip | NoAnswer) -> None:
-        self.wake_at_s = -math.inf
+    @property
+    def deposed(self) -> bool:
+        """Another gateway has taken over. This one will do nothing more."""
+        return self._term.saver.deposed if self._term else self._takeover.deposed
 
     def close(self, at_s: float) -> None:
-        self.finished = True
+        """Says when the sound stops, best in advance. Each stream then ends with its last whole frame."""
+        self._sound_ends_s, self.wake_at_s = at_s, -math.inf
+
+    def collect(self) -> Outbox:
+        outbox, self._outbox = self._outbox, Outbox()
+        return outbox
+
+    def answered(self, answer: Tip | NoAnswer) -> None:
+        self._answer, self.wake_at_s = answer, -math.inf
+
+    def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
+        self._take_answer(now_s)
+        if self.deposed:
+            self.wake_at_s = now_s + 60
+            return self.link.flush()
+        for arrival in inputs:
+            if isinstance(arrival, Arrival) and (heard := self.link.open(arrival)):
+                self._receive(heard)
+        if self._senses.plans.newest is not self._plan or now_s >= self._retune_at_s:
+            self._retune(now_s)
+        wake_at_s = min(self._senses.time.step(now_s, leading=False), self._retune_at_s)
+        if self._term is None and self._takeover.is_complete(now_s):
+            self._lead(now_s)
+        if self._term is None:
+            wake_at_s = min(wake_at_s, self._takeover.step(now_s))
+        else:
+            wake_at_s = min(wake_at_s, self._term.step(now_s, self._sound_ends_s, self._outbox.events))
+            self.finished = now_s >= self._sound_ends_s and self._term.idle
+        writer = self._term.saver if self._term else self._takeover
+        if now_s >= writer.due_at_s():
+            self._outbox.offer = (self._term or self._takeover).offer(now_s)
+        self.wake_at_s = min(wake_at_s, writer.due_at_s())
+        return self.link.flush()
+
+    def _take_answer(self, now_s: float) -> None:
+        answer, self._answer = self._answer, None
+        if answer is not None and self._term is not None:
+            self._outbox.events += self._term.saver.answered(answer, now_s)
+        elif answer is not None:
+            self._takeover.answered(answer, now_s)
+
+    def _receive(self, heard: Heard) -> None:
+        for listener in self.listeners:
+            listener.receive(heard)
+        if self._term is not None:
+            self._term.receive(heard)
+        elif isinstance(heard.message, Recalled):
+            self._takeover.recalled(heard.sender, heard.message, heard.at_s)
+
+    def _retune(self, now_s: float) -> None:
+        """Hears every sender, and for a while those of the last plans, which may still be in force."""
+        self._plan, self._retune_at_s = self._senses.plans.newest, now_s + _RETUNE_EVERY_S
+        self._senders.update(dict.fromkeys(self._plan.senders if self._plan else (), now_s))
+        self._senders = {node: at_s for node, at_s in self._senders.items() if now_s - at_s < 3}
+        lazy = [Topic.SKETCHES, *map(signal_topic, self._senders)]
+        self.link.listen(self, lazy=lazy, urgent=[Topic.FRAMES, inbox_topic(GATEWAY_ID)])
+        earshot = self._senses.earshot
+        self._senses.air.nodes_kbps = earshot.nodes_kbps()
+        if self._term is None and len(earshot.slots) > _WAITING_SLOTS:
+            earshot.keep_only(sorted(earshot.slots)[-_WAITING_SLOTS], max(earshot.slots))
+
+    def _lead(self, now_s: float) -> None:
+        tip, checkpoint = self._takeover.tip, self._takeover.checkpoint
+        assert tip is not None
+        self._senses.earshot.know_of(checkpoint.nodes)
+        if checkpoint.plan is not None:
+            self._senses.plans.recall(checkpoint.plan)
+        adoptions = self._takeover.adoptions()
+        self._term = Term(self._room, self._senses, self._random, tip)
+        self._term.adopt(adoptions, now_s)
+        adopted = sum(len(entries) for _, entries in adoptions.values())
+        self.link.emit(Note("takeover", {"term": checkpoint.term, "streams": len(adoptions), "adopted": adopted}))

@@ -166,6 +166,79 @@ class FrameWanted(Wire, frozen=True, tag=24):
 # Choosing and keeping: tags 30 to 49.
 
 
+class Choice(Struct, array_like=True, frozen=True, gc=False):
+    """A gateway's version of one frame. Of two versions, the higher (term, ticket) stands."""
+
+    stream: Serial
+    seq: Slot
+    slot: Slot
+    epoch: Serial
+    reference: NodeId
+    nodes: tuple[NodeId, ...]  # none if the frame is lost
+    borrowed: tuple[NodeId, ...]
+    degraded: bool
+    captured_at: float  # Unix times
+    emitted_at: float
+    digest: bytes
+    coded: bytes
+    term: Serial = 0
+    ticket: Serial = 0
+
+    @property
+    def rank(self) -> tuple[int, int]:
+        return self.term, self.ticket
+
+
+class Muster(Wire, frozen=True, tag=30):
+    """Names the keepers. Every node remembers the newest, to tell the next gateway whom it must hear from."""
+
+    term: Serial
+    number: Serial
+    keepers: tuple[NodeId, ...]
+    former: tuple[NodeId, ...]  # no longer keepers, but they hold choices that the keepers may not have yet
+    release_before: float  # choices emitted before this Unix time have long been on every archive server
+
+
+class Chosen(Wire, frozen=True, tag=31):
+    """Choices, each with 0, or with the `records.mark` of audio that is left out since the keepers overheard it."""
+
+    choices: tuple[tuple[Choice, int], ...]
+
+
+class Echo(Wire, frozen=True, tag=32):
+    """A keeper holds the choice with ticket `newest - i` for each bit i of `mask`."""
+
+    term: Serial
+    newest: Serial
+    mask: Serial
+
+
+class Kept(Wire, frozen=True, tag=33):
+    """As `Echo`, but synced to disk; the mask is little-endian. It is also a keeper's sign of good health."""
+
+    term: Serial
+    newest: Serial
+    mask: bytes
+
+
+class Recall(Wire, frozen=True, tag=34):
+    """A new gateway shuts out those of lower terms, and asks for the choices that the archive lacks."""
+
+    term: Serial
+    archived: dict[Serial, Slot]  # how many frames of each stream
+    after: tuple[Serial, Slot] | None = None  # the (stream, seq) that this node's last page ended with
+    excused: tuple[NodeId, ...] = ()  # have answered already
+
+
+class Recalled(Wire, frozen=True, tag=35):
+    """One page of choices in order of (stream, seq), from a node that will follow no term below `term`."""
+
+    term: Serial
+    muster: Muster | None
+    choices: tuple[Choice, ...]
+    more: bool
+
+
 Message: TypeAlias = (
     Beacon
     | Echo
@@ -182,4 +255,10 @@ Message: TypeAlias = (
     | SignalsWanted
     | Unrecorded
     | FrameWanted
+    | Muster
+    | Chosen
+    | Echo
+    | Kept
+    | Recall
+    | Recalled
 )

@@ -1,0 +1,83 @@
+"""From a choice, as the mesh holds it, to the frame that clients and the archive get; and where a stream stands."""
+
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from micmesh import events
+from micmesh.dsp.codec import decode
+from micmesh.dsp.units import BLOCK
+from micmesh.mesh.messages import Choice
+
+WITNESSES = 2
+COPIES = 2
+_SILENCE = bytes(2 * BLOCK)
+
+
+class Position(Struct, array_like=True, frozen=True):
+    """What the next frame of a stream must follow."""
+
+    seq: int
+    slot: int
+    epoch: int
+    reference: int
+    began_at: float = 0.0  # `captured_at` of the first frame and of the last
+    reached_at: float = 0.0
+    ended: bool = False
+
+    def after(self, choice: Choice) -> "Position":
+        began_at = self.began_at or choice.captured_at
+        return Position(choice.seq + 1, choice.slot + 1, choice.epoch, choice.reference, began_at, choice.captured_at)
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    """A choice on its way: announced, echoed, published, synced, archived."""
+
+    choice: Choice
+    overheard: bool = False  # the keepers have probably heard its audio already
+    adopted: bool = False  # a predecessor may have published it, so it can never be revised
+    witnesses: set[int] = field(default_factory=set)  # the keepers that have echoed it
+    holders: set[int] = field(default_factory=set)  # those that have synced it, and are still keepers
+    recalled_from: frozenset[int] = frozenset()  # the nodes that held it for a predecessor
+    announcements: int = 0
+
+    @property
+    def is_witnessed(self) -> bool:
+        return len(self.witnesses) >= WITNESSES
+
+    @property
+    def is_kept(self) -> bool:
+        return len(self.holders) >= COPIES
+
+
+def sealed(choice: Choice) -> Choice:
+    """With its digest. Raises ValueError if its audio cannot be decoded."""
+    labels = str(choice.stream), choice.seq, choice.epoch, choice.nodes, choice.reference, choice.degraded
+    return replace(choice, digest=bytes.fromhex(events.digest(*labels, _audio(choice.coded) or _SILENCE)))
+
+
+def frame_event(room: str, choice: Choice) -> events.Frame:
+    return events.Frame(
+        room=room,
+        stream=str(choice.stream),
+        seq=choice.seq,
+        epoch=choice.epoch,
+        nodes=choice.nodes,
+        borrowed=choice.borrowed,
+        reference=choice.reference,
+        degraded=choice.degraded,
+        lost=not choice.nodes,
+        samples=BLOCK,
+        digest=choice.digest.hex(),
+        captured_at=choice.captured_at,
+        emitted_at=choice.emitted_at,
+        audio=_audio(choice.coded),
+    )
+
+
+@lru_cache(maxsize=256)
+def _audio(coded: bytes) -> bytes:
+    return events.to_audio(decode(coded)) if coded else b""

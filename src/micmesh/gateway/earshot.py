@@ -1,0 +1,68 @@
+"""What the gateway has heard from the nodes and may still need: frames, signals, and who is within reach."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from micmesh.dsp.codec import MAX_BYTES
+from micmesh.mesh.link import Heard
+from micmesh.mesh.messages import Frame, Signal, Sketches, Unrecorded
+from micmesh.mesh.plan import GATEWAY_ID
+
+_REACHABLE_S = 1.0
+_DEAF_S = 0.4
+
+
+@dataclass(slots=True)
+class SlotHeard:
+    frames: dict[int, list[tuple[Frame, float]]] = field(default_factory=dict)  # by stream, with times of arrival
+    signals: dict[int, bytes] = field(default_factory=dict)  # by node; single microphones only
+    unrecorded: set[int] = field(default_factory=set)
+
+
+class Earshot:
+    def __init__(self) -> None:
+        self.slots: defaultdict[int, SlotHeard] = defaultdict(SlotHeard)
+        self.heard_at_s: dict[int, float] = {}  # every node that is known to exist
+        self._hearing_since_s = math.inf
+        self._last_heard_at_s = -math.inf
+        self._sent_kbps: dict[int, int] = {}
+
+    def receive(self, heard: Heard) -> None:
+        if heard.sender == GATEWAY_ID:
+            return
+        if heard.at_s - self._last_heard_at_s > _DEAF_S:
+            self._hearing_since_s = heard.at_s
+        self._last_heard_at_s = self.heard_at_s[heard.sender] = max(heard.at_s, self._last_heard_at_s)
+        message = heard.message
+        if isinstance(message, Signal):
+            if not message.fused and len(message.coded) <= MAX_BYTES:
+                self.slots[message.slot].signals.setdefault(heard.sender, message.coded)
+        elif isinstance(message, Frame):
+            if message.reference in message.nodes and len(message.coded) <= MAX_BYTES:
+                self.slots[message.slot].frames.setdefault(message.stream, []).append((message, heard.at_s))
+        elif isinstance(message, Sketches):
+            self._sent_kbps[heard.sender] = message.sent_kbps
+        elif isinstance(message, Unrecorded):
+            for slot in message.slots:
+                self.slots[slot].unrecorded.add(heard.sender)
+
+    def know_of(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            self.heard_at_s.setdefault(node, -math.inf)
+
+    def reaches(self, node: int, now_s: float) -> bool:
+        return now_s - self.heard_at_s.get(node, -math.inf) < _REACHABLE_S
+
+    def hearing_for_s(self, now_s: float) -> float:
+        """How long the gateway has had ears. Only then does a node's silence say anything about that node."""
+        return now_s - self._hearing_since_s if now_s - self._last_heard_at_s < _DEAF_S else 0.0
+
+    def nodes_kbps(self) -> int:
+        """Nodes out of reach count too: they share the channel."""
+        return sum(self._sent_kbps.values())
+
+    def keep_only(self, first_slot: int, last_slot: int) -> None:
+        for slot in [slot for slot in self.slots if not first_slot <= slot <= last_slot]:
+            del self.slots[slot]

@@ -1,0 +1,59 @@
+"""A gateway's time as the one that leads: choose, announce, publish on the echoes, save."""
+
+from random import Random
+
+from micmesh.archive.log import Offer, Tip
+from micmesh.events import Event
+from micmesh.gateway.announcer import Announcer
+from micmesh.gateway.choices import Entry, Position, frame_event
+from micmesh.gateway.crew import Crew
+from micmesh.gateway.saver import Saver
+from micmesh.gateway.streams import Streams
+from micmesh.gateway.track import Senses
+from micmesh.mesh.link import Heard
+from micmesh.mesh.messages import Echo, Kept
+
+
+class Term:
+    def __init__(self, room: str, senses: Senses, random: Random, tip: Tip) -> None:
+        self._room = room
+        self._senses = senses
+        self.saver = Saver(room, tip)
+        self.number = self.saver.checkpoint.term
+        self._announcer = Announcer(senses.link, senses.air, self.number)
+        self._crew = Crew(senses, random, self.number, self._announcer.relied_on)
+        self._streams = Streams(senses, self._announcer, self.saver)
+
+    @property
+    def idle(self) -> bool:
+        return not self._streams.tracks and self.saver.idle
+
+    def adopt(self, adoptions: dict[int, tuple[Position, list[Entry]]], now_s: float) -> None:
+        for stream, (position, entries) in adoptions.items():
+            self._streams.open(stream, position, entries, now_s)
+
+    def receive(self, heard: Heard) -> None:
+        message = heard.message
+        if isinstance(message, Echo | Kept) and message.term == self.number and heard.sender in self._crew:
+            if isinstance(message, Echo):
+                self._announcer.echoed(heard.sender, message, heard.at_s)
+            else:
+                self._announcer.kept(heard.sender, message, heard.at_s)
+                self._crew.reported(heard.sender, heard.at_s)
+
+    def step(self, now_s: float, sound_ends_s: float, events: list[Event]) -> float:
+        for track in self._streams.tracks.values():
+            for entry in track.publishable(now_s):
+                events.append(frame_event(self._room, entry.choice))
+                self.saver.add(entry)
+        if now_s >= self._crew.review_at_s:
+            if gone := self._crew.review(now_s):
+                self._announcer.lose_copies(gone, self.saver.unsaved(), now_s)
+            self._crew.call(now_s, self.saver.release_before)
+        # Live announcements go before fetches can take the air, and fresh choices go in this same step.
+        self._announcer.step(now_s)
+        wake_at_s = self._streams.step(now_s, sound_ends_s)
+        return min(wake_at_s, self._announcer.step(now_s), self._crew.review_at_s)
+
+    def offer(self, now_s: float) -> Offer:
+        return self.saver.offer(now_s, self._crew.muster, tuple(self._senses.earshot.heard_at_s))

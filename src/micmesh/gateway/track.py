@@ -1,0 +1,210 @@
+"""Chooses the frames of one stream, in order: the head's if it comes in time, or else one node's signal."""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from micmesh.dsp.units import SLOT_S
+from micmesh.gateway.air import Air
+from micmesh.gateway.announcer import EMIT_BY_S, Announcer
+from micmesh.gateway.choices import Entry, Position, sealed
+from micmesh.gateway.earshot import Earshot
+from micmesh.gateway.fetcher import Fetcher
+from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.link import Link
+from micmesh.mesh.messages import Choice, Frame, FrameWanted, inbox_topic
+from micmesh.mesh.plan import Group
+from micmesh.mesh.timekeeper import Timekeeper
+
+WINDOW = 32  # at most this many of a stream's choices are announced and not yet published
+NODES_FORGET_S = 125.0
+# Each age is counted from the capture of a slot's first sample.
+_FALL_BACK_AGES_S = (0.2, 0.234)
+_LATEST_ASK_AGE_S = 0.205
+_LIVE_AGE_S = 0.3
+_ASK_EVERY_S = 0.008
+_USUAL_SHARE = 0.93  # a frame is overdue once this share of frames would have come
+_GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
+_FETCH_AHEAD = 24
+_BREAK_S = 0.25
+
+
+@dataclass(frozen=True, slots=True)
+class Senses:
+    link: Link
+    time: Timekeeper
+    plans: PlanFollower
+    earshot: Earshot
+    air: Air
+
+
+class Track:
+    def __init__(self, stream: int, position: Position, senses: Senses, announcer: Announcer) -> None:
+        self.stream = stream
+        self.published = position
+        self.stop_slot: float = math.inf
+        self.group: Group | None = None  # the newest that had any nodes
+        self._senses = senses
+        self._announcer = announcer
+        self._fetcher = Fetcher(senses.link, senses.earshot, senses.air)
+        self._pending: deque[Entry] = deque()
+        self._next = position
+        self._familiar = [position.reference]  # nodes that have served this stream, the latest first
+        self._grace_until_slot = position.slot + _GRACE_SLOTS
+        self._usual_age_s = 0.19
+        self._ask_at_s = -math.inf
+        self._fallbacks_in_a_row = 0
+
+    @property
+    def done(self) -> bool:
+        return not self._pending and self._next.slot >= self.stop_slot
+
+    def adopt(self, entry: Entry, now_s: float) -> None:
+        self._pending.append(entry)
+        self._next = self._next.after(entry.choice)
+        self._announcer.announce(entry, now_s)
+
+    def regroup(self, group: Group) -> None:
+        if group.nodes:
+            self.group = group
+            self._familiar = list(dict.fromkeys([*group.nodes, *self._familiar]))[:8]
+
+    def publishable(self, now_s: float) -> list[Entry]:
+        """Choices that enough keepers have echoed. One that has missed its deadline meanwhile is taken back."""
+        ready = []
+        while self._pending:
+            entry = self._pending[0]
+            if now_s > _deadline_s(entry):
+                while self._pending:
+                    self._announcer.withdraw(self._pending.pop())
+                self._next = self.published
+            elif entry.is_witnessed:
+                if not entry.adopted:
+                    entry.choice = replace(entry.choice, emitted_at=now_s)
+                self.published = self.published.after(entry.choice)
+                ready.append(self._pending.popleft())
+            else:
+                break
+        return ready
+
+    def step(self, now_s: float, sound_ends_s: float) -> float:
+        wake_at_s = now_s
+        while wake_at_s <= now_s:
+            if len(self._pending) >= WINDOW or self._next.slot >= self.stop_slot:
+                wake_at_s = math.inf
+                break
+            captured_at = self._senses.time.local_s(self._next.slot * SLOT_S)
+            # A slot is finished only with the next, and room time breaks only if every node has started afresh.
+            broken = self._next.seq > 0 and abs(captured_at - self._next.reached_at - SLOT_S) > _BREAK_S
+            if broken or captured_at + 2.25 * SLOT_S > sound_ends_s:
+                self.stop_slot = self._next.slot
+            else:
+                wake_at_s = self._choose(captured_at, now_s)
+        return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4) if self._pending else wake_at_s
+
+    def _choose(self, captured_at: float, now_s: float) -> float:
+        """Returns `now_s` if it got on, or else when to try again."""
+        slot, age_s = self._next.slot, now_s - captured_at
+        earliest_s, latest_s = _FALL_BACK_AGES_S
+        fall_back_at_s = captured_at + min(max(EMIT_BY_S - self._senses.air.patience_s, earliest_s), latest_s)
+        last_chance = now_s >= fall_back_at_s
+        if age_s < latest_s + _ASK_EVERY_S / 2 and self._take_frame(captured_at, now_s, last_chance):
+            return now_s
+        if not last_chance:
+            return min(self._ask_again(captured_at, now_s), fall_back_at_s)
+        if self._next.seq == 0 and age_s < _LIVE_AGE_S and slot < self._grace_until_slot:
+            self._next = self.published = replace(self._next, slot=slot + 1)
+            return now_s
+        return self._fall_back(captured_at, now_s)
+
+    def _take_frame(self, captured_at: float, now_s: float, last_chance: bool) -> bool:
+        versions = self._senses.earshot.slots[self._next.slot].frames.get(self.stream, [])
+        newest = self._senses.plans.newest
+        for frame, arrived_at_s in versions:
+            # Taking a rival plan's frame would shut out the head of the plan that most nodes follow.
+            familiar = newest is not None and frame.epoch <= max(newest.epoch, self._next.epoch)
+            if self._follows_on(frame) and (familiar or last_chance):
+                labels = frame.epoch, frame.reference, frame.nodes, frame.borrowed
+                if self._push(self._choice(*labels, False, captured_at, now_s, frame.coded), True, now_s):
+                    later = arrived_at_s - captured_at > self._usual_age_s
+                    self._usual_age_s += 0.002 * (_USUAL_SHARE if later else _USUAL_SHARE - 1)
+                    self._fallbacks_in_a_row = 0
+                    return True
+        return False
+
+    def _follows_on(self, frame: Frame) -> bool:
+        """The epoch rule: nothing takes a stream back."""
+        return frame.epoch >= self._next.epoch
+
+    def _ask_again(self, captured_at: float, now_s: float) -> float:
+        ask_at_s = max(self._ask_at_s, captured_at + min(self._usual_age_s + 0.002, _LATEST_ASK_AGE_S))
+        if now_s < ask_at_s:
+            return ask_at_s
+        slot, group = self._next.slot, self._group_in_force()
+        if group is not None and group.head is not None:
+            self._senses.link.send(inbox_topic(group.head), FrameWanted(self.stream, slot))
+        if group is not None and self._senses.earshot.slots[slot].signals.keys().isdisjoint(group.nodes):
+            reachable = [node for node in group.nodes if self._senses.earshot.reaches(node, now_s)]
+            for node in reachable[:1]:
+                self._fetcher.ask_now(slot, node)
+        # Asking hard gets through a spell of loss, but only adds to the trouble of a dead head or a full channel.
+        self._ask_at_s = now_s + (_ASK_EVERY_S if self._fallbacks_in_a_row < 3 else SLOT_S / 2)
+        return self._ask_at_s
+
+    def _fall_back(self, captured_at: float, now_s: float) -> float:
+        slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
+        preferred = list(dict.fromkeys([*(group.nodes if group else ()), *self._familiar]))
+        if age_s < _LIVE_AGE_S:
+            node = self._fetcher.best_heard(slot, preferred)
+        else:
+            node = self._fetcher.best_to_be_had(slot, preferred, now_s)
+        heard = self._senses.earshot.slots[slot]
+        if node is not None:
+            choice = self._choice(self._next.epoch, node, (node,), (), True, captured_at, now_s, heard.signals[node])
+            if self._push(choice, self._fetcher.was_fetched(slot, node), now_s):
+                self._fallbacks_in_a_row += 1
+            else:
+                del heard.signals[node]
+            return now_s
+        if self._fetcher.nobody_recorded(slot) or (age_s > NODES_FORGET_S and heard.unrecorded):
+            lost = self._choice(self._next.epoch, self._next.reference, (), (), True, captured_at, now_s, b"")
+            self._push(lost, False, now_s)
+            return now_s
+        overdue = min(max(int((age_s - _FALL_BACK_AGES_S[0]) / SLOT_S), 0) + 1, _FETCH_AHEAD, self.stop_slot - slot)
+        senders = plan.senders if (plan := self._senses.plans.newest) else frozenset()
+        again_at_s = self._fetcher.fetch(range(slot, slot + int(overdue)), preferred, senders, now_s)
+        return min(max(again_at_s, now_s + 0.002), now_s + SLOT_S)
+
+    def _group_in_force(self) -> Group | None:
+        plan = self._senses.plans.at(self._next.slot)
+        return next((group for group in plan.groups if group.stream == self.stream), self.group) if plan else self.group
+
+    def _choice(
+        self,
+        epoch: int,
+        reference: int,
+        nodes: tuple[int, ...],
+        borrowed: tuple[int, ...],
+        degraded: bool,
+        captured_at: float,
+        now_s: float,
+        coded: bytes,
+    ) -> Choice:
+        place = self.stream, self._next.seq, self._next.slot
+        return Choice(*place, epoch, reference, nodes, borrowed, degraded, captured_at, now_s, b"", coded)
+
+    def _push(self, choice: Choice, overheard: bool, now_s: float) -> bool:
+        try:
+            entry = Entry(sealed(choice), overheard)
+        except ValueError:
+            return False
+        self._fetcher.forget(choice.slot)
+        self._ask_at_s = -math.inf
+        self.adopt(entry, now_s)
+        return True
+
+
+def _deadline_s(entry: Entry) -> float:
+    return math.inf if entry.adopted or entry.choice.degraded else entry.choice.captured_at + EMIT_BY_S

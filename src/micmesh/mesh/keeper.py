@@ -1,0 +1,164 @@
+"""A node's part in saving. While the gateway names it a keeper, it echoes the gateway's choices and syncs them.
+
+Named or not, it follows only the highest term that it has heard of, and tells a new gateway all that it holds.
+"""
+
+import bisect
+import math
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from micmesh.mesh import records
+from micmesh.mesh.link import Heard, Link
+from micmesh.mesh.messages import (
+    Choice,
+    Chosen,
+    Echo,
+    Frame,
+    Kept,
+    Muster,
+    Recall,
+    Recalled,
+    Signal,
+    Topic,
+    inbox_topic,
+)
+from micmesh.mesh.plan import GATEWAY_ID
+from micmesh.mesh.shelf import Shelf
+from micmesh.mesh.station import Synced
+
+MUSTER_EVERY_S = 0.5
+REPORT_EVERY_S = 0.2
+_QUARANTINE_S = 2.4 * MUSTER_EVERY_S  # after a boot: its disk may have forgotten a term, so it listens first
+_LAPSE_S = 6 * MUSTER_EVERY_S
+_OVERHEARD = 256
+_PAGE_BYTES = 1200
+_TO_GATEWAY = inbox_topic(GATEWAY_ID)
+
+
+class _Tickets:
+    """Which of the last `span` tickets are held. Each answer repeats them all, so a lost answer costs little."""
+
+    def __init__(self, span: int) -> None:
+        self.newest = 0
+        self.mask = 0
+        self._span = span
+
+    def add(self, ticket: int) -> None:
+        if ticket > self.newest:
+            self.mask = (self.mask << min(ticket - self.newest, self._span)) % (1 << self._span)
+            self.newest = ticket
+        if self.newest - ticket < self._span:
+            self.mask |= 1 << (self.newest - ticket)
+
+
+class Keeper:
+    def __init__(self, link: Link, files: Mapping[str, bytes]) -> None:
+        self._link = link
+        self._shelf = Shelf(link, files)
+        self._enter(self._shelf.highest_term)
+        self._muster: Muster | None = None
+        self._overheard: dict[int, bytes] = {}
+        self._booted_at_s = math.inf
+        self._named_until_s = -math.inf
+        self._report_at_s = -math.inf
+        self._echo_owed = False
+        self._wish: tuple[bool, bool] | None = None
+        self._listen(named=False)
+
+    def receive(self, heard: Heard) -> None:
+        message = heard.message
+        if isinstance(message, Frame | Signal):
+            if message.coded and heard.at_s < self._named_until_s:
+                self._overhear(message.coded)
+        elif heard.sender == GATEWAY_ID:
+            if isinstance(message, Chosen):
+                self._keep(message, heard.at_s)
+            elif isinstance(message, Muster) and self._follows(message.term):
+                self._obey(message, heard.at_s)
+            elif isinstance(message, Recall):
+                self._answer(message)
+
+    def synced(self, result: Synced) -> None:
+        for choice in self._shelf.synced(result):
+            if choice.term == self._term:
+                self._on_disk.add(choice.ticket)
+                self._report_at_s = -math.inf
+
+    def step(self, now_s: float) -> float:
+        self._booted_at_s = min(self._booted_at_s, now_s)
+        if self._echo_owed:
+            self._echo_owed = False
+            self._link.send(_TO_GATEWAY, Echo(self._term, self._held.newest, self._held.mask))
+        wake_at_s = self._shelf.step(now_s)
+        named = now_s < self._named_until_s
+        self._listen(named)
+        if not named:
+            return wake_at_s
+        if now_s >= self._report_at_s:
+            self._report_at_s = now_s + REPORT_EVERY_S
+            if self._shelf.is_sound(now_s):  # otherwise its silence has it replaced
+                mask = self._on_disk.mask.to_bytes(16, "little")
+                self._link.send(_TO_GATEWAY, Kept(self._term, self._on_disk.newest, mask))
+        return min(wake_at_s, self._report_at_s)
+
+    def _follows(self, term: int) -> bool:
+        """The fence: a gateway that has been succeeded gets no echo, and so can tell its clients nothing more."""
+        if term > self._term:
+            self._enter(term)
+        return term == self._term
+
+    def _enter(self, term: int) -> None:
+        self._term = term
+        self._held, self._on_disk = _Tickets(32), _Tickets(128)
+        self._recalled: list[Choice] | None = None
+
+    def _obey(self, muster: Muster, at_s: float) -> None:
+        if self._muster is not None and (muster.term, muster.number) < (self._muster.term, self._muster.number):
+            return
+        self._muster, self._recalled = muster, None
+        named = self._link.me in muster.keepers and at_s - self._booted_at_s > _QUARANTINE_S
+        self._named_until_s = at_s + _LAPSE_S if named else -math.inf
+        if not named:
+            self._overheard.clear()
+        self._shelf.release(muster.release_before)
+
+    def _overhear(self, coded: bytes) -> None:
+        self._overheard[records.mark(coded)] = coded
+        if len(self._overheard) > _OVERHEARD:
+            del self._overheard[next(iter(self._overheard))]
+
+    def _keep(self, chosen: Chosen, at_s: float) -> None:
+        for choice, mark in chosen.choices:
+            coded = self._overheard.get(mark) if mark else choice.coded
+            if coded is None or at_s >= self._named_until_s or not self._follows(choice.term):
+                continue
+            if self._shelf.put(replace(choice, coded=coded)):
+                self._held.add(choice.ticket)
+                self._echo_owed = True
+
+    def _answer(self, recall: Recall) -> None:
+        if not self._follows(recall.term):
+            self._link.send(_TO_GATEWAY, Recalled(self._term, None, (), more=False))
+            return
+        if self._link.me in recall.excused:
+            return
+        if self._recalled is None:
+            self._recalled = self._shelf.beyond(recall.archived)
+        held = self._recalled
+        start = stop = bisect.bisect(held, recall.after, key=lambda c: (c.stream, c.seq)) if recall.after else 0
+        room = _PAGE_BYTES
+        while stop < len(held) and ((room := room - records.size_on_air(held[stop])) >= 0 or stop == start):
+            stop += 1
+        muster = self._muster if room >= 0 or stop - start > 1 else None  # the largest choice fills a datagram alone
+        self._link.send(_TO_GATEWAY, Recalled(self._term, muster, tuple(held[start:stop]), stop < len(held)))
+
+    def _listen(self, named: bool) -> None:
+        wish = (named, bool(self._recalled))
+        if wish != self._wish:
+            self._wish = wish
+            # What nodes send to the gateway's inbox includes the audio that it fetches, and will choose.
+            lazy = [Topic.HEARTBEATS, *([Topic.FRAMES, _TO_GATEWAY] if named else [])]
+            urgent = [Topic.NEWS, *[Topic.CHOICES] * named, *[inbox_topic(self._link.me)] * bool(self._recalled)]
+            self._link.listen(self, lazy=lazy, urgent=urgent)
