@@ -12,7 +12,7 @@ from micmesh.gateway.air import Air
 from micmesh.gateway.choices import Entry
 from micmesh.mesh import records
 from micmesh.mesh.link import Link
-from micmesh.mesh.messages import Choice, Chosen, Echo, Kept, Topic
+from micmesh.mesh.messages import Choice, Chosen, Held, Kept, Topic
 
 EMIT_BY_S = 0.246  # after capture; the rest of 250 ms is for reaching the client
 _SILENCE_WAITS_S = 0.015  # for an audible frame to share a datagram with
@@ -49,7 +49,7 @@ class Announcer:
         """The nodes that hold choices of which the keepers may lack copies."""
         return {node for entry in (*self._unechoed, *self._unsynced) for node in entry.witnesses | entry.recalled_from}
 
-    def echoed(self, keeper: int, echo: Echo, at_s: float) -> None:
+    def echoed(self, keeper: int, echo: Held, at_s: float) -> None:
         for entry, sent_at_s in self._news(keeper, echo, echo.mask):
             entry.witnesses.add(keeper)
             if entry in self._unechoed and entry.is_witnessed:
@@ -98,7 +98,9 @@ class Announcer:
         for entry, at_s in self._unechoed.items():
             if at_s <= now_s or not entry.announcements:
                 if self._is_urgent(entry, now_s):
-                    self._unechoed[entry] = now_s + (max(_RETRY_S, patience_s / 3) if entry.announcements else patience_s)
+                    self._unechoed[entry] = now_s + (
+                        max(_RETRY_S, patience_s / 3) if entry.announcements else patience_s
+                    )
                     yield self._ticketed(entry, now_s)
                 elif now_s >= self._air.free_at_s:
                     self._unechoed[entry] = now_s + min(patience_s * 2 ** min(entry.announcements + 1, 5), 0.4)
@@ -132,7 +134,7 @@ class Announcer:
         if size:
             self._link.send(Topic.CHOICES, Chosen(tuple(announced[start:])))
 
-    def _news(self, keeper: int, answer: Echo | Kept, mask: int) -> Iterator[tuple[Entry, float]]:
+    def _news(self, keeper: int, answer: Held | Kept, mask: int) -> Iterator[tuple[Entry, float]]:
         """The announcements that an answer names, except those that this keeper's last answer named too."""
         last_newest, last_mask = self._seen.get((type(answer), keeper), (0, 0))
         self._seen[type(answer), keeper] = answer.newest, mask

@@ -24,7 +24,7 @@ _RETUNE_EVERY_S = 0.5
 _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
 
 
-class Listener(Protocol):
+class Observer(Protocol):
     def receive(self, heard: Heard) -> None: ...
 
 
@@ -49,7 +49,7 @@ class Gateway:
         self._room = room
         self._random = random
         self._senses = senses = Senses(link, Timekeeper(link, random), PlanFollower(link), Earshot(), Air())
-        self.listeners: list[Listener] = [senses.earshot, senses.time, senses.plans]
+        self.observers: list[Observer] = [senses.earshot, senses.time, senses.plans]
         self._takeover = Takeover(senses)
         self._term: Term | None = None
         self._outbox = Outbox()
@@ -112,8 +112,8 @@ class Gateway:
             self._takeover.answered(answer, now_s)
 
     def _receive(self, heard: Heard) -> None:
-        for listener in self.listeners:
-            listener.receive(heard)
+        for observer in self.observers:
+            observer.receive(heard)
         if self._term is not None:
             self._term.receive(heard)
         elif isinstance(heard.message, Recalled):

@@ -32,6 +32,20 @@ class Takeover:
         self._offer_at_s = -math.inf
         self._start_recall()
 
+    def _start_recall(self) -> None:
+        newest_last = sorted(
+            self.checkpoint.positions.items(), key=lambda item: (not item[1].ended, item[1].reached_at)
+        )
+        archived = {stream: position.seq for stream, position in newest_last[-_STREAMS_NAMED:]}
+        self._recall = Recall(self.checkpoint.term, archived)
+        self._muster = self.checkpoint.muster
+        self._standing: dict[tuple[int, int], Choice] = {}
+        self._held_by: defaultdict[tuple[int, int], set[int]] = defaultdict(set)
+        self._finished: set[int] = set()
+        self._paging: dict[int, tuple[tuple[int, int], float]] = {}  # by node: its last page's end, and when to ask
+        self._round_at_s = -math.inf
+        self._answering_since_s = math.inf
+
     def due_at_s(self) -> float:
         return self._offer_at_s if self.tip is None else math.inf
 
@@ -42,7 +56,9 @@ class Takeover:
         last = Checkpoint.at(self._seen)
         # With the time in it, a term is not used twice even if the archive has lost the last.
         term = max(last.term + 1, self._above_term + 1, int(now_s))
-        return Offer(replace(last, term=term, writer=self._senses.link.boot, number=0).batch(now_s), self._seen.position)
+        return Offer(
+            replace(last, term=term, writer=self._senses.link.boot, number=0).batch(now_s), self._seen.position
+        )
 
     def answered(self, answer: Tip | NoAnswer, now_s: float) -> None:
         if isinstance(answer, NoAnswer):
@@ -119,18 +135,6 @@ class Takeover:
                 entries = [Entry(c, adopted=True, recalled_from=by) for c, by in zip(run, held_by, strict=True)]
                 adoptions[stream] = position, entries
         return adoptions
-
-    def _start_recall(self) -> None:
-        newest_last = sorted(self.checkpoint.positions.items(), key=lambda item: (not item[1].ended, item[1].reached_at))
-        archived = {stream: position.seq for stream, position in newest_last[-_STREAMS_NAMED:]}
-        self._recall = Recall(self.checkpoint.term, archived)
-        self._muster = self.checkpoint.muster
-        self._standing: dict[tuple[int, int], Choice] = {}
-        self._held_by: defaultdict[tuple[int, int], set[int]] = defaultdict(set)
-        self._finished: set[int] = set()
-        self._paging: dict[int, tuple[tuple[int, int], float]] = {}  # by node: its last page's end, and when to ask
-        self._round_at_s = -math.inf
-        self._answering_since_s = math.inf
 
 
 def _recency(muster: Muster | None) -> tuple[int, int]:

@@ -11,7 +11,7 @@ from micmesh.gateway.saver import Saver
 from micmesh.gateway.streams import Streams
 from micmesh.gateway.track import Senses
 from micmesh.mesh.link import Heard
-from micmesh.mesh.messages import Echo, Kept
+from micmesh.mesh.messages import Held, Kept
 
 
 class Term:
@@ -34,8 +34,8 @@ class Term:
 
     def receive(self, heard: Heard) -> None:
         message = heard.message
-        if isinstance(message, Echo | Kept) and message.term == self.number and heard.sender in self._crew:
-            if isinstance(message, Echo):
+        if isinstance(message, Held | Kept) and message.term == self.number and heard.sender in self._crew:
+            if isinstance(message, Held):
                 self._announcer.echoed(heard.sender, message, heard.at_s)
             else:
                 self._announcer.kept(heard.sender, message, heard.at_s)

@@ -14,8 +14,8 @@ from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import (
     Choice,
     Chosen,
-    Echo,
     Frame,
+    Held,
     Kept,
     Muster,
     Recall,
@@ -90,7 +90,7 @@ class Keeper:
         self._booted_at_s = min(self._booted_at_s, now_s)
         if self._echo_owed:
             self._echo_owed = False
-            self._link.send(_TO_GATEWAY, Echo(self._term, self._held.newest, self._held.mask))
+            self._link.send(_TO_GATEWAY, Held(self._term, self._held.newest, self._held.mask))
         wake_at_s = self._shelf.step(now_s)
         named = now_s < self._named_until_s
         self._listen(named)

@@ -205,8 +205,8 @@ class Chosen(Wire, frozen=True, tag=31):
     choices: tuple[tuple[Choice, int], ...]
 
 
-class Echo(Wire, frozen=True, tag=32):
-    """A keeper holds the choice with ticket `newest - i` for each bit i of `mask`."""
+class Held(Wire, frozen=True, tag=32):
+    """A keeper's echo: it holds the choice with ticket `newest - i` for each bit i of `mask`."""
 
     term: Serial
     newest: Serial
@@ -214,7 +214,7 @@ class Echo(Wire, frozen=True, tag=32):
 
 
 class Kept(Wire, frozen=True, tag=33):
-    """As `Echo`, but synced to disk; the mask is little-endian. It is also a keeper's sign of good health."""
+    """As `Held`, but synced to disk; the mask is little-endian. It is also a keeper's sign of good health."""
 
     term: Serial
     newest: Serial
@@ -257,7 +257,7 @@ Message: TypeAlias = (
     | FrameWanted
     | Muster
     | Chosen
-    | Echo
+    | Held
     | Kept
     | Recall
     | Recalled
