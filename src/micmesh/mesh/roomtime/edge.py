@@ -9,12 +9,13 @@ beacons that queued need be known, and while every beacon queues the line simply
 
 import math
 
-_BLUR_S = 22e-6
+_LEAST_BLUR_S = 20e-6
+_BLUR_GAIN = 0.05
+_MEAN_OVERSHOOT = 0.7  # of the beacons above the edge, in standard deviations
 _WANDER = 0.004e-12  # the variance that drift gains in a second
 _FIRST_DRIFT_DOUBT = 100e-6
-_SEARCH_DOUBT_S = 1e-3
-_SETTLED_DOUBT_S = 60e-6
-_WINDOW_S = 400e-6
+_SEARCH_DOUBT_S = 3e-3
+_WINDOW_BLURS = 20.0
 _WINDOW_DOUBTS = 5.0
 _SURPRISE = 5.0  # standard deviations above the edge that show it to have moved
 _LONGEST_PATIENCE_S = 15.0
@@ -29,7 +30,9 @@ class Edge:
         self._lead_variance = _SEARCH_DOUBT_S**2
         self._covariance = 0.0
         self._drift_variance = _FIRST_DRIFT_DOUBT**2
+        self._blur_s = _LEAST_BLUR_S
         self._misses = 0
+        self._surprises = 0.0
 
     def lead_s(self, at_s: float) -> float:
         return self._lead_s + self.drift * (at_s - self._at_s)
@@ -49,17 +52,23 @@ class Edge:
 
     def add(self, at_s: float, lead_s: float) -> None:
         under_s = self.lead_s(at_s) - lead_s
-        window_s = max(_WINDOW_S, _WINDOW_DOUBTS * self.lead_doubt_s)
+        window_s = max(_WINDOW_BLURS * self._blur_s, _WINDOW_DOUBTS * self.lead_doubt_s)
         if under_s > window_s:
             self._misses += 1
             if self._misses > 200 and at_s - self._touched_s > min(self._touched_s - self._born_s, _LONGEST_PATIENCE_S):
                 self._search_from(at_s, lead_s)
             return
         self._advance(at_s)
-        spread_s = math.sqrt(self._lead_variance + _BLUR_S**2)
+        spread_s = math.sqrt(self._lead_variance + self._blur_s**2)
+        if under_s < 0:
+            overshoot = min(-under_s / spread_s, _SURPRISE)
+            self._blur_s = max(_LEAST_BLUR_S, self._blur_s * (1 + _BLUR_GAIN * (overshoot - _MEAN_OVERSHOOT)))
         if under_s < -_SURPRISE * spread_s:
-            self._search_from(at_s, lead_s)
+            self._surprises += 1
+            if self._surprises > 2 or self.lead_doubt_s > self._blur_s:
+                self._search_from(at_s, lead_s)
             return
+        self._surprises *= 0.95
         # The likelihood is exp(-under / window) times the normal distribution function of under / blur.
         height = (under_s - self._lead_variance / window_s) / spread_s
         hazard = math.sqrt(2 / math.pi) * math.exp(-(height**2) / 2) / math.erfc(-height / math.sqrt(2))

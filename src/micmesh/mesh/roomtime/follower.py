@@ -13,14 +13,14 @@ _READY_AFTER_S = 0.4
 _READY_UNHEARD_AFTER_S = 1.5  # a source that hears no echo never learns the delay
 _YOUNG_FOR_S = 2.0
 _SURE_DRIFT = 0.45e-6
-_FASTEST_SLEW = 250e-6
+_FASTEST_SLEW = 2000e-6
 _SLEW_SHARE = 0.5  # an error is slewed away over this share of the time for which beacons have been heard
 _SLEW_SPAN_S = (0.5, 30.0)
 _COAST_S = 8.0
 _HANDOVER_DOUBT_S = 100e-6
 _HANDOVER_DRIFT_DOUBT = 0.3e-6
 _AUDIT_S = 3.0
-_AUDIT_SLACK_S = 0.7e-3
+_AUDIT_SLACK_S = 2e-3
 _AUDITS_TO_FAIL = 3
 
 
@@ -90,7 +90,7 @@ class Follower:
                 room_s = now_s + lead_s + self.edge.drift * (now_s - at_s)
                 self._link.send(inbox_topic(self.claim.station), Echo(room_s, self.edge.drift_doubt > _SURE_DRIFT))
             self._quickest = None
-            self._echo_due_s = now_s + (0.4 if self.delay_s is None else 2.0) * self._random.uniform(0.5, 1.5)
+            self._echo_due_s = now_s + (0.4 if now_s - self._born_s < _YOUNG_FOR_S else 2.0) * self._random.uniform(0.5, 1.5)
         return self._echo_due_s
 
     def _audit(self) -> None:
