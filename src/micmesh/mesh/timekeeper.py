@@ -130,7 +130,7 @@ class Timekeeper:
                 return min(follower.echo(now_s), now_s + SLOT_S)
             room_s = follower.room_s(now_s)
             if not self.locked or abs(room_s - self.room_s(now_s)) > _LONGEST_SLEW_S:
-                self._set(now_s, room_s, follower.edge.drift)
+                self._set(now_s, room_s, follower.edge.drift(now_s))
             self._starting_over = False
         if self._should_stand_in(now_s, follower):
             self._stand_in(now_s, follower)
@@ -147,6 +147,6 @@ class Timekeeper:
 
     def _stand_in(self, now_s: float, follower: Follower) -> None:
         doubt_ppb = min(math.floor(math.hypot(follower.claim.doubt_ppb, follower.edge.drift_doubt * 1e9)) + 1, 10**9)
-        self._clock.steer(now_s, follower.edge.drift, 0.0)
+        self._clock.steer(now_s, follower.edge.drift(now_s), 0.0)
         claim = Claim(doubt_ppb, self._link.me, follower.claim.founding)
         self._source = Source(self._link, claim, follower.delay_s, now_s)

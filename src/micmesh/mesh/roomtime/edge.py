@@ -9,89 +9,92 @@ beacons that queued need be known, and while every beacon queues the line simply
 
 import math
 
+import numpy as np
+
 _LEAST_BLUR_S = 20e-6
 _BLUR_GAIN = 0.05
 _MEAN_OVERSHOOT = 0.7  # of the beacons above the edge, in standard deviations
-_WANDER = 0.004e-12  # the variance that drift gains in a second
+_FIRST_TREND_DOUBT = 0.025e-6  # drift itself changes, as a crystal warms and cools: by about this much a second
+_WANDER = 2e-17  # the variance that this trend gains in a second
 _FIRST_DRIFT_DOUBT = 100e-6
 _SEARCH_DOUBT_S = 3e-3
-_WINDOW_BLURS = 20.0
-_WINDOW_DOUBTS = 5.0
+_WINDOW_BLURS = 40.0
+_WINDOW_DOUBTS = 8.0
 _SURPRISE = 5.0  # standard deviations above the edge that show it to have moved
 _LONGEST_PATIENCE_S = 15.0
 
 
 class Edge:
     def __init__(self, at_s: float, lead_s: float) -> None:
-        self.drift = 0.0
         self.moved_at_s = -math.inf  # when the edge last jumped, as it does when the radio's delay changes
-        self._born_s = self._at_s = self._touched_s = at_s
-        self._lead_s = lead_s
-        self._lead_variance = _SEARCH_DOUBT_S**2
-        self._covariance = 0.0
-        self._drift_variance = _FIRST_DRIFT_DOUBT**2
+        self._born_s = self._at_s = at_s
+        self._lead_s, self._drift, self._trend = lead_s, 0.0, 0.0
+        self._covariance = np.diag([_SEARCH_DOUBT_S, _FIRST_DRIFT_DOUBT, _FIRST_TREND_DOUBT]) ** 2
+        self._lead_doubt_s = _SEARCH_DOUBT_S
         self._blur_s = _LEAST_BLUR_S
         self._misses = 0
         self._surprises = 0.0
 
     def lead_s(self, at_s: float) -> float:
-        return self._lead_s + self.drift * (at_s - self._at_s)
+        span_s = at_s - self._at_s
+        return self._lead_s + span_s * (self._drift + span_s * self._trend / 2)
 
-    @property
-    def lead_doubt_s(self) -> float:
-        return math.sqrt(self._lead_variance)
+    def drift(self, at_s: float) -> float:
+        return self._drift + self._trend * (at_s - self._at_s)
 
     @property
     def drift_doubt(self) -> float:
-        return math.sqrt(self._drift_variance)
+        return math.sqrt(self._covariance[1, 1])
 
     def loosen(self, lead_doubt_s: float, drift_doubt: float) -> None:
-        """Allows for the edge and its drift having changed by about so much."""
-        self._lead_variance += lead_doubt_s**2
-        self._drift_variance += drift_doubt**2
+        """Allows for the edge, its drift and its trend having changed by about so much."""
+        self._covariance += np.diag([lead_doubt_s, drift_doubt, _FIRST_TREND_DOUBT]) ** 2
 
     def add(self, at_s: float, lead_s: float) -> None:
         under_s = self.lead_s(at_s) - lead_s
-        window_s = max(_WINDOW_BLURS * self._blur_s, _WINDOW_DOUBTS * self.lead_doubt_s)
+        window_s = max(_WINDOW_BLURS * self._blur_s, _WINDOW_DOUBTS * self._lead_doubt_s)
         if under_s > window_s:
             self._misses += 1
-            if self._misses > 200 and at_s - self._touched_s > min(self._touched_s - self._born_s, _LONGEST_PATIENCE_S):
+            if self._misses > 200 and at_s - self._at_s > min(self._at_s - self._born_s, _LONGEST_PATIENCE_S):
                 self._search_from(at_s, lead_s)
             return
         self._advance(at_s)
-        spread_s = math.sqrt(self._lead_variance + self._blur_s**2)
+        spread_s = math.sqrt(self._lead_doubt_s**2 + self._blur_s**2)
         if under_s < 0:
             overshoot = min(-under_s / spread_s, _SURPRISE)
             self._blur_s = max(_LEAST_BLUR_S, self._blur_s * (1 + _BLUR_GAIN * (overshoot - _MEAN_OVERSHOOT)))
         if under_s < -_SURPRISE * spread_s:
             self._surprises += 1
-            if self._surprises > 2 or self.lead_doubt_s > self._blur_s:
+            if self._surprises > 2 or self._lead_doubt_s > self._blur_s:
                 self._search_from(at_s, lead_s)
             return
         self._surprises *= 0.95
         # The likelihood is exp(-under / window) times the normal distribution function of under / blur.
-        height = (under_s - self._lead_variance / window_s) / spread_s
+        height = (under_s - self._lead_doubt_s**2 / window_s) / spread_s
         hazard = math.sqrt(2 / math.pi) * math.exp(-(height**2) / 2) / math.erfc(-height / math.sqrt(2))
         self._correct(hazard / spread_s - 1 / window_s, hazard * (hazard + height) / spread_s**2)
 
     def _advance(self, at_s: float) -> None:
         span_s = at_s - self._at_s
-        self._lead_s, self._at_s = self.lead_s(at_s), at_s
-        self._lead_variance += span_s * (2 * self._covariance + span_s * self._drift_variance)
-        self._covariance += span_s * self._drift_variance
-        self._drift_variance += abs(span_s) * _WANDER
-        self._touched_s, self._misses = at_s, 0
+        self._lead_s, self._drift, self._at_s = self.lead_s(at_s), self.drift(at_s), at_s
+        motion = np.array([[1, span_s, span_s**2 / 2], [0, 1, span_s], [0, 0, 1]])
+        self._covariance = motion @ self._covariance @ motion.T
+        self._covariance[2, 2] += abs(span_s) * _WANDER
+        self._lead_doubt_s = math.sqrt(self._covariance[0, 0])
+        self._misses = 0
 
     def _correct(self, slope: float, curvature: float) -> None:
         """Takes in the slope and curvature of a beacon's log-likelihood at the predicted edge."""
-        variance, covariance = self._lead_variance, self._covariance
-        self._lead_s += variance * slope
-        self.drift += covariance * slope
-        self._lead_variance -= variance**2 * curvature
-        self._covariance -= variance * covariance * curvature
-        self._drift_variance -= covariance**2 * curvature
+        gains = self._covariance[0]
+        lead_gain, drift_gain, trend_gain = gains.tolist()
+        self._lead_s += lead_gain * slope
+        self._drift += drift_gain * slope
+        self._trend += trend_gain * slope
+        self._covariance = self._covariance - gains[:, None] * gains * curvature
 
     def _search_from(self, at_s: float, lead_s: float) -> None:
         self._advance(at_s)
         self.moved_at_s = at_s
-        self._lead_s, self._lead_variance, self._covariance = lead_s, _SEARCH_DOUBT_S**2, 0.0
+        self._lead_s, self._lead_doubt_s = lead_s, _SEARCH_DOUBT_S
+        self._covariance[0, :] = self._covariance[:, 0] = 0
+        self._covariance[0, 0] = _SEARCH_DOUBT_S**2

@@ -14,8 +14,8 @@ _READY_UNHEARD_AFTER_S = 1.5  # a source that hears no echo never learns the del
 _YOUNG_FOR_S = 2.0
 _SURE_DRIFT = 0.45e-6
 _FASTEST_SLEW = 2000e-6
-_SLEW_SHARE = 0.5  # an error is slewed away over this share of the time for which beacons have been heard
-_SLEW_SPAN_S = (0.5, 30.0)
+_SLEW_SHARE = 1.5  # an error is slewed away over this share of the time for which beacons have been heard
+_SLEW_SPAN_S = (0.5, 60.0)
 _COAST_S = 8.0
 _HANDOVER_DOUBT_S = 100e-6
 _HANDOVER_DRIFT_DOUBT = 0.3e-6
@@ -53,7 +53,7 @@ class Follower:
         if beacon.delay_us is not None:
             self.delay_s = beacon.delay_us * 1e-6
         self._highest_s = max(self._highest_s, lead_s - self.edge.lead_s(at_s))
-        if self._quickest is None or lead_s > self._quickest[1] + self.edge.drift * (at_s - self._quickest[0]):
+        if self._quickest is None or lead_s > self._quickest[1] + self.edge.drift(at_s) * (at_s - self._quickest[0]):
             self._quickest = at_s, lead_s
         self.edge.add(at_s, lead_s)
         if at_s >= self._audit_due_s:
@@ -80,17 +80,19 @@ class Follower:
             self._above_edge_s -= error_s
             error_s = 0.0
         span_s = min(max(_SLEW_SHARE * (age_s - _YOUNG_FOR_S), _SLEW_SPAN_S[0]), _SLEW_SPAN_S[1])
-        clock.steer(now_s, self.edge.drift, max(-_FASTEST_SLEW, min(error_s / span_s, _FASTEST_SLEW)))
+        clock.steer(now_s, self.edge.drift(now_s), max(-_FASTEST_SLEW, min(error_s / span_s, _FASTEST_SLEW)))
 
     def echo(self, now_s: float) -> float:
         """Sends an echo if one is due, and returns when the next is. They are spread so that some meet no queue."""
         if now_s >= self._echo_due_s:
             if self._quickest is not None:
                 at_s, lead_s = self._quickest
-                room_s = now_s + lead_s + self.edge.drift * (now_s - at_s)
+                room_s = now_s + lead_s + self.edge.drift(now_s) * (now_s - at_s)
                 self._link.send(inbox_topic(self.claim.station), Echo(room_s, self.edge.drift_doubt > _SURE_DRIFT))
             self._quickest = None
-            self._echo_due_s = now_s + (0.4 if now_s - self._born_s < _YOUNG_FOR_S else 2.0) * self._random.uniform(0.5, 1.5)
+            self._echo_due_s = now_s + (0.4 if now_s - self._born_s < _YOUNG_FOR_S else 2.0) * self._random.uniform(
+                0.5, 1.5
+            )
         return self._echo_due_s
 
     def _audit(self) -> None:
