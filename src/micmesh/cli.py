@@ -12,6 +12,8 @@ COMMANDS = {
     "demo": "one simulated room, a live page, then a report",
     "run": "run a scenario, as real processes or on virtual time",
     "check": "hold a run against the promises and measure it",
+    "door": "serve a venue's rooms and the live page at one address",
+    "listen": "write one talker's stream to standard output as PCM",
 }
 
 

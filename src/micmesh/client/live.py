@@ -32,7 +32,7 @@ class Client:
     """
 
     def __init__(self, url: str = DEFAULT_URL, token: str | None = None, patience_s: float = math.inf) -> None:
-        self._url = _parse(url)
+        self._url = parse_url(url)
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._patience_s = patience_s
 
@@ -117,7 +117,7 @@ class Client:
         return InputError(f"cannot reach micmesh at {self._url} ({why}); check that it is running, and the address")
 
 
-def _parse(address: str) -> URL:
+def parse_url(address: str) -> URL:
     try:
         url = URL(address if "://" in address else f"http://{address}")
         if url.host and url.scheme in ("http", "https", "ws", "wss"):

@@ -109,7 +109,10 @@ class LiveApi:
 
     async def _send(self, request: web.Request, messages: Messages) -> web.StreamResponse:
         socket = web.WebSocketResponse(compress=False, max_msg_size=1024, timeout=_CLOSING_S)
-        if not socket.can_prepare(request) or request.transport is None:
+        handshake = "".join(
+            value for name, value in request.headers.items() if name.lower().startswith("sec-websocket")
+        )
+        if not handshake.isascii() or not socket.can_prepare(request) or request.transport is None:
             raise RefusalError(400, "this address is a WebSocket; open it with a WebSocket client")
         limit_buffers(request.transport)
         await socket.prepare(request)

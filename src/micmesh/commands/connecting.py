@@ -1,0 +1,36 @@
+"""Options that several commands share: where a server listens, and how a client or an archivist reaches one."""
+
+import argparse
+import os
+from pathlib import Path
+
+from micmesh.client.live import DEFAULT_URL, Client
+from micmesh.gateway.access import Access
+
+
+def add_client_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--url", default=DEFAULT_URL, help="the front door (default: %(default)s)")
+    _add_token(parser)
+
+
+def client_from(arguments: argparse.Namespace) -> Client:
+    return Client(arguments.url, arguments.token)
+
+
+def add_server_arguments(parser: argparse.ArgumentParser) -> None:
+    default = Access()
+    parser.add_argument("--host", default=default.host, help="where to listen; any but loopback needs a token")
+    parser.add_argument("--port", default=default.port, type=int, help="default: %(default)s")
+    _add_token(parser)
+    parser.add_argument("--tls-cert", type=Path, metavar="PEM", help="speak TLS, with this certificate")
+    parser.add_argument("--tls-key", type=Path, metavar="PEM", help="its key, if that is a file of its own")
+
+
+def access_from(arguments: argparse.Namespace) -> Access:
+    return Access(arguments.host, arguments.port, arguments.token, arguments.tls_cert, arguments.tls_key)
+
+
+def _add_token(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--token", default=os.environ.get("MICMESH_TOKEN"), help="better given as MICMESH_TOKEN, which `ps` hides"
+    )

@@ -1,0 +1,53 @@
+"""Writes one talker's stream to standard output as plain PCM: 16 kHz, mono, 16-bit little-endian.
+
+It resumes by itself after a break, and stops when the stream ends. With no stream named, it lists the room's streams.
+
+examples:
+  micmesh listen aspen
+  micmesh listen aspen 537395207 | ffmpeg -f s16le -ar 16000 -i - talker.opus
+"""
+
+import argparse
+import asyncio
+import os
+import sys
+from contextlib import aclosing
+
+import uvloop
+
+from micmesh.client import Client
+from micmesh.commands.connecting import add_client_arguments, client_from
+from micmesh.errors import InputError
+from micmesh.events import End, Frame
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("room")
+    parser.add_argument("stream", nargs="?")
+    add_client_arguments(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    uvloop.run(_listen(client_from(arguments), arguments.room, arguments.stream))
+    return 0
+
+
+async def _listen(client: Client, room: str, stream: str | None) -> None:
+    live = {entry["stream"]: entry["nodes"] for entry in (await client.status(room))["streams"]}
+    if stream is None:
+        for name, nodes in live.items():
+            print(f"{name}\tnodes {' '.join(map(str, nodes))}")
+        return
+    if stream not in live:
+        raise InputError(f"no stream {stream!r} is live in {room}; the live ones are {', '.join(live) or 'none'}")
+    if sys.stdout.isatty():
+        raise InputError("this writes raw audio; pipe it, for one into `ffplay -f s16le -ar 16000 -`")
+    async with aclosing(client.events(room)) as events:
+        async for event in events:
+            if isinstance(event, End) and event.stream == stream:
+                return
+            if isinstance(event, Frame) and event.stream == stream:
+                try:
+                    await asyncio.to_thread(os.write, sys.stdout.fileno(), event.pcm)
+                except BrokenPipeError:
+                    return
