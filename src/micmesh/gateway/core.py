@@ -1,15 +1,15 @@
 """All that a room's gateway decides, with no I/O. Its clock is Unix time, and it needs no disk."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
-from typing import Protocol
 
 from micmesh.archive.log import NoAnswer, Offer, Tip
 from micmesh.events import Event
 from micmesh.gateway.air import Air
 from micmesh.gateway.earshot import Earshot
+from micmesh.gateway.saver import groups_event
 from micmesh.gateway.takeover import Takeover
 from micmesh.gateway.term import Term
 from micmesh.gateway.track import Senses
@@ -22,10 +22,6 @@ from micmesh.mesh.timekeeper import Timekeeper
 
 _RETUNE_EVERY_S = 0.5
 _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
-
-
-class Observer(Protocol):
-    def receive(self, heard: Heard) -> None: ...
 
 
 @dataclass(slots=True)
@@ -49,7 +45,11 @@ class Gateway:
         self._room = room
         self._random = random
         self._senses = senses = Senses(link, Timekeeper(link, random), PlanFollower(link), Earshot(), Air())
-        self.observers: list[Observer] = [senses.earshot, senses.time, senses.plans]
+        self.observers: list[Callable[[Heard], None]] = [
+            senses.earshot.receive,
+            senses.time.receive,
+            senses.plans.receive,
+        ]
         self._takeover = Takeover(senses)
         self._term: Term | None = None
         self._outbox = Outbox()
@@ -113,7 +113,7 @@ class Gateway:
 
     def _receive(self, heard: Heard) -> None:
         for observer in self.observers:
-            observer.receive(heard)
+            observer(heard)
         if self._term is not None:
             self._term.receive(heard)
         elif isinstance(heard.message, Recalled):
@@ -137,6 +137,7 @@ class Gateway:
         self._senses.earshot.know_of(checkpoint.nodes)
         if checkpoint.plan is not None:
             self._senses.plans.recall(checkpoint.plan)
+            self._outbox.events.append(groups_event(self._room, checkpoint.plan))
         adoptions = self._takeover.adoptions()
         self._term = Term(self._room, self._senses, self._random, tip)
         self._term.adopt(adoptions, now_s)

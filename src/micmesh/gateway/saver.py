@@ -26,6 +26,10 @@ _KEEPERS_HOLD_S = 180.0  # after every replica has a frame
 _GATEWAY_HOLDS_S = 300.0
 
 
+def groups_event(room: str, plan: Plan) -> Groups:
+    return Groups(room, plan.epoch, {str(group.stream): group.nodes for group in plan.groups})
+
+
 class _Draft(Struct, array_like=True, frozen=True):
     """A batch with its audio still coded."""
 
@@ -117,10 +121,7 @@ class Saver:
     def _draft(self, now_s: float, muster: Muster, nodes: tuple[int, ...]) -> None:
         positions = dict(self.checkpoint.positions)
         choices: list[Choice] = []
-        notices: list[Saved | Groups | End] = [
-            Groups(self._room, plan.epoch, {str(group.stream): group.nodes for group in plan.groups})
-            for plan in self._plans
-        ]
+        notices: list[Saved | Groups | End] = [groups_event(self._room, plan) for plan in self._plans]
         for stream, entries in self._waiting.items():
             while entries and entries[0].is_kept and len(choices) < _FRAMES_A_BATCH:
                 entry = entries.popleft()
