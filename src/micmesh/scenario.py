@@ -76,7 +76,7 @@ class Room(_Table, frozen=True):
     wander_ppm: Annotated[float, Meta(ge=0, le=200)] = 1
     walks: tuple[Walk, ...] = ()
     bad_mics: tuple[BadMic, ...] = ()
-    recording: str | None = None
+    recording: str | None = None  # takes the place of every key above that describes sound
 
 
 class Fault(_Table, frozen=True):

@@ -15,7 +15,7 @@ from micmesh.scene.propagation import CHUNK, Emission, Spectra, convolved, trans
 from micmesh.scene.truth import Truth, Turn
 from micmesh.sound import Samples
 
-_EMISSIONS_KEPT = 96  # about 3 MB each: two minutes of one talker, so reading it at node after node repeats little
+EMISSIONS_KEPT = 96  # about 3 MB each: two minutes of one talker, so reading it at node after node repeats little
 _RESPONSES_KEPT = 32
 
 
@@ -39,7 +39,7 @@ class Voices:
         self._turns = [[turn for turn in truth.turns if turn.talker == talker] for talker in talkers]
         self._speech = [np.load(speech_file(folder, talker), mmap_mode="r") for talker in talkers]
         self._taps = np.load(reflections_file(folder, 0, 0), mmap_mode="r").shape[-1] if talkers else 0
-        self._emission = lru_cache(_EMISSIONS_KEPT)(self._emit)
+        self._emission = lru_cache(EMISSIONS_KEPT)(self._emit)
         self._reflections = lru_cache(_RESPONSES_KEPT)(self._load_reflections)
 
     def in_turn(self, talker: int, start: int, stop: int) -> NDArray[np.bool_]:

@@ -95,7 +95,7 @@ def find_mirrors(room: Room, random: Generator) -> Mirrors:
 
 
 def find_absorption(room: Room, mirrors: Mirrors, pairs_m: Sequence[tuple[Point, Point]]) -> tuple[float, float]:
-    """The absorption that gives the room its RT60, and that RT60 as measured. The usual formulas miss by a third."""
+    """The absorption that gives the room its RT60, and that RT60 as measured. Sabine's can be 60% too long."""
     absorption = _sabine_s(room) / room.rt60_s
     tried = []
     for _ in range(8):

@@ -29,6 +29,7 @@ from micmesh.scenario import Room, Scenario, random_for
 from micmesh.scene.propagation import CHUNK
 from micmesh.scene.scene import MIC_SNR_FILE, TRUTH_FILE
 from micmesh.scene.truth import Truth
+from micmesh.scene.voices import EMISSIONS_KEPT
 from micmesh.sound import RATE_HZ
 
 _STRETCH_CHUNKS = 10  # about 15 s: a worker's task
@@ -89,7 +90,9 @@ def _render_all(orders: dict[Path, Order]) -> None:
 
 def _stretches(order: Order) -> list[range]:
     chunks = range(math.ceil(order.samples / CHUNK))
-    return [chunks[first : first + _STRETCH_CHUNKS] for first in chunks[::_STRETCH_CHUNKS]]
+    # Every node needs every talker's emissions, so all of a stretch's must stay in memory.
+    length = max(1, min(_STRETCH_CHUNKS, EMISSIONS_KEPT // max(order.room.talkers, 1)))
+    return [chunks[first : first + length] for first in chunks[::length]]
 
 
 @dataclass(frozen=True)
