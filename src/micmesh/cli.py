@@ -11,6 +11,7 @@ from micmesh.errors import InputError
 COMMANDS = {
     "demo": "one simulated room, a live page, then a report",
     "run": "run a scenario, as real processes or on virtual time",
+    "merge": "join the folders that several machines left of one run",
     "check": "hold a run against the promises and measure it",
     "door": "serve a venue's rooms and the live page at one address",
     "listen": "write one talker's stream to standard output as PCM",

@@ -11,7 +11,7 @@ from micmesh.dsp.units import RATE_HZ
 from micmesh.lab.microphone import LabMicrophone
 from micmesh.mesh.station import Capture
 from micmesh.recording import Recording
-from micmesh.scenario import Room
+from micmesh.scenario import Room, Scenario, random_for
 from micmesh.scene import Scene
 
 BOOT_S = 3.0  # stations boot this long before the room's sample 0 sounds
@@ -46,6 +46,10 @@ class UnixDial:
 
     def true_s(self, local_s: float) -> float:
         return local_s - self.started_at
+
+
+def seeded(scenario: Scenario, *purpose: str | int) -> Random:
+    return Random(random_for(scenario.seed, *purpose).bytes(16))
 
 
 def open_sound(room: Room, scene: Path | None) -> Recording:

@@ -31,6 +31,13 @@ class Strike(Struct, frozen=True):
     def until_s(self) -> float | None:
         return None if self.fault.for_s is None else self.at_s + self.fault.for_s
 
+    def __str__(self) -> str:
+        fault, span = self.fault, "for good" if self.until_s is None else f"for {self.fault.for_s:g} s"
+        if fault.do == "radio":
+            return f"{self.room}: radio set to {fault.radio_changes} {span}"
+        whom = "" if fault.target == "gateway" else f" {list(self.victims)}"
+        return f"{self.room or 'venue'}: {fault.do} {fault.target}{whom} {span}"
+
     def record(self, started_at: float) -> dict[str, Any]:
         """Its entry in run.json."""
         fault = self.fault

@@ -3,7 +3,7 @@
 import math
 import shutil
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 from functools import partial
@@ -36,10 +36,11 @@ _STRETCH_CHUNKS = 10  # about 15 s: a worker's task
 _MICS_PER_JOB = 8  # a smaller room is done sooner than more workers are started
 
 
-def render(scenario: Scenario, speech: Path | str | None = None) -> dict[str, Path]:
+def render(scenario: Scenario, speech: Path | str | None = None, only: Container[str] | None = None) -> dict[str, Path]:
     """The folder of each simulated room, for `Scene.load`. `speech` is in LibriSpeech layout, or None for eSpeak."""
     readers = synthetic_readers() if speech is None else librispeech_readers(Path(speech))
     orders = [_order(scenario, room, readers) for room in scenario.rooms if room.recording is None]
+    orders = [order for order in orders if only is None or order.room.name in only]
     folders = folders_for(orders)
     missing = {folder: order for folder, order in zip(folders, orders, strict=True) if not folder.exists()}
     if missing:

@@ -2,26 +2,26 @@
 
 from collections.abc import Sequence
 from functools import partial
-from random import Random
 
 from micmesh.archive.log import NoAnswer, Tip
 from micmesh.events import Event
 from micmesh.gateway.core import Gateway
 from micmesh.lab.channel import Conditions
+from micmesh.lab.equipment import seeded
 from micmesh.lab.faults import ARCHIVE_SERVERS, DiskFate, Havoc, timetable
 from micmesh.lab.memory_archive import MemoryArchive
 from micmesh.lab.virtual.client import VirtualClient
 from micmesh.lab.virtual.world import World
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.station import Effect, Input
-from micmesh.scenario import Scenario, random_for
+from micmesh.scenario import Scenario
 
 
 class VirtualArchive:
     """An archive in memory that suffers the scenario's faults, and any more through `world.strike(fault, havoc)`."""
 
     def __init__(self, world: World, scenario: Scenario) -> None:
-        self.memory = MemoryArchive(Random(random_for(scenario.seed, "archive").bytes(16)))
+        self.memory = MemoryArchive(seeded(scenario, "archive"))
         self.havoc = Havoc(scenario.seed, None, ARCHIVE_SERVERS, scenario.radio, self)
         self._world = world
         self._down: set[int] = set()

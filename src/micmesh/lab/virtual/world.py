@@ -15,14 +15,14 @@ from random import Random
 from micmesh.devices.protocols import Microphone
 from micmesh.lab.channel import Channel, Conditions
 from micmesh.lab.clocks import Clock
-from micmesh.lab.equipment import BOOT_S, Boot, Dial, UnixDial
+from micmesh.lab.equipment import BOOT_S, Boot, Dial, UnixDial, seeded
 from micmesh.lab.faults import WATCHDOG_S, DiskFate, Havoc, Strike, timetable
 from micmesh.lab.virtual.disk import VirtualDisk
 from micmesh.lab.virtual.seat import Seat
 from micmesh.lab.virtual.timeline import Timeline
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.station import Append, Effect, Note, Remove, Send, Station, Synced, Tune
-from micmesh.scenario import Fault, Room, Scenario, random_for
+from micmesh.scenario import Fault, Room, Scenario
 
 STARTED_AT = 1_000_000_000.0  # the Unix time of sample 0, the same in every virtual run
 _SILENCE = Tune(frozenset(), frozenset())
@@ -146,4 +146,4 @@ class World(Timeline):
             hook(me, append.data)
 
     def _random(self, *purpose: str | int) -> Random:
-        return Random(random_for(self._scenario.seed, self._room.name, *purpose).bytes(16))
+        return seeded(self._scenario, self._room.name, *purpose)

@@ -1,0 +1,38 @@
+"""Joins the folders that several machines left of one run, so that `micmesh check` can judge it.
+
+micmesh merge run.0 run.1 run.2 --out run --speech LibriSpeech/test-clean
+
+Rooms that were rendered on another machine are rendered again here, so give the same speech as the run had.
+"""
+
+import argparse
+from pathlib import Path
+
+from micmesh import scenario as scenarios
+from micmesh.errors import InputError
+from micmesh.lab import run_folder
+from micmesh.lab.rooms import render
+from micmesh.lab.run_folder import Manifest
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("parts", type=Path, nargs="+", metavar="PART", help="each machine's --out folder")
+    parser.add_argument("--out", type=Path, required=True, metavar="RUN", help="a new or empty folder")
+    parser.add_argument("--speech", type=Path, metavar="DIR", help="as given to `micmesh run`")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    run_folder.require_unused(arguments.out)
+    manifests = {part: Manifest.load(part) for part in arguments.parts}
+    parts = sorted(manifests, key=lambda part: "0" not in manifests[part].machines)
+    if "0" not in manifests[parts[0]].machines:
+        raise InputError("none of the folders is machine 0's, which holds the recording")
+    scenes = render(scenarios.parse(manifests[parts[0]].scenario), arguments.speech)
+    for room, theirs in (pair for manifest in manifests.values() for pair in manifest.scenes.items()):
+        if Path(theirs).name != scenes[room].name:  # a scene's folder is named after all that went into it
+            raise InputError(f"room {room} was rendered from other speech or other code; give the run's --speech")
+    whole = run_folder.merge(parts, arguments.out)
+    whole.scenes = {room: str(scene.resolve()) for room, scene in scenes.items()}
+    whole.save(arguments.out)
+    print(f"Merged {len(parts)} folders into {arguments.out}.")
+    return 0

@@ -1,0 +1,101 @@
+"""Runs a scenario in real time, each node a process, and records it. `micmesh check RUN` then judges the recording.
+
+micmesh run scenarios/meeting.toml --out runs/meeting
+micmesh run scenarios/meeting.toml --out runs/exact --virtual
+
+On several machines, start the same command on each with its own --machine; docs/machines.md has the details.
+"""
+
+import argparse
+import os
+import sys
+from pathlib import Path
+
+from micmesh import scenario as scenarios
+from micmesh.errors import InputError
+from micmesh.lab import run_folder
+from micmesh.lab.job import Job
+from micmesh.lab.real.launcher import earlier_part, run_real
+from micmesh.lab.real.placement import Machine, Placement, on_one_machine, on_several_machines, require_free
+from micmesh.lab.rooms import render
+from micmesh.lab.run_folder import Manifest
+from micmesh.lab.virtual.run import run_virtual
+from micmesh.mesh.settings import NodeSettings
+from micmesh.scenario import Scenario
+
+DEFAULT_PORT = 8700
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("scenario", type=Path, metavar="SCENARIO.toml")
+    add("--out", type=Path, required=True, metavar="RUN", help="a new or empty folder for the run")
+    add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
+    add("--port", type=int, help="of the live API and the page (default: any that is free)")
+    add("--virtual", action="store_true", help="run on virtual time: the same bytes for the same seed")
+    add("--caution", type=float, default=1.0, help="trades gain for the 1 dB promise: 1 keeps it, 0 is no guard")
+    add("--disks", type=Path, metavar="DIR", help="where nodes and the archive keep their data (default: RUN/disks)")
+    add = parser.add_argument_group("several machines, numbered from 0").add_argument
+    add("--machines", metavar="HOST[:PORT],...", help="all of them, in the same order on each")
+    add("--machine", type=int, metavar="N", help="which of them this is")
+    add("--rooms-on", type=_numbers, default=(), metavar="N,...", help="where whole rooms go (default: on all)")
+    add("--archive-on", type=_numbers, default=(), metavar="N,N,N", help="its servers (default: on the last three)")
+    add("--split", action="append", default=[], metavar="ROOM:N,...", help="deal one room's nodes to these machines")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    scenario = scenarios.load(arguments.scenario)
+    if not 0 <= arguments.caution < 1000:
+        raise InputError("--caution must be 0 or more; 1 keeps the promise")
+    settings = NodeSettings(caution=arguments.caution)
+    placement = _placement(scenario, arguments)
+    if placement is None or earlier_part(arguments.out, placement) is None:
+        run_folder.require_unused(arguments.out)
+        if arguments.disks:
+            run_folder.require_unused(arguments.disks, "--disks")
+    if not arguments.virtual and placement is None:
+        require_free(arguments.port)
+    scenes = render(scenario, arguments.speech, placement.rooms_here if placement else None)
+    job = Job(scenario, scenes, settings, arguments.out)
+    if arguments.virtual:
+        return summarise(run_virtual(job), job.folder)
+    placement = placement or on_one_machine(scenario, arguments.port)
+    return summarise(run_real(job, placement, arguments.disks), job.folder)
+
+
+def summarise(manifest: Manifest, folder: Path) -> int:
+    """Prints how the run went, and returns the exit code."""
+    for log in dict.fromkeys(crash.log for crash in manifest.crashes):
+        crashes = [crash for crash in manifest.crashes if crash.log == log]
+        first = f"{crashes[0].who} at {crashes[0].at - manifest.started_at:.1f} s"
+        print(f"CRASHED {len(crashes)} times, first {first}: see {folder / log}", file=sys.stderr)
+    if not manifest.completed:
+        print(f"The recording in {folder} is not complete; see {folder / 'logs'}", file=sys.stderr)
+        return 1
+    print(f"Recorded in {folder}. Faults struck: {len(manifest.faults)}. Crashes: {len(manifest.crashes)}.")
+    return 0
+
+
+def _placement(scenario: Scenario, arguments: argparse.Namespace) -> Placement | None:
+    """None on a single machine, whose ports are best chosen at the last moment."""
+    if arguments.machines is None:
+        if arguments.machine is not None or arguments.rooms_on or arguments.archive_on or arguments.split:
+            raise InputError("--machine, --rooms-on, --archive-on and --split go only with --machines")
+        return None
+    if arguments.virtual or arguments.machine is None:
+        raise InputError("--machines needs --machine, to say which of them this is, and cannot go with --virtual")
+    try:
+        addresses = [address.partition(":") for address in arguments.machines.split(",")]
+        ports = [int(port or arguments.port or DEFAULT_PORT) for _, _, port in addresses]
+        splits = {room: _numbers(hosts) for room, _, hosts in (split.partition(":") for split in arguments.split)}
+    except ValueError:
+        raise InputError("write --machines as HOST[:PORT],HOST[:PORT] and --split as ROOM:0,1") from None
+    machines = [Machine(host, port, port + 1) for (host, _, _), port in zip(addresses, ports, strict=True)]
+    token = os.environ.get("MICMESH_TOKEN") or None
+    return on_several_machines(
+        scenario, machines, arguments.machine, token, arguments.rooms_on, arguments.archive_on, splits
+    )
+
+
+def _numbers(text: str) -> tuple[int, ...]:
+    return tuple(map(int, text.split(",")))

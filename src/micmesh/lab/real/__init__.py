@@ -1,0 +1,1 @@
+"""A scenario in real time: every station a process, on one machine or several."""

@@ -1,0 +1,55 @@
+"""The lab's clock, which all processes of a run share, and the stations' own clocks that are made from it."""
+
+import math
+import mmap
+import time
+from pathlib import Path
+
+from micmesh.lab.equipment import Dial
+
+
+class LabTime:
+    """Unix time as the run's first machine has it: this host's monotonic clock plus an offset kept in shared memory."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        with path.open("r+b") as file:
+            self._offset = memoryview(mmap.mmap(file.fileno(), 8)).cast("d")
+
+    @staticmethod
+    def create(path: Path) -> "LabTime":
+        path.write_bytes(bytes(8))
+        lab_time = LabTime(path)
+        lab_time.adjust(time.time() - time.monotonic())
+        return lab_time
+
+    def unix_s(self) -> float:
+        return time.monotonic() + self._offset[0]
+
+    def adjust(self, by_s: float) -> None:
+        self._offset[0] += by_s
+
+    def __reduce__(self) -> tuple[type["LabTime"], tuple[Path]]:
+        return LabTime, (self._path,)
+
+
+class RunTime:
+    """True time: seconds from the rooms' sample 0. It never runs backwards, even when the lab's clock is adjusted."""
+
+    def __init__(self, lab: LabTime, started_at: float) -> None:
+        self.lab = lab
+        self.started_at = started_at
+        self._latest_s = -math.inf
+
+    def now_s(self) -> float:
+        self._latest_s = max(self._latest_s, self.lab.unix_s() - self.started_at)
+        return self._latest_s
+
+
+class StationClock:
+    def __init__(self, run_time: RunTime, dial: Dial) -> None:
+        self._run_time = run_time
+        self._dial = dial
+
+    def now_s(self) -> float:
+        return self._dial.local_s(self._run_time.now_s())

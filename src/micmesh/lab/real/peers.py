@@ -1,0 +1,85 @@
+"""How machines keep in step. Each says how far it is, its time and whom its faults struck; none gives orders."""
+
+import asyncio
+import math
+import time
+from typing import NamedTuple, TypeVar
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from micmesh.errors import InputError
+from micmesh.lab.faults import Strike
+from micmesh.lab.real.labtime import LabTime
+from micmesh.lab.real.placement import Placement
+
+_PATIENCE = aiohttp.ClientTimeout(total=2)
+_ASK_AGAIN_S = 0.2
+_TIME_PROBES = 16
+_LARGEST_SLEW_S = 0.0005
+
+_Answer = TypeVar("_Answer")
+
+
+class Status(Struct):
+    fingerprint: str  # of all that the machines must have been told alike
+    started_at: float | None = None
+    closed: bool = False  # the recording is over
+
+
+class Offset(NamedTuple):
+    host_ahead_s: float  # of this host's own Unix time over the lab's
+    within_s: float  # how wrong this machine's idea of the lab's time can be
+
+
+class Peers:
+    def __init__(self, placement: Placement, session: aiohttp.ClientSession, fingerprint: str) -> None:
+        self._placement = placement
+        self._session = session
+        self._fingerprint = fingerprint
+
+    async def status(self, machine: int) -> Status | None:
+        status = await self._get(machine, "status", Status)
+        if status is not None and status.fingerprint != self._fingerprint:
+            raise InputError(f"machine {machine} was started with another scenario or other options than this one")
+        return status
+
+    async def wait_for(self, machine: int) -> Status:
+        while (status := await self.status(machine)) is None:
+            await asyncio.sleep(_ASK_AGAIN_S)
+        return status
+
+    async def wait_for_start(self) -> float:
+        while (started_at := (await self.wait_for(0)).started_at) is None:
+            await asyncio.sleep(_ASK_AGAIN_S)
+        return started_at
+
+    async def strikes(self, machine: int, since_s: float) -> list[Strike]:
+        return await self._get(machine, f"strikes?since_s={since_s:f}", list[Strike]) or []
+
+    async def set_clock(self, lab: LabTime, *, gently: bool) -> Offset | None:
+        """Sets the clock by machine 0's, trusting the quickest of several round trips (Cristian's method)."""
+        round_trip_s, behind_s = math.inf, 0.0
+        for _ in range(_TIME_PROBES):
+            asked_at = lab.unix_s()
+            if (theirs := await self._get(0, "time", float)) is None:
+                return None
+            took_s = lab.unix_s() - asked_at
+            if took_s < round_trip_s:
+                round_trip_s, behind_s = took_s, theirs - asked_at - took_s / 2
+        step_s = behind_s
+        if gently:  # only by what is surely an error, and never by enough to disturb a slot
+            step_s = math.copysign(min(max(abs(behind_s) - round_trip_s / 2, 0), _LARGEST_SLEW_S), behind_s)
+        lab.adjust(step_s)
+        return Offset(time.time() - lab.unix_s(), round_trip_s / 2 + abs(behind_s - step_s))
+
+    async def _get(self, machine: int, path: str, kind: type[_Answer]) -> _Answer | None:
+        url = f"{self._placement.lab_url(machine)}/v1/lab/{path}"
+        try:
+            async with self._session.get(url, timeout=_PATIENCE) as response:
+                if response.status == 401:
+                    raise InputError(f"machine {machine} has another MICMESH_TOKEN than this one")
+                return msgspec.json.decode(await response.read(), type=kind)
+        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+            return None

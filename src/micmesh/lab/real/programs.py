@@ -1,0 +1,127 @@
+"""What each of a run's processes does. The nursery imports this module, and so all that they need, before it forks."""
+
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from typing import NoReturn
+
+import uvloop
+
+from micmesh.client.recorder import record
+from micmesh.devices.disk import FolderDisk
+from micmesh.devices.driver import Driver
+from micmesh.devices.protocols import Devices, Microphone
+from micmesh.gateway.access import Access
+from micmesh.gateway.door import serve_door
+from micmesh.gateway.process import serve
+from micmesh.lab.channel import RECEIVE_BUFFER_BYTES, Channel
+from micmesh.lab.clocks import Clock
+from micmesh.lab.equipment import CLOSING_S, Dial, SoundCard, UnixDial, open_sound, seeded
+from micmesh.lab.job import Job
+from micmesh.lab.logbook import Logbook
+from micmesh.lab.microphone import LabMicrophone
+from micmesh.lab.real.labtime import RunTime, StationClock
+from micmesh.lab.real.placement import Placement
+from micmesh.lab.real.radio import LabRadio
+from micmesh.lab.real.relay import Relay
+from micmesh.lab.real.wire import RelayContact
+from micmesh.logs import log_as_json
+from micmesh.mesh.node import Node
+from micmesh.mesh.plan import GATEWAY_ID
+from micmesh.scenario import Room
+
+_GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
+
+
+@dataclass(frozen=True)
+class Site:
+    """This machine's part in a run that has a starting time."""
+
+    job: Job
+    placement: Placement
+    time: RunTime
+    disks: Path
+
+
+@dataclass(frozen=True)
+class RoomPrograms:
+    site: Site
+    room: Room
+    key: bytes
+    relay: RelayContact
+
+    def run_node(self, me: int, life: int, disk: Path) -> None:
+        job = self.site.job
+        clock = Clock(job.scenario, self.room, me, life)
+        sound = open_sound(self.room, job.scenes.get(self.room.name))
+        microphone = SoundCard(LabMicrophone(sound, me, clock, job.scenario.duration_s))
+        devices = self._devices(me, clock, disk, RECEIVE_BUFFER_BYTES, microphone)
+        Driver(Node(me, self.key, Random(), job.settings, devices.disk.load()), devices).run()
+
+    def run_gateway(self, disk: Path) -> None:
+        log_as_json()
+        placement, started_at = self.site.placement, self.site.time.started_at
+        uvloop.run(
+            serve(
+                self.room.name,
+                self.key,
+                self._devices(GATEWAY_ID, UnixDial(started_at), disk, _GATEWAY_BUFFER_BYTES),
+                Access(placement.here.listen_host, placement.room_address(self.room.name)[1], placement.token),
+                archive_urls=[server.url for server in placement.archive],
+                archive_token=placement.token,
+                closing_at=started_at + self.site.job.scenario.duration_s,
+            )
+        )
+
+    def run_relay(self) -> None:
+        scenario = self.site.job.scenario
+        channel = Channel(scenario.radio, seeded(scenario, self.room.name, "channel"))
+        Relay(channel, self.relay).run(self.site.time, self._logbook())
+
+    def _devices(
+        self, me: int, dial: Dial, disk: Path, buffer_bytes: int, microphone: Microphone | None = None
+    ) -> Devices:
+        time, logbook = self.site.time, self._logbook()
+        return Devices(
+            StationClock(time, dial),
+            LabRadio(me, self.relay, time, dial, buffer_bytes),
+            FolderDisk(disk, lambda data: logbook.synced(me, data, time.now_s())),
+            lambda note: logbook.note(me, note, dial, time.now_s()),
+            microphone,
+        )
+
+    def _logbook(self) -> Logbook:
+        return Logbook(self.site.job.folder, self.room.name, self.site.time.started_at)
+
+
+def run_door(site: Site) -> None:
+    log_as_json()
+    placement = site.placement
+    uvloop.run(
+        serve_door(
+            {room: placement.gateway_url(room) for room in placement.hosts},
+            Access(placement.here.listen_host, placement.here.door_port, placement.token),
+            lab_url=placement.lab_url(placement.me),
+            names_path=site.job.folder / "names.json",
+        )
+    )
+
+
+def run_recorder(site: Site) -> None:
+    log_as_json()
+    uvloop.run(
+        record(
+            site.placement.door_url,
+            list(site.placement.hosts),
+            site.job.folder,
+            token=site.placement.token,
+            deadline_at=site.time.started_at + site.job.scenario.duration_s + CLOSING_S,
+            unix_s=site.time.lab.unix_s,
+        )
+    )
+
+
+def run_command(words: Sequence[str]) -> NoReturn:
+    os.execv(words[0], list(words))

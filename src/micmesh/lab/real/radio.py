@@ -1,0 +1,65 @@
+"""A station's radio in the lab: two UDP sockets to the room's relay, of which only one wakes the station.
+
+Datagrams carry their true send and arrival times, so how late the host runs a process never shows in a stamp.
+"""
+
+from bisect import bisect_right
+from operator import itemgetter
+
+from micmesh.lab.channel import RECEIVE_BUFFER_BYTES, on_wake_grid
+from micmesh.lab.equipment import Dial
+from micmesh.lab.real.labtime import RunTime
+from micmesh.lab.real.wire import DOWNLINK, Delivery, Port, RelayContact, Resting, Sent
+from micmesh.mesh.station import Arrival, Send, Tune
+
+_arrival_s = itemgetter(0)
+
+
+class LabRadio:
+    def __init__(
+        self, me: int, contact: RelayContact, run_time: RunTime, dial: Dial, buffer_bytes: int = RECEIVE_BUFFER_BYTES
+    ) -> None:
+        self._me = me
+        self._relay = contact.address
+        self._run_time = run_time
+        self._dial = dial
+        self._bell = Port(contact, buffer_bytes)
+        self._quiet = Port(contact, buffer_bytes)
+        self._quiet_port: int = self._quiet.socket.getsockname()[1]
+        self._tune = Tune(frozenset(), frozenset())
+        self._told: tuple[float, Tune] | None = None
+        self._outgoing: list[Sent | Resting] = []
+        self._in_flight: list[Delivery] = []  # here ahead of their arrival times
+
+    def fileno(self) -> int:
+        return self._bell.socket.fileno()
+
+    def receive(self) -> list[Arrival]:
+        in_flight, local_s = self._in_flight, self._dial.local_s
+        for port in (self._bell, self._quiet):
+            for deliveries, _ in port.drain(DOWNLINK):
+                in_flight += deliveries
+        in_flight.sort(key=_arrival_s)
+        count = bisect_right(in_flight, self._run_time.now_s(), key=_arrival_s)
+        arrivals = [Arrival(datagram, local_s(stamp_s)) for _, stamp_s, _, datagram in in_flight[:count]]
+        del in_flight[:count]
+        return arrivals
+
+    def send(self, send: Send) -> None:
+        self._outgoing.append(Sent(self._me, self._run_time.now_s(), send.topic, send.datagram))
+
+    def tune(self, tune: Tune) -> None:
+        self._tune = tune
+
+    def rest(self, until_s: float) -> float:
+        if self._told != (until_s, self._tune):
+            self._told = (until_s, self._tune)
+            until_true_s = self._dial.true_s(until_s)
+            self._outgoing.append(Resting(self._me, until_true_s, self._quiet_port, self._tune.lazy, self._tune.urgent))
+        if self._outgoing:
+            self._bell.send(self._outgoing, self._relay)
+            self._outgoing.clear()
+        for arrives_s, _, urgent, _ in self._in_flight:
+            if urgent:
+                return min(until_s, self._dial.local_s(on_wake_grid(arrives_s)))
+        return until_s
