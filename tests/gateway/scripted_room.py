@@ -9,14 +9,14 @@ from random import Random
 import numpy as np
 
 from micmesh.archive.jetstream import ArchiveUnreachableError
-from micmesh.archive.log import Batch
+from micmesh.archive.log import Batch, Extent, NoAnswer, Offer, Tip
 from micmesh.dsp.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, Saved, digest, to_audio
 from micmesh.gateway.access import Access
 from micmesh.gateway.door import serve_door
 from micmesh.gateway.live import LiveApi
 from micmesh.gateway.monitor import Monitor
-from micmesh.gateway.recent import Recent
+from micmesh.gateway.recent import Recent, extent_up_to
 from micmesh.gateway.web import http_protocol, listening
 from micmesh.mesh.link import Link
 
@@ -79,9 +79,18 @@ class ScriptedRoom:
             self._note(Saved(self.name, frame.stream, frame.seq, frame.digest, (1, 2)))
         events = sorted(self._unstored, key=lambda event: isinstance(event, End))
         self._unstored = []
-        self.archive.append(Batch(self.now, tuple(events), b""))
+        streams = dict(self.archive[-1].streams) if self.archive else {}
+        for event in events:
+            if isinstance(event, Frame):
+                streams[event.stream] = extent_up_to(event)
+            elif isinstance(event, End):
+                streams[event.stream] = Extent(streams[event.stream].began_at, event.seq + 1, True)
+        self.archive.append(Batch(self.now, tuple(events), streams, b""))
         self.now += 0.001
         self._publish([event for event in events if not isinstance(event, Frame)])
+
+    async def exchange(self, offer: Offer) -> Tip | NoAnswer:
+        return Tip(len(self.archive), self.archive[-1] if self.archive else None) if self.archive_is_up else NoAnswer()
 
     async def batches(self, since: float | None = None) -> AsyncIterator[Batch]:
         if not self.archive_is_up:

@@ -9,9 +9,11 @@ import re
 from collections.abc import Mapping
 from typing import Self
 
+from micmesh.archive.log import Extent
+from micmesh.dsp.units import SLOT_S
 from micmesh.events import End, Event, Frame, Groups, Saved
 from micmesh.gateway.access import RefusalError
-from micmesh.gateway.recent import Extent
+from micmesh.gateway.recent import extent_up_to, time_of
 
 YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
 _SLACK_S = 1.0
@@ -54,9 +56,9 @@ class Cursor:
     def joining(cls, extents: Mapping[str, Extent], groups: Groups | None, now: float) -> Self:
         """A fresh client, which must be shown the last `YOUNG_S` of history."""
         old = {
-            stream: extent.last_seq + 1
+            stream: extent.frames
             for stream, extent in extents.items()
-            if extent.ended or extent.captured_at(0) < now - YOUNG_S
+            if extent.ended or extent.began_at < now - YOUNG_S
         }
         cursor = cls(old, dict(old), groups.epoch if groups else None)
         cursor.ready = [groups] if groups else []
@@ -67,18 +69,16 @@ class Cursor:
     def look_back(self, extents: Mapping[str, Extent]) -> float:
         """The time from which a resuming client must be shown the room's history."""
         known = {stream: extents[stream] for stream in self.named if stream in extents}
-        if not known:
-            self._whole_if_born_after = -math.inf
+        if not known:  # it has nothing that this room ever sent
+            self._whole_if_born_after, self._in_doubt = -math.inf, None
             return -math.inf
-        left_at = max(e.captured_at(min(self._next_seq[stream], e.last_seq)) for stream, e in known.items())
+        left_at = max(time_of(min(self._next_seq[stream], e.frames), e) for stream, e in known.items())
         self._whole_if_born_after = left_at - _SLACK_S
         since = left_at if self._told_saved else left_at - _SAVING_S
         for stream in self.named:
             first = min(self._next_seq[stream], self._next_saved.get(stream, self._next_seq[stream]))
-            if stream in known and first <= known[stream].last_seq:
-                since = min(since, known[stream].captured_at(first))
-            elif first == 0:
-                return -math.inf
+            if stream in known and first < known[stream].frames:
+                since = min(since, time_of(first, known[stream]))
         return since - _SLACK_S
 
     def show(self, event: Event, published_at: float) -> None:
@@ -115,7 +115,7 @@ class Cursor:
         if next_seq is None:
             return False
         if event.seq >= next_seq:
-            raise GapError(event.stream, next_seq, Extent(event.seq, published_at, False).captured_at(next_seq))
+            raise GapError(event.stream, next_seq, published_at - (event.seq - next_seq) * SLOT_S)
         if isinstance(event, Saved):
             is_news = event.seq >= self._next_saved.get(event.stream, 0)
             if is_news:
@@ -130,11 +130,11 @@ class Cursor:
         if next_seq is None:
             if frame.stream in self._ended:
                 return False
-            born_at = Extent.up_to(frame).captured_at(0)
+            born_at = extent_up_to(frame).began_at
             next_seq = 0 if born_at >= self._whole_if_born_after else frame.seq
             self._next_seq[frame.stream] = self._next_saved[frame.stream] = next_seq
         if frame.seq > next_seq:
-            raise GapError(frame.stream, next_seq, Extent.up_to(frame).captured_at(next_seq))
+            raise GapError(frame.stream, next_seq, time_of(next_seq, extent_up_to(frame)))
         if frame.seq == next_seq:
             self._next_seq[frame.stream] += 1
         return frame.seq == next_seq

@@ -7,20 +7,22 @@ from contextlib import suppress
 from typing import Protocol
 
 from micmesh.archive.jetstream import ArchiveUnreachableError
-from micmesh.archive.log import Batch
+from micmesh.archive.log import Batch, Extent, NoAnswer, Offer, Tip
 from micmesh.events import Event, Frame
 from micmesh.gateway.access import GONE, DropError
 from micmesh.gateway.cursor import YOUNG_S, Cursor, GapError
-from micmesh.gateway.recent import Extent, Recent
+from micmesh.gateway.recent import Recent, time_of
 
 _RETRY_S = 0.2
 _OVERLAP_S = 2.0
 _ACKNOWLEDGED_IN_S = 0.1  # a batch's `groups` and `end` are published when the archive has answered
-_SEARCH_BACK_S = (2.0, 60.0, 1800.0, math.inf)
+_MOST_DRIFT = 200e-6  # of room time against Unix time
 
 
 class Past(Protocol):
     def batches(self, since: float | None = None) -> AsyncIterator[Batch]: ...
+
+    async def exchange(self, offer: Offer) -> Tip | NoAnswer: ...
 
 
 class Feed:
@@ -71,18 +73,17 @@ class Feed:
         return since, since < max(self._opened_at, recent.trimmed_until)
 
     async def _extents(self) -> dict[str, Extent]:
-        """Of at least one stream that the client names, if there ever was one."""
-        named, found = self._cursor.named, dict[str, Extent]()
-        searches = list(_SEARCH_BACK_S)
-        while searches and named and named.isdisjoint(found | self._recent.extents):
-            since = min(self._unix_s(), self._opened_at) - searches[0]
-            try:
-                async for batch in self._past.batches(since if math.isfinite(since) else None):
-                    found |= {e.stream: Extent.up_to(e) for e in batch.events if isinstance(e, Frame)}
-                searches.pop(0)
-            except ArchiveUnreachableError:
-                await asyncio.sleep(_RETRY_S)
-        return found | self._recent.extents
+        """Asks the archive about streams that the client names and this gateway has not met."""
+        named, in_memory = self._cursor.named, self._recent.extents
+        while not named <= in_memory.keys():
+            tip = await self._past.exchange(Offer())
+            if isinstance(tip, Tip):
+                stored = tip.batch.streams if tip.batch else {}
+                return {stream: _at_earliest(extent) for stream, extent in stored.items()} | in_memory
+            if not named.isdisjoint(in_memory):
+                break
+            await asyncio.sleep(_RETRY_S)
+        return in_memory
 
     async def _from_archive(self, since: float) -> AsyncGenerator[list[Event], None]:
         # Each batch is held until the next is read, to know whether it was the last before this gateway took over.
@@ -120,3 +121,9 @@ class Feed:
     def _take(self) -> list[Event]:
         run, self._cursor.ready = self._cursor.ready, []
         return run
+
+
+def _at_earliest(extent: Extent) -> Extent:
+    """Counting slots from a stream's first frame goes wrong by seconds in a day; err toward looking further back."""
+    lasted_s = time_of(extent.frames, extent) - extent.began_at
+    return Extent(extent.began_at - lasted_s * _MOST_DRIFT, extent.frames, extent.ended)

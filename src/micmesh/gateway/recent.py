@@ -6,6 +6,7 @@ from bisect import bisect_left
 from collections.abc import AsyncGenerator, Iterable
 from typing import NamedTuple
 
+from micmesh.archive.log import Extent
 from micmesh.dsp.units import SLOT_S
 from micmesh.events import End, Event, Frame, Groups
 from micmesh.gateway.access import TOO_SLOW, DropError
@@ -20,19 +21,13 @@ class Entry(NamedTuple):
     event: Event
 
 
-class Extent(NamedTuple):
-    """How far a stream has come."""
+def extent_up_to(frame: Frame) -> Extent:
+    """Its beginning is counted back from this frame, so that recent times stay right however room time drifts."""
+    return Extent(frame.captured_at - frame.seq * SLOT_S, frame.seq + 1, False)
 
-    last_seq: int
-    last_captured_at: float
-    ended: bool
 
-    @classmethod
-    def up_to(cls, frame: Frame) -> "Extent":
-        return cls(frame.seq, frame.captured_at, False)
-
-    def captured_at(self, seq: int) -> float:
-        return self.last_captured_at - (self.last_seq - seq) * SLOT_S
+def time_of(seq: int, extent: Extent) -> float:
+    return extent.began_at + seq * SLOT_S
 
 
 class Recent:
@@ -56,10 +51,9 @@ class Recent:
             self._entries.append(Entry(now, event))
             match event:
                 case Frame():
-                    self.extents[event.stream] = Extent.up_to(event)
-                case End():
-                    last = self.extents.get(event.stream, Extent(event.seq, now, False))
-                    self.extents[event.stream] = last._replace(ended=True)
+                    self.extents[event.stream] = extent_up_to(event)
+                case End() if extent := self.extents.get(event.stream):
+                    self.extents[event.stream] = Extent(extent.began_at, extent.frames, True)
                 case Groups():
                     self.groups = event
         if self._entries and self._entries[0].at < now - KEPT_S - _TRIM_EVERY_S:
