@@ -95,9 +95,9 @@ class ScriptedRoom:
     async def batches(self, since: float | None = None) -> AsyncIterator[Batch]:
         if not self.archive_is_up:
             raise ArchiveUnreachableError
-        for batch in self.archive:
-            if since is None or batch.at >= since:
-                yield batch
+        earlier = 0 if since is None else sum(batch.at < since for batch in self.archive)
+        for batch in self.archive[max(earlier - 1, 0) :]:
+            yield batch
 
     @asynccontextmanager
     async def serving(self, access: Access) -> AsyncIterator[None]:

@@ -126,6 +126,7 @@ def test_frames_flow_while_the_archive_is_away_and_the_missed_saves_follow() -> 
         room.advance(40)
         room.archive_is_up = False
         room.advance(4)
+        told = [event for _, event in room.recent.since(0) if isinstance(event, Saved)]
         room.restart()
         async with connected(room, {"from": "1:44"}) as received:
             room.advance(10)
@@ -133,7 +134,7 @@ def test_frames_flow_while_the_archive_is_away_and_the_missed_saves_follow() -> 
             assert seqs(received, "1") == list(range(44, 54))
             room.archive_is_up = True
             room.close()
-        assert [event.seq for event in received if isinstance(event, Saved)] == list(range(54))
+        assert {*told, *of_kind(received, Saved)} == set(of_kind(room.history, Saved))
 
     asyncio.run(story())
 

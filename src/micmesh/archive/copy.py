@@ -40,11 +40,15 @@ async def read_back(
 
 def read_copy(folder: Path, room: str) -> Iterator[Event]:
     """Every stored event in order; none if there is no copy. Raises ValueError at a damaged batch."""
+    return (event for batch in read_batches(folder, room) for event in batch.events)
+
+
+def read_batches(folder: Path, room: str) -> Iterator[Batch]:
     if not _path(folder, room).exists():
         return
     with _path(folder, room).open("rb") as file:
         while len(header := file.read(_LENGTH.size)) == _LENGTH.size:
-            yield from unpack(file.read(_LENGTH.unpack(header)[0])).events
+            yield unpack(file.read(_LENGTH.unpack(header)[0]))
 
 
 def _path(folder: Path, room: str) -> Path:

@@ -43,20 +43,9 @@ class RoomArchive:
             return NoAnswer()
 
     async def batches(self, since: float | None = None) -> AsyncIterator[Batch]:
-        """Every batch from a Unix time on, until the end is reached. Raises ArchiveUnreachableError."""
-        async with self._connected() as jetstream:
-            state = (await jetstream.stream_info(self._name)).state
-            position, end = max(state.first_seq, 1), state.last_seq + 1
-            while since is not None and position < end:
-                middle = (position + end) // 2
-                if (await self._read(jetstream, middle)).at < since:
-                    position = middle + 1
-                else:
-                    end = middle
-            while position <= (last := (await jetstream.stream_info(self._name)).state.last_seq):
-                for wanted in range(position, last + 1):
-                    yield await self._read(jetstream, wanted)
-                position = last + 1
+        """From the last batch before a Unix time, until the end is reached. Raises ArchiveUnreachableError."""
+        async for _, batch in self._numbered_batches(since):
+            yield batch
 
     async def close(self) -> None:
         client, self._client = self._client, None
@@ -82,11 +71,29 @@ class RoomArchive:
             info = await jetstream.add_stream(name=self._name, subjects=[self._name], num_replicas=replicas)
         if info.cluster is not None and not info.cluster.leader:
             raise TimeoutError("no leader, so the answer may be stale")
-        last = info.state.last_seq
-        return Tip(last, await self._read(jetstream, last) if last else None)
+        if not info.state.messages:  # none yet, or all expired
+            return Tip(0, None)
+        return Tip(*await self._read(jetstream, info.state.last_seq))
 
-    async def _read(self, jetstream: JetStreamContext, position: int) -> Batch:
-        return unpack((await jetstream.get_msg(self._name, position)).data or b"")
+    async def _numbered_batches(self, since: float | None) -> AsyncIterator[tuple[int, Batch]]:
+        async with self._connected() as jetstream:
+            state = (await jetstream.stream_info(self._name)).state
+            position, end = state.first_seq, state.last_seq
+            while since is not None and state.messages and position < end:
+                middle = (position + end + 1) // 2
+                found, batch = await self._read(jetstream, middle)
+                position, end = (found, end) if batch.at < since else (position, middle - 1)
+            while state.messages and position <= state.last_seq:
+                found, batch = await self._read(jetstream, position)
+                yield found, batch
+                position = found + 1
+                if position > state.last_seq:
+                    state = (await jetstream.stream_info(self._name)).state
+
+    async def _read(self, jetstream: JetStreamContext, position: int) -> tuple[int, Batch]:
+        """The batch at a position or, if that one has been deleted, the next."""
+        message = await jetstream.get_msg(self._name, position, subject=self._name, next=True)
+        return message.seq or position, unpack(message.data or b"")
 
     async def _is_everywhere(self, jetstream: JetStreamContext) -> bool:
         if time.monotonic() - self._polled_at_s > _POLL_REPLICAS_EVERY_S:

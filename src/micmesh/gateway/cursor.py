@@ -17,7 +17,6 @@ from micmesh.gateway.recent import extent_up_to, time_of
 
 YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
 _SLACK_S = 1.0
-_SAVING_S = 15.0  # the archive may have taken a frame this long before the gateway heard so, and said `saved`
 _MOST_IN_DOUBT = 20_000  # over a minute's events with no frame of a stream that the client named: it had left by then
 
 _POSITION = re.compile(r"([^:,]{1,64}):([0-9]{1,15})")
@@ -74,7 +73,7 @@ class Cursor:
             return -math.inf
         left_at = max(time_of(min(self._next_seq[stream], e.frames), e) for stream, e in known.items())
         self._whole_if_born_after = left_at - _SLACK_S
-        since = left_at if self._told_saved else left_at - _SAVING_S
+        since = left_at
         for stream in self.named:
             first = min(self._next_seq[stream], self._next_saved.get(stream, self._next_seq[stream]))
             if stream in known and first < known[stream].frames:

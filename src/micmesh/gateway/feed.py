@@ -15,7 +15,6 @@ from micmesh.gateway.recent import Recent, time_of
 
 _RETRY_S = 0.2
 _OVERLAP_S = 2.0
-_ACKNOWLEDGED_IN_S = 0.1  # a batch's `groups` and `end` are published when the archive has answered
 _MOST_DRIFT = 200e-6  # of room time against Unix time
 
 
@@ -86,24 +85,20 @@ class Feed:
         return in_memory
 
     async def _from_archive(self, since: float) -> AsyncGenerator[list[Event], None]:
-        # Each batch is held until the next is read, to know whether it was the last before this gateway took over.
+        # A batch's notices were published, if ever, before the next batch was made. So each waits for the next.
         held: Batch | None = None
         async for batch in self._past.batches(since if math.isfinite(since) else None):
             if held is not None:
                 yield self._show_batch(held, batch.at)
             held = batch
             if batch.at >= max(self._opened_at, self._recent.trimmed_until + _OVERLAP_S):
-                break
-        else:
-            if held is not None:
-                yield self._show_batch(held, math.inf)
+                return
+        if held is not None:
+            yield self._show_batch(held, math.inf)
 
-    def _show_batch(self, batch: Batch, next_at: float) -> list[Event]:
-        # A gateway may have died between storing its last batch and publishing it.
-        maybe_unpublished = batch.at < self._opened_at <= next_at
-        published_at = self._opened_at if maybe_unpublished else batch.at + _ACKNOWLEDGED_IN_S
+    def _show_batch(self, batch: Batch, published_by: float) -> list[Event]:
         for event in batch.events:
-            self._cursor.show(event, published_at)
+            self._cursor.show(event, published_by)
         return self._take()
 
     async def _from_memory(self, since: float, frames_only: bool) -> AsyncGenerator[list[Event], None]:

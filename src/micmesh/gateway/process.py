@@ -47,7 +47,7 @@ async def serve(
         core.close(closing_at)
     recent = Recent()
     monitor = Monitor(room, core.link, recent)
-    core.observers.append(monitor)
+    core.observers.append(monitor.receive)
     api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s)
     async with http_protocol(api.routes(), access) as protocol, listening(protocol, access), open_archive() as archive:
         gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait

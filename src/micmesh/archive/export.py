@@ -1,0 +1,136 @@
+"""A span of a room as files for other tools: one FLAC a talker and a mixdown, all aligned, with RTTM and provenance."""
+
+import json
+import re
+import shutil
+import tempfile
+from collections.abc import AsyncIterator, Iterator, Mapping
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import soundfile
+from numpy.typing import NDArray
+
+from micmesh.archive.spans import Span, is_as_saved, stamp
+from micmesh.errors import InputError
+from micmesh.events import RATE_HZ, Frame, Saved, labels
+
+_CHUNK = 10 * RATE_HZ
+_SLIP = RATE_HZ // 50  # room time drifts against Unix time; a stream is put right at 20 ms, or 10 in a silence
+_HOP = RATE_HZ // 50
+_SPEECH_BELOW_LOUD_DB = 22.0
+_PAUSE_S = 0.5
+_SHORTEST_TURN_S = 0.2
+
+
+class _Track:
+    """Frames go end to end wherever they can, so that jitter in `captured_at` makes no clicks."""
+
+    def __init__(self, path: Path) -> None:
+        self._file = soundfile.SoundFile(path, "w", RATE_HZ, 1, "PCM_16")
+        self.length = 0
+        self._last_seq: int | None = None
+
+    def add(self, frame: Frame, due: int, limit: int) -> int:
+        """`due` is the sample at which the frame was captured. Returns the one at which it was put."""
+        follows = frame.seq - 1 == self._last_seq and abs(due - self.length) < (_SLIP if frame.audio else _SLIP // 2)
+        at, self._last_seq = self.length if follows else due, frame.seq
+        self.pad(min(at, limit))
+        self._write(np.frombuffer(frame.pcm, "<i2")[max(self.length - at, 0) : max(limit - at, 0)])
+        return at
+
+    def pad(self, length: int) -> None:
+        while self.length < length:
+            self._write(np.zeros(min(_CHUNK, length - self.length), np.int16))
+
+    def close(self) -> None:
+        self._file.close()
+
+    def _write(self, samples: NDArray[np.int16]) -> None:
+        self._file.write(samples)
+        self.length += len(samples)
+
+
+async def export(
+    room: str, span: Span, frames: AsyncIterator[tuple[Frame, Saved | None]], out: Path, names: Mapping[str, str]
+) -> list[str]:
+    """Returns the streams written. `out` appears whole or not at all."""
+    if out.exists():
+        raise InputError(f"{out} exists already; name a new folder, so that nothing is overwritten")
+    try:
+        out.parent.mkdir(parents=True, exist_ok=True)
+        draft = Path(tempfile.mkdtemp(prefix=f".{out.name}-", dir=out.parent))
+    except OSError as error:
+        raise InputError(f"cannot write {out} ({error.strerror}); choose another folder") from None
+    try:
+        streams, length = await _write_tracks(span, frames, draft)
+        if streams:
+            _write_mixdown(streams, length, draft)
+            speakers = {stream: re.sub(r"\s+", "_", names.get(stream, stream)) for stream in streams}
+            _write_rttm(room, speakers, draft)
+            summary = {"room": room, "start": stamp(span.start), "samples": length, "speakers": speakers}
+            (draft / "export.json").write_text(json.dumps(summary, indent=2) + "\n")
+            draft.rename(out)
+        return streams
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
+
+
+async def _write_tracks(
+    span: Span, frames: AsyncIterator[tuple[Frame, Saved | None]], folder: Path
+) -> tuple[list[str], int]:
+    limit = round((span.stop - span.start) * RATE_HZ)
+    tracks: dict[str, _Track] = {}
+    with ExitStack() as files, (folder / "provenance.jsonl").open("wb") as provenance:
+        async for frame, saved in frames:
+            if saved is None or not is_as_saved(frame, saved):
+                raise InputError(
+                    f"frame {frame.stream}:{frame.seq} is not as it was saved; run `micmesh archive verify`"
+                )
+            if frame.stream not in tracks:
+                tracks[frame.stream] = _Track(folder / f"{frame.stream}.flac")
+                files.callback(tracks[frame.stream].close)
+            at = tracks[frame.stream].add(frame, round((frame.captured_at - span.start) * RATE_HZ), limit)
+            extra = json.dumps({"saved_on": saved.on, "first_sample": at}, separators=(",", ":"))
+            provenance.write(labels(frame)[:-1] + b"," + extra[1:].encode() + b"\n")
+        length = max((track.length for track in tracks.values()), default=0)
+        for track in tracks.values():
+            track.pad(length)
+    return list(tracks) if length else [], length
+
+
+def _write_mixdown(streams: list[str], length: int, folder: Path) -> None:
+    with ExitStack() as files, soundfile.SoundFile(folder / "mixdown.flac", "w", RATE_HZ, 1, "PCM_16") as mixdown:
+        tracks = [files.enter_context(soundfile.SoundFile(folder / f"{stream}.flac")) for stream in streams]
+        for _ in range(0, length, _CHUNK):
+            total = np.sum([track.read(_CHUNK, "int16") for track in tracks], axis=0, dtype=np.int32)
+            mixdown.write(total.clip(-32768, 32767).astype(np.int16))
+
+
+def _write_rttm(room: str, speakers: Mapping[str, str], folder: Path) -> None:
+    powers = {stream: _powers(folder / f"{stream}.flac") for stream in speakers}
+    # Loud is judged over the whole room: a talker who never speaks in the span has only others' leakage to go by.
+    loud = float(np.percentile(np.max(list(powers.values()), axis=0), 95))
+    threshold = max(loud * 10 ** (-_SPEECH_BELOW_LOUD_DB / 10), 1.0)
+    turns = [(*turn, speakers[stream]) for stream, power in powers.items() for turn in _turns(power > threshold)]
+    (folder / "turns.rttm").write_text(
+        "".join(
+            f"SPEAKER {room} 1 {start_s:.2f} {stop_s - start_s:.2f} <NA> <NA> {speaker} <NA> <NA>\n"
+            for start_s, stop_s, speaker in sorted(turns)
+        )
+    )
+
+
+def _powers(path: Path) -> NDArray[np.float64]:
+    chunks = soundfile.blocks(path, _CHUNK, dtype="int16")
+    padded = (np.pad(chunk.astype(np.float64), (0, -len(chunk) % _HOP)) for chunk in chunks)
+    return np.concatenate([np.mean(chunk.reshape(-1, _HOP) ** 2, axis=1) for chunk in padded])
+
+
+def _turns(speaking: NDArray[np.bool_]) -> Iterator[tuple[float, float]]:
+    hop_s = _HOP / RATE_HZ
+    times_s = np.flatnonzero(speaking) * hop_s
+    for turn in np.split(times_s, np.flatnonzero(np.diff(times_s) > _PAUSE_S) + 1):
+        if len(turn) * hop_s >= _SHORTEST_TURN_S:
+            yield float(turn[0]), float(turn[-1]) + hop_s

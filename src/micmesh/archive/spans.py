@@ -1,0 +1,100 @@
+"""Reading a room's log by time: its streams, the frames of a span, and whether all is as it was saved."""
+
+import math
+import sys
+from collections.abc import AsyncIterator
+from contextlib import aclosing
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+
+from micmesh.archive.log import Batch
+from micmesh.archive.shelf import Shelf
+from micmesh.errors import InputError
+from micmesh.events import RATE_HZ, Frame, Saved
+
+_LATEST_FRAME_S = 600.0  # a stream born where the gateway could not hear it reaches the log within this long
+
+
+@dataclass(frozen=True, slots=True)
+class Span:
+    """In Unix time. A frame belongs to it if any of its samples does."""
+
+    start: float
+    stop: float
+
+    def __str__(self) -> str:
+        return f"{stamp(self.start)} to {stamp(self.stop)}"
+
+    def holds(self, frame: Frame) -> bool:
+        return frame.captured_at < self.stop and end_of(frame) > self.start
+
+    def is_behind(self, batch: Batch, reached: dict[str, float]) -> bool:
+        """Whether no later batch can have a frame of it. `reached` is where each stream has come to, and is updated."""
+        reached |= {event.stream: end_of(event) for event in batch.events if isinstance(event, Frame)}
+        lagging = any(not e.ended and reached.get(s, -math.inf) < self.stop for s, e in batch.streams.items())
+        return batch.at > self.stop + _LATEST_FRAME_S and not lagging
+
+
+@dataclass(slots=True)
+class Verdict:
+    frames: int = 0
+    damaged: list[str] = field(default_factory=list)  # as STREAM:SEQ
+    holes: list[str] = field(default_factory=list)  # as STREAM:FIRST-LAST
+
+
+def end_of(frame: Frame) -> float:
+    return frame.captured_at + frame.samples / RATE_HZ
+
+
+def stamp(at: float) -> str:
+    return datetime.fromtimestamp(at, UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+async def require_room(shelf: Shelf, room: str) -> None:
+    if room not in (rooms := await shelf.rooms()):
+        raise InputError(f"the archive has no room {room!r}; its rooms are {', '.join(rooms) or 'none'}")
+
+
+async def newest_batch(shelf: Shelf, room: str) -> Batch:
+    newest = Batch(-math.inf, (), {}, b"")
+    async for batch in shelf.batches(room, since=sys.float_info.max):
+        newest = batch
+    return newest
+
+
+async def held(shelf: Shelf, room: str) -> Span | None:
+    """From the oldest frame that the archive still has to its newest batch."""
+    async with aclosing(shelf.batches(room)) as batches:
+        async for batch in batches:
+            if times := [event.captured_at for event in batch.events if isinstance(event, Frame)]:
+                return Span(min(times), (await newest_batch(shelf, room)).at)
+    return None
+
+
+async def frames_of(shelf: Shelf, room: str, span: Span) -> AsyncIterator[tuple[Frame, Saved | None]]:
+    reached: dict[str, float] = {}
+    async with aclosing(shelf.batches(room, span.start)) as batches:
+        async for batch in batches:
+            saves = {(event.stream, event.seq): event for event in batch.events if isinstance(event, Saved)}
+            for event in batch.events:
+                if isinstance(event, Frame) and span.holds(event):
+                    yield event, saves.get((event.stream, event.seq))
+            if span.is_behind(batch, reached):
+                return
+
+
+def is_as_saved(frame: Frame, saved: Saved | None) -> bool:
+    return saved is not None and saved.digest == frame.digest and frame.is_intact()
+
+
+async def verify(shelf: Shelf, room: str, span: Span) -> Verdict:
+    verdict, next_seq = Verdict(), dict[str, int]()
+    async for frame, saved in frames_of(shelf, room, span):
+        verdict.frames += 1
+        expected = next_seq.get(frame.stream, frame.seq)
+        if frame.seq < expected or not is_as_saved(frame, saved):
+            verdict.damaged.append(f"{frame.stream}:{frame.seq}")
+        if frame.seq > expected:
+            verdict.holes.append(f"{frame.stream}:{expected}-{frame.seq - 1}")
+        next_seq[frame.stream] = max(expected, frame.seq + 1)
+    return verdict

@@ -1,0 +1,167 @@
+"""Lists, exports, verifies and deletes what has been saved.
+
+SOURCE is a run's folder, or the archive's servers: nats://HOST:PORT,nats://HOST:PORT,... (their token, if they have
+one, goes in MICMESH_ARCHIVE_TOKEN). A TIME is a date and time, in your own zone unless it names one, or +SECONDS
+after the oldest frame that the archive holds of the room.
+
+examples:
+  micmesh archive list runs/demo
+  micmesh archive list runs/demo aspen
+  micmesh archive export runs/demo aspen --start +10 --stop +40 --out keynote
+  micmesh archive verify nats://127.0.0.1:4222 aspen --start 2027-01-04T09:00
+  micmesh archive retain nats://127.0.0.1:4222 aspen --days 30
+  micmesh archive delete nats://127.0.0.1:4222 aspen --start 2027-01-04T09:00 --stop 2027-01-04T09:05 --yes
+"""
+
+import argparse
+import asyncio
+import math
+import os
+import time
+from datetime import datetime
+from pathlib import Path
+
+from micmesh.archive import spans
+from micmesh.archive.export import export
+from micmesh.archive.shelf import RunCopy, Servers, Shelf
+from micmesh.archive.spans import Span, stamp
+from micmesh.dsp.units import SLOT_S
+from micmesh.errors import InputError
+from micmesh.events import Frame
+from micmesh.gateway.names import read_names
+
+_DAY_S = 86_400
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(metavar="ACTION", required=True)
+    parsers = {}
+    for action in (_list, _export, _verify, _retain, _delete):
+        parsers[action] = sub = actions.add_parser(action.__name__[1:], help=action.__doc__, description=action.__doc__)
+        sub.set_defaults(action=action)
+        sub.add_argument("source", metavar="SOURCE")
+        sub.add_argument("room", metavar="ROOM", nargs="?" if action is _list else None)
+    for action in (_export, _verify, _delete):
+        parsers[action].add_argument("--start", metavar="TIME", required=action is _delete)
+        parsers[action].add_argument("--stop", metavar="TIME", required=action is _delete)
+    parsers[_export].add_argument("--out", type=Path, required=True, metavar="FOLDER", help="a new folder")
+    parsers[_export].add_argument("--names", type=Path, metavar="JSON", help="the front door's file of talkers' names")
+    parsers[_retain].add_argument("--days", type=float, required=True, help="'inf' keeps everything, as at first")
+    for action in (_retain, _delete):
+        parsers[action].add_argument("--yes", action="store_true", help="do it; without this, only say what would go")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    async def act() -> int:
+        if arguments.room is not None:
+            await spans.require_room(shelf, arguments.room)
+        return int(await arguments.action(shelf, arguments) or 0)
+
+    source, token = arguments.source, os.environ.get("MICMESH_ARCHIVE_TOKEN")
+    shelf: Shelf = Servers(source.split(","), token) if "://" in source else RunCopy(Path(source))
+    return asyncio.run(act())
+
+
+async def _list(shelf: Shelf, arguments: argparse.Namespace) -> int:
+    """list the rooms, or one room's streams"""
+    if arguments.room is not None:
+        for stream, extent in (await spans.newest_batch(shelf, arguments.room)).streams.items():
+            state = "ended" if extent.ended else "open"
+            print(f"{stream}\t{stamp(extent.began_at)}\t{extent.frames * SLOT_S:.1f} s\t{state}")
+        return 0
+    retention_s = {h.room: h.retention_s for h in await shelf.holdings()} if isinstance(shelf, Servers) else {}
+    for room in await shelf.rooms():
+        kept = f"\tkept for {kept_s / _DAY_S:g} days" if (kept_s := retention_s.get(room)) else ""
+        print(f"{room}\t{await spans.held(shelf, room) or 'no audio'}{kept}")
+    return 0
+
+
+async def _export(shelf: Shelf, arguments: argparse.Namespace) -> int:
+    """write a span as aligned FLAC for each talker, with a mixdown, RTTM and each frame's provenance"""
+    room, span = arguments.room, await _span(shelf, arguments)
+    names = read_names(arguments.names).get(room, {}) if arguments.names else {}
+    if not (streams := await export(room, span, spans.frames_of(shelf, room, span), arguments.out, names)):
+        raise InputError(f"the archive has no audio of {room} from {span}; nobody had a stream, or it was deleted")
+    print(f"{arguments.out}: {len(streams)} streams from {stamp(span.start)}")
+    return 0
+
+
+async def _verify(shelf: Shelf, arguments: argparse.Namespace) -> int:
+    """compute every frame's digest again and hold it against the one that was saved; exit 1 if any differs"""
+    verdict = await spans.verify(shelf, arguments.room, await _span(shelf, arguments))
+    for hole in verdict.holes:
+        print(f"absent, as after a deletion: {hole}")
+    for frame in verdict.damaged:
+        print(f"DAMAGED: {frame}")
+    print(f"{verdict.frames} frames checked, {len(verdict.damaged)} damaged, {len(verdict.holes)} holes")
+    return int(bool(verdict.damaged))
+
+
+async def _retain(shelf: Shelf, arguments: argparse.Namespace) -> int:
+    """set for how long the servers keep a room"""
+    servers, room, seconds = _servers(shelf), arguments.room, arguments.days * _DAY_S
+    if not (1 <= seconds <= 36_500 * _DAY_S or seconds == math.inf):
+        raise InputError("--days must be from a second's worth to 36500, or inf")
+    held = await spans.held(shelf, room)
+    if held and held.start < time.time() - seconds and not arguments.yes:
+        raise InputError(f"this would delete all of {room} before {stamp(time.time() - seconds)}; add --yes to do so")
+    await servers.ask(room, lambda custody: custody.retain(seconds if math.isfinite(seconds) else None))
+    print(f"{room} is kept for {arguments.days:g} days")
+    return 0
+
+
+async def _delete(shelf: Shelf, arguments: argparse.Namespace) -> int:
+    """erase a span, of all of a room's talkers, from the servers"""
+    servers, room, span = _servers(shelf), arguments.room, await _span(shelf, arguments)
+    newest = next(holding.last_position for holding in await servers.holdings() if holding.room == room)
+    positions, frames, start, stop, reached = [], 0, math.inf, -math.inf, dict[str, float]()
+    async for position, batch in servers.numbered_batches(room, span.start):
+        inside = [event for event in batch.events if isinstance(event, Frame)]
+        if any(map(span.holds, inside)):
+            if position >= newest:
+                raise InputError(
+                    f"the room's gateway carries on from its newest batch, so stop the span before "
+                    f"{stamp(min(frame.captured_at for frame in inside))}, or wait until more has been saved"
+                )
+            positions.append(position)
+            frames += len(inside)
+            start = min(start, *(frame.captured_at for frame in inside))
+            stop = max(stop, *map(spans.end_of, inside))
+        if span.is_behind(batch, reached):
+            break
+    if not positions:
+        raise InputError(f"the archive has no audio of {room} from {span}")
+    if arguments.yes:
+        await servers.ask(room, lambda custody: custody.erase(positions))
+    done = "deleted" if arguments.yes else "with --yes this deletes"
+    print(f"{done} {frames} frames of {room}, {Span(start, stop)} (the span, widened to whole batches)")
+    return 0
+
+
+def _servers(shelf: Shelf) -> Servers:
+    if not isinstance(shelf, Servers):
+        raise InputError("a run's folder is only a copy; give the archive's servers, as nats://HOST:PORT,...")
+    return shelf
+
+
+async def _span(shelf: Shelf, arguments: argparse.Namespace) -> Span:
+    if (held := await spans.held(shelf, arguments.room)) is None:
+        raise InputError(f"the archive holds no audio of {arguments.room}")
+    start = held.start if arguments.start is None else _time(arguments.start, held.start)
+    stop = math.inf if arguments.stop is None else _time(arguments.stop, held.start)
+    if start >= held.stop or stop <= held.start:
+        raise InputError(f"that span is outside the archive, which holds {arguments.room} from {held}")
+    if start >= stop:
+        raise InputError("--stop must come after --start")
+    return Span(max(start, held.start), min(stop, held.stop))
+
+
+def _time(text: str, oldest: float) -> float:
+    try:
+        if not math.isnan(
+            at := oldest + float(text) if text.startswith("+") else datetime.fromisoformat(text).timestamp()
+        ):
+            return at
+    except (ValueError, OverflowError):
+        pass
+    raise InputError(f"{text!r} is not a time; give one like 2027-01-04T09:30, or +90 for seconds from the beginning")

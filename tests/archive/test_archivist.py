@@ -1,0 +1,177 @@
+"""The `micmesh archive` command, on a run's copy and on a real server."""
+
+import asyncio
+import json
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+import soundfile
+from meeteval.io import RTTM
+from msgspec.structs import replace
+
+from micmesh.archive.copy import write_copy
+from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.log import Batch, Offer, Tip
+from micmesh.cli import main
+from micmesh.events import Frame
+from tests.gateway.scripted_room import ScriptedRoom, free_access, tone
+
+
+def meeting(name: str = "aspen", now: float = 1_700_000_000.0) -> list[Batch]:
+    """Stream 1 lasts 12.8 s. Stream 2 begins 3.2 s later, and lasts 6.4 s."""
+    room = ScriptedRoom(name, now)
+    room.begin("1")
+    room.advance(50)
+    room.begin("2")
+    room.advance(100)
+    room.end("2")
+    room.advance(50)
+    room.close()
+    return room.archive
+
+
+def archive(*words: object) -> int:
+    return main(["archive", *map(str, words)])
+
+
+@pytest.fixture
+def run(tmp_path: Path) -> Path:
+    write_copy(tmp_path / "archive", "aspen", meeting())
+    return tmp_path
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    port, program = free_access().port, Path(sys.executable).with_name("nats-server")
+    command = [program, "-js", "-a", "127.0.0.1", "-p", str(port), "-sd", tmp_path_factory.mktemp("nats")]
+    with subprocess.Popen(list(map(str, command)), stderr=subprocess.DEVNULL) as process:
+        yield f"nats://127.0.0.1:{port}"
+        process.kill()
+
+
+def store(url: str, room: str, batches: list[Batch]) -> Tip:
+    async def append() -> Tip:
+        log = RoomArchive([url], room)
+        while not isinstance(tip := await log.exchange(Offer()), Tip):
+            await asyncio.sleep(0.1)
+        for batch in batches:
+            tip = await log.exchange(Offer(batch, tip.position))
+            assert isinstance(tip, Tip) and tip.batch == batch
+        await log.close()
+        return tip
+
+    return asyncio.run(append())
+
+
+def test_rooms_and_streams_are_listed(run: Path, capsys: pytest.CaptureFixture[str]) -> None:
+    assert archive("list", run) == archive("list", run, "aspen") == 0
+    room, first, second = (line.split("\t") for line in capsys.readouterr().out.splitlines())
+    assert room[0] == "aspen" and room[1].startswith("2023-11-14T22:13:19")
+    assert (first[0], first[2:], second[0], second[2]) == ("1", ["12.8 s", "ended"], "2", "6.4 s")
+
+
+def test_an_export_is_aligned_and_says_where_each_frame_came_from(run: Path) -> None:
+    (run / "names.json").write_text('{"aspen": {"2": "Ada Byron"}}')
+    out = run / "out"
+    assert (
+        archive("export", run, "aspen", "--start", "+1", "--stop", "+9", "--out", out, "--names", run / "names.json")
+        == 0
+    )
+    one, two, mixdown = (soundfile.read(out / f"{name}.flac", dtype="int16")[0] for name in ("1", "2", "mixdown"))
+    assert len(one) == len(two) == 8 * 16_000
+    assert np.array_equal(mixdown, one + two)
+    provenance = [json.loads(line) for line in (out / "provenance.jsonl").read_text().splitlines()]
+    assert {tuple(frame["saved_on"]) for frame in provenance} == {(1, 2)}
+    for stream, seq, audio, due_s in [("1", 20, one, 0.28), ("2", 0, two, 2.2)]:
+        at = next(frame["first_sample"] for frame in provenance if (frame["stream"], frame["seq"]) == (stream, seq))
+        assert at / 16_000 == pytest.approx(due_s, abs=0.02)
+        assert audio[at : at + 1024].tobytes() == tone(stream, seq)
+    turns = [
+        (float(t.begin_time), float(t.duration)) for t in RTTM.load(out / "turns.rttm") if t.speaker_id == "Ada_Byron"
+    ]
+    assert turns == [pytest.approx((2.2, 3.07), abs=0.06), pytest.approx((6.3, 1.7), abs=0.06)]
+
+
+@pytest.mark.skipif(not shutil.which("ffmpeg"), reason="ffmpeg is not installed")
+def test_ffmpeg_opens_an_export(run: Path) -> None:
+    assert archive("export", run, "aspen", "--stop", "+2", "--out", run / "out") == 0
+    command = ["ffmpeg", "-i", str(run / "out/mixdown.flac"), "-f", "s16le", "-"]
+    decoded = subprocess.run(command, capture_output=True, check=True).stdout
+    assert decoded == b"".join(tone("1", seq) for seq in range(32))[: 2 * 32_000]
+
+
+def test_a_changed_frame_fails_verification_and_is_not_exported(run: Path, capsys: pytest.CaptureFixture[str]) -> None:
+    assert archive("verify", run, "aspen") == 0
+    batches = meeting()
+    frame, *others = batches[3].events
+    assert isinstance(frame, Frame)
+    batches[3] = replace(batches[3], events=(replace(frame, audio=frame.audio[::-1]), *others))
+    write_copy(run / "archive", "aspen", batches)
+    assert archive("verify", run, "aspen") == 1
+    assert f"DAMAGED: 1:{frame.seq}" in capsys.readouterr().out
+    assert archive("export", run, "aspen", "--out", run / "out") == 2
+    assert [path.name for path in run.iterdir()] == ["archive"]
+
+
+@pytest.mark.parametrize(
+    ("words", "complaint"),
+    [
+        ("list RUN oak", "no room 'oak'; its rooms are aspen"),
+        ("list RUN/nowhere", "give a run's folder"),
+        ("list nats://127.0.0.1:1", "does not answer"),
+        ("verify RUN aspen --start +60", "outside the archive"),
+        ("verify RUN aspen --stop 1999-01-01", "outside the archive"),
+        ("verify RUN aspen --start +5 --stop +2", "must come after"),
+        ("verify RUN aspen --start teatime", "is not a time"),
+        ("export RUN aspen --out RUN", "exists already"),
+        ("delete RUN aspen --start +1 --stop +2", "only a copy"),
+    ],
+)
+def test_bad_input_gets_one_clear_line(
+    words: str, complaint: str, run: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    assert archive(*words.replace("RUN", str(run)).split()) == 2
+    error = capsys.readouterr().err
+    assert complaint in error and error.count("\n") == 1
+
+
+def test_a_deleted_span_is_gone_and_the_rest_still_reads(
+    server: str, tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    room = "east-1"
+    store(server, room, meeting(room))
+
+    def exported(name: str, *span: str) -> bytes:
+        assert archive("export", server, room, "--out", tmp_path / name, *span) == 0
+        return bytes(soundfile.read(tmp_path / name / "mixdown.flac", dtype="int16")[0])
+
+    before = exported("before")
+    assert archive("delete", server, room, "--start", "+4", "--stop", "+6") == 0
+    assert archive("delete", server, room, "--start", "+4", "--stop", "+60", "--yes") == 2
+    assert exported("asked") == before
+    assert archive("delete", server, room, "--start", "+4", "--stop", "+6", "--yes") == 0
+    after, second = exported("after"), 32_000
+    assert not any(after[4 * second : 6 * second]) and any(before[4 * second : 6 * second])
+    assert after[: 7 * second // 2] == before[: 7 * second // 2]
+    assert any(exported("later", "--start", "+5", "--stop", "+7"))
+    assert archive("export", server, room, "--start", "+4.5", "--stop", "+5", "--out", tmp_path / "hole") == 2
+    assert archive("verify", server, room) == 0
+    assert "0 damaged, 2 holes" in capsys.readouterr().out
+
+
+def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(server: str) -> None:
+    store(server, "birch", meeting("birch"))
+    assert archive("retain", server, "birch", "--days", 1.5 / 86_400) == 2
+    assert archive("retain", server, "birch", "--days", 1.5 / 86_400, "--yes") == 0
+    while store(server, "birch", []).batch is not None:
+        time.sleep(0.2)
+    assert archive("verify", server, "birch") == 2
+    assert archive("retain", server, "birch", "--days", "inf") == 0
+    store(server, "birch", meeting("birch", time.time()))
+    assert archive("verify", server, "birch") == 0
