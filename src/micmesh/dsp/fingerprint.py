@@ -98,8 +98,13 @@ class Fingerprint:
 
     def distance_m(self, other: "Fingerprint") -> float:
         """About how far apart two places are. A move of 1 m makes some paths 1 m shorter, and others 1 m longer."""
-        weights = self.strengths * other.strengths
+        weights = (self.strengths * other.strengths) ** 2
         if np.count_nonzero(weights) < 3:
             return np.inf
-        low, high = np.quantile(self.delays - other.delays, [0.12, 0.88], weights=weights, method="inverted_cdf")
-        return float(high - low) / (1.4 * SAMPLES_PER_M)
+        changes = self.delays - other.delays
+        order = np.argsort(changes)
+        changes, shares = changes[order], np.cumsum(weights[order]) / weights.sum()
+        # The narrowest span that holds most of the weight, since some nodes will have taken an echo for the path.
+        ends = np.searchsorted(shares, np.append(0, shares[:-1]) + 0.75)
+        whole = ends < len(changes)
+        return float(np.min(changes[ends[whole]] - changes[whole])) / SAMPLES_PER_M

@@ -1,9 +1,8 @@
 """Each node's noise floor, and which nodes are broken, from the levels in their sketches.
 
 Nothing here depends on the absolute level: a node is compared with its own past and with the rest of the room.
+A verdict stands until there is evidence against it, so a quiet room changes nothing.
 """
-
-from collections import deque
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,10 +10,18 @@ from numpy.typing import NDArray
 from micmesh.dsp.sketch import LEVELS, SILENCE_DB, Sketched
 from micmesh.dsp.units import Floats
 
-HISTORY = 40  # refreshes
+_REFRESHES = 20  # how many are remembered
+_LEAST_REFRESHES = 3  # before a node is judged
+_SPEECH_RANGE_DB = 16.0  # from the quietest to the loudest; steady noise ranges over about 7
+_DEAF_RANGE_DB = 8.0
+_NOISY_DB, _QUIET_DB = 12.0, 8.0  # a floor this far above the room's is a fault; this near it, mended
+_FLAT_TOPPED_DB = 6.5  # peak over rms; loud speech has 8 to 11
+_CLIPPING_REFRESHES = 600  # a node that clips only does so now and then, so it is distrusted for minutes
+
+_LOWS, _HIGHS, _LOUDEST, _CREST = slice(0, LEVELS), slice(LEVELS, 2 * LEVELS), -2, -1
 
 
-def quantile(values: Floats, share: float, axis: int) -> Floats:
+def quantile(values: Floats, share: float, axis: int = 0) -> Floats:
     """The value that `share` of the others lie below, NaNs aside. Many times faster than `np.nanquantile`."""
     places = np.round(share * np.maximum(np.isfinite(values).sum(axis=axis, keepdims=True) - 1, 0)).astype(int)
     return np.take_along_axis(np.sort(values, axis=axis), places, axis=axis).squeeze(axis)
@@ -22,17 +29,55 @@ def quantile(values: Floats, share: float, axis: int) -> Floats:
 
 class Health:
     def __init__(self) -> None:
-        self._lows_db: deque[Floats] = deque(maxlen=HISTORY)
         self.floors_db: Floats = np.zeros((0, LEVELS), np.float32)  # (node, level); NaN if unknown
-        self.faulty: NDArray[np.bool_] = np.zeros(0, bool)
+        self._history = np.zeros((_REFRESHES, 0, 2 * LEVELS + 2), np.float32)
+        self._deaf, self._noisy = np.zeros((2, 0), bool)
+        self._clipping_for = np.zeros(0, int)
+
+    @property
+    def faulty(self) -> NDArray[np.bool_]:
+        return np.asarray(self._deaf | self._noisy | (self._clipping_for > 0))
+
+    def widen(self, nodes: int) -> None:
+        more = (0, nodes - len(self._deaf))
+        self._history = np.pad(self._history, ((0, 0), more, (0, 0)), constant_values=np.nan)
+        self._deaf, self._noisy = np.pad(self._deaf, more), np.pad(self._noisy, more)
+        self._clipping_for = np.pad(self._clipping_for, more)
 
     def hear(self, sketched: Sketched) -> None:
-        nodes = sketched.levels_db.shape[1]
-        if nodes > len(self.faulty):
-            self._lows_db = deque(
-                (np.pad(low, ((0, nodes - len(low)), (0, 0)), constant_values=np.nan) for low in self._lows_db), HISTORY
-            )
-        levels_db = np.where(sketched.levels_db > SILENCE_DB, sketched.levels_db, np.nan)
-        self._lows_db.append(np.fmin.reduce(np.maximum(levels_db[1:], levels_db[:-1])))
-        self.floors_db = np.fmin.reduce(np.array(self._lows_db))
-        self.faulty = np.zeros(nodes, bool)
+        self._history = np.concatenate([self._history[1:], _summarise(sketched)[None]])
+        known = np.isfinite(self._history[..., _LOUDEST]).sum(axis=0) >= _LEAST_REFRESHES
+        self.floors_db = np.fmin.reduce(self._history[..., _LOWS])
+        ranges_db = np.fmax.reduce(self._history[..., _HIGHS]) - self.floors_db
+        self._judge_hearing(ranges_db.mean(axis=1), known)
+        self._judge_noise(ranges_db, known)
+        self._judge_clipping(known)
+
+    def _judge_hearing(self, ranges_db: Floats, known: NDArray[np.bool_]) -> None:
+        silent = np.fmax.reduce(self._history[-_LEAST_REFRESHES:, :, _LOUDEST]) < SILENCE_DB + 15
+        unmoved = (ranges_db < _DEAF_RANGE_DB) & (quantile(ranges_db, 0.5) > _SPEECH_RANGE_DB)
+        self._deaf = (self._deaf & ~(ranges_db > _DEAF_RANGE_DB + 3)) | (known & (silent | unmoved))
+
+    def _judge_noise(self, ranges_db: Floats, known: NDArray[np.bool_]) -> None:
+        """A high floor alone may be a high gain. It is noise only if it also leaves less room for speech."""
+        raised_db = self.floors_db - quantile(self.floors_db, 0.5)
+        cramped_db = quantile(ranges_db, 0.5) - ranges_db
+        drowned = ((raised_db > _NOISY_DB) & (cramped_db > _QUIET_DB)).any(axis=1)
+        self._noisy = (self._noisy & ~(raised_db < _QUIET_DB).all(axis=1)) | (known & drowned)
+
+    def _judge_clipping(self, known: NDArray[np.bool_]) -> None:
+        loudest_db = self._history[..., _LOUDEST]
+        crests_db = quantile(np.where(loudest_db >= quantile(loudest_db, 0.6), self._history[..., _CREST], np.nan), 0.5)
+        clips = known & (crests_db < np.minimum(_FLAT_TOPPED_DB, quantile(crests_db, 0.5) - 3)) & ~self._noisy
+        self._clipping_for = np.where(clips, _CLIPPING_REFRESHES, np.maximum(self._clipping_for - 1, 0))
+
+
+def _summarise(sketched: Sketched) -> Floats:
+    """One refresh as a row for each node. Digital silence is a gap in the recording, and says nothing of the floor."""
+    sounding_db = np.where(sketched.peaks_db[..., None] > SILENCE_DB, sketched.levels_db, np.nan)
+    lows_db = np.fmin.reduce(np.maximum(sounding_db[1:], sounding_db[:-1]))
+    totals_db = 10 * np.log10((10 ** (sketched.levels_db / 10)).sum(axis=2))
+    loudest_db = np.fmax.reduce(totals_db)
+    crests_db = np.fmin.reduce(np.where(totals_db == loudest_db, sketched.peaks_db - totals_db, np.nan))
+    audible = np.isfinite(lows_db[:, 0])
+    return np.column_stack([lows_db, np.fmax.reduce(sounding_db), loudest_db, np.where(audible, crests_db, np.nan)])

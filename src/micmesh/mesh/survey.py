@@ -100,6 +100,7 @@ class Survey:
     def _widen(self) -> None:
         if len(self._columns) > self._width:
             self._width = len(self._columns)
+            self._health.widen(self._width)
             self._nearness.widen(self._width)
             self._tracker.widen(self._width)
 
