@@ -5,10 +5,11 @@ to the other nodes: steer at the source with the nodes known so far, and look fo
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from micmesh.dsp.attribution import Attribution
 from micmesh.dsp.delays import RADIANS_PER_SAMPLE, chance, steering, strongest_delays
-from micmesh.dsp.fingerprint import REACH, Fingerprint
+from micmesh.dsp.fingerprint import REACH, Fingerprint, Place
 from micmesh.dsp.sketch import BINS
 from micmesh.dsp.units import Floats, Spectra
 
@@ -44,10 +45,14 @@ def pair_peaks(cross: Spectra) -> tuple[Floats, Floats]:
     return heights + heights.T, delays - delays.T
 
 
-def discover(phasors: Spectra, unexplained: Floats) -> list[Fingerprint]:
+def discover(phasors: Spectra, unexplained: Floats, known: list[Place]) -> list[Fingerprint]:
     """Fingerprints of what is coherent in the unexplained bins, clearest first. Some may be of the same place."""
+    if unexplained.sum() < BINS / 2 or phasors.shape[2] < 2:
+        return []
     cross = cross_spectra(phasors, unexplained)
     heights, lags = pair_peaks(cross)
+    for place in known:
+        heights[_explained(place, lags)] = 0
     grown = []
     for _ in range(SEEDS):
         node = int(np.sort(heights, axis=1)[:, -3:].sum(axis=1).argmax())
@@ -57,11 +62,16 @@ def discover(phasors: Spectra, unexplained: Floats) -> list[Fingerprint]:
         delays, strengths = np.zeros((2, len(heights)), np.float32)
         delays[partner], strengths[[node, partner]] = lags[partner, node], 1
         delays, strengths, clarity = _grow(cross, delays, strengths)
-        explained = (np.abs(delays[:, None] - delays - lags) < 4) & (np.outer(strengths, strengths) > 0)
-        heights[explained] = heights[node, partner] = heights[partner, node] = 0
+        heights[_explained(Place(delays, strengths), lags)] = heights[node, partner] = heights[partner, node] = 0
         if clarity > LEAST_GROWN:
             grown.append((clarity, Fingerprint.of_direct_path(delays, strengths)))
     return [_polish(each, phasors, unexplained) for _, each in sorted(grown, key=lambda pair: -pair[0])]
+
+
+def _explained(place: Place, lags: Floats) -> NDArray[np.bool_]:
+    """The pairs whose best delay is the one that this place would give them."""
+    delays, strengths = place
+    return np.asarray((np.abs(delays[:, None] - delays - lags) < 4) & (np.outer(strengths, strengths) > 0))
 
 
 def _grow(cross: Spectra, delays: Floats, strengths: Floats) -> tuple[Floats, Floats, float]:

@@ -19,6 +19,9 @@ SIGNIFICANT = 4.0  # standard deviations: chance seldom reaches it anywhere with
 PRIOR_BINS = 6.0  # the direct path counts as this many observations of each bin
 MEMORY_BINS = 5000.0
 FORGET_SHIFT = 8.0
+POW = 3
+CLEAR = 0.38
+SPAN = 0.7
 
 
 class Evidence(NamedTuple):
@@ -36,6 +39,39 @@ class Match(NamedTuple):
     agreement: float  # the share of the evidence's strongest paths that are that one
 
 
+class Place(NamedTuple):
+    """A direct path. It has no coordinates, since nobody knows where the nodes are."""
+
+    delays: Floats  # (node), in samples; only their differences mean anything
+    strengths: Floats  # (node): its coherence, about 0.7 at arm's length, and 0 where it is lost in the echoes
+
+    @property
+    def clarity(self) -> float:
+        """1 or more for a talker near some nodes; about 0.7 for a wall that echoes one.
+
+        It is judged at the third node, as two that lie side by side cohere with any sound. Each node is measured
+        against the sum of the others, so with few nodes every path seems weaker.
+        """
+        nodes = np.count_nonzero(self.strengths)
+        third = np.sort(self.strengths)[-3:][0]
+        return float(third / (CLEAR * np.sqrt(np.clip(nodes / 14, 0.1, 1))))
+
+    def distance_m(self, other: "Place") -> float:
+        """Roughly how far apart two places are. A move makes some paths shorter by that much, and others longer."""
+        shared = (self.strengths > 0) & (other.strengths > 0)
+        if shared.sum() < 3:
+            return np.inf
+        weights = np.stack([self.strengths[shared], other.strengths[shared]]) ** POW
+        weights = (weights / weights.sum(axis=1, keepdims=True)).mean(axis=0)
+        changes = (self.delays - other.delays)[shared]
+        order = np.argsort(changes)
+        changes, shares = changes[order], np.cumsum(weights[order])
+        # The narrowest span that holds most of the weight, since some nodes will have taken an echo for the path.
+        ends = np.searchsorted(shares, np.append(0, shares[:-1]) + SPAN)
+        whole = ends < len(changes)
+        return float(np.min(changes[ends[whole]] - changes[whole])) / SAMPLES_PER_M
+
+
 class Fingerprint:
     """Never changed in place: learning gives a new one."""
 
@@ -45,7 +81,7 @@ class Fingerprint:
         deviations = chance(evidence.sums)
         trust = np.clip(heights / deviations - (SIGNIFICANT - 1), 0, 1)
         self.strengths: Floats = trust * heights / (evidence.counts.sum(axis=0) + 1)
-        """For each node, the coherence of the direct path: 0.8 at arm's length, 0 where it is lost in the echoes."""
+        self.place = Place(self.delays, self.strengths)
 
     @classmethod
     def of_direct_path(cls, delays: Floats, strengths: Floats) -> "Fingerprint":
@@ -95,16 +131,3 @@ class Fingerprint:
         pin = np.exp(-1j * np.angle(common)).astype(np.complex64)
         origin = steering(-self.delays[[self.strengths.argmax()]])
         return Fingerprint(Evidence(sums * (pin[:, None] * origin), self.evidence.counts * kept + evidence.counts))
-
-    def distance_m(self, other: "Fingerprint") -> float:
-        """About how far apart two places are. A move of 1 m makes some paths 1 m shorter, and others 1 m longer."""
-        weights = (self.strengths * other.strengths) ** 2
-        if np.count_nonzero(weights) < 3:
-            return np.inf
-        changes = self.delays - other.delays
-        order = np.argsort(changes)
-        changes, shares = changes[order], np.cumsum(weights[order]) / weights.sum()
-        # The narrowest span that holds most of the weight, since some nodes will have taken an echo for the path.
-        ends = np.searchsorted(shares, np.append(0, shares[:-1]) + 0.75)
-        whole = ends < len(changes)
-        return float(np.min(changes[ends[whole]] - changes[whole])) / SAMPLES_PER_M

@@ -15,10 +15,12 @@ _LEAST_REFRESHES = 3  # before a node is judged
 _SPEECH_RANGE_DB = 16.0  # from the quietest to the loudest; steady noise ranges over about 7
 _DEAF_RANGE_DB = 8.0
 _NOISY_DB, _QUIET_DB = 12.0, 8.0  # a floor this far above the room's is a fault; this near it, mended
-_FLAT_TOPPED_DB = 6.5  # peak over rms; loud speech has 8 to 11
+_CEILING_DB = 1.6
+_CLIPPED_REFRESHES = 5
+_FLAT_TOPPED_DB = 6.0  # peak over rms; loud speech has 8 to 11
 _CLIPPING_REFRESHES = 600  # a node that clips only does so now and then, so it is distrusted for minutes
 
-_LOWS, _HIGHS, _LOUDEST, _CREST = slice(0, LEVELS), slice(LEVELS, 2 * LEVELS), -2, -1
+_LOWS, _HIGHS, _LOUDEST, _PEAK = slice(0, LEVELS), slice(LEVELS, 2 * LEVELS), -2, -1
 
 
 def quantile(values: Floats, share: float, axis: int = 0) -> Floats:
@@ -51,7 +53,7 @@ class Health:
         ranges_db = np.fmax.reduce(self._history[..., _HIGHS]) - self.floors_db
         self._judge_hearing(ranges_db.mean(axis=1), known)
         self._judge_noise(ranges_db, known)
-        self._judge_clipping(known)
+        self._judge_clipping()
 
     def _judge_hearing(self, ranges_db: Floats, known: NDArray[np.bool_]) -> None:
         silent = np.fmax.reduce(self._history[-_LEAST_REFRESHES:, :, _LOUDEST]) < SILENCE_DB + 15
@@ -65,10 +67,13 @@ class Health:
         drowned = ((raised_db > _NOISY_DB) & (cramped_db > _QUIET_DB)).any(axis=1)
         self._noisy = (self._noisy & ~(raised_db < _QUIET_DB).all(axis=1)) | (known & drowned)
 
-    def _judge_clipping(self, known: NDArray[np.bool_]) -> None:
-        loudest_db = self._history[..., _LOUDEST]
-        crests_db = quantile(np.where(loudest_db >= quantile(loudest_db, 0.6), self._history[..., _CREST], np.nan), 0.5)
-        clips = known & (crests_db < np.minimum(_FLAT_TOPPED_DB, quantile(crests_db, 0.5) - 3)) & ~self._noisy
+    def _judge_clipping(self) -> None:
+        """A pure vowel is as flat-topped as a clipped one, but only clipping stops at the same peak time after time."""
+        peaks_db = self._history[..., _PEAK]
+        at_ceiling = peaks_db > np.fmax.reduce(peaks_db) - _CEILING_DB
+        flat_topped = peaks_db - self._history[..., _LOUDEST] < _FLAT_TOPPED_DB
+        times = (at_ceiling & flat_topped & (peaks_db > SILENCE_DB)).sum(axis=0)
+        clips = (times >= _CLIPPED_REFRESHES) & (times > 0.7 * at_ceiling.sum(axis=0)) & ~self._noisy
         self._clipping_for = np.where(clips, _CLIPPING_REFRESHES, np.maximum(self._clipping_for - 1, 0))
 
 
@@ -78,6 +83,5 @@ def _summarise(sketched: Sketched) -> Floats:
     lows_db = np.fmin.reduce(np.maximum(sounding_db[1:], sounding_db[:-1]))
     totals_db = 10 * np.log10((10 ** (sketched.levels_db / 10)).sum(axis=2))
     loudest_db = np.fmax.reduce(totals_db)
-    crests_db = np.fmin.reduce(np.where(totals_db == loudest_db, sketched.peaks_db - totals_db, np.nan))
-    audible = np.isfinite(lows_db[:, 0])
-    return np.column_stack([lows_db, np.fmax.reduce(sounding_db), loudest_db, np.where(audible, crests_db, np.nan)])
+    peaks_db = np.fmax.reduce(np.where(totals_db == loudest_db, sketched.peaks_db, np.nan))
+    return np.column_stack([lows_db, np.fmax.reduce(sounding_db), loudest_db, peaks_db])

@@ -4,7 +4,6 @@ A new place is only a candidate until fresh sound comes from it too. Then it is 
 a new talker.
 """
 
-from collections import deque
 from collections.abc import Callable
 
 import numpy as np
@@ -13,19 +12,24 @@ from micmesh.dsp.attribution import Attribution
 from micmesh.dsp.discovery import discover
 from micmesh.dsp.fingerprint import Fingerprint
 from micmesh.dsp.health import quantile
-from micmesh.dsp.sketch import BINS, BINS_PER_BAND, Sketched
-from micmesh.dsp.source import Source
+from micmesh.dsp.sketch import BINS_PER_BAND, Sketched
+from micmesh.dsp.source import Hearing, Source
 from micmesh.dsp.units import Floats, Spectra
 
 AUDIBLE_DB = 8.0
 LEAST_BINS = 15
 LEAST_CERTAINTY = 6.0
 LEAST_AGREEMENT = 0.6
-LEAST_STRENGTH = 0.4
+LEAST_CLARITY = 0.6
+LEAST_LEAD = 0.3
+LEAST_PROOF = 1.8
 LEAST_RISE_DB = 9.0
-SAME_PLACE_M = 0.35
+SAME_PLACE_M = 0.25
+STEP_M = 0.5
+STEP_CLARITY = 0.85
+REL = 0.3
+STILL_M = 0.12
 CANDIDATE_SLOTS = 64
-SEARCH_REFRESHES = 2
 
 
 class Tracker:
@@ -33,68 +37,107 @@ class Tracker:
         self.talkers: dict[int, Source] = {}
         self._new_id = new_id
         self._candidates: list[Source] = []
-        self._unexplained: deque[tuple[Spectra, Floats]] = deque(maxlen=SEARCH_REFRESHES)
 
     @property
     def _sources(self) -> list[Source]:
         return [*self.talkers.values(), *self._candidates]
 
     def widen(self, nodes: int) -> None:
-        self._unexplained.clear()
         for source in self._sources:
             source.fingerprint = source.fingerprint.widened(nodes)
+            source.trail.clear()
 
     def hear(self, sketched: Sketched, floors_db: Floats, slot: int) -> None:
         """Takes in the sketches of the slots up to `slot`."""
         excess_db = (sketched.levels_db - floors_db)[:, :, 1:-1]
         audible = np.repeat(quantile(excess_db, 0.95, axis=1).T > AUDIBLE_DB, BINS_PER_BAND, axis=0).astype(np.float32)
-        explained = self._recognise(sketched, audible, excess_db, slot)
-        self._unexplained.append((sketched.phasors, np.maximum(audible - explained, 0)))
-        self._settle(slot)
-        self._search(slot)
-
-    def _recognise(self, sketched: Sketched, audible: Floats, excess_db: Floats, slot: int) -> Floats:
-        sources = self._sources
-        first = Attribution(sketched.phasors, audible, [source.fingerprint for source in sources])
-        heard: list[Source] = []
-        for index, source in enumerate(sources):
-            if first.owned[index].sum() < LEAST_BINS:
+        heard = self._recognise(sketched.phasors, audible)
+        fingerprints = [*heard.values(), *self._search(sketched.phasors, audible, list(heard.values()))]
+        attribution = Attribution(sketched.phasors, audible, fingerprints)
+        leads = attribution.shares * (attribution.shares >= REL * attribution.shares.max(axis=0, initial=0))
+        known = list(heard)
+        for index, fingerprint in enumerate(fingerprints):
+            hearing = Hearing(slot, sketched, excess_db, attribution.owned[index], leads[index])
+            if hearing.lead.sum() < LEAST_LEAD:
                 continue
-            match = source.fingerprint.match(first.evidence(index))
-            if match.certainty > LEAST_CERTAINTY and match.agreement > LEAST_AGREEMENT:
-                source.fingerprint = source.fingerprint.shifted(match.shifts)
-                heard.append(source)
-        second = Attribution(sketched.phasors, audible, [source.fingerprint for source in heard])
-        for index, source in enumerate(heard):
-            source.fingerprint = source.fingerprint.learned(second.evidence(index))
-            source.measure(second.owned[index], excess_db)
-            source.last_heard_slot = slot
-            source.hearings += 1
-        explained: Floats = second.owned.sum(axis=0)
-        return explained
+            if index < len(known):
+                known[index].hear(fingerprint.learned(attribution.evidence(index)), hearing)
+            else:
+                self._source_of(fingerprint, slot).hear(fingerprint, hearing)
+        self._settle(slot)
+        self._drop_doubles(slot)
+
+    def _recognise(self, phasors: Spectra, audible: Floats) -> dict[Source, Fingerprint]:
+        """The known sources that are sounding, each with its fingerprint moved to where it is now."""
+        sources = self._sources
+        attribution = Attribution(phasors, audible, [source.fingerprint for source in sources])
+        heard = {}
+        for index, source in enumerate(sources):
+            if attribution.owned[index].sum() > LEAST_BINS:
+                match = source.fingerprint.match(attribution.evidence(index))
+                if match.certainty > LEAST_CERTAINTY and match.agreement > LEAST_AGREEMENT:
+                    heard[source] = source.fingerprint.shifted(match.shifts)
+        return heard
+
+    def _search(self, phasors: Spectra, audible: Floats, heard: list[Fingerprint]) -> list[Fingerprint]:
+        unexplained = audible - Attribution(phasors, audible, heard).owned.sum(axis=0)
+        places = [fingerprint.place for fingerprint in heard]
+        sighted = []
+        for fingerprint in discover(phasors, np.maximum(unexplained, 0), places):
+            place = fingerprint.place
+            if place.clarity > LEAST_CLARITY and all(place.distance_m(each) > SAME_PLACE_M for each in places):
+                sighted.append(fingerprint)
+                places.append(place)
+        return sighted
+
+    def _source_of(self, fingerprint: Fingerprint, slot: int) -> Source:
+        """Whoever has stepped to a place that matched nobody, or else a new candidate."""
+        steps = [
+            (not source.is_walking, distance_m, index)
+            for index, source in enumerate(self._sources)
+            if source.last_heard_slot < slot
+            and (distance_m := source.fingerprint.place.distance_m(fingerprint.place)) < STEP_M
+        ]
+        if steps and fingerprint.place.clarity > STEP_CLARITY:
+            return self._sources[min(steps)[-1]]
+        self._candidates.append(Source(fingerprint, slot))
+        return self._candidates[-1]
 
     def _settle(self, slot: int) -> None:
-        for candidate in [each for each in self._candidates if each.hearings]:
-            if candidate.fingerprint.strengths.max() < LEAST_STRENGTH or candidate.rise_db < LEAST_RISE_DB:
+        for candidate in [each for each in self._candidates if each.last_heard_slot == slot and _is_speech(each)]:
+            if walker := self._walker_at(candidate):
+                walker.move_to(candidate)
+            elif candidate.strayed_m < STILL_M or candidate.hearings > 4:
+                self.talkers[self._new_id()] = candidate
+            else:
                 continue
             self._candidates.remove(candidate)
-            if not self._is_known(candidate.fingerprint):
-                self.talkers[self._new_id()] = candidate
-        self._candidates = [each for each in self._candidates if slot - each.born_slot < CANDIDATE_SLOTS]
-        for later, (younger, source) in reversed(list(enumerate(self.talkers.items()))):
-            older = list(self.talkers.values())[:later]
-            if source.last_heard_slot == slot and any(
-                source.fingerprint.distance_m(each.fingerprint) < SAME_PLACE_M / 2 for each in older
-            ):
-                del self.talkers[younger]
+        self._candidates = [each for each in self._candidates if slot - each.last_heard_slot < CANDIDATE_SLOTS]
 
-    def _search(self, slot: int) -> None:
-        phasors, weights = (np.concatenate(parts, axis=1) for parts in zip(*self._unexplained, strict=True))
-        if weights.sum() < BINS or phasors.shape[2] < 2:
-            return
-        for fingerprint in discover(phasors, weights):
-            if fingerprint.strengths.max() > LEAST_STRENGTH and not self._is_known(fingerprint):
-                self._candidates.append(Source(fingerprint, slot, slot))
+    def _walker_at(self, candidate: Source) -> Source | None:
+        """The talker who has most likely walked here, if either was seen walking."""
+        suspects = []
+        for talker in self.talkers.values():
+            if talker.last_heard_slot <= candidate.born_slot and (talker.is_walking or candidate.is_walking):
+                distance_m = talker.fingerprint.place.distance_m(candidate.trail[0])
+                if distance_m < STEP_M + 2 * talker.could_walk_m(candidate.born_slot):
+                    doubt = talker.voice.unlikeness(candidate.voice) + min(distance_m, 6) / 4 - talker.is_walking
+                    suspects.append((doubt, talker))
+        return min(suspects, key=lambda suspect: suspect[0])[1] if suspects else None
 
-    def _is_known(self, fingerprint: Fingerprint) -> bool:
-        return any(fingerprint.distance_m(source.fingerprint) < SAME_PLACE_M for source in self._sources)
+    def _drop_doubles(self, slot: int) -> None:
+        ids = sorted(self.talkers)
+        for later, younger in reversed(list(enumerate(ids))):
+            source = self.talkers[younger]
+            for older in (self.talkers[each] for each in ids[:later]):
+                if (
+                    slot in (source.last_heard_slot, older.last_heard_slot)
+                    and not (source.is_walking or older.is_walking)
+                    and source.fingerprint.place.distance_m(older.fingerprint.place) < STILL_M
+                ):
+                    del self.talkers[younger]
+                    break
+
+
+def _is_speech(candidate: Source) -> bool:
+    return candidate.proof > LEAST_PROOF and candidate.rise_db > LEAST_RISE_DB

@@ -79,7 +79,7 @@ class Survey:
         self._widen()
         delays, strengths = np.zeros((2, self._width), np.float32)
         delays[columns], strengths[columns] = signed["delay"] / _DELAY_STEPS, signed["strength"] / 255
-        self._tracker.talkers[stream] = Source(Fingerprint.of_direct_path(delays, strengths), slot, slot)
+        self._tracker.talkers[stream] = Source(Fingerprint.of_direct_path(delays, strengths), slot)
         self._publish()
 
     def forget(self, stream: int) -> None:
