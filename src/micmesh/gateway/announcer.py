@@ -4,12 +4,13 @@ No client hears of a choice before two keepers hold it, so the next gateway find
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
 from micmesh.gateway.air import Air
 from micmesh.gateway.choices import Entry
+from micmesh.gateway.earshot import Earshot
 from micmesh.mesh import records
 from micmesh.mesh.link import Link
 from micmesh.mesh.messages import Choice, Chosen, Held, Kept, Topic
@@ -18,16 +19,18 @@ EMIT_BY_S = 0.246  # after capture; the rest of 250 ms is for reaching the clien
 _SILENCE_WAITS_S = 0.015  # for an audible frame to share a datagram with
 _SILENCE_AGE_S = 0.2
 _LIVE_AGE_S = 0.3
-_RETRY_S = 0.007
+_POLL_S = 0.007
+_SPACING_S = 0.002  # choices made this close together share a datagram, and its echoes
 _COPY_AGAIN_S = 0.45
 _TICKETS_LAST_S = 5.0
-_DATAGRAM_BYTES = 1340
-_HEADER_BYTES = 64 + 4 * 75  # with the echoes
+_DATAGRAM_BYTES = 1330
+_SHARE_OF_ECHOES_BYTES = 120
 
 
 class Announcer:
-    def __init__(self, link: Link, air: Air, term: int) -> None:
+    def __init__(self, link: Link, earshot: Earshot, air: Air, term: int) -> None:
         self._link = link
+        self._earshot = earshot
         self._air = air
         self._term = term
         self._last_ticket = 0
@@ -35,6 +38,9 @@ class Announcer:
         self._unechoed: dict[Entry, float] = {}  # with when to announce it next
         self._unsynced: dict[Entry, float] = {}
         self._seen: dict[tuple[type, int], tuple[int, int]] = {}
+        self._sent_at_s = -math.inf
+        self._poll_at_s = math.inf
+        self._polls = 0  # since the last echo
 
     def announce(self, entry: Entry, now_s: float) -> None:
         choice = entry.choice
@@ -56,6 +62,13 @@ class Announcer:
                 del self._unechoed[entry]
                 self._unsynced[entry] = at_s + _COPY_AGAIN_S
                 self._air.timed(at_s - sent_at_s)
+        self._polls = 0
+        for entry, due_s in self._unechoed.items():
+            if 0 < entry.ticket <= echo.newest and keeper not in entry.witnesses:
+                entry.missed_by.add(keeper)
+                # The other keepers' echoes may well be enough, and about to come.
+                wait_s = self._air.patience_s / 2 if len(entry.missed_by) < 3 else 0.0
+                self._unechoed[entry] = min(due_s, at_s + wait_s)
 
     def kept(self, keeper: int, kept: Kept, at_s: float) -> None:
         for entry, _ in self._news(keeper, kept, int.from_bytes(kept.mask, "little")):
@@ -77,62 +90,68 @@ class Announcer:
 
     def step(self, now_s: float) -> float:
         if self._next_due_s(now_s) <= now_s:
-            self._send(list(self._due(now_s)))
+            self._send(list(self._due(now_s)), now_s)
             while self._tickets and now_s - self._tickets[oldest := next(iter(self._tickets))][1] > _TICKETS_LAST_S:
                 del self._tickets[oldest]
-        return self._next_due_s(now_s)
+        if now_s >= self._poll_at_s:
+            self._poll(now_s)
+        return min(self._next_due_s(now_s), self._poll_at_s)
+
+    def _poll(self, now_s: float) -> None:
+        """An echo is far more often lost than an announcement, and cheaper to ask for again."""
+        if not any(entry.ticket for entry in self._unechoed):
+            self._poll_at_s = math.inf
+        elif self._earshot.had_lull(self._sent_at_s, now_s) or now_s - self._sent_at_s > 2 * self._air.patience_s:
+            self._transmit((), now_s)
+            self._polls += 1
+            self._poll_at_s = now_s + min(max(_POLL_S, self._air.patience_s / 3) * max(1, self._polls - 4), 0.1)
+        else:
+            self._poll_at_s = now_s + _POLL_S / 2
 
     def _next_due_s(self, now_s: float) -> float:
         free_at_s = self._air.free_at_s
         due_s = max(min(self._unsynced.values(), default=math.inf), free_at_s)
         for entry, at_s in self._unechoed.items():
             if at_s < due_s:
-                due_s = min(due_s, at_s if self._is_urgent(entry, now_s) else max(at_s, free_at_s))
-        return due_s
-
-    def _is_urgent(self, entry: Entry, now_s: float) -> bool:
-        return now_s - entry.choice.captured_at < _LIVE_AGE_S
+                due_s = min(due_s, at_s if _is_urgent(entry, now_s) else max(at_s, free_at_s))
+        return max(due_s, self._sent_at_s + _SPACING_S)
 
     def _due(self, now_s: float) -> Iterator[tuple[Choice, int]]:
-        patience_s = self._air.patience_s
-        for entry, at_s in self._unechoed.items():
-            if at_s <= now_s or not entry.announcements:
-                if self._is_urgent(entry, now_s):
-                    self._unechoed[entry] = now_s + (
-                        max(_RETRY_S, patience_s / 3) if entry.announcements else patience_s
-                    )
-                    yield self._ticketed(entry, now_s)
-                elif now_s >= self._air.free_at_s:
-                    self._unechoed[entry] = now_s + min(patience_s * 2 ** min(entry.announcements + 1, 5), 0.4)
-                    yield self._paid_for(self._ticketed(entry, now_s), now_s)
-        for entry, at_s in self._unsynced.items():
-            if at_s <= now_s >= self._air.free_at_s:
-                self._unsynced[entry] = now_s + _COPY_AGAIN_S + patience_s
-                yield self._paid_for(self._ticketed(entry, now_s), now_s)
+        again_at_s = now_s + _COPY_AGAIN_S + self._air.patience_s
+        for waiting in (self._unechoed, self._unsynced):
+            for entry, at_s in waiting.items():
+                urgent = _is_urgent(entry, now_s)
+                if (at_s <= now_s or not entry.ticket) and (urgent or now_s >= self._air.free_at_s):
+                    waiting[entry] = again_at_s
+                    choice, mark = self._ticketed(entry, now_s)
+                    if not urgent:
+                        self._air.spend(records.size_on_air(choice) + _SHARE_OF_ECHOES_BYTES, now_s)
+                    yield choice, mark
 
     def _ticketed(self, entry: Entry, now_s: float) -> tuple[Choice, int]:
-        self._last_ticket += 1
-        self._tickets[self._last_ticket] = entry, now_s
-        entry.announcements += 1
-        choice = replace(entry.choice, term=self._term, ticket=self._last_ticket)
-        if entry.overheard and choice.coded and entry.announcements == 1:
-            return replace(choice, coded=b""), records.mark(choice.coded)
-        return choice, 0
+        by_mark = entry.overheard and entry.choice.coded and not entry.ticket
+        entry.ticket = self._last_ticket = self._last_ticket + 1
+        entry.missed_by.clear()
+        self._tickets[entry.ticket] = entry, now_s
+        choice = replace(entry.choice, term=self._term, ticket=entry.ticket)
+        return (replace(choice, coded=b""), records.mark(choice.coded)) if by_mark else (choice, 0)
 
-    def _paid_for(self, announced: tuple[Choice, int], now_s: float) -> tuple[Choice, int]:
-        self._air.spend(records.size_on_air(announced[0]) + _HEADER_BYTES // 3, now_s)
-        return announced
-
-    def _send(self, announced: list[tuple[Choice, int]]) -> None:
+    def _send(self, announced: list[tuple[Choice, int]], now_s: float) -> None:
         start, size = 0, 0
         for index, (choice, _) in enumerate(announced):
             needed = records.size_on_air(choice) + 10
             if size and size + needed > _DATAGRAM_BYTES:
-                self._link.send(Topic.CHOICES, Chosen(tuple(announced[start:index])))
+                self._transmit(announced[start:index], now_s)
                 start, size = index, 0
             size += needed
         if size:
-            self._link.send(Topic.CHOICES, Chosen(tuple(announced[start:])))
+            self._transmit(announced[start:], now_s)
+            self._poll_at_s = now_s + self._air.patience_s
+
+    def _transmit(self, announced: Sequence[tuple[Choice, int]], now_s: float) -> None:
+        last_ticket = announced[-1][0].ticket if announced else self._last_ticket
+        self._link.send(Topic.CHOICES, Chosen(self._term, last_ticket, tuple(announced)))
+        self._sent_at_s = now_s
 
     def _news(self, keeper: int, answer: Held | Kept, mask: int) -> Iterator[tuple[Entry, float]]:
         """The announcements that an answer names, except those that this keeper's last answer named too."""
@@ -145,3 +164,7 @@ class Announcer:
             mask ^= 1 << back
             if announcement := self._tickets.get(answer.newest - back):
                 yield announcement
+
+
+def _is_urgent(entry: Entry, now_s: float) -> bool:
+    return now_s - entry.choice.captured_at < _LIVE_AGE_S

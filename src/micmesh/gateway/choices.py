@@ -42,7 +42,8 @@ class Entry:
     witnesses: set[int] = field(default_factory=set)  # the keepers that have echoed it
     holders: set[int] = field(default_factory=set)  # those that have synced it, and are still keepers
     recalled_from: frozenset[int] = frozenset()  # the nodes that held it for a predecessor
-    announcements: int = 0
+    missed_by: set[int] = field(default_factory=set)  # keepers known to lack its latest announcement
+    ticket: int = 0  # of that announcement
 
     @property
     def is_witnessed(self) -> bool:

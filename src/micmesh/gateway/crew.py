@@ -17,7 +17,7 @@ _SETTLED_S = 2.0
 
 class Crew:
     def __init__(self, senses: Senses, random: Random, term: int, relied_on: Callable[[], set[int]]) -> None:
-        self.muster = Muster(term, 0, (), (), 0.0)
+        self.muster = Muster(term, 0, (), (), (), 0.0)
         self._senses = senses
         self._random = random
         self._relied_on = relied_on
@@ -53,7 +53,9 @@ class Crew:
             self._mustered_at_s = now_s
             keepers = tuple(self._reported_at_s)
             former = tuple(sorted(self._relied_on().difference(keepers)))[: 4 * KEEPERS]
-            self.muster = Muster(self.muster.term, self.muster.number + 1, keepers, former, release_before)
+            plan = self._senses.plans.newest
+            references = tuple(group.reference for group in plan.groups if group.nodes) if plan else ()
+            self.muster = Muster(self.muster.term, self.muster.number + 1, keepers, former, references, release_before)
             self._senses.link.send(Topic.NEWS if urgent else Topic.HEARTBEATS, self.muster)
 
     def _silent(self, now_s: float) -> set[int]:

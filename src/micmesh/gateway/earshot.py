@@ -12,6 +12,7 @@ from micmesh.mesh.plan import GATEWAY_ID
 
 _REACHABLE_S = 1.0
 _DEAF_S = 0.4
+_LULL_S = 0.005
 
 
 @dataclass(slots=True)
@@ -26,12 +27,14 @@ class Earshot:
         self.slots: defaultdict[int, SlotHeard] = defaultdict(SlotHeard)
         self.heard_at_s: dict[int, float] = {}  # every node that is known to exist
         self._hearing_since_s = math.inf
-        self._last_heard_at_s = -math.inf
+        self._last_heard_at_s = self._lull_ended_s = -math.inf
         self._sent_kbps: dict[int, int] = {}
 
     def receive(self, heard: Heard) -> None:
         if heard.sender == GATEWAY_ID:
             return
+        if heard.at_s - self._last_heard_at_s > _LULL_S:
+            self._lull_ended_s = heard.at_s
         if heard.at_s - self._last_heard_at_s > _DEAF_S:
             self._hearing_since_s = heard.at_s
         self._last_heard_at_s = self.heard_at_s[heard.sender] = max(heard.at_s, self._last_heard_at_s)
@@ -58,6 +61,10 @@ class Earshot:
     def hearing_for_s(self, now_s: float) -> float:
         """How long the gateway has had ears. Only then does a node's silence say anything about that node."""
         return now_s - self._hearing_since_s if now_s - self._last_heard_at_s < _DEAF_S else 0.0
+
+    def had_lull(self, since_s: float, now_s: float) -> bool:
+        """Without one, what has not come is still queued for the channel, and asking again only lengthens the queue."""
+        return self._lull_ended_s > since_s or now_s - self._last_heard_at_s > _LULL_S
 
     def nodes_kbps(self) -> int:
         """Nodes out of reach count too: they share the channel."""

@@ -20,7 +20,7 @@ class Term:
         self._senses = senses
         self.saver = Saver(room, tip)
         self.number = self.saver.checkpoint.term
-        self._announcer = Announcer(senses.link, senses.air, self.number)
+        self._announcer = Announcer(senses.link, senses.earshot, senses.air, self.number)
         self._crew = Crew(senses, random, self.number, self._announcer.relied_on)
         self._streams = Streams(senses, self._announcer, self.saver)
 

@@ -29,6 +29,7 @@ _USUAL_SHARE = 0.93  # a frame is overdue once this share of frames would have c
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S = 0.25
+_OVERHEARD_S = 5.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -142,6 +143,8 @@ class Track:
         ask_at_s = max(self._ask_at_s, captured_at + min(self._usual_age_s + 0.002, _LATEST_ASK_AGE_S))
         if now_s < ask_at_s:
             return ask_at_s
+        if not self._senses.earshot.had_lull(now_s - 2 * _ASK_EVERY_S, now_s):
+            return now_s + _ASK_EVERY_S / 2
         slot, group = self._next.slot, self._group_in_force()
         if group is not None and group.head is not None:
             self._senses.link.send(inbox_topic(group.head), FrameWanted(self.stream, slot))
@@ -163,7 +166,8 @@ class Track:
         heard = self._senses.earshot.slots[slot]
         if node is not None:
             choice = self._choice(self._next.epoch, node, (node,), (), True, captured_at, now_s, heard.signals[node])
-            if self._push(choice, self._fetcher.was_fetched(slot, node), now_s):
+            overheard = self._fetcher.was_fetched(slot, node) or (node == preferred[0] and age_s < _OVERHEARD_S)
+            if self._push(choice, overheard, now_s):
                 self._fallbacks_in_a_row += 1
             else:
                 del heard.signals[node]

@@ -23,6 +23,7 @@ from micmesh.mesh.messages import (
     Signal,
     Topic,
     inbox_topic,
+    signal_topic,
 )
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.shelf import Shelf
@@ -32,7 +33,7 @@ MUSTER_EVERY_S = 0.5
 REPORT_EVERY_S = 0.2
 _QUARANTINE_S = 2.4 * MUSTER_EVERY_S  # after a boot: its disk may have forgotten a term, so it listens first
 _LAPSE_S = 6 * MUSTER_EVERY_S
-_OVERHEARD = 256
+_OVERHEARD = 1500  # blocks of audio: about six seconds
 _PAGE_BYTES = 1200
 _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 
@@ -45,10 +46,13 @@ class _Tickets:
         self.mask = 0
         self._span = span
 
-    def add(self, ticket: int) -> None:
+    def reach(self, ticket: int) -> None:
         if ticket > self.newest:
             self.mask = (self.mask << min(ticket - self.newest, self._span)) % (1 << self._span)
             self.newest = ticket
+
+    def add(self, ticket: int) -> None:
+        self.reach(ticket)
         if self.newest - ticket < self._span:
             self.mask |= 1 << (self.newest - ticket)
 
@@ -64,7 +68,7 @@ class Keeper:
         self._named_until_s = -math.inf
         self._report_at_s = -math.inf
         self._echo_owed = False
-        self._wish: tuple[bool, bool] | None = None
+        self._wish: tuple[bool, bool, tuple[int, ...]] | None = None
         self._listen(named=False)
 
     def receive(self, heard: Heard) -> None:
@@ -130,13 +134,14 @@ class Keeper:
             del self._overheard[next(iter(self._overheard))]
 
     def _keep(self, chosen: Chosen, at_s: float) -> None:
+        if at_s >= self._named_until_s or not self._follows(chosen.term):
+            return
+        self._held.reach(chosen.last_ticket)
+        self._echo_owed = True
         for choice, mark in chosen.choices:
             coded = self._overheard.get(mark) if mark else choice.coded
-            if coded is None or at_s >= self._named_until_s or not self._follows(choice.term):
-                continue
-            if self._shelf.put(replace(choice, coded=coded)):
+            if coded is not None and self._shelf.put(replace(choice, coded=coded)):
                 self._held.add(choice.ticket)
-                self._echo_owed = True
 
     def _answer(self, recall: Recall) -> None:
         if not self._follows(recall.term):
@@ -155,10 +160,11 @@ class Keeper:
         self._link.send(_TO_GATEWAY, Recalled(self._term, muster, tuple(held[start:stop]), stop < len(held)))
 
     def _listen(self, named: bool) -> None:
-        wish = (named, bool(self._recalled))
+        references = self._muster.references if named and self._muster else ()
+        wish = (named, bool(self._recalled), references)
         if wish != self._wish:
             self._wish = wish
             # What nodes send to the gateway's inbox includes the audio that it fetches, and will choose.
-            lazy = [Topic.HEARTBEATS, *([Topic.FRAMES, _TO_GATEWAY] if named else [])]
+            lazy = [Topic.HEARTBEATS, *[Topic.FRAMES, _TO_GATEWAY] * named, *map(signal_topic, references)]
             urgent = [Topic.NEWS, *[Topic.CHOICES] * named, *[inbox_topic(self._link.me)] * bool(self._recalled)]
             self._link.listen(self, lazy=lazy, urgent=urgent)

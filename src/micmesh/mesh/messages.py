@@ -196,17 +196,23 @@ class Muster(Wire, frozen=True, tag=30):
     number: Serial
     keepers: tuple[NodeId, ...]
     former: tuple[NodeId, ...]  # no longer keepers, but they hold choices that the keepers may not have yet
+    references: tuple[NodeId, ...]  # whose signals the keepers overhear, since they are the likeliest fallbacks
     release_before: float  # choices emitted before this Unix time have long been on every archive server
 
 
 class Chosen(Wire, frozen=True, tag=31):
-    """Choices, each with 0, or with the `records.mark` of audio that is left out since the keepers overheard it."""
+    """Choices, each with 0, or with the `records.mark` of audio that is left out since the keepers overheard it.
 
+    Every keeper answers, so one with no choices asks for lost echoes again.
+    """
+
+    term: Serial
+    last_ticket: Serial
     choices: tuple[tuple[Choice, int], ...]
 
 
 class Held(Wire, frozen=True, tag=32):
-    """A keeper's echo: it holds the choice with ticket `newest - i` for each bit i of `mask`."""
+    """A keeper's echo: of the tickets that it has heard of, it holds `newest - i` for each bit i of `mask`."""
 
     term: Serial
     newest: Serial
