@@ -1,0 +1,36 @@
+"""Broken promises: how many of each kind, and the particulars of the first few thousand."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+MEANINGS = {
+    "labels_missing": "an event lacks a label, or names a node that the room does not have",
+    "labels_reference": "a frame's reference is not among its nodes",
+    "labels_single_node": "a frame that names one node is neither that node's signal nor silence",
+    "labels_epoch_down": "an epoch went down",
+    "labels_two_groups": "a node was in two groups in one epoch",
+    "saved_not_synced": "a frame was called saved before two different nodes had synced it",
+    "saved_content": "a frame's audio and labels do not give its digest",
+    "saved_changed": "a frame has two contents: live, saved or in the archive",
+    "saved_not_archived": "the archive lacks a saved frame",
+    "order_gap": "a stream skipped a seq",
+    "order_repeat": "a stream repeated a seq, went back, or went on after its end",
+    "order_jump": "a stream's audio is not continuous in time",
+    "order_late": "a frame emitted over 250 ms after its capture is not marked degraded",
+    "order_emitted_at": "a frame's emitted_at cannot be squared with when it arrived",
+    "order_degraded": "a degraded frame is not the recording of one node",
+    "order_lost": "a lost frame is not empty, or a living node had recorded that moment",
+    "never_worse": "a frame's SNR is more than 1 dB below that of its best contributing microphone",
+}
+_MOST_CASES = 5000  # of each kind
+
+
+@dataclass
+class Findings:
+    counts: Counter[str] = field(default_factory=Counter)
+    cases: list[dict[str, object]] = field(default_factory=list)
+
+    def add(self, name: str, **particulars: object) -> None:
+        self.counts[name] += 1
+        if self.counts[name] <= _MOST_CASES:
+            self.cases.append({"broken": name, **particulars})

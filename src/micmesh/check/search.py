@@ -1,0 +1,77 @@
+"""Finds roughly when each frame of a stream was captured, and whose voice the stream is most like."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from scipy import fft, ndimage
+
+from micmesh.check.history import Stream
+from micmesh.check.signals import Indices, band_gain, chunks, in_band
+from micmesh.check.truth import Truth
+from micmesh.scene.signals import RATE_HZ, Floats, Samples
+
+_PIECE_S = 2.0
+_REACH = 8192  # samples either side of a guess
+_LEAST_PEAK = 9.0  # standard deviations of the correlation; chance reaches about 5
+_PIECES_THAT_VOTE = 5
+
+
+@dataclass(frozen=True)
+class Rough:
+    offsets: Indices  # for each frame: its true position less its position in the stream
+    talker: int | None
+
+
+def search(stream: Stream, truth: Truth) -> Rough:
+    """Correlates pieces of the stream with their reference microphones. A frame's own times say only where to look."""
+    frames, edges = stream.frames, stream.edges
+    claimed = np.rint(frames["claimed_s"] * RATE_HZ - edges[:-1]).astype(np.int64)
+    by_receipt = np.rint(frames["received_s"] * RATE_HZ - edges[:-1]).astype(np.int64) - _REACH
+    found: list[tuple[int, int]] = []
+    likeness = np.zeros((len(truth.turns), 2))
+    for piece in chunks(edges, _PIECE_S):
+        audio = stream.audio(edges[piece.start], edges[piece.stop])
+        if not audio.any():
+            continue
+        audio = in_band(audio)
+        references = np.repeat(frames["reference"][piece], frames["samples"][piece])
+        reference = int(np.bincount(references, np.square(audio)).argmax())
+        mine = references == reference
+        guesses = [offset for _, offset in found[-1:]] + [int(claimed[piece.start]), int(by_receipt[piece].min())]
+        position = int(edges[piece.start])
+        offset = _first_match(audio * mine, truth, reference, position, guesses)
+        if offset is not None:
+            found.append((piece.start, offset))
+            likeness += _likeness(audio, mine, truth, reference, position + offset)
+    if not found:
+        return Rough(claimed, None)
+    firsts, offsets = np.array(found).T
+    offsets = ndimage.median_filter(offsets, _PIECES_THAT_VOTE, mode="nearest")
+    nearest = np.maximum(np.searchsorted(firsts, np.arange(len(stream)), "right") - 1, 0)
+    explained = likeness[:, 0] ** 2 / (likeness[:, 1] + 1e-20)
+    return Rough(offsets[nearest], int(explained.argmax()) if explained.any() else None)
+
+
+def _first_match(audio: Samples, truth: Truth, node: int, position: int, guesses: list[int]) -> int | None:
+    size = fft.next_fast_len(len(audio) + 2 * _REACH, real=True)
+    spectrum = fft.rfft(audio, size).conj()
+    for index, guess in enumerate(guesses):
+        if any(abs(guess - tried) < _REACH / 2 for tried in guesses[:index]):
+            continue
+        start = position + guess - _REACH
+        cross = spectrum * fft.rfft(truth.mic(node, start, start + len(audio) + 2 * _REACH), size)
+        whitened = cross * band_gain(size) / (np.abs(cross) ** 0.8 + 1e-12)
+        correlation = fft.irfft(whitened, size)[: 2 * _REACH + 1]
+        if correlation.max() > _LEAST_PEAK * correlation.std():
+            return guess - _REACH + int(correlation.argmax())
+    return None
+
+
+def _likeness(audio: Samples, used: np.ndarray, truth: Truth, node: int, start: int) -> Floats:
+    """For each talker: its image's product with the audio, and the image's energy."""
+    sums = np.zeros((len(truth.turns), 2))
+    for talker in range(len(truth.turns)):
+        if truth.in_turn(talker, np.linspace(start, start + len(audio), 9)).any():
+            image = in_band(truth.image(talker)(node, start, start + len(audio))) * used
+            sums[talker] = image @ audio, image @ image
+    return sums
