@@ -11,10 +11,9 @@ import numpy as np
 
 from micmesh.check.operations import AIR_STEP_S, SETTLING_S, Usage
 from micmesh.check.room import Outcome
-from micmesh.check.signals import Floats
 from micmesh.check.sound import DEADLINE_S
 from micmesh.check.talkers import LEAST_DATA_S, Talker
-from micmesh.scene.signals import RATE_HZ
+from micmesh.sound import RATE_HZ, Floats
 
 Figures: TypeAlias = dict[str, Any]
 

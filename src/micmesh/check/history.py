@@ -17,7 +17,7 @@ from micmesh.check.run import Run
 from micmesh.check.signals import Indices, Mask
 from micmesh.events import RATE_HZ
 from micmesh.scenario import Room
-from micmesh.scene.signals import Samples
+from micmesh.sound import Samples
 
 _LONGEST_FRAME = round(0.128 * RATE_HZ)
 _Whole = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
@@ -98,6 +98,7 @@ class Stream:
     path: Path
     frames: NDArray[np.void]
     labels: list[Label]  # frames["label"] points into this
+    first_sample: int = 0
 
     def __len__(self) -> int:
         return len(self.frames)
@@ -105,12 +106,19 @@ class Stream:
     @cached_property
     def edges(self) -> Indices:
         """Where each frame starts in the stream's audio, and then where the last one stops."""
-        return np.concatenate([[0], np.cumsum(self.frames["samples"], dtype=np.int64)])
+        return self.first_sample + np.concatenate([[0], np.cumsum(self.frames["samples"], dtype=np.int64)])
+
+    @cached_property
+    def named_counts(self) -> Indices:
+        return np.asarray(np.take([len(label.named) for label in self.labels], self.frames["label"]))
 
     @cached_property
     def single(self) -> Mask:
         """The frames that name exactly one node."""
-        return np.array([len(label.named) == 1 for label in self.labels])[self.frames["label"]]
+        return np.asarray(self.named_counts == 1)
+
+    def part(self, rows: slice) -> "Stream":
+        return Stream(self.id, self.path, self.frames[rows], self.labels, int(self.edges[rows.start]))
 
     def label(self, index: int) -> Label:
         return self.labels[int(self.frames["label"][index])]
@@ -129,7 +137,7 @@ class Stream:
         return samples
 
     def audio(self, start: int, stop: int) -> Samples:
-        return self.pcm(start, stop) / np.float32(32768)
+        return np.divide(self.pcm(start, stop), 32768, dtype=np.float32)
 
 
 @dataclass

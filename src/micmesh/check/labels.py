@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -28,7 +29,7 @@ class _Plan(msgspec.Struct):
 
 def flag(findings: Findings, name: str, stream: Stream, wrong: Mask, **columns: np.ndarray) -> None:
     """Notes a broken promise for each wrong frame, with that frame's value from each column."""
-    for row in np.flatnonzero(wrong):
+    for row in np.flatnonzero(wrong).tolist():
         values = {key: round(column[row].item(), 4) for key, column in columns.items()}
         frame = stream.frames[row]
         findings.add(
@@ -67,7 +68,7 @@ def check_frame_labels(sound: Sound, findings: Findings) -> None:
 
 
 def check_epochs(run: Run, room: str, history: History, findings: Findings) -> None:
-    for before, after in zip(history.groupings, history.groupings[1:], strict=False):
+    for before, after in pairwise(history.groupings):
         if after.epoch < before.epoch:
             findings.add("labels_epoch_down", at_s=after.received_s, epoch=after.epoch, after_epoch=before.epoch)
     streams_of: defaultdict[tuple[int, int], dict[str, str]] = defaultdict(dict)

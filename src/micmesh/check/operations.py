@@ -8,9 +8,8 @@ import numpy as np
 
 from micmesh.check.history import History, Table
 from micmesh.check.run import Fault, Run
-from micmesh.check.signals import Floats
 from micmesh.check.sound import DEADLINE_S, Sound
-from micmesh.scene.signals import RATE_HZ
+from micmesh.sound import RATE_HZ, Floats
 
 SETTLING_S = 30.0
 AIR_STEP_S = 0.1
@@ -86,7 +85,7 @@ def air_kbps(run: Run, room: str) -> Floats:
     for entry in run.log("air.jsonl", _Air, room):
         steps[math.floor((entry.at - run.started_at) / AIR_STEP_S + 0.01)] += entry.bytes
     count = round(run.scenario.duration_s / AIR_STEP_S) if steps else 0
-    return np.array([steps[step] for step in range(count)]) * 8 / 1000 / AIR_STEP_S
+    return np.asarray(np.array([steps[step] for step in range(count)]) * 8 / 1000 / AIR_STEP_S)
 
 
 def clock_errors_ppm(run: Run, room: str, sounds: list[Sound]) -> Floats:
@@ -114,7 +113,7 @@ def _rates_ppm(notes: np.ndarray, seconds: Floats) -> Floats:
     gaps_s = np.diff(notes["true_s"])
     rates = np.diff(notes["room_s"] - notes["true_s"]) / np.maximum(gaps_s, 1e-3) * 1e6
     padded = np.concatenate([[np.nan], np.where(gaps_s < _LONGEST_CLOCK_GAP_S, rates, np.nan), [np.nan]])
-    return padded[np.searchsorted(notes["true_s"], seconds)]
+    return np.asarray(padded[np.searchsorted(notes["true_s"], seconds)])
 
 
 def epochs_after_settling(history: History, duration_s: float) -> int:

@@ -10,7 +10,7 @@ from micmesh.check.signals import Mask, decibels
 from micmesh.check.sound import DEADLINE_S, Sound
 from micmesh.check.timing import FASTEST_SLEW, middles
 from micmesh.check.truth import Truth
-from micmesh.scene.signals import RATE_HZ
+from micmesh.sound import RATE_HZ
 
 _SMALLEST_JUMP = 2.0  # samples
 _CLOCKS_DIFFER_S = 0.002  # two nodes' ideas of room time, on top of the travel time between them
@@ -25,7 +25,9 @@ def check_order(sound: Sound, history: History, truth: Truth, faults: list[Fault
     stream, frames = sound.stream, sound.stream.frames
     steps = frames["seq"] - np.maximum.accumulate(np.concatenate([[-1], frames["seq"][:-1]]))
     flag(findings, "order_gap", stream, steps > 1, skipped=steps - 1)
-    flag(findings, "order_repeat", stream, (steps < 1) | (frames["received_s"] > history.ended_s.get(stream.id, np.inf)))
+    flag(
+        findings, "order_repeat", stream, (steps < 1) | (frames["received_s"] > history.ended_s.get(stream.id, np.inf))
+    )
     _check_continuity(sound, truth, findings)
     _check_lateness(sound, faults, findings)
     _check_fallbacks(sound, truth, faults, findings)
@@ -64,7 +66,7 @@ def _check_fallbacks(sound: Sound, truth: Truth, faults: list[Fault], findings: 
     match_db = np.where(sound.silent, 0, decibels(sums["mic"], sums["mic_error"]))
     flag(findings, "order_degraded", stream, wrong, at_s=sound.timing.starts_s, match_db=match_db, silent=sound.silent)
     if frames["lost"].any():
-        nameless = np.array([not label.named for label in stream.labels])[frames["label"]]
+        nameless = stream.named_counts == 0
         rightly = nameless & sound.silent & frames["degraded"] & ~_held_by_a_living_node(sound, truth, faults)
         flag(findings, "order_lost", stream, frames["lost"] & ~rightly, at_s=sound.timing.starts_s)
 

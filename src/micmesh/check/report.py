@@ -29,7 +29,7 @@ def check_run(folder: Path, *, jobs: int = 1) -> Figures:
     else:
         outcomes = list(map(check, rooms))
 
-    report = _rounded(_report(run, outcomes))
+    report: Figures = _rounded(_report(run, outcomes))
     (folder / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     cases = [{"room": outcome.name, **case} for outcome in outcomes for case in outcome.findings.cases]
     (folder / "detail" / "broken.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(cases))

@@ -13,11 +13,13 @@ from micmesh.check.labels import check_epochs, check_frame_labels, flag
 from micmesh.check.order import check_order
 from micmesh.check.run import Run
 from micmesh.check.saved import check_content, check_saved, first_saved_s
-from micmesh.check.signals import Floats, Mask
+from micmesh.check.search import search
+from micmesh.check.signals import Mask
 from micmesh.check.sound import Sound, listen
-from micmesh.check.talkers import Talker, score_talker
+from micmesh.check.talkers import Microphone, Talker, best_microphone, score_talker
 from micmesh.check.truth import Truth
 from micmesh.scenario import Room
+from micmesh.sound import Floats
 
 _NEVER_WORSE_DB = 1.0
 
@@ -30,6 +32,7 @@ class Evidence:
     truth: Truth
     history: History
     sounds: list[Sound]
+    best_mics: list[Microphone]  # by talker
 
 
 @dataclass
@@ -52,7 +55,15 @@ class Outcome:
 
 def gather(run: Run, room: Room, findings: Findings) -> Evidence:
     truth, history = Truth(run, room), read_history(run, room, findings)
-    return Evidence(run, truth, history, [listen(stream, truth) for stream in history.streams])
+    searched = [(stream, search(stream, truth)) for stream in history.streams]
+    sounds = {stream.id: listen(stream, truth, rough) for stream, rough in searched if not rough.talkers}
+    best_mics = []
+    for talker in range(len(truth.turns)):  # talker by talker, because a talker's first image costs most
+        best_mics.append(best_microphone(truth, talker))
+        sounds |= {
+            stream.id: listen(stream, truth, rough) for stream, rough in searched if rough.talkers[:1] == [talker]
+        }
+    return Evidence(run, truth, history, [sounds[stream.id] for stream in history.streams], best_mics)
 
 
 def judge(evidence: Evidence, findings: Findings) -> Outcome:
@@ -79,8 +90,8 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
             samples=int(sound.stream.edges[-1]),
         )
     talkers = [
-        score_talker(talker, [sound for sound in sounds if sound.talker == talker], truth, faults)
-        for talker in range(len(truth.turns))
+        score_talker(talker, [sound for sound in sounds if sound.talker == talker], best_mic, truth, faults)
+        for talker, best_mic in enumerate(evidence.best_mics)
     ]
     ghosts = {sound.stream.id for sound in sounds if sound.talker is None}.union(*(t.doubles for t in talkers))
     return Outcome(
@@ -136,7 +147,7 @@ def write_frames(evidence: Evidence, path: Path) -> None:
                 "claimed_error_ms": (1000 * (frames["claimed_s"] - sound.timing.starts_s)).round(2),
                 "delay_ms": (1000 * sound.delays_s).round(1),
                 "reference": frames["reference"],
-                "named_nodes": np.array([len(label.named) for label in stream.labels])[frames["label"]],
+                "named_nodes": stream.named_counts,
                 "degraded": frames["degraded"],
                 "silent": sound.silent,
                 "in_turn": sound.in_turn,

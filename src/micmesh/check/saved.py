@@ -2,27 +2,27 @@
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
+from micmesh.archive.copy import read_copy
 from micmesh.check.findings import Findings
 from micmesh.check.history import History, Stream, Table
 from micmesh.check.labels import flag
 from micmesh.check.run import Run
-from micmesh.check.signals import Floats, Indices, chunks
-from micmesh.events import digest
+from micmesh.check.signals import Indices, chunks
+from micmesh.events import Frame, digest
+from micmesh.sound import Floats
 
 _CLOCK_RESOLUTION_S = 2e-6  # times are logged to a microsecond
 
 
-class _Archived(msgspec.Struct):
-    stream: str | int
-    seq: int
-    digest: str
-
-
-class _Sync(_Archived):
+class _Sync(msgspec.Struct):
     room: str
     node: int
     at: float
+    stream: str | int
+    seq: int
+    digest: str
 
 
 class _Lookup:
@@ -70,16 +70,28 @@ def check_content(stream: Stream, findings: Findings) -> None:
     flag(findings, "saved_content", stream, wrong)
 
 
+def _read_archive(run: Run, room: str, findings: Findings) -> NDArray[np.void]:
+    """The stream, seq and digest of each archived frame, the digest worked out afresh from what was stored."""
+    table = Table(stream="q", seq="q", digest="q")
+    try:
+        for frame in read_copy(run.folder / "archive", room):
+            if isinstance(frame, Frame):
+                found = digest(
+                    frame.stream, frame.seq, frame.epoch, frame.nodes, frame.reference, frame.degraded, frame.pcm
+                )
+                table.add(hash(frame.stream), frame.seq, hash(found))
+    except ValueError as error:
+        findings.add("saved_not_archived", why=str(error))
+    return table.array()
+
+
 def check_saved(run: Run, room: str, history: History, findings: Findings) -> None:
     table = Table(stream="q", seq="q", digest="q", node="q", at_s="d")
     for sync in run.log("syncs.jsonl", _Sync, room):
         table.add(hash(str(sync.stream)), sync.seq, hash(sync.digest), sync.node, sync.at - run.started_at)
     syncs = table.array()
     synced_s = _Lookup(_key(syncs["stream"], syncs["seq"], syncs["digest"], syncs["node"]), syncs["at_s"])
-    table = Table(stream="q", seq="q", digest="q")
-    for record in run.log(f"archive/{room}.jsonl", _Archived):
-        table.add(hash(str(record.stream)), record.seq, hash(record.digest))
-    archive = table.array()
+    archive = _read_archive(run, room, findings)
 
     live = {stream.id: stream.frames for stream in history.streams}
     for name in live | history.saved:

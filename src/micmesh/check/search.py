@@ -8,18 +8,20 @@ from scipy import fft, ndimage
 from micmesh.check.history import Stream
 from micmesh.check.signals import Indices, band_gain, chunks, in_band
 from micmesh.check.truth import Truth
-from micmesh.scene.signals import RATE_HZ, Floats, Samples
+from micmesh.sound import RATE_HZ, Floats, Samples
 
 _PIECE_S = 2.0
 _REACH = 8192  # samples either side of a guess
 _LEAST_PEAK = 9.0  # standard deviations of the correlation; chance reaches about 5
 _PIECES_THAT_VOTE = 5
+_LONGEST_TRAVEL = 2048  # samples from a mouth to a microphone
+_CONTENDERS, _LEAST_LIKENESS = 3, 0.2  # of the best
 
 
 @dataclass(frozen=True)
 class Rough:
     offsets: Indices  # for each frame: its true position less its position in the stream
-    talker: int | None
+    talkers: list[int]  # whose dry voice the stream resembles, best first
 
 
 def search(stream: Stream, truth: Truth) -> Rough:
@@ -28,7 +30,7 @@ def search(stream: Stream, truth: Truth) -> Rough:
     claimed = np.rint(frames["claimed_s"] * RATE_HZ - edges[:-1]).astype(np.int64)
     by_receipt = np.rint(frames["received_s"] * RATE_HZ - edges[:-1]).astype(np.int64) - _REACH
     found: list[tuple[int, int]] = []
-    likeness = np.zeros((len(truth.turns), 2))
+    likeness = np.zeros(len(truth.turns))
     for piece in chunks(edges, _PIECE_S):
         audio = stream.audio(edges[piece.start], edges[piece.stop])
         if not audio.any():
@@ -36,20 +38,19 @@ def search(stream: Stream, truth: Truth) -> Rough:
         audio = in_band(audio)
         references = np.repeat(frames["reference"][piece], frames["samples"][piece])
         reference = int(np.bincount(references, np.square(audio)).argmax())
-        mine = references == reference
         guesses = [offset for _, offset in found[-1:]] + [int(claimed[piece.start]), int(by_receipt[piece].min())]
         position = int(edges[piece.start])
-        offset = _first_match(audio * mine, truth, reference, position, guesses)
+        offset = _first_match(audio * (references == reference), truth, reference, position, guesses)
         if offset is not None:
             found.append((piece.start, offset))
-            likeness += _likeness(audio, mine, truth, reference, position + offset)
+            likeness += _likeness(audio, truth, position + offset)
     if not found:
-        return Rough(claimed, None)
+        return Rough(claimed, [])
     firsts, offsets = np.array(found).T
     offsets = ndimage.median_filter(offsets, _PIECES_THAT_VOTE, mode="nearest")
-    nearest = np.maximum(np.searchsorted(firsts, np.arange(len(stream)), "right") - 1, 0)
-    explained = likeness[:, 0] ** 2 / (likeness[:, 1] + 1e-20)
-    return Rough(offsets[nearest], int(explained.argmax()) if explained.any() else None)
+    nearest = np.rint(np.interp(np.arange(len(stream)), firsts, np.arange(len(firsts)))).astype(int)
+    ranking = np.argsort(-likeness)[:_CONTENDERS].tolist()
+    return Rough(offsets[nearest], [t for t in ranking if likeness[t] > _LEAST_LIKENESS * likeness.max()])
 
 
 def _first_match(audio: Samples, truth: Truth, node: int, position: int, guesses: list[int]) -> int | None:
@@ -67,11 +68,15 @@ def _first_match(audio: Samples, truth: Truth, node: int, position: int, guesses
     return None
 
 
-def _likeness(audio: Samples, used: np.ndarray, truth: Truth, node: int, start: int) -> Floats:
-    """For each talker: its image's product with the audio, and the image's energy."""
-    sums = np.zeros((len(truth.turns), 2))
+def _likeness(audio: Samples, truth: Truth, start: int) -> Floats:
+    """For each talker, the energy that its dry voice explains by any one path. Images would cost far more to make."""
+    energies = np.zeros(len(truth.turns))
+    size = fft.next_fast_len(len(audio) + _LONGEST_TRAVEL, real=True)
+    spectrum = fft.rfft(audio, size).conj()
     for talker in range(len(truth.turns)):
-        if truth.in_turn(talker, np.linspace(start, start + len(audio), 9)).any():
-            image = in_band(truth.image(talker)(node, start, start + len(audio))) * used
-            sums[talker] = image @ audio, image @ image
-    return sums
+        assert truth.scene is not None
+        dry = truth.scene.dry(talker, start - _LONGEST_TRAVEL, start + len(audio))
+        if dry.any():
+            correlation = fft.irfft(spectrum * fft.rfft(dry, size), size)[: _LONGEST_TRAVEL + 1]
+            energies[talker] = np.square(correlation).max() / (dry @ dry)
+    return energies

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from functools import lru_cache
+from itertools import pairwise
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -9,7 +10,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 from scipy import fft, signal
 
-from micmesh.scene.signals import RATE_HZ, Floats, Samples
+from micmesh.sound import RATE_HZ, Floats, Samples
 
 Indices: TypeAlias = NDArray[np.int64]
 Mask: TypeAlias = NDArray[np.bool_]
@@ -67,7 +68,7 @@ def windows_between_samples(read: Reader, sources: Indices, starts: Floats, slop
     angles = np.outer(shifted - whole, radians(size)).astype(np.float32)
     spectra = fft.rfft(rows) * (np.cos(angles) + 1j * np.sin(angles))
     slips = np.outer(slopes, np.arange(width) - middle).astype(np.float32)
-    result: Samples = fft.irfft(spectra, size)[:, _MARGIN : _MARGIN + width]
+    result = fft.irfft(spectra, size)[:, _MARGIN : _MARGIN + width]
     largest_phase = np.pi * float(np.abs(slips).max(initial=0))
     power, order, term = slips, 1, largest_phase
     while term > 1e-3:
@@ -75,13 +76,13 @@ def windows_between_samples(read: Reader, sources: Indices, starts: Floats, slop
         result += power * fft.irfft(spectra, size)[:, _MARGIN : _MARGIN + width]
         order += 1
         power, term = power * slips, term * largest_phase / order
-    return result
+    return np.asarray(result, np.float32)
 
 
 def runs(values: NDArray[Any]) -> Iterator[slice]:
     """Each longest stretch of equal values."""
     cuts = [0, *(np.flatnonzero(values[1:] != values[:-1]) + 1).tolist(), len(values)]
-    return (slice(start, stop) for start, stop in zip(cuts, cuts[1:], strict=False) if start < stop)
+    return (slice(start, stop) for start, stop in pairwise(cuts) if start < stop)
 
 
 def chunks(edges: Indices, seconds: float) -> Iterator[slice]:

@@ -6,9 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.check.history import Stream
-from micmesh.check.search import search
+from micmesh.check.search import Rough
 from micmesh.check.signals import (
-    Floats,
     Indices,
     Mask,
     Reader,
@@ -18,13 +17,15 @@ from micmesh.check.signals import (
     runs,
     windows_between_samples,
 )
-from micmesh.check.timing import Timing, middles, place
+from micmesh.check.timing import Timing, bridged, middles, place, unplaced
 from micmesh.check.truth import Truth
-from micmesh.scene.signals import RATE_HZ, Samples
+from micmesh.sound import RATE_HZ, Floats, Samples
 
 DEADLINE_S = 0.25
 CELL = 256
+_WINDOW_S = 128.0  # a scene keeps this much of a talker's sound at hand, so all work on a window is done together
 _CHUNK_S = 16.0
+_OVERLAP_FRAMES = 32
 _CONTEXT_FRAMES = 2  # so that the band filter has settled
 _AUDIBLE_DB = -20.0
 _LEAST_SHARE = 1 / 3
@@ -45,7 +46,7 @@ class Sound:
     cells: NDArray[np.void]
     in_turn: Mask
     checked: Mask  # the frames that the fourth promise covers
-    best_snr_db: Floats  # of the nodes that a checked frame names
+    best_snr_db: Floats  # among the nodes that a frame names
     best_node: Indices
 
     @property
@@ -53,28 +54,66 @@ class Sound:
         return np.asarray(self.stream.frames["received_s"] - self.timing.starts_s)
 
     @property
+    def explained_share(self) -> float:
+        """How much of the stream's energy is its talker's image."""
+        product, image, energy = (self.cells[name].sum(dtype=float) for name in ("all_product", "image", "energy"))
+        return float(max(product, 0) ** 2 / (image * energy + 1e-30))
+
+    @property
     def snr_db(self) -> Floats:
         return np.asarray(decibels(self.sums["image"], self.sums["error"]))
 
 
-def listen(stream: Stream, truth: Truth) -> Sound:
-    rough = search(stream, truth)
-    timing = place(stream, truth, rough)
-    count, last_cell = len(stream), cell_count(truth) - 1
-    first_cell, final_cell = np.clip([timing.starts.min() // CELL, timing.starts.max() // CELL + 9], 0, last_cell)
+def listen(stream: Stream, truth: Truth, rough: Rough) -> Sound:
+    """Measures the stream against the talker whose image it matches best, or against nobody."""
+    best, unexplained = None, 1.0
+    for talker in rough.talkers:
+        sound = _measure(stream, truth, talker, rough.offsets)
+        unexplained -= sound.explained_share
+        if best is None or sound.explained_share > best.explained_share:
+            best = sound
+        if unexplained < max(best.explained_share, _LEAST_SHARE):
+            break  # voices are independent, so no other can explain more than what is left
+    if best is None:
+        return _measure(stream, truth, None, rough.offsets)
+    if best.talker is None or best.explained_share < _LEAST_SHARE:
+        best.talker, best.in_turn = None, np.zeros(len(stream), bool)
+        return best
+    frames = stream.frames
+    candidates = best.in_turn & ~frames["degraded"]
+    references, which = np.unique(frames["reference"][candidates], return_inverse=True)
+    least_powers = truth.mean_image_powers(best.talker, references.tolist())[which] * 10 ** (_AUDIBLE_DB / 10)
+    best.checked[candidates] = best.sums["image"][candidates] >= least_powers * frames["samples"][candidates]
+    return best
+
+
+def _measure(stream: Stream, truth: Truth, talker: int | None, rough_offsets: Indices) -> Sound:
+    count, timing = len(stream), unplaced(stream, rough_offsets)
+    reach = [timing.starts.min() - RATE_HZ, timing.starts.max() + RATE_HZ]
+    first_cell, last_cell = np.clip(np.floor_divide(reach, CELL), 0, cell_count(truth) - 1).astype(int).tolist()
     sound = Sound(
-        *(stream, timing, rough.talker, np.zeros(count, bool), np.zeros(count, _FRAME_SUMS)),
-        *(int(first_cell), np.zeros(int(final_cell - first_cell) + 1, CELL_SUMS)),
-        *(np.zeros(count, bool), np.zeros(count, bool), np.full(count, -np.inf), np.full(count, -1)),
+        stream=stream,
+        timing=timing,
+        talker=talker,
+        silent=np.zeros(count, bool),
+        sums=np.zeros(count, _FRAME_SUMS),
+        first_cell=first_cell,
+        cells=np.zeros(last_cell - first_cell + 1, CELL_SUMS),
+        in_turn=np.zeros(count, bool),
+        checked=np.zeros(count, bool),
+        best_snr_db=np.full(count, -np.inf),
+        best_node=np.full(count, -1),
     )
-    on_time = sound.delays_s <= DEADLINE_S
-    for chunk in chunks(stream.edges, _CHUNK_S):
-        _sum_chunk(sound, truth, chunk, on_time)
-    product, image, energy = (sound.cells[name].sum(dtype=float) for name in ("all_product", "image", "energy"))
-    if sound.talker is None or product <= 0 or product**2 < _LEAST_SHARE * image * energy:
-        sound.talker = None
-    else:
-        _rate_microphones(sound, truth, sound.talker)
+    for window in chunks(stream.edges, _WINDOW_S):
+        wider = slice(max(0, window.start - _OVERLAP_FRAMES), min(count, window.stop + _OVERLAP_FRAMES))
+        placed = place(stream.part(wider), truth, talker, rough_offsets[wider])
+        timing[window.start : wider.stop] = placed[window.start - wider.start :]
+        for rows in chunks(stream.edges[window.start : window.stop + 1], _CHUNK_S):
+            chunk = slice(window.start + rows.start, window.start + rows.stop)
+            _sum_chunk(sound, truth, chunk)
+            if talker is not None:
+                _rate_microphones(sound, truth, talker, chunk)
+    sound.timing = bridged(stream, truth, timing)
     return sound
 
 
@@ -94,7 +133,7 @@ def on_stream_clock(sound: Sound, read: Reader, rows: slice, wanted: Mask | None
     return np.asarray(table[np.arange(width) < frames["samples"][:, None]])
 
 
-def _sum_chunk(sound: Sound, truth: Truth, chunk: slice, on_time: Mask) -> None:
+def _sum_chunk(sound: Sound, truth: Truth, chunk: slice) -> None:
     stream = sound.stream
     rows = slice(max(0, chunk.start - _CONTEXT_FRAMES), min(len(stream), chunk.stop + _CONTEXT_FRAMES))
     kept = slice(chunk.start - rows.start, chunk.stop - rows.start)
@@ -118,29 +157,30 @@ def _sum_chunk(sound: Sound, truth: Truth, chunk: slice, on_time: Mask) -> None:
     cells = (np.arange(*stream.edges[[chunk.start, chunk.stop]]) + np.repeat(shifts, lengths[kept])) // CELL
     firsts = np.flatnonzero(np.diff(cells, prepend=cells[0] - 1))
     inside = (cells[firsts] >= 0) & (cells[firsts] < len(sound.cells))
-    delivered = audio * np.repeat(on_time[chunk], lengths[kept])
+    on_time = stream.frames["received_s"][chunk] - sound.timing[chunk].starts_s <= DEADLINE_S
+    delivered = audio * np.repeat(on_time, lengths[kept])
     terms = (delivered * image, delivered**2, image**2, audio * image, audio**2, np.ones_like(audio))
     for name, term in zip(CELL_SUMS.names or (), terms, strict=True):
         np.add.at(sound.cells[name], cells[firsts][inside], np.add.reduceat(term, firsts)[inside])
 
 
-def _rate_microphones(sound: Sound, truth: Truth, talker: int) -> None:
-    """Works out which frames must be never worse, and the best SNR among the nodes that each of them names."""
-    stream, frames = sound.stream, sound.stream.frames
-    sound.in_turn = truth.in_turn(talker, middles(stream) + sound.timing.offsets)
-    candidates = sound.in_turn & ~frames["degraded"]
-    for reference in np.unique(frames["reference"][candidates]):
-        least = truth.mean_image_power(talker, int(reference)) * 10 ** (_AUDIBLE_DB / 10) * frames["samples"]
-        sound.checked |= candidates & (frames["reference"] == reference) & (sound.sums["image"] >= least)
-    names = np.array([[node in label.named for node in range(truth.room.nodes)] for label in stream.labels])
-    for stretch in runs(np.where(sound.in_turn, stream.edges[:-1] // int(_CHUNK_S * RATE_HZ), -1)):
-        rows = stretch.start + np.flatnonzero(sound.checked[stretch])
-        named = names[frames["label"][rows]]
-        for node in np.flatnonzero(named.any(axis=0)).tolist():
-            mine = rows[named[:, node]]
-            snr_db = _frame_snrs_db(truth, talker, node, sound.timing.starts[mine], frames["samples"][mine])
-            better = snr_db > sound.best_snr_db[mine]
-            sound.best_snr_db[mine[better]], sound.best_node[mine[better]] = snr_db[better], node
+def _rate_microphones(sound: Sound, truth: Truth, talker: int, chunk: slice) -> None:
+    """Finds the best SNR among the nodes that each frame names, for the frames that may have to be never worse."""
+    part = sound.stream.part(chunk)
+    sound.in_turn[chunk] = in_turn = truth.in_turn(talker, middles(part) + sound.timing.offsets[chunk])
+    labels, which = np.unique(part.frames["label"], return_inverse=True)
+    named = np.zeros((len(labels), truth.room.nodes), bool)
+    for row, label in zip(named, labels, strict=True):
+        row[list(part.labels[label].named)] = True
+    named = named[which] & (in_turn & ~part.frames["degraded"])[:, None]
+    for turn in runs(in_turn):
+        for node in np.flatnonzero(named[turn].any(axis=0)).tolist():
+            rows = chunk.start + turn.start + np.flatnonzero(named[turn, node])
+            snr_db = _frame_snrs_db(
+                truth, talker, node, sound.timing.starts[rows], sound.stream.frames["samples"][rows]
+            )
+            better = snr_db > sound.best_snr_db[rows]
+            sound.best_snr_db[rows[better]], sound.best_node[rows[better]] = snr_db[better], node
 
 
 def _frame_snrs_db(truth: Truth, talker: int, node: int, starts: Floats, lengths: Indices) -> Floats:

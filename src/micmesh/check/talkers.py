@@ -1,15 +1,16 @@
 """How well each talker was served, against the room's best single microphone for that talker."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.check.run import Fault
-from micmesh.check.signals import Floats, Indices, Mask, decibels
+from micmesh.check.signals import Indices, Mask, decibels
 from micmesh.check.sound import CELL, CELL_SUMS, Sound, cell_count
 from micmesh.check.truth import Truth
-from micmesh.scene.signals import RATE_HZ
+from micmesh.sound import RATE_HZ, Floats
 
 LEAST_DATA_S = 5.0
 CELL_S = CELL / RATE_HZ
@@ -22,6 +23,12 @@ _LEAST_LEAK_DB = -90.0
 _AFTER_FAULT_S = (2.0, 7.0)
 _ENDS_OF_A_LONG_RUN_S = 600.0
 _FIRST_WORD_WINDOW_S, _FIRST_WORD_WITHIN_DB = 1.0, 3.0
+_MIC_SUMS = np.dtype([(name, "f4") for name in ("product", "delivered", "image")])
+
+
+class Microphone(NamedTuple):
+    node: int
+    cells: NDArray[np.void]
 
 
 @dataclass(frozen=True)
@@ -64,16 +71,15 @@ def _totals(cells: NDArray[np.void], where: Mask) -> Floats:
     return np.array([cells[name][where].sum(dtype=float) for name in ("product", "delivered", "image")])
 
 
-def score_talker(talker: int, sounds: list[Sound], truth: Truth, faults: list[Fault]) -> Talker:
+def score_talker(talker: int, sounds: list[Sound], best_mic: Microphone, truth: Truth, faults: list[Fault]) -> Talker:
     """`sounds` are the streams that belong to this talker."""
-    middles = (np.arange(cell_count(truth)) + 0.5) * CELL
+    middles = _cell_middles(truth)
     times_s = middles / RATE_HZ
-    in_turn = truth.in_turn(talker, middles)
+    in_turn, scored = _turn_cells(truth, talker)
     others = np.zeros(len(middles), bool)
     for other in set(range(len(truth.turns))) - {talker}:
         others |= truth.in_turn(other, middles)
-    scored = in_turn & (np.cumsum(in_turn) * CELL_S > _UNSCORED_START_S) & (times_s < truth.duration_s - _UNSCORED_END_S)
-    best_mic, mic = _best_microphone(truth, talker, scored if scored.any() else in_turn)
+    mic = best_mic.cells
     carriers, cells, doubles = _merge(sounds, in_turn)
     missing = np.clip(1 - cells["samples"] / CELL, 0, 1)
     cells["image"] += missing * mic["image"]
@@ -96,7 +102,7 @@ def score_talker(talker: int, sounds: list[Sound], truth: Truth, faults: list[Fa
     return Talker(
         number=talker,
         turns_s=float(in_turn.sum() * CELL_S),
-        best_mic=best_mic,
+        best_mic=best_mic.node,
         streams=[sounds[index].stream.id for index in carried[np.diff(carried, prepend=-1) != 0]],
         doubles=doubles,
         spans={
@@ -108,23 +114,31 @@ def score_talker(talker: int, sounds: list[Sound], truth: Truth, faults: list[Fa
     )
 
 
-def _best_microphone(truth: Truth, talker: int, scored: Mask) -> tuple[int, NDArray[np.void]]:
+def best_microphone(truth: Truth, talker: int) -> Microphone:
     assert truth.scene is not None
-    ranking = np.argsort(-np.nan_to_num(truth.scene.mic_snr_db[talker], nan=-np.inf))
-    contenders = {int(node): _microphone_cells(truth, talker, int(node)) for node in ranking[:_CONTENDERS]}
-    return max(contenders.items(), key=lambda item: float(_si_snr_db(*_totals(item[1], scored))))
-
-
-def _microphone_cells(truth: Truth, talker: int, node: int) -> NDArray[np.void]:
-    cells = np.zeros(cell_count(truth), CELL_SUMS)
+    nodes = np.argsort(-np.nan_to_num(truth.scene.mic_snr_db[talker], nan=-np.inf))[:_CONTENDERS].tolist()
+    contenders = [Microphone(node, np.zeros(cell_count(truth), _MIC_SUMS)) for node in nodes]
     for start, stop in truth.turn_spans(talker):
-        span = slice(start // CELL, min(stop // CELL + 1, len(cells)))
-        if span.start < span.stop:
+        span = slice(start // CELL, min(stop // CELL + 1, cell_count(truth)))
+        for node, cells in contenders if span.start < span.stop else ():
             image, noise = truth.image_and_noise(talker, node, span.start * CELL, span.stop * CELL).reshape(2, -1, CELL)
-            for name, term in (("product", (image + noise) * image), ("delivered", (image + noise) ** 2)):
-                cells[name][span] = term.sum(axis=1)
+            cells["product"][span] = ((image + noise) * image).sum(axis=1)
+            cells["delivered"][span] = np.square(image + noise).sum(axis=1)
             cells["image"][span] = np.square(image).sum(axis=1)
-    return cells
+    in_turn, scored = _turn_cells(truth, talker)
+    return max(contenders, key=lambda mic: float(_si_snr_db(*_totals(mic.cells, scored if scored.any() else in_turn))))
+
+
+def _cell_middles(truth: Truth) -> Floats:
+    return (np.arange(cell_count(truth)) + 0.5) * CELL
+
+
+def _turn_cells(truth: Truth, talker: int) -> tuple[Mask, Mask]:
+    """The cells in the talker's turns, and those of them that are scored."""
+    middles = _cell_middles(truth)
+    in_turn = truth.in_turn(talker, middles)
+    begun = np.cumsum(in_turn) * CELL_S > _UNSCORED_START_S
+    return in_turn, in_turn & begun & (middles / RATE_HZ < truth.duration_s - _UNSCORED_END_S)
 
 
 def _merge(sounds: list[Sound], in_turn: Mask) -> tuple[Indices, NDArray[np.void], list[str]]:

@@ -13,9 +13,7 @@ from numpy.typing import NDArray
 from scipy import fft, interpolate
 
 from micmesh.check.history import Stream
-from micmesh.check.search import Rough
 from micmesh.check.signals import (
-    Floats,
     Indices,
     Mask,
     Reader,
@@ -27,7 +25,7 @@ from micmesh.check.signals import (
     windows_between_samples,
 )
 from micmesh.check.truth import Truth
-from micmesh.scene.signals import RATE_HZ, Samples
+from micmesh.sound import RATE_HZ, Floats, Samples
 
 FASTEST_SLEW = 1e-3  # beyond the clocks' own drift
 
@@ -47,19 +45,30 @@ class Timing:
     anchors: Mask
     starts: Floats  # each frame's true position
 
+    def __getitem__(self, rows: slice) -> "Timing":
+        return Timing(self.offsets[rows], self.slopes[rows], self.anchors[rows], self.starts[rows])
+
+    def __setitem__(self, rows: slice, part: "Timing") -> None:
+        self.offsets[rows], self.slopes[rows] = part.offsets, part.slopes
+        self.anchors[rows], self.starts[rows] = part.anchors, part.starts
+
     @property
     def starts_s(self) -> Floats:
         return self.starts / RATE_HZ
 
 
-def place(stream: Stream, truth: Truth, rough: Rough) -> Timing:
-    timing = _timing(stream, rough.offsets.astype(float), np.zeros(len(stream)), np.zeros(len(stream), bool))
+def unplaced(stream: Stream, rough_offsets: Indices) -> Timing:
+    return _timing(stream, rough_offsets.astype(float), np.zeros(len(stream)), np.zeros(len(stream), bool))
+
+
+def place(stream: Stream, truth: Truth, talker: int | None, rough_offsets: Indices) -> Timing:
+    timing = unplaced(stream, rough_offsets)
     for searching in (True, False):  # the second round knows the slopes
         offsets, variances, exact = np.zeros(len(stream)), np.full(len(stream), np.inf), np.zeros(len(stream), bool)
         for chunk in chunks(stream.edges, _CHUNK_S):
             rows, audio = _audible_frames(stream, chunk)
             if len(rows):
-                match = _Match(stream, truth, rough.talker, rows, audio)
+                match = _Match(stream, truth, talker, rows, audio)
                 starts = timing.starts[rows] + (match.best_lags(timing.starts[rows]) if searching else 0)
                 lags, variances[rows], exact[rows] = match.small_lags(starts, timing.slopes[rows])
                 offsets[rows] = timing.offsets[rows] + starts - timing.starts[rows] + lags
@@ -69,6 +78,20 @@ def place(stream: Stream, truth: Truth, rough: Rough) -> Timing:
         if anchors.any():
             timing = _timing(stream, *_curve(stream, anchors, offsets, variances, fastest), anchors)
     return timing
+
+
+def bridged(stream: Stream, truth: Truth, timing: Timing) -> Timing:
+    """Places the frames of long silences by their seq, between the anchors on either side."""
+    positions = middles(stream)
+    knots, found = positions[timing.anchors], timing.offsets[timing.anchors]
+    if not len(knots):
+        return timing
+    limit = truth.room.drift_ppm * 1e-6
+    drift = np.clip((found[-1] - found[0]) / (knots[-1] - knots[0] + RATE_HZ), -limit, limit)
+    between = np.interp(positions, knots, found - drift * knots) + drift * positions
+    nearest = knots[np.rint(np.interp(positions, knots, np.arange(len(knots)))).astype(int)]
+    far = np.abs(positions - nearest) > _LONGEST_BRIDGE_S / 2 * RATE_HZ
+    return _timing(stream, np.where(far, between, timing.offsets), timing.slopes, timing.anchors)
 
 
 def middles(stream: Stream) -> Floats:

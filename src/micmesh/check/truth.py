@@ -11,9 +11,8 @@ from micmesh.check.signals import SETTLE, Mask, Reader, in_band
 from micmesh.errors import InputError
 from micmesh.scenario import Room
 from micmesh.scene import Recording, Scene
-from micmesh.scene.signals import RATE_HZ, Floats, Samples
+from micmesh.sound import RATE_HZ, SPEED_M_S, Floats, Samples
 
-SOUND_M_S = 343.0
 _UNKNOWN_DISTANCE_M = 20.0
 _LONGEST_READ = 30 * RATE_HZ
 
@@ -26,7 +25,6 @@ class Truth:
         self.duration_s = run.scenario.duration_s
         self.scene: Scene | None = None
         self.turns: list[Floats] = []  # for each talker, rows of (start, stop) in samples
-        self._mean_powers: dict[tuple[int, int], float] = {}
         folder = run.folder / run.scenes.get(room.name, "scene") if room.recording is None else Path(room.recording)
         if not folder.is_dir():
             raise InputError(f"the sound of room {room.name} is no longer at {folder}; run the scenario again")
@@ -62,16 +60,15 @@ class Truth:
         for start, stop in self.turns[talker].astype(int).tolist():
             yield from ((at, min(at + _LONGEST_READ, stop)) for at in range(start, stop, _LONGEST_READ))
 
-    def mean_image_power(self, talker: int, node: int) -> float:
+    def mean_image_powers(self, talker: int, nodes: list[int]) -> Floats:
         """In band, over all of the talker's turns."""
-        if (talker, node) not in self._mean_powers:
-            spans = list(self.turn_spans(talker))
-            energy = sum(float(np.square(in_band(self.image(talker)(node, *span))).sum()) for span in spans)
-            self._mean_powers[talker, node] = energy / max(1, sum(stop - start for start, stop in spans))
-        return self._mean_powers[talker, node]
+        energies = np.zeros(len(nodes))
+        for span in self.turn_spans(talker):
+            energies += [np.square(in_band(self.image(talker)(node, *span))).sum() for node in nodes]
+        return energies / max(1, int(np.diff(self.turns[talker]).sum()))
 
     def travel_s(self, node: int, other: int) -> float:
         if self.scene is None:
-            return _UNKNOWN_DISTANCE_M / SOUND_M_S
-        places = self.scene.layout.nodes_m
-        return float(np.linalg.norm(np.subtract(places[node], places[other]))) / SOUND_M_S
+            return _UNKNOWN_DISTANCE_M / SPEED_M_S
+        mics_m = self.scene.layout.mics_m
+        return float(np.linalg.norm(np.subtract(mics_m[node][0], mics_m[other][0]))) / SPEED_M_S

@@ -1,0 +1,142 @@
+"""Makes up runs whose right answers are known, to prove the checker on."""
+
+import json
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from scipy import interpolate, signal
+
+from micmesh import events
+from micmesh.archive.copy import write_copy
+from micmesh.archive.log import Batch
+from micmesh.client.run_writer import RunWriter
+from micmesh.scenario import Scenario
+from micmesh.scene import Scene
+from micmesh.sound import RATE_HZ, Floats
+
+STARTED_AT = 1_800_000_000.0
+DELAY_S = 0.2
+KEEPERS = (0, 1)
+
+
+@dataclass
+class Draft:
+    """A frame that a test may still change."""
+
+    stream: str
+    seq: int
+    waveform: Floats
+    true_s: float
+    reference: int
+    nodes: tuple[int, ...]
+    borrowed: tuple[int, ...] = ()
+    epoch: int = 1
+    degraded: bool = False
+    lost: bool = False
+    claimed_error_s: float = 0.0
+    emitted_after_s: float = DELAY_S - 0.001
+    received_after_s: float = DELAY_S
+
+    def event(self, room: str) -> events.Frame:
+        audio = events.to_audio(self.waveform)
+        pcm = audio or bytes(2 * len(self.waveform))
+        return events.Frame(
+            room=room,
+            stream=self.stream,
+            seq=self.seq,
+            epoch=self.epoch,
+            nodes=self.nodes,
+            borrowed=self.borrowed,
+            reference=self.reference,
+            degraded=self.degraded,
+            lost=self.lost,
+            samples=len(self.waveform),
+            digest=events.digest(self.stream, self.seq, self.epoch, self.nodes, self.reference, self.degraded, pcm),
+            captured_at=STARTED_AT + self.true_s + self.claimed_error_s,
+            emitted_at=STARTED_AT + self.true_s + self.emitted_after_s,
+            audio=audio,
+        )
+
+
+def drifting(ppm: float, offset: float = 0.37, slew_ppm: float = 0.0) -> Callable[[Floats], Floats]:
+    """From a stream's samples to true ones, on a clock that also slews from its 6th second to its 8th."""
+    return lambda n: offset + n * (1 + ppm * 1e-6) + slew_ppm * 1e-6 * np.clip(n - 6 * RATE_HZ, 0, 2 * RATE_HZ)
+
+
+def drafts(
+    scene: Scene,
+    talker: int,
+    *,
+    quieter_db: float,
+    node: int | None = None,
+    clock: Callable[[Floats], Floats] | None = None,
+    length: int = 1024,
+) -> list[Draft]:
+    """A stream of one node (the talker's best, if not given) with all but the talker turned down by so much.
+
+    Unless that is by nothing, its frames also name the node that hears the talker worst.
+    """
+    ranking = np.argsort(-scene.mic_snr_db[talker]).tolist()
+    node = ranking[0] if node is None else node
+    image = scene.image(talker, node, 0, scene.samples).astype(float)
+    cleaned = image + (scene.mic(node, 0, scene.samples) - image) * 10 ** (-quieter_db / 20)
+    positions = (clock or drifting(80))(np.arange((scene.samples - 256) // length * length, dtype=float))
+    # Not the checker's way of reading between samples, so that the two cannot share a mistake.
+    finer = 4 * signal.upfirdn(signal.firwin(513, 1 / 4, window=("kaiser", 10.0)), cleaned, 4)[256:]
+    samples = interpolate.CubicSpline(np.arange(len(finer)) / 4, finer)(positions)
+    borrowed = (ranking[-1],) if quieter_db else ()
+    return [
+        Draft(str(talker), seq, waveform, float(positions[seq * length]) / RATE_HZ, node, (node,), borrowed)
+        for seq, waveform in enumerate(samples.reshape(-1, length))
+    ]
+
+
+@dataclass
+class MadeUpRun:
+    """An honest run of those frames, which a test may spoil before it is written."""
+
+    scenario: Scenario
+    scene: Scene
+    drafts: list[Draft]
+    faults: list[dict[str, Any]] = field(default_factory=list)
+    logs: dict[str, list[dict[str, Any]]] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.room = self.scenario.rooms[0].name
+        self.archive = [draft.event(self.room) for draft in self.drafts]
+        self.live: list[tuple[events.Event, float]] = []
+        self.syncs: list[dict[str, Any]] = []
+        for draft, frame in zip(self.drafts, self.archive, strict=True):
+            received_s = draft.true_s + draft.received_after_s
+            saved = events.Saved(self.room, frame.stream, frame.seq, frame.digest, KEEPERS)
+            self.live += [(frame, received_s), (saved, received_s + 0.3)]
+            record = {"stream": frame.stream, "seq": frame.seq, "digest": frame.digest}
+            self.syncs += [{"node": node, "at": STARTED_AT + received_s + 0.1, **record} for node in KEEPERS]
+
+    def write(self, folder: Path) -> Path:
+        with RunWriter(folder) as writer:
+            for event, received_s in self.live:
+                writer.write(event, STARTED_AT + received_s)
+        write_copy(folder / "archive", self.room, [Batch(at=STARTED_AT, events=tuple(self.archive), checkpoint=b"")])
+        for name, lines in {"syncs": self.syncs, **self.logs}.items():
+            self._write_lines(folder / f"{name}.jsonl", lines)
+        run = {
+            "started_at": STARTED_AT,
+            "scenario": msgspec.to_builtins(self.scenario),
+            "scenes": {self.room: str(self.scene.folder)},
+            "faults": self.faults,
+        }
+        (folder / "run.json").write_text(json.dumps(run))
+        return folder
+
+    def _write_lines(self, path: Path, lines: Iterable[dict[str, Any]]) -> None:
+        path.write_text("".join(json.dumps({"room": self.room, **line}) + "\n" for line in lines))
+
+
+def fault(at_s: float, for_s: float | None, do: str, target: int | str, **more: Any) -> dict[str, Any]:
+    until = None if for_s is None else STARTED_AT + at_s + for_s
+    return {"at": STARTED_AT + at_s, "until": until, "do": do, "target": target, **more}
