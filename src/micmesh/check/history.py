@@ -106,7 +106,7 @@ class Stream:
     @cached_property
     def edges(self) -> Indices:
         """Where each frame starts in the stream's audio, and then where the last one stops."""
-        return self.first_sample + np.concatenate([[0], np.cumsum(self.frames["samples"], dtype=np.int64)])
+        return np.cumsum(np.append(self.first_sample, self.frames["samples"]), dtype=np.int64)
 
     @cached_property
     def named_counts(self) -> Indices:

@@ -17,7 +17,8 @@ Mask: TypeAlias = NDArray[np.bool_]
 Reader: TypeAlias = Callable[[int, int, int], Samples]  # (source, start, stop) -> that source's samples
 
 BAND_HZ = (100, 7000)
-SETTLE = 1024  # samples, within which the band filter's response falls by over 100 dB
+SETTLE = 1024  # samples, within which the band filter's response falls by over 90 dB
+_FILTER_BLOCK = 12288  # many short transforms are faster than one long one
 _MARGIN = 128  # samples on either side of a frame that reading between samples draws on
 _FADE = (np.sin(np.pi / 2 * (np.arange(96) + 0.5) / 96) ** 2).astype(np.float32)
 _BUTTERWORTH = signal.butter(4, BAND_HZ, "bandpass", fs=RATE_HZ, output="sos")
@@ -37,9 +38,13 @@ def radians(size: int) -> Samples:
 
 def in_band(samples: Samples) -> Samples:
     """100 Hz to 7 kHz of the last axis, with zero phase."""
-    count = samples.shape[-1]
-    size = fft.next_fast_len(-(-count // SETTLE) + 1, real=True) * SETTLE
-    return np.asarray(fft.irfft(fft.rfft(samples, size) * band_gain(size), size)[..., :count], np.float32)
+    count, step = samples.shape[-1], _FILTER_BLOCK - 2 * SETTLE
+    padded = np.zeros((*samples.shape[:-1], -(-count // step) * step + 2 * SETTLE), np.float32)
+    padded[..., SETTLE : SETTLE + count] = samples
+    spectra = fft.rfft(sliding_window_view(padded, _FILTER_BLOCK, axis=-1)[..., ::step, :])
+    spectra *= band_gain(_FILTER_BLOCK)
+    blocks = fft.irfft(spectra, _FILTER_BLOCK)[..., SETTLE:-SETTLE]
+    return np.asarray(blocks.reshape(*samples.shape[:-1], -1)[..., :count], np.float32)
 
 
 def windows(read: Reader, sources: Indices, starts: Indices, width: int) -> Samples:
