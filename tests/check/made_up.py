@@ -121,7 +121,11 @@ class MadeUpRun:
         with RunWriter(folder) as writer:
             for event, received_s in self.live:
                 writer.write(event, STARTED_AT + received_s)
-        write_copy(folder / "archive", self.room, [Batch(at=STARTED_AT, events=tuple(self.archive), checkpoint=b"", streams=())])
+        write_copy(
+            folder / "archive",
+            self.room,
+            [Batch(at=STARTED_AT, events=tuple(self.archive), checkpoint=b"", streams={})],
+        )
         for name, lines in {"syncs": self.syncs, **self.logs}.items():
             self._write_lines(folder / f"{name}.jsonl", lines)
         run = {
