@@ -30,20 +30,22 @@ class Life:
     clock: Clock
     link: Link
     keeper: Timekeeper
-    booted_s: float
+    jump_s: float = 0  # by which somebody has set the clock
     paused_until_s: float = -math.inf
     inbox: list[tuple[float, float, bytes]] = field(default_factory=list)  # arrival, stamp, datagram
     readings: dict[float, float] = field(default_factory=dict)  # room time by true time
 
+    def local_s(self, true_s: float) -> float:
+        return self.clock.local_s(true_s) + self.jump_s
+
 
 class ClockRoom:
-    """Stations boot at -3 s and sound starts at 0. The node `leader` is told that it leads."""
+    """Stations boot at -3 s and sound starts at 0."""
 
     def __init__(
-        self, seed: int, nodes: int = 8, radio: Radio | None = None, wander_ppm: float = 1, lateness_s: float = 0
+        self, seed: int, nodes: int = 4, radio: Radio | None = None, wander_ppm: float = 1, lateness_s: float = 0
     ) -> None:
         self.now_s = BOOT_S
-        self.leaders = {0}
         self.lives: dict[int, Life] = {}
         self.sent: list[tuple[float, int, int]] = []  # when, by whom, bytes
         self._random = Random(seed)
@@ -67,7 +69,7 @@ class ClockRoom:
     def boot(self, station: int) -> None:
         clock, random = self._clock(station, next(self._order)), Random(self._random.random())
         link = Link(station, KEY, random)
-        life = self.lives[station] = Life(clock, link, Timekeeper(link, random), self.now_s)
+        life = self.lives[station] = Life(clock, link, Timekeeper(link, random))
         self._at(self.now_s + random.uniform(0, 0.02), partial(self._step, station, life))
 
     def impose(self, radio: Radio | None = None, *partitions: Partition) -> None:
@@ -96,13 +98,13 @@ class ClockRoom:
     def _read_clocks(self) -> None:
         for life in self.lives.values():
             if life.keeper.locked:
-                life.readings[self.now_s] = life.keeper.room_s(life.clock.local_s(self.now_s))
+                life.readings[self.now_s] = life.keeper.room_s(life.local_s(self.now_s))
         self._at(self.now_s + READING_S, self._read_clocks)
 
     def _crowd_the_channel(self) -> None:
         """Signals at the start of a slot, frames later, sketches at any time: about 2 Mbps."""
         life = next((life for life in self.lives.values() if life.keeper.locked), None)
-        room_s = life.keeper.room_s(life.clock.local_s(self.now_s)) if life else 0.0
+        room_s = life.keeper.room_s(life.local_s(self.now_s)) if life else 0.0
         start_s = self.now_s + SLOT_S - (room_s + SLOT_S / 2) % SLOT_S + SLOT_S / 2
         for count, size, from_s, to_s in ((24, 380, 0, 0.002), (4, 600, 0.040, 0.055), (15, 280, 0, SLOT_S)):
             for _ in range(count):
@@ -121,10 +123,10 @@ class ClockRoom:
         arrived = sorted(each for each in life.inbox if each[0] <= self.now_s)
         life.inbox = [each for each in life.inbox if each[0] > self.now_s]
         for _, stamp_s, datagram in arrived:
-            if heard := life.link.open(Arrival(datagram, life.clock.local_s(stamp_s))):
+            if heard := life.link.open(Arrival(datagram, life.local_s(stamp_s))):
                 life.keeper.receive(heard)
-        local_s = life.clock.local_s(self.now_s)
-        wake_at_s = life.keeper.step(local_s, station in self.leaders and self.now_s > life.booted_s + 0.6)
+        local_s = life.local_s(self.now_s)
+        wake_at_s = life.keeper.step(local_s)
         late_s = self._lateness_s * self._random.lognormvariate(0, 0.5)
         for effect in life.link.flush():
             if isinstance(effect, Tune):

@@ -90,7 +90,7 @@ class Gateway:
                 self._receive(heard)
         if self._senses.plans.newest is not self._plan or now_s >= self._retune_at_s:
             self._retune(now_s)
-        wake_at_s = min(self._senses.time.step(now_s, leading=False), self._retune_at_s)
+        wake_at_s = min(self._senses.time.step(now_s), self._retune_at_s)
         if self._term is None and self._takeover.is_complete(now_s):
             self._lead(now_s)
         if self._term is None:

@@ -1,4 +1,11 @@
-"""A station's end of the radio: messages become sealed datagrams and back, and effects gather here for the driver."""
+"""A station's end of the radio: messages become sealed datagrams and back, and effects gather here for the driver.
+
+A datagram is a 14-byte header, then the message under AES-GCM with the room's key and the header as its nonce. The
+header names the sender, a number that it drew at boot, and a count, so no nonce needs a disk to be unique.
+
+A receiver refuses a count that it has seen. It cannot remember what it saw before it booted, so each seal also covers
+the room time of sending, and one that is not of the present fails. Only the messages that find room time are exempt.
+"""
 
 import struct
 from collections.abc import Iterable
@@ -9,10 +16,17 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from micmesh.mesh.messages import Message
-from micmesh.mesh.station import HEADER_BYTES, Arrival, Effect, Send, Tune
+from micmesh.mesh.messages import Beacon, Message, TimeGiven, TimeWanted
+from micmesh.mesh.plan import GATEWAY_ID
+from micmesh.mesh.replays import ReplayFilter
+from micmesh.mesh.station import HEADER_BYTES, MAX_DATAGRAM_BYTES, Arrival, Effect, Note, Send, Tune
 
-_NONCE = struct.Struct(">HQI")  # sender, the number it drew at boot, datagrams sent since
+_HEADER = struct.Struct(">H7sIB")  # sender, boot, count, and the last digit of the tick in base 255
+_DATE = struct.Struct(">Qq")  # founding and tick: sealed, but not sent
+_UNDATED = 255
+_UNDATED_MESSAGES = (Beacon, TimeWanted, TimeGiven)
+_TICK_S = 0.125
+_FRESH_TICKS = 16
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Message).decode
 
@@ -27,28 +41,61 @@ class Heard:
 class Link:
     def __init__(self, me: int, key: bytes, random: Random) -> None:
         self.me = me
-        self.boot = random.getrandbits(64)
-        self._cipher = AESGCM(key)
+        self.boot = random.getrandbits(56)
         self.sent_bytes = 0
+        self._cipher = AESGCM(key)
         self._sent = 0
+        self._boot = self.boot.to_bytes(7)
+        self._founding = self._tick = self._first_tick = 0
+        # Apart, so that undated datagrams of long-gone boots cannot crowd out the record of the dated ones.
+        self._dated, self._undated = ReplayFilter(), ReplayFilter()
         self._effects: list[Effect] = []
         self._wishes: dict[object, Tune] = {}
 
+    def keep_time(self, founding: int, room_s: float) -> None:
+        """Dates what is sent from now on. Only what is dated by the same founding, and recently, is heard."""
+        self._tick = int(room_s / _TICK_S)
+        if founding != self._founding:
+            self._founding, self._first_tick = founding, self._tick
+        self._first_tick = min(self._first_tick, self._tick)
+
     def send(self, topic: int, message: Message) -> None:
         self._sent += 1
-        nonce = _NONCE.pack(self.me, self.boot, self._sent)
-        datagram = nonce + self._cipher.encrypt(nonce, _encode(message), None)
+        laps, count = divmod(self._sent, 2**32)
+        if count == 0:
+            self._boot = ((self.boot + laps) % 2**56).to_bytes(7)
+        dated = not isinstance(message, _UNDATED_MESSAGES)
+        header = _HEADER.pack(self.me, self._boot, count, self._tick % _UNDATED if dated else _UNDATED)
+        date = _DATE.pack(self._founding, self._tick) if dated else None
+        datagram = header + self._cipher.encrypt(header, _encode(message), date)
+        if len(datagram) > MAX_DATAGRAM_BYTES:
+            self.emit(Note("oversize", {"message": type(message).__name__, "bytes": len(datagram)}))
+            return
         self.sent_bytes += len(datagram) + HEADER_BYTES
         self.emit(Send(topic, datagram))
 
     def open(self, arrival: Arrival) -> Heard | None:
-        """The message in a datagram, or None if it is forged or malformed."""
-        nonce, sealed = arrival.datagram[: _NONCE.size], arrival.datagram[_NONCE.size :]
+        """The message in a datagram, or None if it is forged, malformed, stale, a replay or this station's own."""
+        datagram = arrival.datagram
+        if not _HEADER.size <= len(datagram) <= MAX_DATAGRAM_BYTES:
+            return None
+        sender, boot, count, digit = _HEADER.unpack_from(datagram)
+        if sender > GATEWAY_ID or (sender == self.me and boot == self._boot):
+            return None
+        date, seen = None, self._undated
+        if digit != _UNDATED:
+            oldest = max(self._tick - _FRESH_TICKS, self._first_tick)
+            tick = oldest + (digit - oldest) % _UNDATED
+            if tick > self._tick + _FRESH_TICKS:
+                return None
+            date, seen = _DATE.pack(self._founding, tick), self._dated
         try:
-            message = _decode(self._cipher.decrypt(nonce, sealed, None))
+            message = _decode(self._cipher.decrypt(datagram[: _HEADER.size], datagram[_HEADER.size :], date))
         except (InvalidTag, ValueError, msgspec.DecodeError):
             return None
-        return Heard(_NONCE.unpack(nonce)[0], message, arrival.at_s)
+        if (date is None and not isinstance(message, _UNDATED_MESSAGES)) or not seen.admits(sender, boot, count):
+            return None
+        return Heard(sender, message, arrival.at_s)
 
     def listen(self, role: object, *, lazy: Iterable[int] = (), urgent: Iterable[int] = ()) -> None:
         """Replaces one role's subscriptions. The station hears what any of its roles wants."""

@@ -56,7 +56,14 @@ class Echo(Wire, frozen=True, tag=1):
 
 
 class TimeWanted(Wire, frozen=True, tag=2):
-    """This station has no room time, and has heard no beacon."""
+    """Any beacon may be a recording, so a station takes up a count of time only from an answer to this."""
+
+    challenge: Serial
+
+
+class TimeGiven(Wire, frozen=True, tag=3):
+    challenge: Serial
+    beacon: Beacon
 
 
 # Groups: tags 10 to 19.
@@ -249,6 +256,7 @@ Message: TypeAlias = (
     Beacon
     | Echo
     | TimeWanted
+    | TimeGiven
     | Heartbeat
     | Outdated
     | Census

@@ -42,7 +42,7 @@ class Node:
         self._hold_office(now_s)
         for happened in inputs:
             self._take(happened)
-        wakes_s = [self._election.step(now_s), self._time.step(now_s, self._election.leading), self._keeper.step(now_s)]
+        wakes_s = [self._election.step(now_s), self._time.step(now_s), self._keeper.step(now_s)]
         if self._time.era != self._era:
             self._start_era()
         self._hold_office(now_s)

@@ -10,21 +10,21 @@ from random import Random
 
 from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Beacon, Echo, TimeWanted, Topic, inbox_topic
+from micmesh.mesh.messages import Beacon, Echo, TimeGiven, TimeWanted, Topic, inbox_topic
 from micmesh.mesh.plan import GATEWAY_ID
+from micmesh.mesh.roomtime.asking import Asker
 from micmesh.mesh.roomtime.clock import RoomClock
 from micmesh.mesh.roomtime.follower import Follower
 from micmesh.mesh.roomtime.source import Claim, Source
 from micmesh.mesh.station import Note
 
 _FOUNDED_AT_S = 1000.0
-_FOUND_AFTER_S = 0.55  # of asking for room time in vain
-_ASK_EVERY_S = 0.15
-_SILENCE_S = 0.4  # after which a source may be replaced
+_SILENCE_S = 3 * SLOT_S  # after which a source may be dead
 _STAND_IN_AFTER_S = 0.8
 _STEER_EVERY_S = 0.2
 _IDLE_S = 0.3
-_LONGEST_SLEW_S = 3e-3
+_STALE_S = 1.5
+_LONGEST_SLEW_S = 4e-3
 _TOO_CLOSE_S = 0.25  # the radio's delay can hide which of two foundings is ahead
 
 
@@ -35,14 +35,14 @@ class Timekeeper:
         self._link = link
         self._random = random
         self._clock = RoomClock(0.0, 0.0)
+        self._asker = Asker(link, random)
         self._source: Source | None = None
         self._follower: Follower | None = None  # kept while standing in, for when the old source returns
         self._starting_over = True  # the clock is to be set as soon as the follower is ready
-        self._stepped_s = -math.inf
-        self._awake_since_s = -math.inf
-        self._wanted_at_s = -math.inf
-        self._ask_due_s = self._steer_due_s = self._note_due_s = -math.inf
+        self._challenges: dict[int, int] = {}  # to be answered, by asker
+        self._stepped_s = self._awake_since_s = self._steer_due_s = self._note_due_s = -math.inf
         self._reluctance_s = random.uniform(0, 1)
+        link.keep_time(random.getrandbits(32), 0.0)  # a founding that nobody shares
         link.listen(self, lazy=(Topic.TIME, inbox_topic(link.me)))
 
     def room_s(self, local_s: float) -> float:
@@ -52,67 +52,93 @@ class Timekeeper:
         return self._clock.local_s(room_s)
 
     def receive(self, heard: Heard) -> None:
-        message = heard.message
-        if isinstance(message, Beacon):
-            self._take(message, Claim(message.doubt_ppb, heard.sender, message.founding), heard.at_s)
-        elif isinstance(message, Echo) and self._source is not None:
-            self._source.take(message, heard.at_s, self._clock)
-        elif isinstance(message, TimeWanted):
-            self._wanted_at_s = heard.at_s
-            if self._source is not None:
-                self._source.hurry(heard.at_s)
+        match heard.message:
+            case Beacon() as beacon:
+                self._take_beacon(beacon, Claim(beacon.doubt_ppb, heard.sender, beacon.founding), heard.at_s)
+            case Echo() as echo if self._source:
+                self._source.take(echo, heard.at_s, self._clock)
+            case TimeWanted(challenge):
+                self._challenges[heard.sender] = challenge
+                self._asker.overhear(heard.sender, heard.at_s)
+            case TimeGiven(challenge, beacon) if self._asker.has_asked(challenge, heard.at_s):
+                self._take_answer(beacon, Claim(beacon.doubt_ppb, heard.sender, beacon.founding), heard.at_s)
 
-    def step(self, now_s: float, leading: bool) -> float:
-        """A `leading` node founds room time if nobody has it. Returns when next to be stepped."""
+    def step(self, now_s: float) -> float:
+        """Returns when next to be stepped."""
         if now_s - self._stepped_s > _STAND_IN_AFTER_S:
             self._awake_since_s = now_s  # what it did not hear while it was paused says nothing of the source
         self._stepped_s = now_s
-        if self._source is None:
-            due_s = self._ask(now_s, leading) if self._follower is None else self._follow(now_s, self._follower)
-        if self._source is not None:
-            due_s = self._source.step(now_s, self._clock)
+        if not self._held and self._asker.may_found(now_s, self._awake_since_s):
+            self._found(now_s, _FOUNDED_AT_S)
+        due_s = self._asker.step(now_s, timeless=not self._held)
+        if self._follower and not self._source:
+            due_s = min(due_s, self._follow(now_s, self._follower))
+        if self._source:
+            due_s = min(due_s, self._source.step(now_s, self._clock))
+        if held := self._held:
+            self._link.keep_time(held.claim.founding, self._best_room_s(now_s))
+            self._answer(now_s, held)
+        self._challenges.clear()
         if self.locked and now_s >= self._note_due_s:
             self._note_due_s = now_s + 1
             self._link.emit(Note("clock", {"local_s": now_s, "room_s": self.room_s(now_s)}))
         return min(due_s, now_s + _IDLE_S)
 
-    def _take(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
-        held = self._source or self._follower
-        if held is not None and claim != held.claim and not self._prevails(beacon, claim, held, at_s):
-            return
-        self._source = None
-        if self._follower is None or self._follower.claim.founding != claim.founding or self._follower.astray:
-            self._follower = Follower(self._link, self._random, claim, beacon, at_s)
-            self._starting_over = True
-            return
-        if claim != self._follower.claim:
-            self._follower.switch(claim)
-        self._follower.take(beacon, at_s)
+    @property
+    def _held(self) -> Source | Follower | None:
+        return self._source or self._follower
 
-    def _prevails(self, beacon: Beacon, claim: Claim, held: Source | Follower, at_s: float) -> bool:
-        gone = isinstance(held, Follower) and at_s - held.heard_at_s > _SILENCE_S
-        if claim.founding == held.claim.founding:
-            if GATEWAY_ID in (claim.station, held.claim.station):
-                return claim.station != GATEWAY_ID
-            return gone or claim < held.claim
-        mine_s = held.room_s(at_s) if isinstance(held, Follower) else self.room_s(at_s)
-        behind_s = mine_s - beacon.room_s
-        if behind_s < 0:
-            return True
-        self._wanted_at_s = at_s
-        if held is self._source and behind_s < _TOO_CLOSE_S and claim.founding < held.claim.founding:
+    def _best_room_s(self, local_s: float) -> float:
+        """By the count that this station holds to, even if its clock is not yet set to it."""
+        return self._follower.room_s(local_s) if self._follower and self._starting_over else self.room_s(local_s)
+
+    def _take_beacon(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
+        held = self._held
+        if not held:
+            return
+        behind_s = self._best_room_s(at_s) - beacon.room_s
+        if claim.founding != held.claim.founding:
+            if behind_s < _TOO_CLOSE_S:
+                self._asker.wonder()
+            return
+        if claim > held.claim and not self._is_sourceless(at_s, 2 * _SILENCE_S):
+            return
+        if abs(behind_s) > _STALE_S:  # a recording, or this station's own clock has jumped
+            self._asker.wonder()
+        elif not self._follower or self._follower.astray:
+            self._start_following(beacon, claim, at_s)
+        else:
+            self._source = None
+            self._link.keep_time(claim.founding, beacon.room_s + behind_s)
+            self._follower.take(beacon, claim, at_s)
+
+    def _take_answer(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
+        held = self._held
+        behind_s = self._best_room_s(at_s) - beacon.room_s
+        if held and claim.founding == held.claim.founding:
+            if abs(behind_s) > _STALE_S and (claim <= held.claim or self._is_sourceless(at_s, 2 * _SILENCE_S)):
+                self._start_following(beacon, claim, at_s)
+        elif not held or behind_s < 0:
+            self._start_following(beacon, claim, at_s)
+        elif self._source and behind_s < _TOO_CLOSE_S and claim.founding < held.claim.founding:
             self._found(self._stepped_s, self.room_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
-        return gone and not self.locked
 
-    def _ask(self, now_s: float, leading: bool) -> float:
-        if self.locked:
-            return math.inf
-        if leading and now_s - self._awake_since_s >= _FOUND_AFTER_S:
-            self._found(now_s, _FOUNDED_AT_S)
-        elif now_s >= self._ask_due_s and (leading or now_s - self._awake_since_s < _FOUND_AFTER_S):
-            self._ask_due_s = now_s + _ASK_EVERY_S
-            self._link.send(Topic.TIME, TimeWanted())
-        return now_s + SLOT_S
+    def _is_sourceless(self, at_s: float, for_s: float) -> bool:
+        return not self._source and self._follower is not None and at_s - self._follower.heard_at_s > for_s
+
+    def _answer(self, now_s: float, held: Source | Follower) -> None:
+        """With no source, all who have room time answer: so the gateway carries it over a reboot of every node."""
+        if self._challenges and self.locked and (self._source or self._is_sourceless(now_s, _SILENCE_S)):
+            beacon = held.claim.beacon(self._best_room_s(now_s), held.delay_s)
+            for asker, challenge in self._challenges.items():
+                self._link.send(inbox_topic(asker), TimeGiven(challenge, beacon))
+            if self._source:
+                self._source.hurry(now_s)
+
+    def _start_following(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
+        self._source, self._follower = None, Follower(self._link, self._random, claim, beacon, at_s)
+        self._starting_over = True
+        self._link.keep_time(claim.founding, beacon.room_s)
 
     def _found(self, now_s: float, room_s: float) -> None:
         self._set(now_s, room_s, 0.0)
@@ -125,25 +151,20 @@ class Timekeeper:
         self._clock = RoomClock(now_s, room_s, drift)
 
     def _follow(self, now_s: float, follower: Follower) -> float:
+        patience_s = _STAND_IN_AFTER_S + self._reluctance_s + min(follower.edge.drift_doubt / 2e-6, 1)
+        standing_in = self._link.me != GATEWAY_ID and now_s - max(follower.heard_at_s, self._awake_since_s) > patience_s
         if self._starting_over:
-            if not follower.is_ready(now_s):
+            if not (standing_in or follower.is_ready(now_s)):
                 return min(follower.echo(now_s), now_s + SLOT_S)
-            room_s = follower.room_s(now_s)
-            if not self.locked or abs(room_s - self.room_s(now_s)) > _LONGEST_SLEW_S:
-                self._set(now_s, room_s, follower.edge.drift(now_s))
+            if not self.locked or abs(follower.room_s(now_s) - self.room_s(now_s)) > _LONGEST_SLEW_S:
+                self._set(now_s, follower.room_s(now_s), follower.edge.drift(now_s))
             self._starting_over = False
-        if self._should_stand_in(now_s, follower):
+        if standing_in:
             self._stand_in(now_s, follower)
         elif now_s >= self._steer_due_s:
             self._steer_due_s = now_s + _STEER_EVERY_S
             follower.steer(now_s, self._clock)
         return follower.echo(now_s)
-
-    def _should_stand_in(self, now_s: float, follower: Follower) -> bool:
-        silence_s = now_s - max(follower.heard_at_s, self._awake_since_s)
-        if self._link.me == GATEWAY_ID:  # only to carry room time over a reboot of all the nodes
-            return silence_s > 3 * SLOT_S and now_s - self._wanted_at_s < _SILENCE_S
-        return silence_s > _STAND_IN_AFTER_S + self._reluctance_s + min(follower.edge.drift_doubt / 2e-6, 2)
 
     def _stand_in(self, now_s: float, follower: Follower) -> None:
         doubt_ppb = min(math.floor(math.hypot(follower.claim.doubt_ppb, follower.edge.drift_doubt * 1e9)) + 1, 10**9)

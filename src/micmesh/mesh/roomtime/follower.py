@@ -28,11 +28,11 @@ class Follower:
     def __init__(self, link: Link, random: Random, claim: Claim, beacon: Beacon, at_s: float) -> None:
         self.claim = claim
         self.heard_at_s = at_s
-        self.delay_s: float | None = None  # as the source last gave it
+        self.delay_s = None if beacon.delay_us is None else beacon.delay_us * 1e-6  # as the source last gave it
         self.edge = Edge(at_s, beacon.room_s - at_s)
         self._link = link
         self._random = random
-        self._born_s = at_s
+        self._born_s = math.inf  # when the first of the source's own beacons came
         self._above_edge_s = 0.0  # room time, over the edge
         self._quickest: tuple[float, float] | None = None  # arrival and lead, since the last echo
         self._echo_due_s = at_s + random.uniform(0, 0.1)
@@ -40,16 +40,18 @@ class Follower:
         self._highest_s = -math.inf  # over the edge, of any beacon in this audit
         self._failed_audits = 0
 
-    def switch(self, claim: Claim) -> None:
+    def _switch(self, claim: Claim) -> None:
         """Another source of the same founding. Its clock is nearly the last one's, so what was learned still holds."""
         added_doubt = math.sqrt(abs(claim.doubt_ppb**2 - self.claim.doubt_ppb**2)) * 1e-9
         self.edge.loosen(_HANDOVER_DOUBT_S, max(added_doubt, _HANDOVER_DRIFT_DOUBT))
         self.edge.moved_at_s = self.heard_at_s
         self.claim, self._quickest = claim, None
 
-    def take(self, beacon: Beacon, at_s: float) -> None:
+    def take(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
+        if claim != self.claim:
+            self._switch(claim)
         lead_s = beacon.room_s - at_s
-        self.heard_at_s = at_s
+        self.heard_at_s, self._born_s = at_s, min(self._born_s, at_s)
         if beacon.delay_us is not None:
             self.delay_s = beacon.delay_us * 1e-6
         self._highest_s = max(self._highest_s, lead_s - self.edge.lead_s(at_s))

@@ -23,12 +23,15 @@ class Claim(NamedTuple):
     station: int
     founding: int
 
+    def beacon(self, room_s: float, delay_s: float | None) -> Beacon:
+        return Beacon(room_s, self.founding, self.doubt_ppb, None if delay_s is None else round(delay_s * 1e6))
+
 
 class Source:
     def __init__(self, link: Link, claim: Claim, delay_s: float | None, now_s: float) -> None:
         self.claim = claim
         self._link = link
-        self._delay_s = delay_s
+        self.delay_s = delay_s
         self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
         self._due_s = now_s
         self._delay_due_s = now_s
@@ -50,8 +53,7 @@ class Source:
         if now_s < self._due_s:
             return self._due_s
         room_s = clock.room_s(now_s)
-        delay_us = None if self._delay_s is None else round(self._delay_s * 1e6)
-        self._link.send(Topic.TIME, Beacon(room_s, self.claim.founding, self.claim.doubt_ppb, delay_us))
+        self._link.send(Topic.TIME, self.claim.beacon(room_s, self.delay_s))
         if now_s >= self._delay_due_s:
             self._delay_due_s = now_s + 2 * SLOT_S
             self._review_delay(now_s)
@@ -72,5 +74,5 @@ class Source:
         if len(halves_s) < 2:
             return
         spacing_s = (halves_s[len(halves_s) // 2] - halves_s[0]) / (len(halves_s) // 2)
-        if self._delay_s is None or not -_DELAY_SLACK_S < halves_s[0] - self._delay_s < _DELAY_SLACK_S + 5 * spacing_s:
-            self._delay_s = halves_s[0]
+        if self.delay_s is None or not -_DELAY_SLACK_S < halves_s[0] - self.delay_s < _DELAY_SLACK_S + 5 * spacing_s:
+            self.delay_s = halves_s[0]

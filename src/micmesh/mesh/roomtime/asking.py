@@ -1,0 +1,51 @@
+"""Asking for room time with a fresh challenge, and telling who should found it when nobody answers."""
+
+import math
+from collections import deque
+from random import Random
+
+from micmesh.dsp.units import SLOT_S
+from micmesh.mesh.link import Link
+from micmesh.mesh.messages import TimeWanted, Topic
+from micmesh.mesh.plan import GATEWAY_ID
+
+_ASK_EVERY_S = 2 * SLOT_S
+_ASK_SLOWLY_EVERY_S = 0.5
+_ANSWER_WITHIN_S = 2.0
+_FOUND_AFTER_S = 0.55
+_FOUND_ANYWAY_AFTER_S = 1.5
+
+
+class Asker:
+    def __init__(self, link: Link, random: Random) -> None:
+        self._link = link
+        self._random = random
+        self._asked: deque[tuple[float, int]] = deque(maxlen=16)  # when, and the challenge
+        self._due_s = -math.inf
+        self._wondering = False
+        self._outranked_at_s = -math.inf
+
+    def overhear(self, asker: int, at_s: float) -> None:
+        if asker < self._link.me:
+            self._outranked_at_s = at_s
+
+    def may_found(self, now_s: float, asking_since_s: float) -> bool:
+        """The lowest node that asks goes first, so that a room that boots together is founded once."""
+        outranked = now_s - self._outranked_at_s < _FOUND_AFTER_S
+        wait_s = _FOUND_ANYWAY_AFTER_S if outranked else _FOUND_AFTER_S
+        return self._link.me != GATEWAY_ID and now_s - asking_since_s >= wait_s
+
+    def wonder(self) -> None:
+        """A beacon has been heard that would change this station's time, if it is not a recording."""
+        self._wondering = True
+
+    def has_asked(self, challenge: int, at_s: float) -> bool:
+        return any(asked == challenge and at_s - asked_s < _ANSWER_WITHIN_S for asked_s, asked in self._asked)
+
+    def step(self, now_s: float, timeless: bool) -> float:
+        if (timeless or self._wondering) and now_s >= self._due_s:
+            self._due_s = now_s + (_ASK_EVERY_S if timeless else _ASK_SLOWLY_EVERY_S)
+            self._asked.append((now_s, challenge := self._random.getrandbits(53)))
+            self._link.send(Topic.TIME, TimeWanted(challenge))
+        self._wondering = False
+        return now_s + SLOT_S / 2 if timeless else math.inf

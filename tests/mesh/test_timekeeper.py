@@ -1,0 +1,169 @@
+"""Room time, held against the true clock while sources die, sleep and meet, and the radio misbehaves."""
+
+import numpy as np
+import pytest
+
+from micmesh.lab.channel import Partition
+from micmesh.mesh.plan import GATEWAY_ID
+from micmesh.scenario import Radio
+from tests.mesh.clock_room import READING_S, ClockRoom
+
+NODES = list(range(4))
+
+
+def settled_room(seed: int) -> ClockRoom:
+    room = ClockRoom(seed)
+    room.run_to(20)
+    assert room.sources() == {0}
+    return room
+
+
+def assert_in_step(room: ClockRoom, from_s: float, stations: list[int], within_s: float = 60e-6) -> None:
+    """No station has moved against the others, and none has stepped, either alone or with all the rest."""
+    assert np.ptp(room.errors_s(from_s, room.now_s, stations), axis=1).max() < within_s
+    for station in stations:
+        life = room.lives[station]
+        gained_s = np.diff([room_s for at_s, room_s in life.readings.items() if at_s >= from_s]) - READING_S
+        assert life.keeper.era == 0
+        assert np.ptp(gained_s) < within_s / 2
+
+
+def assert_agreed(room: ClockRoom, within_s: float = 1e-3) -> None:
+    assert len(room.sources()) == 1
+    assert np.abs(room.errors_s(room.now_s - 1, room.now_s, list(room.lives))).max() < within_s
+
+
+def test_a_room_is_in_step_from_its_first_sound() -> None:
+    room = ClockRoom(seed=1)
+    room.run_to(60)
+    assert all(min(life.readings) <= -1.5 for life in room.lives.values())
+    assert_in_step(room, 0, NODES, within_s=200e-6)
+    assert_in_step(room, 20, NODES, within_s=30e-6)
+    assert room.rate_error_ppm(30, 60) < 1.2
+    assert_agreed(room, within_s=0.5e-3)
+    assert sum(size + 28 for at_s, _, size in room.sent if 1 <= at_s < 2) * 8 < 150_000
+
+
+@pytest.mark.parametrize(
+    ("radio", "lateness_s"),
+    [
+        (Radio(jitter_ms=0), 0),
+        (Radio(jitter_ms=10), 0),
+        (Radio(loss=0.25), 0),
+        (Radio(delay_ms=40), 0),
+        (Radio(), 2e-4),
+    ],
+)
+def test_other_radios_and_a_slow_sender_cost_only_precision(radio: Radio, lateness_s: float) -> None:
+    room = ClockRoom(2, radio=radio, lateness_s=lateness_s)
+    room.run_to(30)
+    assert_in_step(room, 15, NODES, within_s=150e-6)
+    assert_agreed(room, within_s=2.5e-3)
+
+
+def test_a_follower_carries_on_when_the_source_dies() -> None:
+    room = settled_room(3)
+    del room.lives[0]
+    room.run_to(40)
+    assert_in_step(room, 18, NODES[1:])
+    assert_agreed(room)
+
+
+def test_a_source_that_wakes_from_a_pause_disturbs_nobody() -> None:
+    room = settled_room(4)
+    room.lives[0].paused_until_s = 30
+    room.run_to(45)
+    assert_in_step(room, 18, NODES[1:])
+    assert_in_step(room, 18, NODES, within_s=150e-6)
+    assert_agreed(room)
+
+
+@pytest.mark.parametrize("away_s", [0, 0.5, 5])
+def test_a_source_that_returns_wiped_takes_the_rooms_time(away_s: float) -> None:
+    room = settled_room(5)
+    del room.lives[0]
+    room.run_to(20 + away_s)
+    room.boot(0)
+    room.run_to(40)
+    assert_in_step(room, 18, NODES[1:])
+    assert room.lives[0].keeper.era == 0
+    assert_agreed(room)
+
+
+def test_a_restarted_node_is_locked_in_a_second_and_steady_in_four() -> None:
+    room = settled_room(6)
+    room.boot(2)
+    room.run_to(35)
+    assert min(room.lives[2].readings) <= 21
+    assert_in_step(room, 24, NODES, within_s=100e-6)
+    assert_agreed(room)
+
+
+@pytest.mark.parametrize("cut", [Partition(frozenset({2, 3})), Partition(frozenset({0}), one_way=True)])
+def test_two_sources_that_meet_after_a_partition_become_one(cut: Partition) -> None:
+    room = settled_room(7)
+    room.impose(None, cut)
+    room.run_to(30)
+    assert len(room.sources()) == 2
+    room.impose()
+    room.run_to(45)
+    assert_in_step(room, 18, NODES, within_s=150e-6)
+    assert_agreed(room)
+
+
+@pytest.mark.parametrize("radio", [Radio(kbps=1500), Radio(delay_ms=20), Radio(delay_ms=1), Radio(loss=1)])
+@pytest.mark.parametrize("for_s", [10, 30])
+def test_a_spell_of_bad_radio_moves_no_clock(radio: Radio, for_s: float) -> None:
+    room = settled_room(8)
+    room.impose(radio)
+    room.run_to(20 + for_s)
+    room.impose()
+    room.run_to(35 + for_s)
+    assert_in_step(room, 18, NODES, within_s=15e-6 * for_s)
+    assert_agreed(room)
+
+
+@pytest.mark.parametrize("younger_by_s", [0, 0.1, 5])
+def test_of_two_rooms_founded_apart_the_younger_steps_forward(younger_by_s: float) -> None:
+    room = ClockRoom(9)
+    room.impose(None, Partition(frozenset(NODES[:2])))
+    room.run_to(-3 + younger_by_s)
+    for node in NODES[:2]:
+        room.boot(node)
+    room.run_to(10)
+    room.impose()
+    room.run_to(16)
+    assert_agreed(room)
+    assert all(np.diff(list(life.readings.values())).min() > 0.24 for life in room.lives.values())
+    if younger_by_s > 1:
+        assert [room.lives[node].keeper.era for node in NODES] == [1, 1, 0, 0]
+
+
+def test_the_gateway_carries_room_time_over_a_reboot_of_every_node() -> None:
+    room = settled_room(10)
+    before_s = room.lives[0].readings[20]
+    for node in NODES:
+        room.boot(node)
+    room.run_to(45)
+    assert all(life.readings[25] == pytest.approx(before_s + 5, abs=0.02) for life in room.lives.values())
+    assert all(min(life.readings.values()) > before_s for node, life in room.lives.items() if node != GATEWAY_ID)
+    assert_agreed(room, within_s=2.5e-3)
+
+
+@pytest.mark.parametrize("jump_s", [-0.5, 100])
+def test_a_gateway_whose_own_clock_is_set_finds_room_time_again(jump_s: float) -> None:
+    room = settled_room(11)
+    room.lives[GATEWAY_ID].jump_s = jump_s
+    room.run_to(40)
+    assert_agreed(room)
+
+
+def test_the_two_ways_of_the_map_agree_and_its_past_is_kept() -> None:
+    room = ClockRoom(12)
+    room.run_to(0)
+    life = room.lives[3]
+    locals_s = life.clock.local_s(0) - np.linspace(0, 1.2, 20)
+    rooms_s = [life.keeper.room_s(local_s) for local_s in locals_s[5:]]
+    room.run_to(3)
+    assert [life.keeper.room_s(local_s) for local_s in locals_s[5:]] == rooms_s
+    assert [life.keeper.local_s(room_s) for room_s in rooms_s] == pytest.approx(locals_s[5:], abs=1e-9, rel=0)
