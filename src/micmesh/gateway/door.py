@@ -12,11 +12,12 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from micmesh.gateway.access import Access, RefusalError
+from micmesh.gateway.captioning import Captioning
 from micmesh.gateway.metrics import exposition
 from micmesh.gateway.names import Names
 from micmesh.gateway.relay import Router, gateway_of
 from micmesh.gateway.status import RoomStatus
-from micmesh.gateway.web import http_protocol, json_response, listening
+from micmesh.gateway.web import accept_websocket, http_protocol, json_response, listening
 
 _PAGE = Path(__file__).with_name("page")
 _STATUS_WITHIN = aiohttp.ClientTimeout(total=0.8)
@@ -35,7 +36,7 @@ async def serve_door(
     """Runs until it is cancelled. `gateways` maps each room to its gateway's URL; all share the door's token."""
     headers = {"Authorization": f"Bearer {access.token}"} if access.token else {}
     async with aiohttp.ClientSession(headers=headers, connector=aiohttp.TCPConnector(limit=0)) as session:
-        door = _Door(gateways, session, lab_url, Names(names_path))
+        door = _Door(gateways, session, access.token, lab_url, Names(names_path))
         async with (
             http_protocol(door.routes(), access) as own,
             listening(lambda: Router(gateways, access, own), access),
@@ -46,12 +47,18 @@ async def serve_door(
 
 class _Door:
     def __init__(
-        self, gateways: Mapping[str, str], session: aiohttp.ClientSession, lab_url: str | None, names: Names
+        self,
+        gateways: Mapping[str, str],
+        session: aiohttp.ClientSession,
+        token: str | None,
+        lab_url: str | None,
+        names: Names,
     ) -> None:
         self._gateways = gateways
         self._session = session
         self._lab_url = lab_url
         self._names = names
+        self._captioning = {room: Captioning(room, url, token) for room, url in gateways.items()}
         self._survey: asyncio.Future[list[RoomStatus]] | None = None
         self._surveyed_at_s = 0.0
 
@@ -64,12 +71,15 @@ class _Door:
             web.get("/v1/rooms", self._rooms),
             web.get("/v1/rooms/{room}/names", self._get_names),
             web.put("/v1/rooms/{room}/names/{stream:[0-9]{1,20}}", self._put_name),
+            web.get("/v1/rooms/{room}/captions", self._captions),
             web.get("/v1/lab/faults", self._lab),
             web.post("/v1/lab/faults", self._lab),
         ]
 
     async def _page(self, _: web.Request) -> web.StreamResponse:
-        return web.FileResponse(_PAGE / "index.html", headers={"Content-Security-Policy": "default-src 'self'"})
+        return web.FileResponse(
+            _PAGE / "index.html", headers={"Content-Security-Policy": "default-src 'self'; img-src data:"}
+        )
 
     async def _health(self, _: web.Request) -> web.StreamResponse:
         rooms = await self._statuses()
@@ -95,6 +105,11 @@ class _Door:
             raise RefusalError(400, f'send {{"name": "..."}}: {error}') from None
         await self._names.give(room, request.match_info["stream"], naming.name.strip())
         return json_response(self._names.of(room))
+
+    async def _captions(self, request: web.Request) -> web.StreamResponse:
+        captioning = self._captioning[self._room(request)]
+        await captioning.serve(socket := await accept_websocket(request))
+        return socket
 
     async def _lab(self, request: web.Request) -> web.StreamResponse:
         if self._lab_url is None:

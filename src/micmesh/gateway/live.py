@@ -17,13 +17,12 @@ from micmesh.gateway.cursor import Cursor
 from micmesh.gateway.feed import Feed, Past
 from micmesh.gateway.monitor import Monitor
 from micmesh.gateway.recent import Recent
-from micmesh.gateway.web import json_response, limit_buffers
+from micmesh.gateway.web import CLOSING_S, accept_websocket, json_response, limit_buffers
 
 Messages = AsyncGenerator[Iterable[bytes | str], None]
 
 STUCK_S = 10.0
 _LINGER_S = 300.0  # how long a dropped client has to read its backlog, and the reason at the end of it
-_CLOSING_S = 1.0
 _TAP_IDLE_S = 3.0
 _LONGEST_FILL_SLOTS = 50
 _SILENCE = bytes(2 * BLOCK)
@@ -108,20 +107,16 @@ class LiveApi:
                         yield [*[_SILENCE] * min(missed, _LONGEST_FILL_SLOTS), audio]
 
     async def _send(self, request: web.Request, messages: Messages) -> web.StreamResponse:
-        socket = web.WebSocketResponse(compress=False, max_msg_size=1024, timeout=_CLOSING_S)
-        handshake = "".join(
-            value for name, value in request.headers.items() if name.lower().startswith("sec-websocket")
-        )
-        if not handshake.isascii() or not socket.can_prepare(request) or request.transport is None:
-            raise RefusalError(400, "this address is a WebSocket; open it with a WebSocket client")
-        limit_buffers(request.transport)
-        await socket.prepare(request)
-        pump = asyncio.create_task(self._pump(socket, messages, request.transport))
+        socket = await accept_websocket(request)
+        if (transport := request.transport) is None:
+            return socket
+        limit_buffers(transport)
+        pump = asyncio.create_task(self._pump(socket, messages, transport))
         self._monitor.clients += 1
         try:
             async for _ in socket:  # reading answers pings; a client has nothing else to say
                 pass
-            await asyncio.wait([pump], timeout=_CLOSING_S)  # it may be the one that is closing the socket
+            await asyncio.wait([pump], timeout=CLOSING_S)  # it may be the one that is closing the socket
         finally:
             self._monitor.clients -= 1
             pump.cancel()

@@ -14,6 +14,7 @@ from micmesh.errors import InputError
 from micmesh.gateway.access import Access, RefusalError
 
 MAX_LINE_BYTES = 32_768  # room for a `from=` that names a thousand streams
+CLOSING_S = 1.0  # for a WebSocket's closing handshake
 _BUFFER_BYTES = 131_072
 
 # aiohttp logs a traceback for each malformed request, which would let anyone fill the disk.
@@ -24,6 +25,15 @@ _log = logging.getLogger(__name__)
 
 def json_response(body: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
+
+
+async def accept_websocket(request: web.Request) -> web.WebSocketResponse:
+    accepted = web.WebSocketResponse(compress=False, max_msg_size=1024, timeout=CLOSING_S)
+    handshake = "".join(value for name, value in request.headers.items() if name.lower().startswith("sec-websocket"))
+    if not handshake.isascii() or not accepted.can_prepare(request):
+        raise RefusalError(400, "this address is a WebSocket; open it with a WebSocket client")
+    await accepted.prepare(request)
+    return accepted
 
 
 def limit_buffers(transport: asyncio.BaseTransport) -> None:

@@ -1,0 +1,44 @@
+// The front door's API, as docs/api.md describes it.
+
+const RECONNECT_MS = 1000;
+
+export class Refused extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export async function ask(path, method = "GET", body = undefined) {
+  const headers = sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {};
+  const response = await fetch(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body) });
+  const answer = await response.json();
+  if (!response.ok) throw new Refused(response.status, answer.error);
+  return answer;
+}
+
+// Keeps a WebSocket open until the function that this returns is called.
+export function follow(path, onMessage) {
+  const query = sessionStorage.token ? `?token=${encodeURIComponent(sessionStorage.token)}` : "";
+  let socket, retry;
+  const connect = () => {
+    socket = new WebSocket(`${location.origin.replace("http", "ws")}/v1/${path}${query}`);
+    socket.binaryType = "arraybuffer";
+    socket.onmessage = (message) => onMessage(message.data);
+    socket.onclose = () => (retry = setTimeout(connect, RECONNECT_MS));
+  };
+  connect();
+  return () => {
+    clearTimeout(retry);
+    socket.onmessage = socket.onclose = null;
+    socket.close();
+  };
+}
+
+export function parseEvent(data) {
+  if (typeof data === "string") return JSON.parse(data);
+  const newline = new Uint8Array(data).indexOf(10);
+  const frame = JSON.parse(new TextDecoder().decode(data.slice(0, newline)));
+  frame.pcm = data.byteLength > newline + 1 ? new Int16Array(data.slice(newline + 1)) : new Int16Array(frame.samples);
+  return frame;
+}

@@ -1,0 +1,57 @@
+// Chooses the view from the address, and gives it the venue's status once a second.
+
+import { ask } from "./api.js";
+import { fromTemplate, notify } from "./parts.js";
+import { RoomView } from "./room.js";
+import { VenueView } from "./venue.js";
+
+const POLL_MS = 1000;
+
+const main = document.querySelector("main");
+let venue, view;
+
+function route() {
+  view?.close();
+  main.replaceChildren();
+  const [, kind, name] = location.hash.split("/").map(decodeURIComponent);
+  const only = !kind && venue.rooms.length === 1 ? venue.rooms[0].room : undefined;
+  const room = venue.rooms.find((status) => status.room === (name ?? only))?.room;
+  if (name && !room) notify(`There is no room called ${name}.`);
+  document.getElementById("title").textContent = room ?? "venue";
+  document.title = `${room ?? "venue"} · micmesh`;
+  main.className = room ? "room" : "venue";
+  view = room ? new RoomView(main, room) : new VenueView(main);
+  view.update(venue);
+}
+
+function askForToken() {
+  if (sessionStorage.token) notify("That token is wrong.");
+  view?.close();
+  main.className = "";
+  main.replaceChildren(fromTemplate("login"));
+  main.querySelector("form").onsubmit = (event) => {
+    event.preventDefault();
+    sessionStorage.token = event.target.token.value;
+    location.reload();
+  };
+}
+
+async function poll() {
+  try {
+    venue = await ask("rooms");
+  } catch (error) {
+    if (error.status === 401) return askForToken();
+    notify(error.status ? error.message : "The front door does not answer. Trying again.");
+    return setTimeout(poll, POLL_MS);
+  }
+  setTimeout(poll, POLL_MS);
+  view ? view.update(venue) : route();
+}
+
+const token = new URLSearchParams(location.search).get("token");
+if (token) {
+  sessionStorage.token = token;
+  history.replaceState(null, "", `/${location.hash}`);
+}
+addEventListener("hashchange", () => venue && route());
+poll();

@@ -1,0 +1,54 @@
+// Small pieces that the venue's view and a room's share.
+
+// No amber and no red: those two mean trouble.
+const COLOURS = ["#5cb8ff", "#56d39a", "#c792ff", "#ff8fc7", "#4fdde0", "#c3e05a", "#8f9dff", "#e8b9a0", "#a9e8d0", "#e06ae8"];
+const NOTICE_MS = 4000;
+
+const seats = new Map();
+let noticeTimer;
+
+export const fromTemplate = (id) => document.getElementById(id).content.cloneNode(true);
+
+export function element(tag, text = "", className = "") {
+  return Object.assign(document.createElement(tag), { textContent: text, className });
+}
+
+// A small number for a stream, which it keeps for as long as it is in its room's plan.
+export function seatOf(status, stream) {
+  if (!seats.has(status.room)) seats.set(status.room, []);
+  const taken = seats.get(status.room);
+  if (!taken.includes(stream)) {
+    const free = taken.findIndex((old) => !status.streams.some((entry) => entry.stream === old));
+    taken[free < 0 ? taken.length : free] = stream;
+  }
+  return taken.indexOf(stream);
+}
+
+export const colourOf = (status, stream) => COLOURS[seatOf(status, stream) % COLOURS.length];
+
+export function showTroubles(chips, status) {
+  const tone = status.reachable ? "" : "bad";
+  const troubles = status.troubles.map((trouble) => element("span", trouble, tone));
+  chips.replaceChildren(...(troubles.length ? troubles : [element("span", "all is well", "good")]));
+}
+
+export function showFigures(list, figures) {
+  const rows = Object.entries(figures).map(([name, value]) => {
+    const row = element("div");
+    row.append(element("dt", name), element("dd", value));
+    return row;
+  });
+  list.replaceChildren(...rows);
+}
+
+export const measure = (value, unit, scale = 1, digits = 0) =>
+  value === null ? "–" : `${(value * scale).toFixed(digits)} ${unit}`;
+
+export const nodesHeard = ({ nodes }) =>
+  nodes.length ? `${nodes.filter((node) => node.alive).length} / ${nodes.length}` : "–";
+
+export function notify(text) {
+  const notice = Object.assign(document.getElementById("notice"), { textContent: text, hidden: false });
+  clearTimeout(noticeTimer);
+  noticeTimer = setTimeout(() => (notice.hidden = true), NOTICE_MS);
+}
