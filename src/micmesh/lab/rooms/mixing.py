@@ -1,10 +1,9 @@
 """Mixes a stretch of every microphone's recording, and measures how well each node hears each talker in it."""
 
+import struct
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 from scipy import signal
 
 from micmesh.lab.rooms.noise import Levels, Noise
@@ -16,29 +15,40 @@ from micmesh.sound import RATE_HZ, Floats, to_pcm16
 
 _BAND = signal.butter(4, (100, 7000), "bandpass", fs=RATE_HZ, output="sos").astype(np.float32)
 _TINY = 1e-20
+# Workers write their stretches straight into the files, in any order, which no WAV library allows.
+_WAV_HEADER = struct.Struct("<4sI8sIHHIIHH4sI")
+MOST_WAV_BYTES = 2**32 - _WAV_HEADER.size
 
 
-class Stretch(NamedTuple):
-    pcm: NDArray[np.int16]  # (node, sample, microphone)
-    products: Floats  # (talker, node, 3): image . image, image . recording, recording . recording, in band and in turn
+def start_recording(folder: Path, truth: Truth) -> None:
+    mics = truth.room.mics_per_node
+    size = 2 * mics * truth.samples
+    pcm_format = 16, 1, mics, RATE_HZ, 2 * mics * RATE_HZ, 2 * mics, 16
+    header = _WAV_HEADER.pack(b"RIFF", _WAV_HEADER.size - 8 + size, b"WAVEfmt ", *pcm_format, b"data", size)
+    for node in range(truth.room.nodes):
+        (folder / f"{node}.wav").write_bytes(header)
 
 
-def mix(order: Order, folder: Path, truth: Truth, levels: Levels, chunks: range) -> Stretch:
+def mix(order: Order, folder: Path, truth: Truth, levels: Levels, chunks: range) -> Floats:
+    """Returns (talker, node, 3): image . image, image . recording and recording . recording, in band and in turn."""
     room = truth.room
     start, stop = chunks.start * CHUNK, chunks.stop * CHUNK
     voices, noise = Voices(folder, truth), Noise(order, folder, truth, levels, chunks)
     in_turn = [voices.in_turn(talker, start, stop) for talker in range(room.talkers)]
-    pcm = np.empty((room.nodes, stop - start, room.mics_per_node), np.int16)
     products = np.zeros((room.talkers, room.nodes, 3))
-    for node, mic in np.ndindex(room.nodes, room.mics_per_node):
-        images = [voices.image(talker, node, start, stop, mic) for talker in range(room.talkers)]
-        recorded = noise.added_to(sum(images, np.zeros(stop - start, np.float32)), node, mic)
-        pcm[node, :, mic] = to_pcm16(recorded)
+    for node in range(room.nodes):
+        recorded = np.zeros((room.mics_per_node, stop - start), np.float32)
+        for mic in reversed(range(room.mics_per_node)):  # ending with the images at the first
+            images = [voices.image(talker, node, start, stop, mic) for talker in range(room.talkers)]
+            recorded[mic] = noise.added_to(sum(images, recorded[mic]), node, mic)
+        with (folder / f"{node}.wav").open("r+b") as wav:
+            wav.seek(_WAV_HEADER.size + 2 * room.mics_per_node * start)
+            wav.write(to_pcm16(recorded.T[: truth.samples - start]).astype("<i2").tobytes())
         for talker, turns in enumerate(in_turn):
-            if mic == 0 and turns.any():
-                image, heard = signal.sosfilt(_BAND, [images[talker][turns], recorded[turns]])
+            if turns.any():
+                image, heard = signal.sosfilt(_BAND, [images[talker][turns], recorded[0, turns]])
                 products[talker, node] = image @ image, image @ heard, heard @ heard
-    return Stretch(pcm[:, : truth.samples - start], products)
+    return products
 
 
 def snr_db(products: Floats) -> Floats:

@@ -1,6 +1,7 @@
 """All that a microphone records besides the talkers: ventilation, its own hiss, and its faults."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -36,8 +37,7 @@ class Levels:
     noise: float
 
 
-def prepare_noise(folder: Path, truth: Truth, mirrors: Mirrors) -> Levels:
-    """Writes the vents' responses, and finds the level that gives the room its `snr_db`."""
+def write_vents(folder: Path, truth: Truth, mirrors: Mirrors) -> None:
     layout = truth.layout
     responses = [
         [[mirrors.response(vent_m, mic_m, truth.absorption) for vent_m in layout.vents_m] for mic_m in mics_m]
@@ -45,14 +45,18 @@ def prepare_noise(folder: Path, truth: Truth, mirrors: Mirrors) -> Levels:
     ]
     vents = signal.sosfilt(_RUMBLE, responses)
     np.save(folder / VENTS_FILE, (vents / np.sqrt(np.square(vents).sum(axis=(2, 3)).mean())).astype(np.float32))
-    voices = Voices(folder, truth)
-    levels = [level for talker in range(truth.room.talkers) if (level := _best_level(voices, talker))]
-    speech = math.exp(np.log(levels).mean()) if levels else SPEECH_RMS
+
+
+def find_levels(truth: Truth, best_levels: Iterable[float]) -> Levels:
+    """The levels that give the room its `snr_db`, from each talker's `best_level`."""
+    heard = [level for level in best_levels if level]
+    speech = math.exp(np.log(heard).mean()) if heard else SPEECH_RMS
     return Levels(speech, speech * 10 ** (-truth.room.snr_db / 20))
 
 
-def _best_level(voices: Voices, talker: int) -> float:
-    truth = voices.truth
+def best_level(folder: Path, truth: Truth, talker: int) -> float:
+    """A talker's rms at the node that hears it loudest, before that node's gain. It is 0 if the talker is silent."""
+    voices = Voices(folder, truth)
     turns = [turn for turn in truth.turns if turn.talker == talker][:_LEVEL_TURNS]
     if not turns:
         return 0.0

@@ -2,25 +2,22 @@
 
 import math
 import shutil
-from collections import deque
-from collections.abc import Container, Iterator
-from concurrent.futures import Executor, Future, ThreadPoolExecutor, as_completed
-from dataclasses import dataclass
+from collections.abc import Container
+from concurrent.futures import Executor, ThreadPoolExecutor, as_completed
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
-import soundfile
 from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
 from micmesh.errors import InputError
 from micmesh.lab.rooms.acoustics import check_rt60
 from micmesh.lab.rooms.cache import cache_folder, fill_once, folders_for
-from micmesh.lab.rooms.mixing import Stretch, mix, snr_db
-from micmesh.lab.rooms.noise import VENTS_FILE, Levels, prepare_noise
+from micmesh.lab.rooms.mixing import MOST_WAV_BYTES, mix, snr_db, start_recording
+from micmesh.lab.rooms.noise import VENTS_FILE, best_level, find_levels, write_vents
 from micmesh.lab.rooms.speech import Reader, librispeech_readers
 from micmesh.lab.rooms.staging import Order, stage, write_reflections
 from micmesh.lab.rooms.synthetic import synthetic_readers
@@ -28,7 +25,6 @@ from micmesh.lab.rooms.workers import job_limit, start_workers
 from micmesh.scenario import Room, Scenario, random_for
 from micmesh.scene.propagation import CHUNK
 from micmesh.scene.scene import MIC_SNR_FILE, TRUTH_FILE
-from micmesh.scene.truth import Truth
 from micmesh.scene.voices import EMISSIONS_KEPT
 from micmesh.sound import RATE_HZ
 
@@ -53,8 +49,11 @@ def _order(scenario: Scenario, room: Room, readers: list[Reader]) -> Order:
     check_rt60(room)
     if room.talkers > len(readers):
         raise InputError(f"room {room.name}: talkers: {room.talkers} is more than the {len(readers)} voices there are")
+    samples = math.ceil(scenario.duration_s * RATE_HZ)
+    if 2 * samples * room.mics_per_node > MOST_WAV_BYTES:
+        raise InputError(f"room {room.name}: duration_s: a node's recording would be too long for a WAV file")
     cast = random_for(scenario.seed, room.name, "voices").permutation(len(readers))[: room.talkers]
-    return Order(scenario.seed, room, math.ceil(scenario.duration_s * RATE_HZ), [readers[reader] for reader in cast])
+    return Order(scenario.seed, room, samples, [readers[reader] for reader in cast])
 
 
 def _make_space(orders: list[Order]) -> None:
@@ -79,9 +78,9 @@ def _render_all(orders: dict[Path, Order]) -> None:
         tqdm(total=samples, bar_format=style, mininterval=1) as progress,
         ThreadPoolExecutor(jobs) as rooms,
     ):
-        renderer = _Renderer(workers, 1 + math.ceil(jobs / len(orders)), progress)
+        render_room = partial(_render_room, workers, progress)
         try:
-            fills = [rooms.submit(fill_once, folder, partial(renderer.fill, order)) for folder, order in orders.items()]
+            fills = [rooms.submit(fill_once, folder, partial(render_room, order)) for folder, order in orders.items()]
             for fill in as_completed(fills):
                 fill.result()
         finally:
@@ -96,43 +95,21 @@ def _stretches(order: Order) -> list[range]:
     return [chunks[first : first + length] for first in chunks[::length]]
 
 
-@dataclass(frozen=True)
-class _Renderer:
-    workers: Executor
-    stretches_ahead: int  # of one room's writing, which bounds the memory however long the run
-    progress: "tqdm[Any]"
+def _render_room(workers: Executor, progress: "tqdm[Any]", order: Order, folder: Path) -> None:
+    truth, mirrors = workers.submit(stage, order, folder).result()
+    responses = [workers.submit(write_vents, folder, truth, mirrors)]
+    for talker, route in enumerate(truth.routes):
+        places = range(len(route.places_m))
+        responses += [workers.submit(write_reflections, folder, truth, mirrors, talker, place) for place in places]
+    for written in responses:
+        written.result()
+    levels = find_levels(truth, workers.map(partial(best_level, folder, truth), range(order.room.talkers)))
 
-    def fill(self, order: Order, folder: Path) -> None:
-        truth, mirrors = self.workers.submit(stage, order, folder).result()
-        places = [(talker, place) for talker, route in enumerate(truth.routes) for place in range(len(route.places_m))]
-        for written in [self.workers.submit(write_reflections, folder, truth, mirrors, *place) for place in places]:
-            written.result()
-        levels = self.workers.submit(prepare_noise, folder, truth, mirrors).result()
-
-        products = np.zeros((order.room.talkers, order.room.nodes, 3))
-        for stretch in self._mixed(order, folder, truth, levels):
-            products += stretch.products
-            for node, pcm in enumerate(stretch.pcm):
-                _append(folder / f"{node}.wav", pcm)
-            self.progress.update(stretch.pcm.shape[1])
-        (folder / VENTS_FILE).unlink()
-        np.save(folder / MIC_SNR_FILE, snr_db(products))
-        (folder / TRUTH_FILE).write_bytes(msgspec.json.encode(truth))
-
-    def _mixed(self, order: Order, folder: Path, truth: Truth, levels: Levels) -> Iterator[Stretch]:
-        under_way: deque[Future[Stretch]] = deque()
-        for chunks in _stretches(order):
-            under_way.append(self.workers.submit(mix, order, folder, truth, levels, chunks))
-            if len(under_way) > self.stretches_ahead:
-                yield under_way.popleft().result()
-        while under_way:
-            yield under_way.popleft().result()
-
-
-def _append(file: Path, pcm: np.ndarray) -> None:
-    if not file.exists():
-        soundfile.write(file, pcm, RATE_HZ, "PCM_16")
-        return
-    with soundfile.SoundFile(file, "r+") as wav:
-        wav.seek(0, soundfile.SEEK_END)
-        wav.write(pcm)
+    start_recording(folder, truth)
+    stretches, products = _stretches(order), np.zeros((order.room.talkers, order.room.nodes, 3))
+    for chunks, more in zip(stretches, workers.map(partial(mix, order, folder, truth, levels), stretches), strict=True):
+        products += more
+        progress.update(min(chunks.stop * CHUNK, order.samples) - chunks.start * CHUNK)
+    (folder / VENTS_FILE).unlink()
+    np.save(folder / MIC_SNR_FILE, snr_db(products))
+    (folder / TRUTH_FILE).write_bytes(msgspec.json.encode(truth))

@@ -30,7 +30,7 @@ def start_workers(jobs: int) -> Executor:
 
 
 def _begin(parent: int) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the parent's to handle
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # on Ctrl-C, die at once and without a traceback
     threadpool_limits(1)
     threading.Thread(target=_exit_without, args=(parent,), daemon=True).start()
 
