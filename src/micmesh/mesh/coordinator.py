@@ -86,8 +86,8 @@ class Coordinator:
             self._sign(now_s)
             self._take_census(now_s)
             return now_s  # sends all that before the survey's long work
-        if slot - BATCH_SLOTS - 1 >= self._surveyed_slot + REFRESH_SLOTS:
-            self._surveyed_slot = slot - BATCH_SLOTS - 1
+        if (sketched_slot := slot - BATCH_SLOTS - 1) >= self._surveyed_slot + REFRESH_SLOTS:
+            self._surveyed_slot = max(self._surveyed_slot + REFRESH_SLOTS, sketched_slot - REFRESH_SLOTS)
             self._survey.refresh(self._surveyed_slot)
             return now_s
         return self._beat_at_s
