@@ -21,10 +21,8 @@ class Guard:
         self._caution = caution
         self._floor = NoiseFloor()
 
-    def judge(self, estimate: Estimate) -> Verdict | None:
-        """None if the reference's own block was lost, so that nothing is known to be safe."""
-        if estimate.reference is None:
-            return None
+    def judge(self, estimate: Estimate) -> Verdict:
+        assert estimate.reference is not None
         self._floor.update(estimate.reference)
         if estimate.voice.std() < 0.3 * self._floor.rms:
             return Verdict(None)

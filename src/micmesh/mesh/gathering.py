@@ -9,13 +9,13 @@ from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_topic
 
 # Times are from the end of the slot. Past the last, the frame could no longer be filtered and sent twice.
-_GIVE_UP_S = 0.054
+_GIVE_UP_S = 0.052
 _OVERDUE_S = 0.006  # after the last signal usually comes
 _LOOK_EVERY_S = 0.004
 _ASK_EVERY_S = 0.013
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
 _REPAIRS_PER_SLOT = 1.0  # asking for more than this, for long, would jam a channel that is already in trouble
-_REPAIRS_SAVED = 24
+_REPAIRS_SAVED = 16
 
 
 class Gatherer:
@@ -47,9 +47,10 @@ class Gatherer:
         if not missing and self._asked_at_s < end_s and slot in self._last_arrival_s:
             self._usual_s += 0.1 * (self._last_arrival_s[slot] - end_s - self._usual_s)
         if not missing or room_s >= end_s + _GIVE_UP_S:
-            self._ask(slot, missing, room_s)  # too late for this frame, but the block is half of the next one's window
             return None
-        if room_s >= max(end_s + self._usual_s + _OVERDUE_S, self._asked_at_s + _ASK_EVERY_S):
+        # The channel is a queue: while signals are still coming, the rest are behind them, not lost.
+        overdue_s = max(end_s + self._usual_s, self._last_arrival_s.get(slot, 0)) + _OVERDUE_S
+        if room_s >= max(overdue_s, self._asked_at_s + _ASK_EVERY_S):
             self._ask(slot, missing, room_s)
         return min(max(room_s + _LOOK_EVERY_S, end_s + self._usual_s + 0.001), end_s + _GIVE_UP_S + 1e-4)
 

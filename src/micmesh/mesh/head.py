@@ -3,7 +3,7 @@
 import math
 
 from micmesh.dsp import codec
-from micmesh.dsp.guard import Guard
+from micmesh.dsp.guard import Guard, Verdict
 from micmesh.dsp.separator import Channel, Estimate, Separator
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.duties import Duties, duties_of
@@ -13,6 +13,7 @@ from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Frame, FrameWanted, Ready, Topic, inbox_topic
 from micmesh.mesh.plan import Group, Plan
 from micmesh.mesh.settings import NodeSettings
+from micmesh.mesh.station import Note
 from micmesh.mesh.timekeeper import Timekeeper
 
 _STALE_S = 0.11  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
@@ -104,20 +105,24 @@ class Head:
             self._separator.arrange(channels, talkers, wanted)
 
     def _deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate]) -> None:
-        for group in self._duties.emits:
-            if (estimate := estimates.get(group.stream)) and (frame := self._frame(plan, group, slot, estimate)):
-                self._emitted[group.stream, slot] = frame
+        """An understudy's guard judges too, so that it knows the talker by the time that it matters."""
+        for group in self._duties.emits + self._duties.studies:
+            estimate, emits = estimates[group.stream], group.head == self._link.me
+            if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
+                continue
+            verdict = self._guards[group.stream].judge(estimate)
+            if emits:
+                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict)
                 self._link.send(Topic.FRAMES, frame)
-        for group in self._duties.studies:
-            if slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
+            elif slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
+            if self._settings.explain:
+                about = {"guard": self._guards[group.stream], "reference": group.reference, "emitted": emits}
+                self._link.emit(Note("estimate", {"slot": slot, "estimate": estimate, **about}))
 
-    def _frame(self, plan: Plan, group: Group, slot: int, estimate: Estimate) -> Frame | None:
-        """None if no frame that keeps the promise can be made: the gateway then sends a degraded one."""
-        verdict = self._guards[group.stream].judge(estimate)
-        if verdict is None:
-            return None
-        coded = b"" if verdict.samples is None else codec.encode(verdict.samples, verdict.step)
-        used = {node for node, _ in estimate.channels} | {group.reference} if verdict.filtered else {group.reference}
-        nodes = tuple(node for node in group.nodes if node in used)
-        return Frame(group.stream, slot, plan.epoch, group.reference, nodes, tuple(sorted(used - {*nodes})), coded)
+
+def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Verdict) -> Frame:
+    coded = b"" if verdict.samples is None else codec.encode(verdict.samples, verdict.step)
+    used = {group.reference, *(node for node, _ in estimate.channels if verdict.filtered)}
+    nodes = tuple(node for node in group.nodes if node in used)
+    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, tuple(sorted(used - {*nodes})), coded)

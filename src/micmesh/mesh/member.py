@@ -1,15 +1,19 @@
 """What any node does with its own audio: sends it while it is in a group, and sends it again to whoever asks."""
 
+from collections.abc import Sequence
+
 from micmesh.dsp import codec
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, Unrecorded, inbox_topic, signal_topic
+from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.tape import Tape
 
 _STEP_PER_FLOOR = 0.7
 _MAX_BYTES = (480, 380, 300, 240, 190, 150)  # of one signal, at each level of thrift
 _THRIFT_FOR_PAIRS = 2  # from here on, only the first two nodes of a group send
+_REPAIR_EVERY_S = 0.012
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
 
@@ -20,7 +24,8 @@ class Member:
         self._tape = tape
         self._sent: dict[int, Signal] = {}
         self._asked: list[tuple[int, SignalsWanted]] = []
-        self.floor = codec.NoiseFloor()
+        self._repaired_at_s = 0.0
+        self._floor = codec.NoiseFloor()
 
     def sends(self, slot: int) -> bool:
         """A frame needs the block after its own, and a coming plan needs a first block to start from."""
@@ -29,7 +34,7 @@ class Member:
         return any(self._link.me in group.nodes[:depth] for plan in plans for group in plan.groups)
 
     def hear(self, slot: int, block: Samples, room_s: float) -> None:
-        self.floor.update(block[0])
+        self._floor.update(block[0])
         if room_s / SLOT_S < slot + 1 + _FRESH_SLOTS and self.sends(slot):
             signal = self._code(slot, block[0])
             self._sent = {old: sent for old, sent in self._sent.items() if old >= slot - _FRESH_SLOTS} | {slot: signal}
@@ -41,18 +46,29 @@ class Member:
 
     def step(self, room_s: float) -> None:
         """Answers only now, when the tape has been cut up to date."""
-        surely_cut = int(room_s / SLOT_S) - 2
         for asker, wanted in self._asked:
-            unrecorded = [slot for slot in wanted.slots if not self._resend(asker, slot) and slot < surely_cut]
-            if unrecorded:
-                self._link.send(inbox_topic(asker), Unrecorded(tuple(unrecorded)))
+            if asker == GATEWAY_ID:
+                self._replay(wanted.slots, int(room_s / SLOT_S) - 2)
+            else:
+                self._repair(wanted.slots, room_s)
         self._asked.clear()
 
-    def _resend(self, asker: int, slot: int) -> bool:
-        block = self._tape.replay(slot)
-        if block is not None:
-            self._link.send(inbox_topic(asker), self._sent.get(slot) or self._code(slot, block))
-        return block is not None
+    def _replay(self, slots: Sequence[int], cut_before: int) -> None:
+        unrecorded = []
+        for slot in slots:
+            if (block := self._tape.replay(slot)) is not None:
+                self._link.send(inbox_topic(GATEWAY_ID), self._code(slot, block))
+            elif slot < cut_before:
+                unrecorded.append(slot)
+        if unrecorded:
+            self._link.send(inbox_topic(GATEWAY_ID), Unrecorded(tuple(unrecorded)))
+
+    def _repair(self, slots: Sequence[int], room_s: float) -> None:
+        """One answer serves every head that asked, so that eight impatient heads cannot jam the channel."""
+        for slot in self._sent.keys() & slots:
+            if room_s > self._repaired_at_s + _REPAIR_EVERY_S:
+                self._repaired_at_s = room_s
+                self._link.send(signal_topic(self._link.me), self._sent[slot])
 
     def _code(self, slot: int, block: Samples) -> Signal:
-        return Signal(slot, codec.encode(block, _STEP_PER_FLOOR * self.floor.rms, _MAX_BYTES[self._plans.thrift]))
+        return Signal(slot, codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, _MAX_BYTES[self._plans.thrift]))

@@ -4,7 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 from random import Random
 
-from micmesh.dsp.units import SLOT_S
+from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.coordinator import Coordinator
 from micmesh.mesh.election import Election
 from micmesh.mesh.following import PlanFollower
@@ -15,7 +15,7 @@ from micmesh.mesh.member import Member
 from micmesh.mesh.messages import Signature, Topic, inbox_topic
 from micmesh.mesh.settings import NodeSettings
 from micmesh.mesh.sketching import Sketcher
-from micmesh.mesh.station import Arrival, Capture, Effect, Input, Synced
+from micmesh.mesh.station import Arrival, Capture, Effect, Input, Note, Synced
 from micmesh.mesh.tape import Tape
 from micmesh.mesh.timekeeper import Timekeeper
 
@@ -93,10 +93,7 @@ class Node:
         self._hold_headship(slot)
         sent_bytes = self._link.sent_bytes
         for cut_slot, block in self._tape.cut():
-            self._member.hear(cut_slot, block, room_s)
-            self._sketcher.hear(cut_slot, block)
-            if self._head:
-                self._head.hear(cut_slot, block)
+            self._hear(cut_slot, block, room_s)
         self._member.step(room_s)
         wake_at_s, sketches = self._sketcher.step(now_s)
         if sketches and self._coordinator:  # the radio does not bring a station its own words
@@ -110,6 +107,15 @@ class Node:
         if self._head:  # what is already said must not wait for the filter
             wake_at_s = min(wake_at_s, now_s if self._link.sent_bytes > sent_bytes else self._head.step(now_s))
         return wake_at_s
+
+    def _hear(self, slot: int, block: Samples, room_s: float) -> None:
+        self._member.hear(slot, block, room_s)
+        self._sketcher.hear(slot, block)
+        if self._head:
+            self._head.hear(slot, block)
+        if self._settings.explain:
+            start_s, stop_s = self._time.local_s(slot * SLOT_S), self._time.local_s((slot + 1) * SLOT_S)
+            self._link.emit(Note("block", {"slot": slot, "start_s": start_s, "stop_s": stop_s}))
 
     def _hold_headship(self, slot: int) -> None:
         plans = [plan for plan in (self._plans.at(slot - 3), self._plans.newest) if plan]
