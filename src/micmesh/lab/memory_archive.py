@@ -35,7 +35,8 @@ class MemoryArchive:
         if wiped:
             self._holders.discard(server)
         if not self._holders:
-            self.logs.clear()
+            for log in self.logs.values():
+                log.clear()
         if self._has_majority() and not had_majority:
             self._elect(now_s)
 

@@ -1,0 +1,49 @@
+"""Plays random schedules of faults against small rooms on virtual time, and holds each run against promises 1 to 3.
+
+The nodes and gateways are real; only the acoustics are stubbed out. A seed always plays the same way.
+
+  micmesh explore --schedules 2000 --jobs 8
+  micmesh explore --seed 1234 --schedules 1     (tells that schedule's story)
+"""
+
+import argparse
+import multiprocessing
+import os
+import traceback
+from collections import Counter
+
+from threadpoolctl import threadpool_limits
+from tqdm import tqdm
+
+from micmesh.errors import InputError
+from micmesh.lab.explore.schedule import draw
+from micmesh.lab.explore.trial import Verdict, play
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--schedules", type=int, default=100, metavar="N")
+    parser.add_argument("--seed", type=int, default=0, help="of the first schedule; the others count up from it")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), metavar="N")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    if arguments.schedules < 1 or arguments.jobs < 1 or arguments.seed < 0:
+        raise InputError("--schedules and --jobs must be 1 or more, and --seed 0 or more")
+    seeds = range(arguments.seed, arguments.seed + arguments.schedules)
+    totals, failures = Counter[str](), 0
+    with multiprocessing.get_context("spawn").Pool(min(arguments.jobs, len(seeds)), threadpool_limits, (1,)) as pool:
+        for verdict in tqdm(pool.imap_unordered(_play, seeds), total=len(seeds), unit="schedule", disable=None):
+            totals += verdict.counts
+            failures += bool(verdict.broken)
+            if verdict.broken or len(seeds) == 1:
+                tqdm.write("\n  ".join([f"seed {verdict.seed}", *verdict.story, *verdict.broken[:3]]))
+    print(f"{len(seeds)} schedules, {failures} with a broken promise")
+    print(", ".join(f"{count} {name}" for name, count in sorted(totals.items())))
+    return 1 if failures else 0
+
+
+def _play(seed: int) -> Verdict:
+    try:
+        return play(draw(seed))
+    except Exception:  # a station that crashes is a finding like any other
+        return Verdict(seed, [f"crash: {traceback.format_exc()}"], Counter(), [])
