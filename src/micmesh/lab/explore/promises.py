@@ -103,7 +103,9 @@ class Promises:
     def exposed_since_s(self) -> float:
         """The true time of capture of the oldest frame that a client has and the archive lacks."""
         stored = self.archive[-1].streams if self.archive else {}
-        exposed = (it for (stream, seq), it in self.unsaved.items() if stream not in stored or seq >= stored[stream].frames)
+        exposed = (
+            it for (stream, seq), it in self.unsaved.items() if stream not in stored or seq >= stored[stream].frames
+        )
         return min((frame.captured_at for frame in exposed), default=math.inf) - STARTED_AT
 
 
@@ -132,7 +134,9 @@ class Reader:
         require = self._promises.require
         match event:
             case Frame():
-                require(self._next_seqs.get(event.stream, event.seq) == event.seq, "order", f"{_name(event)} is out of turn")
+                require(
+                    self._next_seqs.get(event.stream, event.seq) == event.seq, "order", f"{_name(event)} is out of turn"
+                )
                 self._next_seqs[event.stream] = event.seq + 1
             case Groups():
                 require(event.epoch >= self._epoch, "labels", f"groups go back to epoch {event.epoch}")
