@@ -19,6 +19,8 @@ SIGNIFICANT = 4.0  # standard deviations: chance seldom reaches it anywhere with
 PRIOR_BINS = 6.0  # the direct path counts as this many observations of each bin
 MEMORY_BINS = 5000.0
 FORGET_SHIFT = 8.0
+EARLY = 16
+MOST_EARLY = 0.1
 POW = 3
 CLEAR = 0.38
 SPAN = 0.7
@@ -53,7 +55,11 @@ class Place(NamedTuple):
         against the sum of the others, so with few nodes every path seems weaker.
         """
         nodes = np.count_nonzero(self.strengths)
-        third = np.sort(self.strengths)[-3:][0]
+        strongest = np.argsort(self.strengths)[-3:]
+        third = self.strengths[strongest[0]]
+        early = self.strengths[self.delays < self.delays[strongest].min() - EARLY]
+        if early @ early > MOST_EARLY * (self.strengths @ self.strengths):
+            return 0.0
         return float(third / (CLEAR * np.sqrt(np.clip(nodes / 14, 0.1, 1))))
 
     def distance_m(self, other: "Place") -> float:

@@ -4,6 +4,7 @@ from collections import deque
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from micmesh.dsp.fingerprint import Fingerprint, Place
 from micmesh.dsp.sketch import BANDS, BINS_PER_BAND, Sketched
@@ -13,6 +14,12 @@ from micmesh.dsp.voice import Voice
 WALKED_M = 0.3
 WALK_M_PER_S = 1.2
 TRAIL = 4
+SWAY_M = 0.12
+STEP_M = 0.42
+CSTEP_M = 0.55
+STRIDE_M = 0.8
+STILL = 0.035
+MOST_OVERLAP = 0.65
 
 
 class Hearing(NamedTuple):
@@ -22,7 +29,8 @@ class Hearing(NamedTuple):
     sketched: Sketched
     excess_db: Floats  # (slot, node, band): above the noise floor
     owned: Floats  # (bin, slot): the chance that each bin is this source's
-    lead: Floats  # (slot): the source's share of the bins, where no other source has more; elsewhere 0
+    leads: NDArray[np.bool_]  # (slot): whether it is the room's main sound
+    overlap: float  # how much of it another source would explain as well
 
 
 class Source:
@@ -33,19 +41,20 @@ class Source:
         self.hearings = 0
         self.proof = 0.0  # in hearings, each counting only as far as it was as clear as a talker near a node would be
         self.rise_db = 0.0  # above the noise floor, at its best node. Ventilation is the floor.
+        self.stepped_from: Place | None = None
         self.trail = deque[Place](maxlen=TRAIL)
 
     def hear(self, fingerprint: Fingerprint, hearing: Hearing) -> None:
         self.fingerprint, self.last_heard_slot = fingerprint, hearing.slot
         self.trail.append(fingerprint.place)
         self.hearings += 1
-        self.proof += min(fingerprint.place.clarity, 1) ** 4
+        self.proof += min(fingerprint.place.clarity, 1) ** 4 * (hearing.overlap < MOST_OVERLAP)
         best = fingerprint.place.strengths.argmax()
         best_db = hearing.excess_db[:, best].T
         weights = hearing.owned.reshape(BANDS, BINS_PER_BAND, -1).mean(axis=1) ** 4 * np.isfinite(best_db) + 1e-12
         rise_db = float(np.average(np.nan_to_num(best_db), weights=weights))
         self.rise_db += (rise_db - self.rise_db) / min(self.hearings, 10)
-        own = (hearing.lead > 0.15) & np.isfinite(best_db[0])
+        own = hearing.leads & np.isfinite(best_db[0])
         self.voice.hear(hearing.sketched.pitches_hz[own, best], hearing.sketched.levels_db[own, best])
 
     def move_to(self, other: "Source") -> None:
@@ -64,6 +73,18 @@ class Source:
             and self.strayed_m > WALKED_M
             and self.trail[-1].distance_m(self.trail[-3]) > WALKED_M / 2
         )
+
+    def could_step_to(self, place: Place) -> bool:
+        """Going straight back is not a step: those are two talkers who sit close."""
+        if self.stepped_from and self.stepped_from.distance_m(place) < SWAY_M:
+            return False
+        return self.fingerprint.place.distance_m(place) < (
+            STRIDE_M if self.is_walking else STEP_M if self.hearings > 5 else CSTEP_M
+        )
+
+    @property
+    def is_still(self) -> bool:
+        return self.strayed_m < STILL * len(self.trail)
 
     def could_walk_m(self, slot: int) -> float:
         return WALK_M_PER_S * SLOT_S * (slot - self.last_heard_slot)

@@ -10,10 +10,10 @@ import numpy as np
 
 from micmesh.dsp.attribution import Attribution
 from micmesh.dsp.discovery import discover
-from micmesh.dsp.fingerprint import Fingerprint
+from micmesh.dsp.fingerprint import Fingerprint, Place
 from micmesh.dsp.health import quantile
 from micmesh.dsp.sketch import BINS_PER_BAND, Sketched
-from micmesh.dsp.source import Hearing, Source
+from micmesh.dsp.source import STEP_M, Hearing, Source
 from micmesh.dsp.units import Floats, Spectra
 
 AUDIBLE_DB = 8.0
@@ -21,13 +21,12 @@ LEAST_BINS = 15
 LEAST_CERTAINTY = 6.0
 LEAST_AGREEMENT = 0.6
 LEAST_CLARITY = 0.6
-LEAST_LEAD = 0.3
+LEAST_LEAD = 0.15
 LEAST_PROOF = 1.8
 LEAST_RISE_DB = 9.0
 SAME_PLACE_M = 0.25
-STEP_M = 0.5
 STEP_CLARITY = 0.85
-REL = 0.3
+LEAD_SHARE = 0.3
 STILL_M = 0.12
 CANDIDATE_SLOTS = 64
 
@@ -54,16 +53,27 @@ class Tracker:
         heard = self._recognise(sketched.phasors, audible)
         fingerprints = [*heard.values(), *self._search(sketched.phasors, audible, list(heard.values()))]
         attribution = Attribution(sketched.phasors, audible, fingerprints)
-        leads = attribution.shares * (attribution.shares >= REL * attribution.shares.max(axis=0, initial=0))
+        shares = attribution.shares
+        leads = shares > np.maximum(shares.sum(axis=0) - shares, LEAD_SHARE)
+        middles = shares**2 @ np.arange(shares.shape[1]) / (np.sum(shares**2, axis=1) + 1e-9)
         known = list(heard)
+        when = dict(zip(known, middles, strict=False))
         for index, fingerprint in enumerate(fingerprints):
-            hearing = Hearing(slot, sketched, excess_db, attribution.owned[index], leads[index])
-            if hearing.lead.sum() < LEAST_LEAD:
+            if shares[index].sum() < LEAST_LEAD:
                 continue
+            hearing = Hearing(
+                slot, sketched, excess_db, attribution.owned[index], leads[index], attribution.overlap(index)
+            )
             if index < len(known):
                 known[index].hear(fingerprint.learned(attribution.evidence(index)), hearing)
+            elif source := self._stepper_to(fingerprint.place):
+                if middles[index] > when.get(source, -1) and fingerprint.place.clarity > STEP_CLARITY:
+                    source.stepped_from, when[source] = source.fingerprint.place, middles[index]
+                    source.hear(fingerprint, hearing)
             else:
-                self._source_of(fingerprint, slot).hear(fingerprint, hearing)
+                self._candidates.append(source := Source(fingerprint, slot))
+                source.hear(fingerprint, hearing)
+                when[source] = middles[index]
         self._settle(slot)
         self._drop_doubles(slot)
 
@@ -90,24 +100,15 @@ class Tracker:
                 places.append(place)
         return sighted
 
-    def _source_of(self, fingerprint: Fingerprint, slot: int) -> Source:
-        """Whoever has stepped to a place that matched nobody, or else a new candidate."""
-        steps = [
-            (not source.is_walking, distance_m, index)
-            for index, source in enumerate(self._sources)
-            if source.last_heard_slot < slot
-            and (distance_m := source.fingerprint.place.distance_m(fingerprint.place)) < STEP_M
-        ]
-        if steps and fingerprint.place.clarity > STEP_CLARITY:
-            return self._sources[min(steps)[-1]]
-        self._candidates.append(Source(fingerprint, slot))
-        return self._candidates[-1]
+    def _stepper_to(self, place: Place) -> Source | None:
+        near = [source for source in self._sources if source.could_step_to(place)]
+        return min(near, key=lambda each: (not each.is_walking, each.fingerprint.place.distance_m(place)), default=None)
 
     def _settle(self, slot: int) -> None:
         for candidate in [each for each in self._candidates if each.last_heard_slot == slot and _is_speech(each)]:
             if walker := self._walker_at(candidate):
                 walker.move_to(candidate)
-            elif candidate.strayed_m < STILL_M or candidate.hearings > 4:
+            elif candidate.is_still or candidate.hearings > 4:
                 self.talkers[self._new_id()] = candidate
             else:
                 continue
