@@ -7,6 +7,7 @@ import sys
 
 from aiohttp import WSCloseCode, web
 
+_PROGRAM = [sys.executable, "-m", "micmesh", "captions"]
 _BACKLOG_LINES = 200
 _NICENESS = 15  # the rooms' own processes come first
 
@@ -15,7 +16,7 @@ class Captioning:
     """One room's."""
 
     def __init__(self, room: str, gateway_url: str, token: str | None) -> None:
-        self._command = [sys.executable, "-m", "micmesh", "captions", "--url", gateway_url, "--json", "--", room]
+        self._command = [*_PROGRAM, "--url", gateway_url, "--json", "--", room]
         self._environment = os.environ | {"MICMESH_TOKEN": token or ""}
         self._watchers: set[asyncio.Queue[str | None]] = set()
         self._recognising: asyncio.Task[None] | None = None

@@ -1,0 +1,94 @@
+"""Just enough of the DevTools protocol to use a page in headless Chromium as a person would."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
+_FLAGS = [
+    "--headless",
+    "--no-sandbox",
+    "--disable-gpu",
+    "--disable-background-networking",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    "--remote-debugging-port=0",
+    "--window-size=1440,1000",
+]
+_PATIENCE_S = 90
+
+
+class Browser:
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse[bool]) -> None:
+        self.errors: list[object] = []  # exceptions that the page's scripts did not catch
+        self._socket = socket
+
+    async def call(self, method: str, **params: object) -> dict[str, Any]:
+        await self._socket.send_json({"id": 1, "method": method, "params": params})
+        while "id" not in (message := await self._socket.receive_json()):
+            if message["method"] == "Runtime.exceptionThrown":
+                self.errors.append(message["params"])
+        return dict(message.get("result", {}))
+
+    async def open(self, url: str) -> None:
+        await self.call("Runtime.enable")
+        await self.call("Page.navigate", url=url)
+
+    async def evaluate(self, script: str) -> Any:
+        answer = await self.call("Runtime.evaluate", expression=script, returnByValue=True, awaitPromise=True)
+        return answer.get("result", {}).get("value")
+
+    async def until(self, script: str) -> Any:
+        for _ in range(10 * _PATIENCE_S):
+            if value := await self.evaluate(script):
+                return value
+            await asyncio.sleep(0.1)
+        raise AssertionError(f"never true: {script}; errors: {self.errors}")
+
+    async def texts(self, selector: str) -> Any:
+        return await self.evaluate(f"[...document.querySelectorAll({json.dumps(selector)})].map((e) => e.textContent)")
+
+    async def click(self, selector: str) -> None:
+        """With the mouse, once the element is what lies under it."""
+        x, y = await self.until(
+            f"""(e => {{ const box = e.getBoundingClientRect(), at = [box.x + box.width / 2, box.y + box.height / 2];
+                return !e.getAnimations().length && e.contains(document.elementFromPoint(...at)) && at;
+            }})(document.querySelector({json.dumps(selector)}))"""
+        )
+        for kind in ("mousePressed", "mouseReleased"):
+            await self.call("Input.dispatchMouseEvent", type=kind, x=x, y=y, button="left", clickCount=1)
+
+    async def type(self, selector: str, text: str) -> None:
+        """And then presses Enter."""
+        await self.click(selector)
+        await self.call("Input.insertText", text=text)
+        await self.call("Input.dispatchKeyEvent", type="keyDown", key="Enter", text="\r", windowsVirtualKeyCode=13)
+
+
+@asynccontextmanager
+async def browser(profile: Path) -> AsyncIterator[Browser]:
+    assert CHROMIUM
+    process = await asyncio.create_subprocess_exec(
+        CHROMIUM, *_FLAGS, f"--user-data-dir={profile}", "about:blank",
+        stderr=asyncio.subprocess.DEVNULL, start_new_session=True,
+    )  # fmt: skip
+    try:
+        announcement = profile / "DevToolsActivePort"
+        while not (announcement.exists() and announcement.read_text()):
+            assert process.returncode is None, "Chromium did not start"
+            await asyncio.sleep(0.05)
+        async with aiohttp.ClientSession() as session:
+            tab = await (await session.put(f"http://127.0.0.1:{announcement.read_text().split()[0]}/json/new")).json()
+            async with session.ws_connect(tab["webSocketDebuggerUrl"], max_msg_size=0) as socket:
+                yield Browser(socket)
+    finally:
+        if process.returncode is None:
+            os.killpg(process.pid, signal.SIGKILL)
+        await process.wait()

@@ -1,0 +1,112 @@
+"""The live page in real Chromium."""
+
+import asyncio
+import sys
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+from aiohttp import web
+
+from micmesh.dsp import codec
+from micmesh.gateway import captioning
+from micmesh.gateway.web import http_protocol, json_response, listening
+from micmesh.mesh.link import Heard
+from micmesh.mesh.messages import Census, Heartbeat, NodeHealth, Signal
+from micmesh.mesh.plan import Group, Plan
+from tests.gateway.browser import CHROMIUM, Browser, browser
+from tests.gateway.scripted_room import ScriptedRoom, door, free_access
+
+pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
+
+RECOGNISER = """import time
+print('{"stream": "1", "text": "good <b>morning</b>", "final": true}', flush=True)
+time.sleep(60)"""
+
+# Each buffer's peak, as it is handed to the sound card.
+EAVESDROP = """window.played = []; const start = AudioBufferSourceNode.prototype.start;
+AudioBufferSourceNode.prototype.start = function (at) {
+  played.push(Math.max(...this.buffer.getChannelData(0)).toFixed(2)); start.call(this, at); }"""
+
+
+async def sound(room: ScriptedRoom) -> None:
+    """Two talkers, whose clean tones peak at 0.05, and six nodes. Node 1's own signal peaks at 0.2."""
+    plan = Plan(7, 0, 0, (Group(1, 0, (1, 3), 1), Group(2, 0, (2, 4), 2)))
+    census = Census(tuple(NodeHealth(node, node != 5, False, 10 * node, 30 * node - 75, 0) for node in range(6)), 1500)
+    raw = codec.encode((0.2 * np.sin(np.arange(1024) * np.pi / 16)).astype(np.float32), 1e-4)
+    room.begin("1")
+    room.begin("2")
+    for slot in range(10**6):
+        room.advance()
+        room.monitor.receive(Heard(0, Heartbeat(plan, 5), room.now))
+        room.monitor.receive(Heard(0, census, room.now))
+        room.monitor.receive(Heard(1, Signal(slot, raw), room.now))
+        await asyncio.sleep(0.064)
+
+
+@asynccontextmanager
+async def lab(struck: list[object]) -> AsyncIterator[str]:
+    async def strike(request: web.Request) -> web.Response:
+        struck.append(await request.json())
+        return json_response({})
+
+    access = free_access()
+    async with http_protocol([web.post("/v1/lab/faults", strike)], access) as protocol, listening(protocol, access):
+        yield access.url
+
+
+async def visit(page: Browser, url: str, struck: list[object]) -> None:
+    await page.open(url)
+    await page.type(".login input", "sesame")
+    await page.until("document.querySelectorAll('.room-card').length === 2")
+    assert await page.texts(".room-card h2") == ["birch", "aspen"]
+    assert await page.texts(".room-card .chips") == ["the gateway does not answer", "1 of 6 nodes not heard"]
+
+    await page.click("[href$=aspen]")
+    await page.until("document.querySelector('.caption')?.textContent.includes('good <b>morning</b>')")
+    assert await page.texts(".node.member") == ["1", "2", "3", "4"]
+    assert await page.texts(".node.silent") == ["5"]
+    await page.until("document.querySelector('canvas').getContext('2d').getImageData(0, 0, 1e3, 40).data.some(Boolean)")
+
+    await page.evaluate(EAVESDROP)
+    await page.click("[data-hear=clean]")
+    await page.until("played.includes('0.05')")
+    await page.click("[data-hear=raw]")
+    await page.until("played.length > 5 && played.slice(-5).every((peak) => peak === '0.20')")
+
+    await page.click("[aria-label='node 3']")
+    assert await page.texts(".node-facts") == ["Node 3 · member · drift 30 ppm"]
+    await page.click("[data-do=kill]")
+    await page.until("document.querySelector('#notice').textContent.includes('Node 3')")
+    await page.click("[data-do=split]")
+    await page.until("document.querySelector('#notice').textContent.includes('Half')")
+    assert struck == [
+        {"do": "kill", "target": 3, "room": "aspen", "for_s": 10},
+        {"do": "partition", "target": "half", "room": "aspen", "for_s": 10},
+    ]
+
+    await page.type(".who input", "Ada")
+    await page.until("fetch('/v1/rooms/aspen/names?token=sesame').then((r) => r.json()).then((n) => n[1] === 'Ada')")
+    await page.open(f"{url}/?again#/room/aspen")
+    await page.until("location.search && document.querySelector('.who input')?.value === 'Ada'")
+    assert page.errors == []
+
+
+def test_a_technician_can_watch_listen_name_and_strike(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(captioning, "_PROGRAM", [sys.executable, "-c", RECOGNISER])
+
+    async def story() -> None:
+        room, inner, outer, struck = ScriptedRoom(), free_access("sesame"), free_access("sesame"), list[object]()
+        sounding = asyncio.create_task(sound(room))
+        async with (
+            room.serving(inner),
+            lab(struck) as lab_url,
+            door({"aspen": inner.url, "birch": "http://127.0.0.1:1"}, outer, lab_url),
+            browser(tmp_path) as page,
+        ):
+            await visit(page, outer.url, struck)
+        sounding.cancel()
+
+    asyncio.run(story())
