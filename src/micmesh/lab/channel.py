@@ -5,9 +5,11 @@ It does no I/O and reads no clock, so the relay and the virtual-time run share i
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from random import Random
 from typing import TypeAlias
 
+import numpy as np
 from msgspec import Struct
 
 from micmesh.mesh.station import MAX_DATAGRAM_BYTES, Tune
@@ -17,14 +19,8 @@ HEADER_BYTES = 28
 BACKLOG_S = 0.1
 STAMP_NOISE_S = 20e-6
 METER_S = 0.1
-WAKE_GRID_S = 0.001  # urgent datagrams that arrive within one of these share a wake-up
-RECEIVE_BUFFER_BYTES = 200_000
 
 Reception: TypeAlias = tuple[int, float, float, bool]  # receiver, arrival, its stamp, whether it is urgent to it
-
-
-def on_wake_grid(arrives_s: float) -> float:
-    return (math.floor(arrives_s / WAKE_GRID_S) + 1) * WAKE_GRID_S
 
 
 class Partition(Struct, frozen=True):
@@ -48,6 +44,7 @@ class Channel:
     def __init__(self, radio: Radio, random: Random) -> None:
         self._conditions = Conditions(radio)
         self._random = random
+        self._draws = _jitters_and_noises(np.random.default_rng(random.getrandbits(128)))
         self._free_at_s = -math.inf
         self._tunes: dict[int, Tune] = {}
         self._audiences: dict[int, list[tuple[int, bool]]] = {}
@@ -76,7 +73,7 @@ class Channel:
             return []
         ends_s = self._free_at_s = max(self._free_at_s, at_s) + cost * 8 / (radio.kbps * 1000)
         earliest_s, jitter_s = ends_s + radio.delay_ms / 1000, radio.jitter_ms / 1000
-        uniform, gauss, spells = self._random.random, self._random.gauss, self._spells
+        spells, draws = self._spells, self._draws
         receptions = []
         for receiver, urgent in self._audience(topic):
             if receiver == sender or (partitions and any(each.blocks(sender, receiver) for each in partitions)):
@@ -85,8 +82,9 @@ class Channel:
             if ends_s >= until_s:
                 deaf, _ = spells[receiver] = self._next_spell(deaf, ends_s - until_s, ends_s)
             if not deaf:
-                arrives_s = earliest_s - jitter_s * math.log(1 - uniform())
-                receptions.append((receiver, arrives_s, gauss(arrives_s, STAMP_NOISE_S), urgent))
+                jitters, noise_s = next(draws)
+                arrives_s = earliest_s + jitters * jitter_s
+                receptions.append((receiver, arrives_s, arrives_s + noise_s, urgent))
         return receptions
 
     def read_meter(self, before_s: float = math.inf) -> list[tuple[float, int, int]]:
@@ -115,3 +113,9 @@ class Channel:
         deaf = self._random.random() < loss + ((not was_deaf) - loss) * memory
         mean_s = burst_s if deaf else burst_s * (1 - loss) / loss
         return deaf, now_s + mean_s * self._random.expovariate(1)
+
+
+def _jitters_and_noises(random: np.random.Generator) -> Iterator[tuple[float, float]]:
+    """Drawn in bulk: a room has some 20,000 receptions a second."""
+    while True:
+        yield from zip(random.exponential(1, 512).tolist(), random.normal(0, STAMP_NOISE_S, 512).tolist(), strict=True)

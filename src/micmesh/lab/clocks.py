@@ -37,4 +37,7 @@ class Clock:
         return 1e6 * (self._drift + self._swing * wander)
 
     def _wandered_s(self, true_s: float) -> float:
-        return self._swing * sum(math.sin(speed * true_s + phase) / speed for speed, phase in self._sines)
+        total = 0.0
+        for speed, phase in self._sines:  # twice as fast as sum(), and every step of every node comes here
+            total += math.sin(speed * true_s + phase) / speed
+        return self._swing * total

@@ -51,7 +51,7 @@ class Strike(Struct, frozen=True):
             "until": None if self.until_s is None else started_at + self.until_s,
             "room": self.room,
             "do": fault.do,
-            "target": None if fault.do == "radio" else fault.target,
+            "target": "radio" if fault.do == "radio" else fault.target,
             "nodes": [victim for victim in self.victims if self.room is not None and victim != GATEWAY_ID],
             "stream": self.stream,
             **({"servers": list(self.victims)} if self.room is None else {}),

@@ -16,9 +16,10 @@ from micmesh.devices.protocols import Devices, Microphone
 from micmesh.gateway.access import Access
 from micmesh.gateway.door import serve_door
 from micmesh.gateway.process import serve
-from micmesh.lab.channel import RECEIVE_BUFFER_BYTES, Channel
+from micmesh.lab.channel import Channel
 from micmesh.lab.clocks import Clock
 from micmesh.lab.equipment import CLOSING_S, Dial, SoundCard, UnixDial, open_sound, seeded
+from micmesh.lab.inbox import RECEIVE_BUFFER_BYTES
 from micmesh.lab.job import Job
 from micmesh.lab.logbook import Logbook
 from micmesh.lab.microphone import LabMicrophone

@@ -3,22 +3,17 @@
 Datagrams carry their true send and arrival times, so how late the host runs a process never shows in a stamp.
 """
 
-from bisect import bisect_right
-from operator import itemgetter
+import math
 
-from micmesh.lab.channel import RECEIVE_BUFFER_BYTES, on_wake_grid
 from micmesh.lab.equipment import Dial
+from micmesh.lab.inbox import Inbox
 from micmesh.lab.real.labtime import RunTime
-from micmesh.lab.real.wire import DOWNLINK, Delivery, Port, RelayContact, Resting, Sent
+from micmesh.lab.real.wire import DOWNLINK, Port, RelayContact, Resting, Sent
 from micmesh.mesh.station import Arrival, Send, Tune
-
-_arrival_s = itemgetter(0)
 
 
 class LabRadio:
-    def __init__(
-        self, me: int, contact: RelayContact, run_time: RunTime, dial: Dial, buffer_bytes: int = RECEIVE_BUFFER_BYTES
-    ) -> None:
+    def __init__(self, me: int, contact: RelayContact, run_time: RunTime, dial: Dial, buffer_bytes: int) -> None:
         self._me = me
         self._relay = contact.address
         self._run_time = run_time
@@ -29,21 +24,16 @@ class LabRadio:
         self._tune = Tune(frozenset(), frozenset())
         self._told: tuple[float, Tune] | None = None
         self._outgoing: list[Sent | Resting] = []
-        self._in_flight: list[Delivery] = []  # here ahead of their arrival times
+        self._inbox = Inbox(dial)
 
     def fileno(self) -> int:
         return self._bell.socket.fileno()
 
     def receive(self) -> list[Arrival]:
-        in_flight, local_s = self._in_flight, self._dial.local_s
         for port in (self._bell, self._quiet):
             for deliveries, _ in port.drain(DOWNLINK):
-                in_flight += deliveries
-        in_flight.sort(key=_arrival_s)
-        count = bisect_right(in_flight, self._run_time.now_s(), key=_arrival_s)
-        arrivals = [Arrival(datagram, local_s(stamp_s)) for _, stamp_s, _, datagram in in_flight[:count]]
-        del in_flight[:count]
-        return arrivals
+                self._inbox.deliveries += deliveries
+        return self._inbox.take(self._run_time.now_s())
 
     def send(self, send: Send) -> None:
         self._outgoing.append(Sent(self._me, self._run_time.now_s(), send.topic, send.datagram))
@@ -59,7 +49,5 @@ class LabRadio:
         if self._outgoing:
             self._bell.send(self._outgoing, self._relay)
             self._outgoing.clear()
-        for arrives_s, _, urgent, _ in self._in_flight:
-            if urgent:
-                return min(until_s, self._dial.local_s(on_wake_grid(arrives_s)))
-        return until_s
+        rings_at_s = self._inbox.rings_at_s()
+        return until_s if rings_at_s == math.inf else min(until_s, self._dial.local_s(rings_at_s))

@@ -8,10 +8,11 @@ import math
 import time
 from operator import attrgetter
 
-from micmesh.lab.channel import Channel, on_wake_grid
+from micmesh.lab.channel import Channel
+from micmesh.lab.inbox import Delivery, on_wake_grid
 from micmesh.lab.logbook import Logbook
 from micmesh.lab.real.labtime import RunTime
-from micmesh.lab.real.wire import UPLINK, Address, Delivery, Port, RelayContact, Resting, Sent
+from micmesh.lab.real.wire import UPLINK, Address, Port, RelayContact, Resting, Sent
 from micmesh.mesh.station import Tune
 
 _LOOK_EVERY_S = 0.002

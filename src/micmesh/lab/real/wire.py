@@ -13,13 +13,13 @@ import msgspec
 from msgspec import Struct
 
 from micmesh.lab.channel import Conditions
+from micmesh.lab.inbox import Delivery
 
 _LOOPBACK_BYTES = 16_000
 _ETHERNET_BYTES = 1472
 _ARRAY_HEADER_BYTES = 3
 
 Address: TypeAlias = tuple[str, int]
-Delivery: TypeAlias = tuple[float, float, bool, bytes]  # arrival, its stamp, urgent, datagram
 _Item = TypeVar("_Item")
 
 

@@ -15,6 +15,7 @@ import msgspec
 
 from micmesh.lab.rooms.speech import Reader
 from micmesh.lab.rooms.staging import Order
+from micmesh.scenario import Room
 
 _EDITION = 1  # raise this with any change that makes the same order sound different
 
@@ -30,7 +31,8 @@ def folders_for(orders: list[Order]) -> list[Path]:
         return reader.fingerprint()
 
     def folder_for(order: Order) -> Path:
-        content = _EDITION, order.seed, order.room, order.samples, [fingerprint(reader) for reader in order.readers]
+        room = msgspec.convert(msgspec.to_builtins(order.room), Room)  # a default of 25 and a written 25.0 are alike
+        content = _EDITION, order.seed, room, order.samples, [fingerprint(reader) for reader in order.readers]
         return cache_folder() / f"{order.room.name}-{hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]}"
 
     return [folder_for(order) for order in orders]

@@ -1,20 +1,16 @@
 """One life of one station on virtual time, from its boot to its death: what its process would be in a real run."""
 
 import math
-from bisect import bisect_right
 from collections.abc import Callable
-from itertools import accumulate
-from operator import itemgetter
 
 from micmesh.devices.driver import LONGEST_SLEEP_S
 from micmesh.devices.protocols import Microphone
-from micmesh.lab.channel import RECEIVE_BUFFER_BYTES, on_wake_grid
 from micmesh.lab.equipment import Dial
+from micmesh.lab.inbox import Inbox, on_wake_grid
 from micmesh.lab.virtual.timeline import Timeline
-from micmesh.mesh.station import Arrival, Input, Station, Synced
+from micmesh.mesh.station import Input, Station, Synced
 
 _SHORTEST_SLEEP_S = 1e-4  # so that time passes even for a station that is always due
-_arrival_s = itemgetter(0)
 
 
 class Seat:
@@ -35,11 +31,11 @@ class Seat:
         self._on_due = on_due
         self._due_s = math.inf
         self._timer = (math.inf, math.inf)  # when the station asked to be woken: in true time, and by its own clock
-        self._inbox: list[tuple[float, float, bool, bytes]] = []  # arrival, its stamp, urgent, datagram
+        self._inbox = Inbox(clock)
         self._synced: list[Synced] = []
 
     def hear(self, arrives_s: float, stamp_s: float, urgent: bool, datagram: bytes) -> None:
-        self._inbox.append((arrives_s, stamp_s, urgent, datagram))
+        self._inbox.deliveries.append((arrives_s, stamp_s, urgent, datagram))
         if urgent:
             self.wake(on_wake_grid(arrives_s))
 
@@ -58,21 +54,17 @@ class Seat:
         self.paused = paused
         self._due_s = math.inf
         if not paused:
-            filled = list(accumulate(len(datagram) for *_, datagram in self._inbox))
-            del self._inbox[bisect_right(filled, RECEIVE_BUFFER_BYTES) :]
+            self._inbox.overflow()
             self.wake(self._timeline.now_s)
 
     def gather(self) -> tuple[float, list[Input]]:
         """The time by the station's clock, and all that has happened since its last step."""
-        true_s, local_s = self._timeline.now_s, self.clock.local_s
-        now_s = local_s(true_s)
+        true_s = self._timeline.now_s
+        now_s = self.clock.local_s(true_s)
         if true_s >= self._timer[0]:
             now_s = max(now_s, self._timer[1])  # rounding must not wake it a hair early
-        self._inbox.sort(key=_arrival_s)
-        count = bisect_right(self._inbox, true_s, key=_arrival_s)
-        inputs: list[Input] = [Arrival(datagram, local_s(stamp_s)) for _, stamp_s, _, datagram in self._inbox[:count]]
-        inputs += self._synced
-        del self._inbox[:count], self._synced[:]
+        inputs: list[Input] = [*self._inbox.take(true_s), *self._synced]
+        self._synced.clear()
         if self._microphone is not None and (capture := self._microphone.read(now_s)) is not None:
             inputs.append(capture)
         return now_s, inputs
@@ -80,9 +72,7 @@ class Seat:
     def sleep(self, stepped_s: float) -> None:
         until_s = min(max(self.station.wake_at_s, stepped_s + _SHORTEST_SLEEP_S), stepped_s + LONGEST_SLEEP_S)
         self._timer = (self.clock.true_s(until_s), until_s)
-        self.wake(
-            min([self._timer[0], *(on_wake_grid(arrives_s) for arrives_s, _, urgent, _ in self._inbox if urgent)])
-        )
+        self.wake(min(self._timer[0], self._inbox.rings_at_s()))
 
     def _ring(self) -> None:
         if self._due_s <= self._timeline.now_s:

@@ -1,0 +1,61 @@
+"""One simulated room as real processes, with a live page, then a report. It sizes itself to this machine."""
+
+import argparse
+import itertools
+from pathlib import Path
+
+from micmesh import scenario as scenarios
+from micmesh.check.report import check_run
+from micmesh.check.summary import summary
+from micmesh.commands.run import DEFAULT_PORT, summarise
+from micmesh.lab import run_folder
+from micmesh.lab.job import Job
+from micmesh.lab.real.launcher import run_real
+from micmesh.lab.real.placement import LOOPBACK, is_free, on_one_machine, require_free
+from micmesh.lab.rooms import render
+from micmesh.lab.rooms.workers import job_limit
+from micmesh.mesh.settings import NodeSettings
+from micmesh.scenario import Scenario
+
+# By the cores that each needs, with room to spare for a browser.
+_ROOMS: dict[int, dict[str, object]] = {
+    6: {"nodes": 60, "talkers": 8, "at_once": 2.5, "size_m": [15, 11, 3.4]},
+    3: {"nodes": 36, "talkers": 5, "at_once": 2.2, "size_m": [12, 9, 3.2]},
+    1: {"nodes": 18, "talkers": 3, "at_once": 1.8, "size_m": [9, 7, 3]},
+}
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--out", type=Path, metavar="RUN", help="a new or empty folder (default: runs/demo-1, runs/demo-2, ...)")
+    add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
+    add("--port", type=int, help=f"of the page (default: {DEFAULT_PORT}, or any that is free)")
+    add("--seconds", type=float, default=60, help="for how long the room talks (default: 60)")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    cores = job_limit()
+    scenario = sized_for(cores, arguments.seconds)
+    folders = (Path("runs") / f"demo-{number}" for number in itertools.count(1))
+    folder = arguments.out or next(folder for folder in folders if not folder.exists())
+    run_folder.require_unused(folder)
+    require_free(arguments.port)
+    (room,) = scenario.rooms
+    print(
+        f"With {cores} cores here, the room has {room.nodes} nodes and {room.talkers} talkers (a full one: 60 and 8)."
+    )
+    print("Halfway through, the node that is filtering the loudest talker will be killed.", flush=True)
+    job = Job(scenario, render(scenario, arguments.speech), NodeSettings(), folder)
+    port = arguments.port or (DEFAULT_PORT if is_free(LOOPBACK, DEFAULT_PORT) else None)
+    if failure := summarise(run_real(job, on_one_machine(scenario, port)), folder):
+        return failure
+    print("Checking the recording against the simulator's truth ...", flush=True)
+    print(summary(check_run(folder)))
+    print(f"The report, with audio before and after: {(folder / 'report.html').resolve().as_uri()}")
+    return 0
+
+
+def sized_for(cores: int, seconds: float) -> Scenario:
+    room = next(room for needed, room in _ROOMS.items() if cores >= needed)
+    fault = {"at_s": seconds / 2, "do": "kill", "target": "head", "for_s": 8}
+    return scenarios.parse({"duration_s": seconds, "room": [room], "fault": [fault]})

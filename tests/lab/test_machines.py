@@ -1,0 +1,44 @@
+"""One run on several machines, which here are several launchers on loopback."""
+
+from pathlib import Path
+
+from micmesh.cli import main
+from micmesh.lab.real.placement import Machine, on_one_machine, on_several_machines
+from micmesh.scenario import Scenario, parse
+from tests.lab.tiny_runs import launched, log, manifest, wait_for_line, write_scenario
+
+
+def free_machine(scenario: Scenario) -> Machine:
+    return on_one_machine(scenario, None).here
+
+
+def test_rooms_nodes_and_archive_servers_are_dealt_to_the_machines() -> None:
+    scenario = parse({"room": [{"copies": 4, "nodes": 5, "talkers": 2}]})
+    machines = [free_machine(scenario) for _ in range(4)]
+    placement = on_several_machines(scenario, machines, 3, None, rooms_on=(0, 1), splits={"aspen-2": (2, 3)})
+    assert placement.hosts == {"aspen-1": (0,), "aspen-2": (2, 3), "aspen-3": (1,), "aspen-4": (0,)}
+    assert placement.rooms_here == ["aspen-2"]
+    assert placement.nodes_on(3, scenario.rooms[1]) == [1, 3]
+    assert placement.archive_hosts == (3, 2, 1)
+
+
+def test_a_split_room_goes_on_when_a_machine_dies_and_rejoins(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, 'duration_s = 20\nfault = [{ at_s = 1, do = "pause", target = 1, for_s = 1 }]')
+    addresses = ",".join(f"127.0.0.1:{free_machine(Scenario()).door_port}" for _ in range(2))
+    shared = [scenario, "--machines", addresses, "--split", "aspen:0,1", "--archive-on", "0,0,1"]
+    parts = [tmp_path / "part-0", tmp_path / "part-1"]
+    with launched(*shared, "--machine", "0", "--out", parts[0]) as first:
+        with launched(*shared, "--machine", "1", "--out", parts[1]) as second:
+            wait_for_line(second, "pause 1")
+        with launched(*shared, "--machine", "1", "--out", parts[1]) as second_again:
+            assert (first.wait(), second_again.wait()) == (0, 0)
+
+    run = tmp_path / "run"
+    assert main(["merge", *map(str, parts), "--out", str(run)]) == 0
+    record = manifest(run)
+    assert (len(record["faults"]), record["crashes"]) == (1, [])
+    _, rejoined_at = record["machines"]["1"]["joined_at"]
+    assert {entry["node"] for entry in log(parts[1], "plans") if entry["at"] > rejoined_at} == {1, 3, 5}
+    assert {entry["node"] for entry in log(run, "plans")} == set(range(6))
+    assert all(abs(entry["host_ahead_s"]) <= entry["within_s"] + 0.001 for entry in log(run, "offsets"))
+    assert any(event["type"] == "saved" for event in log(run, "events"))
