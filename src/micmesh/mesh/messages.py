@@ -5,7 +5,7 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
-from micmesh.mesh.plan import NodeId, Plan, Serial, Slot
+from micmesh.mesh.plan import GATEWAY_ID, NodeId, Plan, Serial, Slot
 
 MAX_THRIFT = 5  # how far senders can be told to cut their rates, to fit a shrunken channel
 
@@ -33,10 +33,15 @@ class Wire(Struct, array_like=True, frozen=True):
     """A message is a MessagePack array that starts with its tag."""
 
 
-# Time: tags 0 to 9.
-
 RoomSeconds: TypeAlias = Annotated[float, Meta(ge=0, le=1e10)]
 Microseconds: TypeAlias = Annotated[int, Meta(ge=0, le=10**6)]
+UnixSeconds: TypeAlias = Annotated[float, Meta(ge=-1e10, le=1e10)]
+Ppm: TypeAlias = Annotated[int, Meta(ge=-(10**6), le=10**6)]
+Kbps: TypeAlias = Annotated[int, Meta(ge=0, le=10**7)]
+Place: TypeAlias = Annotated[int, Meta(ge=-100, le=100)]
+
+
+# Time: tags 0 to 9.
 
 
 class Beacon(Wire, frozen=True, tag=0):
@@ -73,7 +78,7 @@ class Heartbeat(Wire, frozen=True, tag=10):
     """The coordinator's newest plan, and how many nodes follow it: after a partition the larger side prevails."""
 
     plan: Plan
-    following: int
+    following: Annotated[int, Meta(ge=0, le=GATEWAY_ID + 1)]
     thrift: Annotated[int, Meta(ge=0, le=MAX_THRIFT)] = 0
 
 
@@ -83,8 +88,8 @@ class Sketches(Wire, frozen=True, tag=11):
     first_slot: Slot
     sketches: tuple[bytes, ...]
     follows: NodeId | None
-    drift_ppm: int
-    sent_kbps: int
+    drift_ppm: Ppm
+    sent_kbps: Kbps
 
 
 class Signature(Wire, frozen=True, tag=12):
@@ -116,16 +121,16 @@ class NodeHealth(Struct, array_like=True, frozen=True):
     node: NodeId
     alive: bool
     faulty: bool
-    drift_ppm: int
-    x: int  # from -100 to 100, on a map drawn from coherence alone
-    y: int
+    drift_ppm: Ppm
+    x: Place  # on a map drawn from coherence alone
+    y: Place
 
 
 class Census(Wire, frozen=True, tag=16):
     """What the coordinator knows of some of the nodes, for people to look at, and the air that all of them use."""
 
     nodes: tuple[NodeHealth, ...]
-    nodes_kbps: int
+    nodes_kbps: Kbps
 
 
 # Sound: tags 20 to 29.
@@ -184,8 +189,8 @@ class Choice(Struct, array_like=True, frozen=True, gc=False):
     nodes: tuple[NodeId, ...]  # none if the frame is lost
     borrowed: tuple[NodeId, ...]
     degraded: bool
-    captured_at: float  # Unix times
-    emitted_at: float
+    captured_at: UnixSeconds  # Unix times
+    emitted_at: UnixSeconds
     digest: bytes
     coded: bytes
     term: Serial = 0
@@ -204,7 +209,7 @@ class Muster(Wire, frozen=True, tag=30):
     keepers: tuple[NodeId, ...]
     former: tuple[NodeId, ...]  # no longer keepers, but they hold choices that the keepers may not have yet
     references: tuple[NodeId, ...]  # whose signals the keepers overhear, since they are the likeliest fallbacks
-    release_before: float  # choices emitted before this Unix time have long been on every archive server
+    release_before: UnixSeconds  # choices emitted before this Unix time have long been on every archive server
 
 
 class Chosen(Wire, frozen=True, tag=31):

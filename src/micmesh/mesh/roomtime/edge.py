@@ -21,7 +21,8 @@ _SEARCH_DOUBT_S = 3e-3
 _WINDOW_BLURS = 40.0
 _WINDOW_DOUBTS = 8.0
 _SURPRISE = 5.0  # standard deviations above the edge that show it to have moved
-_LONGEST_PATIENCE_S = 15.0
+_LONGEST_PATIENCE_S = 15.0  # for an edge that has sunk out of the window: a full queue is best waited out
+_MISSES = 200
 
 
 class Edge:
@@ -48,21 +49,21 @@ class Edge:
 
     def loosen(self, lead_doubt_s: float, drift_doubt: float) -> None:
         """Allows for the edge, its drift and its trend having changed by about so much."""
-        self._covariance += np.diag([lead_doubt_s, drift_doubt, _FIRST_TREND_DOUBT]) ** 2
+        self._covariance += np.diag([lead_doubt_s, min(drift_doubt, _FIRST_DRIFT_DOUBT), _FIRST_TREND_DOUBT]) ** 2
 
     def add(self, at_s: float, lead_s: float) -> None:
         under_s = self.lead_s(at_s) - lead_s
-        window_s = max(_WINDOW_BLURS * self._blur_s, _WINDOW_DOUBTS * self._lead_doubt_s)
-        if under_s > window_s:
+        if under_s > self._window_s():
             self._misses += 1
-            if self._misses > 200 and at_s - self._at_s > min(self._at_s - self._born_s, _LONGEST_PATIENCE_S):
+            if self._misses > _MISSES and at_s - self._at_s > min(self._at_s - self._born_s, _LONGEST_PATIENCE_S):
                 self._search_from(at_s, lead_s)
             return
         self._advance(at_s)
         spread_s = math.sqrt(self._lead_doubt_s**2 + self._blur_s**2)
         if under_s < 0:
             overshoot = min(-under_s / spread_s, _SURPRISE)
-            self._blur_s = max(_LEAST_BLUR_S, self._blur_s * (1 + _BLUR_GAIN * (overshoot - _MEAN_OVERSHOOT)))
+            blur_s = self._blur_s * (1 + _BLUR_GAIN * (overshoot - _MEAN_OVERSHOOT))
+            self._blur_s = min(max(blur_s, _LEAST_BLUR_S), _SEARCH_DOUBT_S)
         if under_s < -_SURPRISE * spread_s:
             self._surprises += 1
             if self._surprises > 2 or self._lead_doubt_s > self._blur_s:
@@ -70,9 +71,13 @@ class Edge:
             return
         self._surprises *= 0.95
         # The likelihood is exp(-under / window) times the normal distribution function of under / blur.
+        window_s = self._window_s()
         height = (under_s - self._lead_doubt_s**2 / window_s) / spread_s
         hazard = math.sqrt(2 / math.pi) * math.exp(-(height**2) / 2) / math.erfc(-height / math.sqrt(2))
         self._correct(hazard / spread_s - 1 / window_s, hazard * (hazard + height) / spread_s**2)
+
+    def _window_s(self) -> float:
+        return max(_WINDOW_BLURS * self._blur_s, _WINDOW_DOUBTS * self._lead_doubt_s)
 
     def _advance(self, at_s: float) -> None:
         span_s = at_s - self._at_s
