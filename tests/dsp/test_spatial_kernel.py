@@ -23,14 +23,15 @@ def arguments(name: str, mics: int) -> list[Any]:
     def positive(*shape: int) -> Any:
         return random.uniform(0.1, 1, shape).astype(np.float32)
 
-    shapes, frame, powers = matrices(CLASSES), spectra(mics, BINS), positive(3, CLASSES, BINS)
+    shapes, frame, powers = matrices(CLASSES + 2), spectra(mics, BINS), positive(3, CLASSES, BINS)
+    classes = np.array([3, 0, 4], np.int32)
     references = random.integers(mics, size=CLASSES, dtype=np.int32)
     return {
-        "fit": [shapes, powers[0], frame, positive(mics), matrices(), frame.copy(), powers[1], powers[2]],
-        "steer": [shapes, references, matrices(), frame, spectra(CLASSES, BINS), powers[0], powers[1]],
+        "fit": [shapes, classes, powers[0], frame, positive(mics), matrices(), frame.copy(), powers[1], powers[2]],
+        "steer": [shapes, classes, references, matrices(), frame, spectra(CLASSES, BINS), powers[0], powers[1]],
         "spread": [matrices(), frame, frame.copy()],
         "gather": [matrices(), matrices(), matrices(), frame, positive(BINS), positive(BINS)],
-        "reshape": [matrices(), matrices() - matrices(), matrices(), positive(mics), positive(4)],
+        "reshape": [matrices(), matrices() - matrices(), matrices(), positive(mics), positive(mics), positive(3)],
     }[name]
 
 

@@ -15,7 +15,7 @@
 
 typedef float Real __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 typedef struct { Real re, im; } Complex;
-typedef struct { int classes, tiles, mics; } Sizes;
+typedef struct { int stored, classes, tiles, mics; } Sizes;
 
 /* The sum of a[k] conj(b[k]), in four chains that the processor can overlap. */
 INLINE Complex dot(const Complex *a, const Complex *b, int n) {
@@ -102,29 +102,30 @@ INLINE void write_conjugate_bins(const Complex *from, float *interleaved) {
 }
 
 #define BINS(array, row) ((float *)(array) + 2 * LANES * ((row) * n.tiles + t))
-#define MATRIX(array, class) ((Real *)(array) + ((size_t)(class) * n.tiles + t) * m * m)
+#define MATRIX(array) ((Real *)(array) + (size_t)t * m * m)
+#define SHAPE(c) (MATRIX(arrays[0]) + (size_t)(((uint32_t *)arrays[1])[c] % n.stored) * n.tiles * m * m)
 
 PER_CPU static void fit(Sizes n, void **arrays, Complex *work) {
-    const Real *power = arrays[1];
-    const float *doubt = arrays[3];
-    Real *explained = arrays[6], *due = arrays[7];
+    const Real *power = arrays[2];
+    const float *doubt = arrays[4];
+    Real *explained = arrays[7], *due = arrays[8];
     const int m = n.mics;
     Complex *x = work, *u = x + m, *upper = u + m;
     Real *mix = (Real *)(upper + m * m);
     EACH(t, n.tiles) {
-        Real *precision = MATRIX(arrays[4], 0);
-        EACH(k, m * m) {
-            Real sum = {0};
-            EACH(c, n.classes) sum += power[c * n.tiles + t] * MATRIX(arrays[0], c)[k];
-            mix[k] = sum;
+        Real *precision = MATRIX(arrays[5]);
+        EACH(k, m * m) mix[k] = (Real){0};
+        EACH(c, n.classes) {
+            const Real *shape = SHAPE(c), weight = power[c * n.tiles + t];
+            EACH(k, m * m) mix[k] += weight * shape[k];
         }
-        EACH(i, m) mix[i * i + 2 * i] *= 1 + doubt[i], read_bins(BINS(arrays[2], i), x + i);
+        EACH(i, m) mix[i * i + 2 * i] *= 1 + doubt[i], read_bins(BINS(arrays[3], i), x + i);
         invert(mix, m, precision, upper);
         apply_conjugated(precision, x, m, u);
-        EACH(i, m) write_conjugate_bins(u + i, BINS(arrays[5], i));
+        EACH(i, m) write_conjugate_bins(u + i, BINS(arrays[6], i));
         outer(u, m, mix);
         EACH(c, n.classes) {
-            const Real *shape = MATRIX(arrays[0], c);
+            const Real *shape = SHAPE(c);
             Real seen = {0}, expected = {0};
             EACH(i, m) {
                 const int k = i * i, d = k + 2 * i;
@@ -138,19 +139,19 @@ PER_CPU static void fit(Sizes n, void **arrays, Complex *work) {
 }
 
 PER_CPU static void steer(Sizes n, void **arrays, Complex *work) {
-    const int32_t *references = arrays[1];
-    Real *reach = arrays[5], *level = arrays[6];
+    const int32_t *references = arrays[2];
+    Real *reach = arrays[6], *level = arrays[7];
     const int m = n.mics;
     Complex *u = work, *column = u + m, *product = column + m;
     EACH(t, n.tiles) {
-        EACH(i, m) read_bins(BINS(arrays[3], i), u + i);
+        EACH(i, m) read_bins(BINS(arrays[4], i), u + i);
         EACH(c, n.classes) {
             const int reference = (uint32_t)references[c] % m;
-            read_row(MATRIX(arrays[0], c), reference, m, column);
+            read_row(SHAPE(c), reference, m, column);
             EACH(i, m) column[i].im = -column[i].im;
             const Complex voice = dot(column, u, m);
-            write_conjugate_bins(&voice, BINS(arrays[4], c));
-            apply_conjugated(MATRIX(arrays[2], 0), column, m, product);
+            write_conjugate_bins(&voice, BINS(arrays[5], c));
+            apply_conjugated(MATRIX(arrays[3]), column, m, product);
             EACH(i, m) product[i].im = -product[i].im;
             reach[c * n.tiles + t] = dot(column, product, m).re;
             level[c * n.tiles + t] = column[reference].re;
@@ -163,7 +164,7 @@ PER_CPU static void spread(Sizes n, void **arrays, Complex *work) {
     Complex *u = work, *image = u + m;
     EACH(t, n.tiles) {
         EACH(i, m) read_bins(BINS(arrays[1], i), u + i);
-        apply_conjugated(MATRIX(arrays[0], 0), u, m, image);
+        apply_conjugated(MATRIX(arrays[0]), u, m, image);
         EACH(i, m) write_conjugate_bins(image + i, BINS(arrays[2], i));
     }
 }
@@ -174,7 +175,7 @@ PER_CPU static void gather(Sizes n, void **arrays, Complex *work) {
     Complex *u = work;
     Real *seen = (Real *)(u + m);
     EACH(t, n.tiles) {
-        Real *gradient = MATRIX(arrays[0], 0), *evidence = MATRIX(arrays[1], 0), *precision = MATRIX(arrays[2], 0);
+        Real *gradient = MATRIX(arrays[0]), *evidence = MATRIX(arrays[1]), *precision = MATRIX(arrays[2]);
         EACH(i, m) read_bins(BINS(arrays[3], i), u + i), u[i].im = -u[i].im;
         outer(u, m, seen);
         EACH(k, m * m) {
@@ -185,13 +186,13 @@ PER_CPU static void gather(Sizes n, void **arrays, Complex *work) {
 }
 
 PER_CPU static void reshape(Sizes n, void **arrays, Complex *work) {
-    const float *anchor = arrays[3], *settings = arrays[4];
-    const float prior = settings[0], rate = settings[1], bound = settings[2], loading = settings[3];
+    const float *anchor = arrays[3], *loading = arrays[4], *settings = arrays[5];
+    const float prior = settings[0], rate = settings[1], bound = settings[2];
     const int m = n.mics;
     Complex *left = work, *right = left + m * m, *step = right + m * m;
     Real *sum = (Real *)(step + m * m), *inverse = sum + m * m;
     EACH(t, n.tiles) {
-        Real *shape = MATRIX(arrays[0], 0), *gradient = MATRIX(arrays[1], 0), *evidence = MATRIX(arrays[2], 0);
+        Real *shape = MATRIX(arrays[0]), *gradient = MATRIX(arrays[1]), *evidence = MATRIX(arrays[2]);
         EACH(k, m * m) sum[k] = shape[k];
         invert(sum, m, inverse, left);
         EACH(k, m * m) sum[k] = evidence[k] + prior * inverse[k];
@@ -219,7 +220,7 @@ PER_CPU static void reshape(Sizes n, void **arrays, Complex *work) {
         Real mean = {0}, level = {0};
         EACH(i, m) mean += shape[i * i + 2 * i] / (float)m;
         EACH(i, m) {
-            shape[i * i + 2 * i] += loading * (shape[i * i + 2 * i] + 0.01f * mean);
+            shape[i * i + 2 * i] += loading[i] * (shape[i * i + 2 * i] + 0.01f * mean);
             level += anchor[i] * shape[i * i + 2 * i];
         }
         const Real shrink = 1 / level;
@@ -231,7 +232,7 @@ PER_CPU static void reshape(Sizes n, void **arrays, Complex *work) {
 static Py_ssize_t items(char kind, Sizes n) {
     const Py_ssize_t bins = (Py_ssize_t)n.tiles * LANES;
     switch (kind) {
-    case 'S': return n.classes * bins * n.mics * n.mics;
+    case 'S': return n.stored * bins * n.mics * n.mics;
     case 'H': return bins * n.mics * n.mics;
     case 'X': return 2 * n.mics * bins;
     case 'V': return 2 * n.classes * bins;
@@ -244,10 +245,10 @@ static Py_ssize_t items(char kind, Sizes n) {
 }
 
 /* Checks the arrays against the signature, then runs the loop without the interpreter's lock.
- * The sizes come from the first array, (class, tile, packed, lane) or (tile, packed, lane). */
+ * The sizes come from the first array, (class, tile, packed, lane) or (tile, packed, lane), and the second. */
 static PyObject *call(void (*loop)(Sizes, void **, Complex *), const char *signature, PyObject *arguments) {
-    Py_buffer views[8];
-    void *arrays[8];
+    Py_buffer views[9];
+    void *arrays[9];
     const int count = (int)strlen(signature);
     int held = 0, fits = PyTuple_Size(arguments) == count;
     while (fits && held < count) {
@@ -257,10 +258,10 @@ static PyObject *call(void (*loop)(Sizes, void **, Complex *), const char *signa
     Sizes n = {0};
     if (fits && (fits = views[0].ndim >= 3)) {
         const Py_ssize_t *last = views[0].shape + views[0].ndim - 1;
-        n = (Sizes){(int)views[0].shape[0], (int)last[-2], (int)sqrt((double)last[-1])};
+        n = (Sizes){(int)views[0].shape[0], (int)(views[1].len / 4), (int)last[-2], (int)sqrt((double)last[-1])};
     }
     EACH(i, held) arrays[i] = views[i].buf, fits &= views[i].len == 4 * items(signature[i], n);
-    char *work = fits && n.mics ? malloc(sizeof(Complex) * (4 * n.mics * n.mics + 1)) : NULL;
+    char *work = fits && n.stored && n.mics ? malloc(sizeof(Complex) * (4 * n.mics * n.mics + 1)) : NULL;
     if (work) {
         Py_BEGIN_ALLOW_THREADS
         loop(n, arrays, (Complex *)(work + -(uintptr_t)work % sizeof(Real)));
@@ -274,11 +275,11 @@ static PyObject *call(void (*loop)(Sizes, void **, Complex *), const char *signa
 
 #define WRAP(name, signature) \
     static PyObject *call_##name(PyObject *module, PyObject *arguments) { return call(name, signature, arguments); }
-WRAP(fit, "SPXmHXPP")
-WRAP(steer, "ScHXVPP")
+WRAP(fit, "ScPXmHXPP")
+WRAP(steer, "SccHXVPP")
 WRAP(spread, "HXX")
 WRAP(gather, "HHHXff")
-WRAP(reshape, "HHHm4")
+WRAP(reshape, "HHHmm3")
 
 #define METHOD(name) {#name, call_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {METHOD(fit), METHOD(steer), METHOD(spread), METHOD(gather), METHOD(reshape), {0}};

@@ -1,32 +1,30 @@
-"""What a head runs: blocks from many microphones in, one talker's voice out, with the evidence to judge it by."""
+"""What a head runs: blocks from many microphones in, each wanted talker's voice out, one slot later."""
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
-from typing import TypeAlias
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from micmesh.dsp.stft import BINS, WINDOW_SLOTS, analyse, synthesise
-from micmesh.dsp.units import BLOCK, Floats, Samples
-from micmesh.dsp.wiener import WienerFilter
+from micmesh.dsp.estimate import Channel, Estimate, Evidence
+from micmesh.dsp.hearing import power_of
+from micmesh.dsp.stft import FADE_OUT, analyse, synthesise
+from micmesh.dsp.units import BLOCK, SLOT_S, Samples
+from micmesh.dsp.wiener import Separation, WienerFilter
 
-Channel: TypeAlias = tuple[int, int]  # (node, microphone); another node's signal is (node, 0)
+__all__ = ["Channel", "Estimate", "Separator"]
 
 _MATURE_FRAMES = 40
+_LINGERING_SLOTS = round(10 / SLOT_S)  # a dropped channel stays in the model this long, in case it comes back
+_SILENCE = np.zeros(BLOCK, np.float32)
 
 
-@dataclass(frozen=True)
-class Estimate:
-    """One slot of one talker."""
+class _Half(NamedTuple):
+    """What one window gives to one of its two slots."""
 
-    voice: Samples  # as the reference would have heard it alone
-    reference: Samples | None  # what the reference did hear; None if that block was lost
-    channels: tuple[Channel, ...]  # all that shaped `voice`
-    error_rms: float  # how far the model expects `voice` to be from the truth
-    dozing: bool  # the talker is silent, so only a sentinel ran
-    activity: float  # the share of the room's sound that this talker explains
-    learned_frames: int
-    misfit: float  # 1 if the sound is as the model expects
+    samples: Samples = _SILENCE
+    error_power: float = 0.0
+    channels: frozenset[Channel] = frozenset()
 
 
 class Separator:
@@ -34,86 +32,151 @@ class Separator:
 
     def __init__(self) -> None:
         self._filter = WienerFilter()
-        self._channels: list[Channel] = []
+        self._arranged: list[Channel] = []
+        self._channels: list[Channel] = []  # those arranged, then those that linger
+        self._dropped_at: dict[Channel, int] = {}
         self._talkers: dict[int, Channel] = {}
         self._wanted: tuple[int, ...] = ()
-        self._windows = np.zeros((0, WINDOW_SLOTS, BLOCK), np.float32)
-        self._arrived = np.zeros((0, WINDOW_SLOTS), bool)
-        self._tails: dict[int, tuple[Samples, float]] = {}
-        self._last_used: set[Channel] = set()
+        self._windows = np.zeros((0, 2, BLOCK), np.float32)
+        self._arrived = np.zeros((0, 2), bool)
+        self._tails: dict[int, _Half] = {}
+        self._slot = self._changed_at = 0
+        self._referenced_at: dict[int, int] = {}
 
     def arrange(self, channels: Sequence[Channel], talkers: Mapping[int, Channel], wanted: Collection[int]) -> None:
-        """Sets the channels, each stream's reference among them, and the streams to output. Keeps what was learned."""
-        self._wanted = tuple(wanted)
-        if list(channels) == self._channels and talkers == self._talkers:
+        """Sets the channels, most useful first; each stream's reference among them; and the streams to output.
+
+        Any of them may change at any slot, and what was learned is kept.
+        """
+        self._wanted = tuple(stream for stream in wanted if stream in talkers)
+        channels = list(dict.fromkeys([*channels, *talkers.values()]))
+        if channels == self._arranged and talkers == self._talkers:
             return
-        rows = {channel: row for row, channel in enumerate(self._channels)}
-        classes = {stream: index for index, stream in enumerate(self._talkers)}
-        self._channels, self._talkers = list(channels), dict(talkers)
-        moved = [rows.get(channel, -1) for channel in channels]
-        self._windows = np.pad(self._windows, ((0, 1), (0, 0), (0, 0)))[moved]
-        self._arrived = np.pad(self._arrived, ((0, 1), (0, 0)))[moved]
-        if not channels:
-            self._filter = WienerFilter()
-            return
-        references = [self._channels.index(channel) for channel in talkers.values()]
-        self._filter.rearrange([classes.get(s) for s in talkers], [rows.get(c) for c in channels], references)
+        unmoved = {stream for stream, reference in talkers.items() if self._talkers.get(stream) == reference}
+        self._referenced_at = {s: self._referenced_at[s] if s in unmoved else self._slot for s in talkers}
+        self._dropped_at = {c: self._dropped_at.get(c, self._slot) for c in self._channels if c not in channels}
+        self._arranged, self._changed_at = channels, self._slot
+        self._rearrange(dict(talkers))
 
     def push(self, blocks: Mapping[Channel, Samples], repaired: Mapping[Channel, Samples]) -> dict[int, Estimate]:
-        """Takes slot n + 1, and blocks of slot n that came late; returns slot n of each wanted stream."""
+        """Takes slot n + 1, and blocks of slot n that came late; returns slot n of each wanted stream.
+
+        A block that is absent, or digital silence, is left out of the filter rather than taken for sound.
+        """
         self.learn()
-        self.skip(1)
-        for row, channel in enumerate(self._channels):
-            for age, source in (-2, repaired), (-1, blocks):
-                if (block := source.get(channel)) is not None and block.any():
-                    self._windows[row, age], self._arrived[row, age] = block, True
-        present = np.asarray(self._arrived.all(1))
-        silent = np.zeros(BLOCK, np.float32)
-        if not (present.any() and self._talkers):
-            self._tails = {}
-            heard = {stream: self._reference(stream) for stream in self._wanted}
-            return {
-                s: Estimate(silent if own is None else own, own, (self._talkers[s],), 0, False, 0, 0, 1)
-                for s, own in heard.items()
-            }
-        found = self._filter.separate(analyse(self._windows.reshape(len(present), -1)) * present[:, None], present)
-        used = {channel for channel, there in zip(self._channels, present, strict=True) if there}
-        channels, self._last_used = tuple(sorted(used | self._last_used)), used
-        estimates, tails = {}, {}
+        self._slot += 1
+        self._windows[:, 0], self._arrived[:, 0], self._arrived[:, 1] = self._windows[:, 1], self._arrived[:, 1], False
+        for row, channel in enumerate(self._arranged):
+            for half, source in enumerate((repaired, blocks)):
+                if (block := source.get(channel)) is not None:
+                    self._windows[row, half], self._arrived[row, half] = block, True
+        energy = np.einsum("chs,chs->ch", self._windows, self._windows)
+        present = np.asarray((self._arrived & (energy > 0) & (energy < np.inf)).all(1))
+
+        found = self._separate(present) if self._wanted and present.any() else None
+        used = frozenset(channel for channel, there in zip(self._channels, present, strict=True) if there)
+        tails, self._tails = self._tails, {}
+        estimates = {}
         for stream in self._wanted:
-            index = list(self._talkers).index(stream)
-            start, tail = synthesise(found.voices[index])
-            error: Floats = found.error[index]
-            tails[stream] = tail, float(error.sum()) / BINS
-            before, error_before = self._tails.get(stream, (silent, 0.0))
+            head, self._tails[stream] = self._halves(stream, found, used)
+            tail = tails.get(stream, _Half())
             estimates[stream] = Estimate(
-                before + start,
-                self._reference(stream),
-                channels,
-                ((error_before + tails[stream][1]) / 2) ** 0.5,
-                False,
-                float(found.activity[index]),
-                int(self._filter.learned_frames[index]),
-                found.misfit,
+                voice=tail.samples + head.samples,
+                reference=self._reference(stream, 0),
+                channels=tuple(sorted({self._talkers[stream], *tail.channels, *head.channels})),
+                error_rms=((tail.error_power + head.error_power) / 2) ** 0.5,
+                dozing=found is not None and found.dozing and tail.samples is _SILENCE,
+                evidence=found and self._evidence(stream, found, present),
             )
-        self._tails = tails
         return estimates
 
     def learn(self) -> None:
         """The work that can wait until the frame is sent. The next `push` does it if nobody has."""
         self._filter.learn()
+        lingering = {channel: at for channel, at in self._dropped_at.items() if self._slot < at + _LINGERING_SLOTS}
+        if lingering != self._dropped_at:
+            self._dropped_at = lingering
+            self._rearrange(self._talkers)
 
     def skip(self, slots: int) -> None:
         """Lets slots go by unheard."""
-        self._windows, self._arrived = np.roll(self._windows, -slots, 1), np.roll(self._arrived, -slots, 1)
-        if slots:
-            self._windows[:, -slots:], self._arrived[:, -slots:] = 0, False
+        if slots > 0:
+            self._slot += slots
+            self._arrived[:], self._tails = False, {}
 
     def is_mature(self, stream: int) -> bool:
         """Whether this talker has been heard for long enough to be filtered well."""
-        streams = list(self._talkers)
-        return stream in streams and bool(self._filter.learned_frames[streams.index(stream)] >= _MATURE_FRAMES)
+        learned = self._filter.bands[0].learned_frames
+        return stream in self._talkers and bool(learned[self._class_of(stream)] >= _MATURE_FRAMES)
 
-    def _reference(self, stream: int) -> Samples | None:
+    def _rearrange(self, talkers: dict[int, Channel]) -> None:
+        rows = {channel: row for row, channel in enumerate(self._channels)}
+        classes = {stream: index for index, stream in enumerate(self._talkers)}
+        self._channels, self._talkers = [*self._arranged, *self._dropped_at], talkers
+        moved = [rows.get(channel, -1) for channel in self._channels]
+        self._windows = np.pad(self._windows, ((0, 1), (0, 0), (0, 0)))[moved]
+        self._arrived = np.pad(self._arrived, ((0, 1), (0, 0)))[moved]
+        if not talkers:
+            self._filter = WienerFilter()
+            return
+        mics = [rows.get(channel) if classes else None for channel in self._channels]
+        references = [self._channels.index(channel) for channel in talkers.values()]
+        self._filter.rearrange([classes.get(stream) for stream in talkers], mics, references)
+
+    def _separate(self, present: NDArray[np.bool_]) -> Separation | None:
+        spectra = analyse(self._windows.reshape(len(present), -1))
+        spectra[~present] = 0
+        with np.errstate(all="ignore"):
+            found = self._filter.separate(spectra, present, [*map(self._class_of, self._wanted)])
+        if np.isfinite(found.misfit).all() and np.isfinite(found.voices.sum()):
+            return found
+        # Nothing known gets here. But a head runs for days, and one NaN would otherwise stay in its shapes for ever.
+        self._filter, talkers, self._talkers = WienerFilter(), self._talkers, {}
+        self._rearrange(talkers)
+        return None
+
+    def _halves(self, stream: int, found: Separation | None, used: frozenset[Channel]) -> tuple[_Half, _Half]:
+        if found is None:
+            older, newer = (self._reference(stream, half) for half in range(2))
+            return (
+                _Half() if older is None else _Half(older * (1 - FADE_OUT)),
+                _Half() if newer is None else _Half(newer * FADE_OUT),
+            )
+        if found.dozing:
+            return _Half(), _Half()
+        index = self._class_of(stream)
+        head, tail = synthesise(found.voices[index])
+        error_power = float(found.error[index].mean())
+        return _Half(head, error_power, used), _Half(tail, error_power, used)
+
+    def _evidence(self, stream: int, found: Separation, present: NDArray[np.bool_]) -> Evidence:
+        index, low, presence = self._class_of(stream), self._filter.bands[0], self._filter.presence
+        classes = _first(index, len(presence.audible))
+        rows = [row for row in _first(low.shapes.references[index], len(low.mics)) if present[low.mics[row]]]
+        heard, image = low.frame[rows], low.image(index)[rows]
+        heard_power, talker_power, rest_power = power_of(np.array([heard, image, heard - image])).sum(2)
+        return Evidence(
+            error_power=found.error[index],
+            heard_power=heard_power,
+            talker_power=talker_power,
+            rest_power=rest_power,
+            audible=presence.audible[classes],
+            activity=presence.activity[classes],
+            learned_frames=low.learned_frames[classes],
+            misfit=found.misfit,
+            missing_channels=len(self._arranged) - int(present.sum()),
+            slots_since_change=self._slot - self._changed_at,
+            slots_at_reference=self._slot - self._referenced_at[stream],
+        )
+
+    def _class_of(self, stream: int) -> int:
+        return list(self._talkers).index(stream)
+
+    def _reference(self, stream: int, half: int) -> Samples | None:
         row = self._channels.index(self._talkers[stream])
-        return self._windows[row, -2].copy() if self._arrived[row, -2] else None
+        return self._windows[row, half].copy() if self._arrived[row, half] else None
+
+
+def _first(index: int, count: int) -> list[int]:
+    """The numbers below `count`, with `index` brought to the front."""
+    return [index, *range(index), *range(index + 1, count)]

@@ -6,7 +6,7 @@ Axes are always in the order (class, mic, bin).
 
 from collections.abc import Sequence
 from math import prod
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,17 +15,27 @@ from micmesh.dsp import _spatial
 from micmesh.dsp.spatial_twin import LANES
 from micmesh.dsp.units import Floats, Spectra
 
+Indices: TypeAlias = NDArray[np.int32]
+Former: TypeAlias = Sequence[int | None]  # for each thing, its index before a rearrangement, or None if it is new
+
 _FORGETTING = 0.97  # for each frame learned from, so that silence forgets nothing
-_STEP = np.array([1, 1, 1, 3e-3], np.float32)  # prior, rate, bound, loading
+_STEP = np.array([1, 1, 2], np.float32)  # prior, rate, bound
+_LOADING = 2e-3  # keeps a shape from trusting a null that the talker will have swayed out of
 _ELSEWHERE = 0.6  # a talker's first guessed power at other mics, over that at its reference
 
 
 class Fit(NamedTuple):
-    """How a frame compares with the model: a class whose power is too low explains more than is due to it."""
+    """The model solved for one frame, with given powers for some classes. Arrays are (class, bin) if not said."""
 
-    whitened: Spectra
-    explained: Floats
-    due: Floats
+    classes: Indices
+    power: Floats
+    precision: Floats  # packed
+    whitened: Spectra  # (mic, bin)
+    explained: Floats  # how many mics' worth of the frame a class explains
+    due: Floats  # and how many it would, if its power were right
+    voices: Spectra  # the Wiener estimate at each class's reference
+    error: Floats  # the power that the model expects it to be wrong by
+    level: Floats  # the shape's diagonal at the reference
 
 
 class Shapes:
@@ -33,65 +43,67 @@ class Shapes:
 
     def __init__(self, bins: int) -> None:
         self._bins = bins
-        self._references = np.zeros(0, np.int32)
         self._shape, self._gradient, self._evidence = (self._matrices(0, mics=0) for _ in range(3))
-        self._precision = self._matrices(mics=0)
+        self._keep = np.full(bins, _FORGETTING, np.float32)
 
-    def rearrange(
-        self, classes: Sequence[int | None], mics: Sequence[int | None], references: Sequence[int | None]
-    ) -> None:
-        """Each class and mic is given by its former index, or None if new. A class with no reference is diffuse."""
-        kept = [(now, before) for now, before in enumerate(mics) if before is not None]
-        to, source, sign = _moved_entries(kept)
+    def rearrange(self, classes: Former, mics: Former, references: Sequence[int | None]) -> None:
+        """A class with no reference starts out equally loud at every mic, and is estimated at the first."""
+        to, source, sign = _moved_entries([(now, before) for now, before in enumerate(mics) if before is not None])
+        diagonal = np.arange(len(mics)) * (np.arange(len(mics)) + 2)
         arrays = [self._matrices(len(classes), mics=len(mics)) for _ in range(3)]
+        self._anchors = np.full((len(classes), len(mics)), 1 / len(mics), np.float32)
         for now, (before, reference) in enumerate(zip(classes, references, strict=True)):
-            diagonal = np.arange(len(mics)) * (np.arange(len(mics)) + 2)
-            arrays[0][now][:, diagonal] = 1 if reference is None else _ELSEWHERE
+            levels = np.ones(len(mics))
             if reference is not None:
-                arrays[0][now][:, diagonal[reference]] = 1
+                self._anchors[now] = np.arange(len(mics)) == reference
+                levels = np.maximum(self._anchors[now], _ELSEWHERE)
+            arrays[0][now][:, diagonal] = levels[:, None]
             if before is not None:
                 for new, old in zip(arrays, (self._shape, self._gradient, self._evidence), strict=True):
                     new[now][:, to] = old[before][:, source] * sign
         self._shape, self._gradient, self._evidence = arrays
-        self._precision = self._matrices(mics=len(mics))
-        self._references = np.array([reference or 0 for reference in references], np.int32)
-        self._anchors = np.full((len(classes), len(mics)), 1 / len(mics), np.float32)
-        for anchor, reference in zip(self._anchors, references, strict=True):
-            if reference is not None:
-                anchor[:] = np.arange(len(mics)) == reference
+        self.references = np.array([reference or 0 for reference in references], np.int32)
 
-    def fit(self, frame: Spectra, power: Floats, doubt: Floats) -> Fit:
-        """Solves the model for one frame. The methods below refer to the latest fit."""
-        whitened, (explained, due) = np.empty_like(frame), np.empty((2, *power.shape), np.float32)
-        _spatial.fit(self._shape, power, frame, doubt, self._precision, whitened, explained, due)
-        return Fit(whitened, np.maximum(explained * power, 1e-12), np.maximum(due * power, 1e-12))
+    def fit(self, frame: Spectra, doubt: Floats, classes: Indices, power: Floats) -> Fit:
+        precision, whitened = self._matrices(mics=len(frame), cleared=False), np.empty_like(frame)
+        voices, (explained, due, reach, level) = np.empty(power.shape, "c8"), np.empty((4, *power.shape), "f4")
+        _spatial.fit(self._shape, classes, power, frame, doubt, precision, whitened, explained, due)
+        _spatial.steer(self._shape, classes, self.references[classes], precision, whitened, voices, reach, level)
+        explained, due = np.maximum(explained * power, 1e-9), np.maximum(due * power, 1e-9)
+        voices *= power
+        error = power * np.maximum(level - power * reach, 1e-5 * level)
+        return Fit(classes, power, precision, whitened, explained, due, voices, error, level)
 
-    def extract(self, fit: Fit, power: Floats) -> tuple[Spectra, Floats, Floats]:
-        """Each class's Wiener estimate at its reference, that estimate's error power, and the shape's level there."""
-        voices, (reach, level) = np.empty(power.shape, np.complex64), np.empty((2, *power.shape), np.float32)
-        _spatial.steer(self._shape, self._references, self._precision, fit.whitened, voices, reach, level)
-        return voices * power, power * np.maximum(level - power * reach, 1e-5 * level), level
+    def spread(self, index: int, spectra: Spectra) -> Spectra:
+        """A class's shape times `spectra`. Of a whitened frame, and times its power, that is its image."""
+        product = np.empty_like(spectra)
+        _spatial.spread(self._shape[index], spectra, product)
+        return product
 
-    def images(self, index: int, fit: Fit, power: Floats) -> Spectra:
-        """One class's Wiener estimate at every mic."""
-        images = np.empty_like(fit.whitened)
-        _spatial.spread(self._shape[index], fit.whitened, images)
-        return np.asarray(images * power[index], np.complex64)
+    def gather(self, fit: Fit, row: int) -> None:
+        """Notes how one of a fit's classes would have to change to explain the frame better."""
+        index, power = fit.classes[row], fit.power[row]
+        _spatial.gather(self._gradient[index], self._evidence[index], fit.precision, fit.whitened, power, self._keep)
 
-    def gather(self, index: int, fit: Fit, power: Floats) -> None:
-        keep = np.full(self._bins, _FORGETTING, np.float32)
-        _spatial.gather(self._gradient[index], self._evidence[index], self._precision, fit.whitened, power[index], keep)
-
-    def update(self, index: int) -> None:
+    def update(self, index: int, present: NDArray[np.bool_]) -> None:
         """Moves one shape toward the frames gathered since its last update."""
-        _spatial.reshape(self._shape[index], self._gradient[index], self._evidence[index], self._anchors[index], _STEP)
+        loading = present * np.float32(_LOADING)  # with no frames to check it, a missing mic's would grow for ever
+        _spatial.reshape(
+            self._shape[index], self._gradient[index], self._evidence[index], self._anchors[index], loading, _STEP
+        )
 
-    def _matrices(self, *leading: int, mics: int) -> Floats:
-        """Zeros that start on a cache line, so that no vector straddles two."""
+    def _matrices(self, *leading: int, mics: int, cleared: bool = True) -> Floats:
+        """They start on a cache line, so that no vector straddles two."""
         shape = (*leading, self._bins // LANES, mics * mics, LANES)
-        spare = np.zeros(prod(shape) + LANES, np.float32)
+        spare = (np.zeros if cleared else np.empty)(prod(shape) + LANES, np.float32)
         start = -spare.ctypes.data // 4 % LANES
         return spare[start : start + prod(shape)].reshape(shape)
+
+
+def carry_over(values: Floats, former: Former) -> Floats:
+    """Rows in their new order, with zeros for what is new."""
+    padded = np.concatenate([values, np.zeros((1, *values.shape[1:]), values.dtype)])
+    return padded[[-1 if before is None else before for before in former]]
 
 
 def _moved_entries(kept: Sequence[tuple[int, int]]) -> tuple[NDArray[np.intp], NDArray[np.intp], Floats]:

@@ -42,6 +42,7 @@ def pack(full: NDArray[np.complexfloating]) -> Floats:
 
 def fit(
     shapes: Floats,
+    classes: NDArray[np.int32],
     power: Floats,
     frame: Spectra,
     doubt: Floats,
@@ -52,9 +53,10 @@ def fit(
 ) -> None:
     """Q and u; then u^H R u for each class, and tr(Q R), which it equals on average if the powers are right.
 
+    Only the listed `classes` of `shapes` take part.
     `doubt` is each mic's own noise as a share of its power. A huge one takes that mic out of the frame.
     """
-    full = unpack(shapes)
+    full = unpack(shapes[classes])
     inverse = np.linalg.inv(np.einsum("cf,cfmn->fmn", power, full) * (1 + np.diag(doubt)))
     precision[:] = pack(inverse)
     whitened[:] = np.einsum("fmn,nf->mf", inverse, frame)
@@ -64,6 +66,7 @@ def fit(
 
 def steer(
     shapes: Floats,
+    classes: NDArray[np.int32],
     references: NDArray[np.int32],
     precision: Floats,
     whitened: Spectra,
@@ -72,11 +75,11 @@ def steer(
     level: Floats,
 ) -> None:
     """With r the reference's column of each class's shape: r^H u, r^H Q r, and the reference's own entry of r."""
-    classes = np.arange(len(shapes))
+    rows = np.arange(len(classes))
     columns = unpack(shapes)[classes, :, :, references]
     voices[:] = np.einsum("cfm,mf->cf", columns.conj(), whitened)
     reach[:] = np.einsum("cfm,fmn,cfn->cf", columns.conj(), unpack(precision), columns).real
-    level[:] = columns[classes, :, references].real
+    level[:] = columns[rows, :, references].real
 
 
 def spread(shape: Floats, whitened: Spectra, images: Spectra) -> None:
@@ -93,12 +96,15 @@ def gather(
     evidence[:] = keep * evidence + weight * precision
 
 
-def reshape(shape: Floats, gradient: Floats, evidence: Floats, anchor: Floats, settings: Floats) -> None:
+def reshape(
+    shape: Floats, gradient: Floats, evidence: Floats, anchor: Floats, loading: Floats, settings: Floats
+) -> None:
     """Spends the gradient on a bounded step R <- T R T^H, which keeps R positive definite.
 
-    The result is scaled so that its diagonal, weighted by `anchor`, sums to 1.
+    Each mic's diagonal entry then grows by its `loading`, and all is scaled so that the diagonal,
+    weighted by `anchor`, sums to 1.
     """
-    prior, rate, bound, loading = settings
+    prior, rate, bound = settings
     full = unpack(shape)
     identity = np.eye(len(anchor))
     curvature = (unpack(evidence) + prior * np.linalg.inv(full)) * (1 + 1e-4 * identity)
@@ -106,7 +112,7 @@ def reshape(shape: Floats, gradient: Floats, evidence: Floats, anchor: Floats, s
     step /= np.sqrt(np.maximum(np.einsum("fmn,fnm->f", step, step).real / bound**2, 1))[:, None, None]
     full = (identity + step) @ full @ (identity + step).conj().mT
     diagonal = np.einsum("fmm->fm", full).real
-    full += loading * (diagonal + 0.01 * diagonal.mean(1, keepdims=True))[..., None] * identity
+    full += (loading * (diagonal + 0.01 * diagonal.mean(1, keepdims=True)))[..., None] * identity
     level = np.einsum("fmm,m->f", full, anchor).real
     shape[:] = pack(full / level[:, None, None])
     evidence *= level.reshape(-1, 1, LANES)

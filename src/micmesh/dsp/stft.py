@@ -8,10 +8,11 @@ from micmesh.dsp.units import BLOCK, RATE_HZ, Samples, Spectra
 WINDOW_SLOTS = 2
 WINDOW = WINDOW_SLOTS * BLOCK
 BIN_HZ = RATE_HZ / WINDOW
-BINS = round(7000 / BIN_HZ)  # speech has next to nothing above, and the resampler is not exact there
+BINS = 904  # to just over 7 kHz: speech has next to nothing above, and the resampler is not exact there
 
 _ANALYSIS = np.sin(np.pi * (np.arange(WINDOW) + 0.5) / WINDOW).astype(np.float32)
 _SYNTHESIS = _ANALYSIS
+FADE_OUT = (_ANALYSIS * _SYNTHESIS)[-BLOCK:]  # the share of a slot that comes from the window that ends with it
 
 
 def analyse(windows: Samples) -> Spectra:

@@ -1,102 +1,153 @@
-"""The time-varying multichannel Wiener filter: finds each talker's power in each bin of a frame, then each voice."""
+"""One frame through the whole filter: who is sounding, then each wanted voice, band by band.
 
-from collections.abc import Sequence
+Most of speech's energy, and so of any error, is in the lowest band. It gets the most mics and two rounds of
+refinement, and runs on every frame, as the sentinel. The others run only while a wanted talker sounds, or to learn.
+"""
+
+from collections.abc import Callable, Collection, Sequence
+from functools import cache
+from importlib.resources import files
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.ndimage import uniform_filter1d
 
-from micmesh.dsp.shapes import Fit, Shapes
-from micmesh.dsp.stft import BIN_HZ, BINS
+from micmesh.dsp.band import BIN_CUES, NOISE, STRANGER, Band
+from micmesh.dsp.hearing import Hearing, hear
+from micmesh.dsp.perceptron import Perceptron
+from micmesh.dsp.presence import CLASS_CUES, OPINIONS, Presence
+from micmesh.dsp.shapes import Former, Indices
+from micmesh.dsp.stft import BINS
 from micmesh.dsp.units import Floats, Spectra
 
-_TINY = 1e-15
-_HZ = np.arange(BINS) * BIN_HZ
-_SPEECH = np.where(_HZ >= 100, 1 / np.maximum(_HZ, 1), 0).astype(np.float32)
-_SPEECH /= _SPEECH.sum()
+WEIGHTS_FILE = "wiener.npz"
+BANDS = (range(8, 200), 24, 4), (range(200, 456), 16, 6), (range(456, BINS), 11, 8)  # bins, mics, frames an update
+
+_WAKING_CHANCE = 0.03  # of a wanted talker being audible; a muted onset costs far more than a wasted frame
+_LINGERING_FRAMES = 3
+_SOUNDING_CHANCE = 0.2  # below it, another talker is left out of the upper bands
+_LEARNING_ACTIVITY, _LEARNING_SHARE = 0.08, 0.3  # the least for a class to learn: outright, and of the most active
+_SCHOOLED_FRAMES = 50  # from then on, a dozing filter's upper bands learn a talker only in short spells
+_SPELL_FRAMES, _SPELL_EVERY = 4, 24
+_STRANGER_FRAMES = 8  # a shape with fewer behind it is not worth inheriting
+_STRANGER_GONE_FRAMES = 100
+
+
+class Nets(NamedTuple):
+    first_judge: Perceptron
+    first_refiner: Perceptron
+    second_judge: Perceptron
+    second_refiner: Perceptron
+    upper_refiner: Perceptron
+
+
+_JUDGE, _REFINER = (CLASS_CUES, 48, OPINIONS), (BIN_CUES + OPINIONS, 32, 2)
+NET_SIZES = _JUDGE, _REFINER, _JUDGE, _REFINER, _REFINER
+
+
+def nets_from(weights: Floats, make: Callable[[Floats, int, int, int], Perceptron] = Perceptron) -> Nets:
+    parts = np.split(weights, np.cumsum([Perceptron.size(*sizes) for sizes in NET_SIZES[:-1]]))
+    return Nets(*(make(part, *sizes) for part, sizes in zip(parts, NET_SIZES, strict=True)))
+
+
+@cache
+def trained_nets() -> Nets:
+    with files(__package__).joinpath(WEIGHTS_FILE).open("rb") as file:
+        return nets_from(np.load(file)["weights"])
 
 
 class Separation(NamedTuple):
-    voices: Spectra  # (talker, bin), each at its reference
-    error: Floats  # (talker, bin), the power that the model expects each voice to be wrong by
-    activity: Floats  # (talker,), the share of the frame that each explains
-    misfit: float  # 1 if the frame is as the model expects
+    voices: Spectra  # (class, bin), each at its reference; zeros where a class was not filtered
+    error: Floats  # (class, bin), the power that the model expects each voice to be wrong by
+    misfit: Floats  # (band,), 1 if the frame is as the model expects, and 0 if the band did not run
+    dozing: bool
 
 
 class WienerFilter:
-    """The last class is the room's noise; the others are talkers."""
+    def __init__(self, nets: Nets | None = None, bands: Sequence[tuple[range, int, int]] = BANDS) -> None:
+        self.bands = [Band(*band) for band in bands]
+        self.presence = Presence()
+        self.hearing: Hearing | None = None
+        self._nets = nets or trained_nets()
+        self._frames = self._awake_until = self._stranger_heard_at = 0
+        self._lesson: tuple[list[Band], Indices] | None = None
 
-    def __init__(self) -> None:
-        self._shapes = Shapes(BINS)
-        self._last_power: Floats = np.zeros((0, BINS), np.float32)
-        self._noise_floor = np.full(BINS, np.inf, np.float32)
-        self._peak = np.zeros(0, np.float32)
-        self._pending = np.zeros(0, int)
-        self.learned_frames = np.zeros(0, int)
-        self._heard: Sequence[int] = ()
+    def rearrange(self, talkers: Former, mics: Former, references: Sequence[int]) -> None:
+        """A talker who is new inherits what was learned of the stranger: that is most likely who it was."""
+        self.learn()
+        learned = self.bands[0].learned_frames
+        classes = [*talkers, *(range(len(learned))[STRANGER:] or (None, None))]
+        if len(learned) and talkers.count(None) == 1 and learned[STRANGER] >= _STRANGER_FRAMES and INHERIT:
+            classes[talkers.index(None)], classes[STRANGER] = classes[STRANGER], None
+        self._rearrange(classes, mics, references)
 
-    def rearrange(self, talkers: Sequence[int | None], mics: Sequence[int | None], references: Sequence[int]) -> None:
-        """Each talker and mic is given by its former index, or None if it is new."""
-        noise = len(self._peak) if len(self._pending) else None
-        self._shapes.rearrange([*talkers, noise], mics, [*references, None])
-        self._references = np.array(references, np.intp)
-        rows = [-1 if before is None else before for before in talkers]
-        self._last_power = np.vstack([self._last_power, np.zeros(BINS, np.float32)])[rows]
-        self._peak = np.append(self._peak, np.float32(0))[rows]
-        self.learned_frames = np.append(self.learned_frames, 0)[rows]
-        self._pending = np.zeros(len(talkers) + 1, int)
-        self._heard = ()
+    def separate(self, spectra: Spectra, present: NDArray[np.bool_], wanted: Collection[int]) -> Separation:
+        """Missing mics must be zero in `spectra`, and at least one must be present."""
+        self.learn()
+        self._frames += 1
+        self.hearing = hearing = hear(spectra, present, self.hearing)
+        (low, *upper), presence, nets = self.bands, self.presence, self._nets
+        everyone = np.arange(len(presence.audible), dtype=np.int32)
+        was_audible = presence.audible
+        presence.hear(hearing, low)
+        low.guess(hearing, everyone)
+        opinions = presence.judge(nets.first_judge, low)
+        trims = {low: low.refine(nets.first_refiner, opinions)}
+        if (presence.audible[list(wanted)] > _WAKING_CHANCE).any():
+            self._awake_until = self._frames + _LINGERING_FRAMES
+        if awake := self._frames < self._awake_until:
+            opinions = presence.judge(nets.second_judge, low)
+            trims[low] = low.refine(nets.second_refiner, opinions)
 
-    def separate(self, frame: Spectra, present: NDArray[np.bool_]) -> Separation:
-        doubt = np.where(present, 1e-4, 1e6).astype(np.float32)
-        power = self._first_guess(frame, present)
-        power[:-1] *= _correction(self._shapes.fit(frame, power, doubt), 65)
-
-        fit = self._shapes.fit(frame, power, doubt)
-        activity = fit.explained[:-1] / fit.explained.sum(0) @ _SPEECH
-        self._peak = np.maximum(activity, 0.97 * self._peak)
-        presence = np.clip((4 * self._peak / self._peak.max()) ** 2, 1e-3, 1)
-        power[:-1] = _smooth(power[:-1] * presence[:, None] * _correction(fit, 3), 3) + _TINY
-
-        self._fit, self._power = self._shapes.fit(frame, power, doubt), power
-        voices, error, level = self._shapes.extract(self._fit, power)
-        voices, error, level = voices[:-1], error[:-1], level[:-1]
-        self._last_power = (abs(voices) ** 2 + error) / level
-        least = max(0.07 + 0.5 * (1 - activity.sum()), 0.5 * activity.max())
-        self._heard = [*np.flatnonzero(activity > least), len(activity)] if present.mean() > 0.5 else ()
-        return Separation(voices, error, activity, float(self._fit.explained.sum(0) @ _SPEECH / present.sum()))
-
-    def images(self, talker: int) -> Spectra:
-        """A talker in the latest frame, as each mic heard them."""
-        return self._shapes.images(talker, self._fit, self._power)
+        learning = presence.activity > max(_LEARNING_ACTIVITY, _LEARNING_SHARE * presence.activity[:NOISE].max())
+        learning[NOISE] = True
+        learning[STRANGER] &= STRANGER_LEARNS
+        sounding = np.maximum(presence.audible, was_audible) > _SOUNDING_CHANCE
+        sounding[list(wanted)] |= awake
+        sounding[STRANGER:] = True
+        for band in upper:
+            if awake or self._has_lesson(band, learning):
+                band.guess(hearing, everyone[sounding])
+                trims[band] = band.refine(nets.upper_refiner, opinions)
+            else:
+                band.rest()
+        presence.finish()
+        self._lesson = list(trims), everyone[learning]
+        return self._collect(trims, awake)
 
     def learn(self) -> None:
-        """Learns from the latest frame, and updates the one shape that has waited longest."""
-        for index in self._heard:
-            self._shapes.gather(index, self._fit, self._power)
-            self._pending[index] += 1
-            self.learned_frames[index : index + 1] += 1
-        if self._heard and self._pending[due := int(self._pending.argmax())] >= 4:
-            self._shapes.update(due)
-            self._pending[due] = 0
-        self._heard = ()
+        """Learns from the latest frame, unless that is done."""
+        if self._lesson is None:
+            return
+        (bands, classes), self._lesson = self._lesson, None
+        for band in bands:
+            band.finish()
+            band.learn(classes)
+        learned = self.bands[0].learned_frames
+        if len(learned) + STRANGER in classes:
+            self._stranger_heard_at = self._frames
+        elif learned[STRANGER] and self._frames > self._stranger_heard_at + _STRANGER_GONE_FRAMES:
+            self._rearrange([*range(len(learned) - 2), None, len(learned) - 1], range(self._mics), self._references)
 
-    def _first_guess(self, frame: Spectra, present: NDArray[np.bool_]) -> Floats:
-        """Mostly as in the last frame, partly from whose reference is loudest now."""
-        heard = abs(frame) ** 2
-        heard[~present] = typical = heard[present].mean(0)
-        self._noise_floor = np.minimum(1.013 * self._noise_floor, _smooth(typical, 17) + _TINY)
-        loudness = _smooth(heard[self._references], 3) + _TINY
-        share = (loudness / loudness.max(0)) ** 2
-        memory = np.where(self.learned_frames < 40, 0.5, 0.9)[:, None]
-        guess = (1 - memory) * loudness * share / share.sum(0) + memory * self._last_power + _TINY
-        return np.vstack([guess, 0.3 * self._noise_floor + 1e-6 * typical]).astype(np.float32)
+    def _rearrange(self, classes: Former, mics: Former, references: Sequence[int]) -> None:
+        self._mics, self._references = len(mics), references
+        self.presence.rearrange(classes, mics, references)
+        for band in self.bands:
+            band.rearrange(classes, mics, references)
+
+    def _has_lesson(self, band: Band, learning: NDArray[np.bool_]) -> bool:
+        learned = band.learned_frames[:NOISE][learning[:NOISE]]
+        return bool(learned.size and (learned.min() < _SCHOOLED_FRAMES or self._frames % _SPELL_EVERY < _SPELL_FRAMES))
+
+    def _collect(self, trims: dict[Band, Floats], awake: bool) -> Separation:
+        shape = len(self.presence.audible), BINS
+        voices, error, misfit = np.zeros(shape, "c8"), np.zeros(shape, "f4"), np.zeros(len(self.bands), "f4")
+        for band, trim in trims.items():
+            fit = band.fit
+            voices[fit.classes, band.bins] = fit.voices * trim if awake else fit.voices
+            error[fit.classes, band.bins] = fit.error
+            misfit[self.bands.index(band)] = fit.explained.sum() / fit.due.sum()
+        return Separation(voices, error, misfit, not awake)
 
 
-def _correction(fit: Fit, width: int) -> Floats:
-    return np.clip(_smooth(fit.explained[:-1], width) / (_smooth(fit.due[:-1], width) + 1e-12), 0.01, 100)
-
-
-def _smooth(values: Floats, width: int) -> Floats:
-    return np.maximum(uniform_filter1d(values, width, mode="nearest"), 0)
+INHERIT = STRANGER_LEARNS = True

@@ -1,0 +1,39 @@
+"""What the filter hands to the guard: one slot of one talker, and the evidence to judge it by."""
+
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from micmesh.dsp.units import Floats, Samples
+
+Channel: TypeAlias = tuple[int, int]  # (node, microphone); another node's signal is (node, 0)
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """What the model made of the newest window, which spans the estimate's slot and the next.
+
+    Powers are on the scale of `stft.analyse`. Classes are this talker, the other talkers, a stranger, and the noise.
+    """
+
+    error_power: Floats  # (bin,), expected of the voice
+    # (channel,), summed over the lowest band, for the channels that were there; the reference, if it was, comes first.
+    heard_power: Floats
+    talker_power: Floats  # the talker's part of it
+    rest_power: Floats  # and what is left when that part is taken out
+    audible: Floats  # (class,), the chance that it can be heard at all
+    activity: Floats  # (class,), the share of the spectrum in which it is the loudest
+    learned_frames: Floats  # (class,)
+    misfit: Floats  # (band,), 1 if the sound is as the model expects, and 0 if that band did not run
+    missing_channels: int
+    slots_since_change: int  # of the channels or talkers
+    slots_at_reference: int  # since this talker's reference last moved
+
+
+@dataclass(frozen=True)
+class Estimate:
+    voice: Samples  # as the reference would have heard it alone
+    reference: Samples | None  # what the reference did hear; None if that block was lost
+    channels: tuple[Channel, ...]  # all that shaped `voice`
+    error_rms: float  # how far the model expects `voice` to be from the truth
+    dozing: bool  # no wanted talker sounds, so only the sentinel ran and `voice` is silence
+    evidence: Evidence | None  # None if no channel had a whole window, so that nothing could be filtered

@@ -1,0 +1,50 @@
+"""A frame as the microphones heard it, and the room's noise floor beneath it."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.ndimage import uniform_filter1d
+
+from micmesh.dsp.units import Floats, Spectra
+
+_FLOOR_RISE = 1.013  # a frame: about 1 dB a second
+
+
+class Hearing(NamedTuple):
+    spectra: Spectra  # (mic, bin)
+    present: NDArray[np.bool_]  # (mic,)
+    power: Floats  # (mic, bin), never zero; a missing mic is given the typical power
+    typical: Floats  # (bin,), the mean over mics. Every learned cue is relative to it, so none depends on level.
+    typical_before: Floats
+    floor: Floats  # (bin,)
+
+
+def hear(spectra: Spectra, present: NDArray[np.bool_], before: Hearing | None) -> Hearing:
+    """At least one mic must be present."""
+    power = power_of(spectra)
+    typical = (present / present.sum()).astype(np.float32) @ power
+    typical += 1e-7 * typical.mean() + 1e-18
+    power += 1e-4 * typical
+    power[~present] = typical
+    floor = smooth(typical, 17)
+    if before is not None:
+        floor = np.clip(_FLOOR_RISE * before.floor, 1e-6 * floor, floor)
+    return Hearing(spectra, present, power, typical, typical if before is None else before.typical, floor)
+
+
+def power_of(spectra: Spectra) -> Floats:
+    return np.square(np.abs(spectra))
+
+
+def smooth(values: Floats, bins: int) -> Floats:
+    means: Floats = uniform_filter1d(values, bins, output=np.empty_like(values), mode="nearest")
+    return np.abs(means)  # a running sum can round to just below zero
+
+
+def neighbourly(values: Floats) -> Floats:
+    """Each bin plus half of each neighbour."""
+    total = values.copy()
+    total[..., 1:] += 0.5 * values[..., :-1]
+    total[..., :-1] += 0.5 * values[..., 1:]
+    return total

@@ -1,0 +1,1 @@
+"""Trains the small nets of the Wiener filter on simulated rooms."""
