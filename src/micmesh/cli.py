@@ -14,6 +14,7 @@ COMMANDS = {
     "merge": "join the folders that several machines left of one run",
     "check": "hold a run against the promises and measure it",
     "explore": "play random schedules of faults on virtual time, and check the promises",
+    "captions": "live text for each talker, and WebVTT",
     "door": "serve a venue's rooms and the live page at one address",
     "archive": "list, export, verify and delete what has been saved",
     "listen": "write one talker's stream to standard output as PCM",

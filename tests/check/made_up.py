@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -13,14 +14,22 @@ from scipy import interpolate, signal
 from micmesh import events
 from micmesh.archive.copy import write_copy
 from micmesh.archive.log import Batch
+from micmesh.check.report import check_run
 from micmesh.client.run_writer import RunWriter
-from micmesh.scenario import Scenario
+from micmesh.lab.rooms import render
+from micmesh.scenario import Scenario, parse
 from micmesh.scene import Scene
 from micmesh.sound import RATE_HZ, Floats
 
 STARTED_AT = 1_800_000_000.0
 DELAY_S = 0.2
 KEEPERS = (0, 1)
+
+
+@cache
+def small_room(duration_s: float, talkers: int, at_once: float, snr_db: float = 25) -> Scene:
+    room = {"size_m": [8, 6, 3], "rt60_s": 0.3, "nodes": 12, "talkers": talkers, "at_once": at_once, "snr_db": snr_db}
+    return Scene.load(render(parse({"duration_s": duration_s, "room": [room]}), None)["aspen"])
 
 
 @dataclass
@@ -63,8 +72,8 @@ class Draft:
 
 
 def drifting(ppm: float, offset: float = 0.37, slew_ppm: float = 0.0) -> Callable[[Floats], Floats]:
-    """From a stream's samples to true ones, on a clock that also slews from its 6th second to its 8th."""
-    return lambda n: offset + n * (1 + ppm * 1e-6) + slew_ppm * 1e-6 * np.clip(n - 6 * RATE_HZ, 0, 2 * RATE_HZ)
+    """From a stream's samples to true ones, on a clock that also slews for two seconds near its 7th."""
+    return lambda n: offset + n * (1 + ppm * 1e-6) + slew_ppm * 1e-6 * np.clip(n - 90 * 1024, 0, 30 * 1024)
 
 
 def drafts(
@@ -99,14 +108,14 @@ def drafts(
 class MadeUpRun:
     """An honest run of those frames, which a test may spoil before it is written."""
 
-    scenario: Scenario
     scene: Scene
     drafts: list[Draft]
     faults: list[dict[str, Any]] = field(default_factory=list)
     logs: dict[str, list[dict[str, Any]]] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
-        self.room = self.scenario.rooms[0].name
+        self.scenario = Scenario(duration_s=self.scene.samples / RATE_HZ, room_tables=(self.scene.room,))
+        self.room = self.scene.room.name
         self.archive = [draft.event(self.room) for draft in self.drafts]
         self.live: list[tuple[events.Event, float]] = []
         self.syncs: list[dict[str, Any]] = []
@@ -136,6 +145,9 @@ class MadeUpRun:
         }
         (folder / "run.json").write_text(json.dumps(run))
         return folder
+
+    def report(self, folder: Path, *, words: bool = False) -> dict[str, Any]:
+        return check_run(self.write(folder), words=words, html=False)
 
     def _write_lines(self, path: Path, lines: Iterable[dict[str, Any]]) -> None:
         path.write_text("".join(json.dumps({"room": self.room, **line}) + "\n" for line in lines))

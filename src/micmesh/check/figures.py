@@ -10,7 +10,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from micmesh.check.operations import AIR_STEP_S, SETTLING_S, Usage
-from micmesh.check.room import Outcome
+from micmesh.check.room import Outcome, WordErrors
 from micmesh.check.sound import DEADLINE_S
 from micmesh.check.talkers import LEAST_DATA_S, Talker
 from micmesh.sound import RATE_HZ, Floats
@@ -23,6 +23,7 @@ def figures(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
     return {
         "broken": dict(sorted(broken.items())),
         **_quality([outcome for outcome in outcomes if outcome.scored], broken["never_worse"]),
+        **_words([outcome.words for outcome in outcomes if outcome.words]),
         **_delivery(outcomes),
         **_upkeep(outcomes, duration_s),
     }
@@ -94,6 +95,12 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
         "first_word_s": _over(median, (talker.first_word_s for talker in speakers)),
     }
     return quality if outcomes else dict.fromkeys(quality)
+
+
+def _words(rooms: Sequence[WordErrors]) -> Figures:
+    spoken = sum(room.spoken for room in rooms)
+    names = ("wer", "wer_best_mic", "wer_dry")
+    return {name: sum(room.errors[name] for room in rooms) / spoken if spoken else None for name in names}
 
 
 def _delivery(outcomes: Sequence[Outcome]) -> Figures:

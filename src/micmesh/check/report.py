@@ -12,36 +12,45 @@ from threadpoolctl import threadpool_limits
 from micmesh.check.figures import Figures, cost_figures, figures, talker_figures
 from micmesh.check.findings import Findings
 from micmesh.check.operations import read_usage
+from micmesh.check.page import Exhibits, exhibits, page
 from micmesh.check.room import Outcome, gather, judge, write_frames
 from micmesh.check.run import Run
 from micmesh.scenario import Room
 
 
-def check_run(folder: Path, *, jobs: int = 1) -> Figures:
-    """Writes report.json and detail/ into the run's folder, and returns the report."""
+def check_run(folder: Path, *, words: bool = False, html: bool = True, jobs: int = 1) -> Figures:
+    """Writes report.json, report.html and detail/ into the run's folder, and returns the report."""
     run = Run.load(folder)
     rooms = run.scenario.rooms
     (folder / "detail").mkdir(exist_ok=True)
-    check = partial(_check_room, run)
+    check = partial(_check_room, run, words=words, html=html)
     if min(jobs, len(rooms)) > 1:
         with ProcessPoolExecutor(min(jobs, len(rooms)), multiprocessing.get_context("spawn")) as pool:
-            outcomes = list(pool.map(check, rooms))
+            checked = list(pool.map(check, rooms))
     else:
-        outcomes = list(map(check, rooms))
+        checked = list(map(check, rooms))
 
+    outcomes = [outcome for outcome, _ in checked]
     report: Figures = _rounded(_report(run, outcomes))
     (folder / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     cases = [{"room": outcome.name, **case} for outcome in outcomes for case in outcome.findings.cases]
     (folder / "detail" / "broken.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(cases))
+    if shown := {outcome.name: shows for outcome, shows in checked if shows}:
+        (folder / "report.html").write_text(page(run, report, shown), encoding="utf-8")
     return report
 
 
-def _check_room(run: Run, room: Room) -> Outcome:
+def _check_room(run: Run, room: Room, *, words: bool, html: bool) -> tuple[Outcome, Exhibits | None]:
     with threadpool_limits(1):
         findings = Findings()
         evidence = gather(run, room, findings)
         write_frames(evidence, run.folder / "detail" / f"{room.name}.csv")
-        return judge(evidence, findings)
+        outcome = judge(evidence, findings)
+        if words and evidence.truth.scene is not None:
+            from micmesh.check.words import word_errors  # the recogniser and meeteval take seconds to import
+
+            outcome.words = word_errors(evidence, evidence.truth.scene)
+        return outcome, exhibits(evidence, outcome) if html else None
 
 
 def _report(run: Run, outcomes: list[Outcome]) -> Figures:

@@ -35,6 +35,12 @@ class Evidence:
     best_mics: list[Microphone]  # by talker
 
 
+@dataclass(frozen=True)
+class WordErrors:
+    spoken: int
+    errors: dict[str, int]  # by the name of the figure
+
+
 @dataclass
 class Outcome:
     """One room's results, in a form that can be pooled with other rooms'."""
@@ -51,6 +57,7 @@ class Outcome:
     recoveries_s: list[float | None]
     air_kbps: Floats
     clock_errors_ppm: Floats
+    words: WordErrors | None = None
 
 
 def gather(run: Run, room: Room, findings: Findings) -> Evidence:

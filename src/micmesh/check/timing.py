@@ -9,19 +9,16 @@ so it cannot invent errors either, even where a clock starts to slew.
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
-from scipy import fft, interpolate
+from scipy import interpolate
 
 from micmesh.check.history import Stream
+from micmesh.check.matching import Match
 from micmesh.check.signals import (
     Indices,
     Mask,
-    Reader,
-    band_gain,
     chunks,
-    radians,
+    in_band,
     runs,
-    windows,
     windows_between_samples,
 )
 from micmesh.check.truth import Truth
@@ -29,13 +26,12 @@ from micmesh.sound import RATE_HZ, Floats, Samples
 
 FASTEST_SLEW = 1e-3  # beyond the clocks' own drift
 
-_REACH = 1024  # samples either side of the rough time
-_NEAR = 32  # a peak farther off may be a pitch period away from the truth, and has to be much higher
-_LEAST_SIGNIFICANCE = 5.0  # standard deviations
-_BAND_BINS = 16
 _STIFFNESS = 300.0  # of the curve: a clock's rate is expected to change by about 4 ppm in a second
 _LONGEST_BRIDGE_S = 4.0
 _CHUNK_S = 16.0
+_NUDGE = 0.01  # samples, for a derivative
+_PLAIN_SHARE = 0.2  # of the difference between a frame and the recording
+_STEEPEST = 3e-3
 
 
 @dataclass(frozen=True)
@@ -68,7 +64,7 @@ def place(stream: Stream, truth: Truth, talker: int | None, rough_offsets: Indic
         for chunk in chunks(stream.edges, _CHUNK_S):
             rows, audio = _audible_frames(stream, chunk)
             if len(rows):
-                match = _Match(stream, truth, talker, rows, audio)
+                match = Match(stream, truth, talker, rows, audio)
                 starts = timing.starts[rows] + (match.best_lags(timing.starts[rows]) if searching else 0)
                 lags, variances[rows], exact[rows] = match.small_lags(starts, timing.slopes[rows])
                 offsets[rows] = timing.offsets[rows] + starts - timing.starts[rows] + lags
@@ -77,6 +73,8 @@ def place(stream: Stream, truth: Truth, talker: int | None, rough_offsets: Indic
         anchors &= exact | _confirmed(stream, anchors, offsets, fastest)
         if anchors.any():
             timing = _timing(stream, *_curve(stream, anchors, offsets, variances, fastest), anchors)
+    for chunk in chunks(stream.edges, _CHUNK_S):
+        _follow_recording(stream, truth, timing, chunk)
     return timing
 
 
@@ -110,68 +108,32 @@ def _audible_frames(stream: Stream, chunk: slice) -> tuple[Indices, Samples]:
     return chunk.start + np.flatnonzero(audible), audio[audible]
 
 
-class _Match:
-    """Compares frames, under a Hann window, with what each should be."""
+def _follow_recording(stream: Stream, truth: Truth, timing: Timing, chunk: slice) -> None:
+    """Gives a frame of one node its own offset and slope, where the curve has plainly rounded off a change of rate.
 
-    def __init__(self, stream: Stream, truth: Truth, talker: int | None, rows: Indices, audio: Samples) -> None:
-        self._width = audio.shape[1]
-        phases = (np.arange(self._width) + 0.5) / stream.frames["samples"][rows, None]
-        self._window = np.sin(np.pi * np.minimum(phases, 1).astype(np.float32)) ** 2
-        self._audio = audio * self._window
-        # A source is a node's number for its microphone, and the complement of that for the image there.
-        references = stream.frames["reference"][rows].astype(np.int64)
-        self._sources = references if talker is None else np.where(stream.single[rows], references, ~references)
-        image = truth.mic if talker is None else truth.image(talker)
-        self._read: Reader = lambda source, *span: truth.mic(source, *span) if source >= 0 else image(~source, *span)
-
-    def best_lags(self, starts: Floats) -> Floats:
-        size = fft.next_fast_len(self._width + 2 * _REACH, real=True)
-        whole = np.rint(starts).astype(np.int64)
-        targets = windows(self._read, self._sources, whole - _REACH, size)
-        cross = fft.rfft(targets) * fft.rfft(self._audio, size).conj() * band_gain(size)
-        correlation = fft.irfft(_whitened(cross), size)[:, : 2 * _REACH + 1]
-        lags = np.arange(-_REACH + 1, _REACH)
-        peaks = 1 + (correlation[:, 1:-1] * np.where(np.abs(lags) <= _NEAR, 1, np.float32(0.6))).argmax(axis=1)
-        before, at, after = np.take_along_axis(correlation, peaks[:, None] + [-1, 0, 1], axis=1).T
-        fractions = np.clip((after - before) / (2 * (2 * at - before - after) + 1e-20), -0.5, 0.5)
-        return np.asarray(whole - starts + peaks - _REACH + fractions)
-
-    def small_lags(self, starts: Floats, slopes: Floats) -> tuple[Floats, Floats, Mask]:
-        """Lags of under a sample, their variances (infinite if there is no match), and which match beyond doubt.
-
-        The lag is the slope of the cross-spectrum's phase, each band weighted by how well it fits.
-        """
-        targets = windows_between_samples(self._read, self._sources, starts, slopes, self._width) * self._window
-        size = 2 * _BAND_BINS * -(-self._width // (2 * _BAND_BINS))
-        omega, gain = radians(size)[:-1], band_gain(size)[:-1]
-        heard, true = (fft.rfft(rows, size)[:, :-1] * gain for rows in (self._audio, targets))
-        cross, true_power = heard * true.conj(), np.abs(true) ** 2
-        heard_energy, true_energy = _banded(np.abs(heard) ** 2), _banded(true_power) + 1e-20
-        curvature = _banded(true_power * omega**2)
-        lags = np.zeros(len(starts))
-        for _ in range(3):
-            angles = np.outer(lags, omega).astype(np.float32)
-            turned = cross * (np.cos(angles) - 1j * np.sin(angles))
-            scales = np.maximum(_banded(turned.real), 0) / true_energy
-            errors = np.maximum(heard_energy - scales**2 * true_energy, 1e-6 * heard_energy) + 1e-20
-            weights = scales / errors * _banded(gain[None])  # a band counts for as many bins as it has in band
-            information = (weights * scales * curvature).sum(axis=1) + 1e-9
-            lags += np.clip((weights * _banded(turned.imag * omega)).sum(axis=1) / information, -0.5, 0.5)
-        whitened = _whitened(turned)
-        significance = whitened.real.sum(axis=1) / (np.linalg.norm(whitened, axis=1) + 1e-20)
-        matched = significance > _LEAST_SIGNIFICANCE
-        exact = whitened.real.sum(axis=1) > 0.9 * np.abs(whitened).sum(axis=1)
-        return lags, np.where(matched, 1.5 / information + 1e-6, np.inf), matched & exact
-
-
-def _banded(bins: NDArray[np.floating]) -> Floats:
-    return np.asarray(bins.reshape(len(bins), -1, _BAND_BINS).sum(axis=2), np.float64)
-
-
-def _whitened(cross: NDArray[np.complex64]) -> NDArray[np.complex64]:
-    """Gives the bins of the top 40 dB an equal say, so that a few harmonics cannot pass for a match."""
-    sizes = np.abs(cross)
-    return np.asarray(cross / (sizes + 1e-4 * sizes.max(axis=1, keepdims=True) + 1e-20))
+    That can hide nothing: the fit is to the node's recording, noise and all, and not to the clean image.
+    """
+    rows, audio = _audible_frames(stream, chunk)
+    wanted = stream.single[rows] & timing.anchors[rows]
+    rows, audio = rows[wanted], audio[wanted]
+    if not len(rows):
+        return
+    lengths, references = stream.frames["samples"][rows, None], stream.frames["reference"][rows]
+    from_middle = (np.arange(audio.shape[1]) - (lengths - 1) / 2).astype(np.float32)
+    recorded, nudged = (
+        windows_between_samples(truth.mic, references, timing.starts[rows] + by, timing.slopes[rows], audio.shape[1])
+        for by in (0, _NUDGE)
+    )
+    pair = np.stack([audio - recorded, (nudged - recorded) / _NUDGE]) * (from_middle < lengths / 2)
+    error, derivative = in_band(pair.reshape(2, -1)).reshape(pair.shape)
+    effects = np.stack([derivative, derivative * from_middle], axis=1).astype(float)
+    products = effects @ error[..., None]
+    steps = np.linalg.pinv(effects @ effects.transpose(0, 2, 1)) @ products
+    plain = (steps * products).sum(axis=(1, 2)) > _PLAIN_SHARE * np.square(error).sum(axis=1)
+    lags, slopes = steps[plain, :, 0].T
+    timing.offsets[rows[plain]] += lags
+    timing.slopes[rows[plain]] = np.clip(timing.slopes[rows[plain]] + slopes, -_STEEPEST, _STEEPEST)
+    timing[chunk] = _timing(stream.part(chunk), timing.offsets[chunk], timing.slopes[chunk], timing.anchors[chunk])
 
 
 def _agrees(positions: Floats, offsets: Floats, fastest: float) -> Mask:

@@ -1,8 +1,9 @@
 """Holds a run against the four promises and measures it. Exits 1 if a promise was broken.
 
-Writes RUN/report.json, each broken promise to RUN/detail/broken.jsonl, and each frame to RUN/detail/ROOM.csv.
+Writes RUN/report.html and RUN/report.json. Each broken promise is in RUN/detail/broken.jsonl, and each frame in
+RUN/detail/ROOM.csv.
 
-    micmesh check runs/meeting
+    micmesh check runs/meeting --words
 """
 
 import argparse
@@ -15,10 +16,12 @@ from micmesh.check.summary import summary
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("folder", metavar="RUN", type=Path, help="the --out folder of a run")
+    parser.add_argument("--words", action="store_true", help="add word error rates, which takes a few times as long")
     parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count() or 1), help="rooms to check at once")
 
 
 def run(arguments: argparse.Namespace) -> int:
-    report = check_run(arguments.folder, jobs=arguments.jobs)
+    report = check_run(arguments.folder, words=arguments.words, jobs=arguments.jobs)
     print(summary(report))
+    print(f"The report is {arguments.folder / 'report.html'}")
     return 1 if report["broken"] else 0

@@ -1,0 +1,158 @@
+"""Live captions: each talker's words as they are spoken, and WebVTT of the finished phrases."""
+
+import asyncio
+import heapq
+import html
+import math
+from collections import deque
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass, field, replace
+from typing import TextIO
+
+from micmesh.events import RATE_HZ, End, Event, Frame
+from micmesh.recognition import Phrase, PhraseCutter
+from micmesh.sound import Samples
+
+_LONGEST_PHRASE_S = 6.0  # the recogniser reads a growing phrase again and again, so its length sets the cost
+_UPDATE_S = 0.7
+
+
+@dataclass(frozen=True, order=True)
+class Caption:
+    """Replaces its stream's last caption, unless that one was final."""
+
+    start: float  # Unix time
+    end: float
+    stream: str
+    text: str
+    final: bool
+
+
+@dataclass
+class _Voice:
+    origin_at: float  # of sample 0, by the newest frame, so that clock drift does not pile up
+    cutter: PhraseCutter = field(default_factory=lambda: PhraseCutter(_LONGEST_PHRASE_S))
+    heard: int = 0
+    captioned: int = 0
+
+    def time_of(self, sample: int) -> float:
+        return self.origin_at + sample / RATE_HZ
+
+
+class Captioner:
+    """Decides what to recognise next. When the recogniser lags, updates are skipped but finished phrases never are."""
+
+    def __init__(self) -> None:
+        self._voices: dict[str, _Voice] = {}
+        self._finished: deque[tuple[Caption, Samples]] = deque()
+
+    def hear(self, event: Event) -> None:
+        if isinstance(event, Frame):
+            voice = self._voices.setdefault(event.stream, _Voice(event.captured_at))
+            voice.origin_at = event.captured_at - voice.heard / RATE_HZ
+            voice.heard += event.samples
+            for phrase in voice.cutter.push(event.waveform):
+                self._finished.append(self._task(event.stream, phrase, final=True))
+        elif isinstance(event, End) and event.stream in self._voices:
+            self._end(event.stream)
+
+    def close(self) -> None:
+        for stream in list(self._voices):
+            self._end(stream)
+
+    def next_task(self) -> tuple[Caption, Samples] | None:
+        """A caption that lacks only its text, and the audio to get that from."""
+        if self._finished:
+            return self._finished.popleft()
+        waits = {name: v.heard - max(v.captioned, v.cutter.unfinished_from) for name, v in self._voices.items()}
+        for stream in sorted(waits, key=waits.__getitem__, reverse=True):
+            voice = self._voices[stream]
+            if waits[stream] >= _UPDATE_S * RATE_HZ and (phrase := voice.cutter.unfinished()):
+                voice.captioned = voice.heard
+                return self._task(stream, phrase, final=False)
+        return None
+
+    @property
+    def settled_until(self) -> float:
+        """No caption that is still to come starts before this, among the streams heard so far."""
+        unfinished = (voice.time_of(voice.cutter.unfinished_from) for voice in self._voices.values())
+        return min([*unfinished, *(caption.start for caption, _ in self._finished)], default=math.inf)
+
+    def _end(self, stream: str) -> None:
+        if phrase := self._voices[stream].cutter.unfinished():
+            self._finished.append(self._task(stream, phrase, final=True))
+        del self._voices[stream]
+
+    def _task(self, stream: str, phrase: Phrase, *, final: bool) -> tuple[Caption, Samples]:
+        start = self._voices[stream].time_of(phrase.start)
+        return Caption(start, start + len(phrase.samples) / RATE_HZ, stream, "", final), phrase.samples
+
+
+class WebVtt:
+    """Writes cues as soon as no earlier one can come, because the format wants them in order of start."""
+
+    def __init__(self, file: TextIO) -> None:
+        self._file = file
+        self._waiting: list[Caption] = []
+        self._origin_at: float | None = None
+        file.write("WEBVTT\n\n")
+
+    def begin(self, at: float) -> None:
+        """Cue times count from the first moment that this is given."""
+        if self._origin_at is None:
+            self._origin_at = at
+            self._file.write(f"NOTE 00:00:00.000 is Unix time {at:.3f}\n\n")
+
+    def add(self, caption: Caption) -> None:
+        if caption.final and caption.text:
+            heapq.heappush(self._waiting, caption)
+
+    def write_until(self, at: float) -> None:
+        while self._waiting and self._waiting[0].start <= at:
+            cue = heapq.heappop(self._waiting)
+            voice, text = html.escape(cue.stream), html.escape(cue.text, quote=False)
+            self._file.write(f"{self._stamp(cue.start)} --> {self._stamp(cue.end)}\n<v {voice}>{text}\n\n")
+        self._file.flush()
+
+    def _stamp(self, at: float) -> str:
+        seconds, milliseconds = divmod(max(0, round(1000 * (at - (self._origin_at or 0)))), 1000)
+        return f"{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}.{milliseconds:03}"
+
+
+async def caption(
+    events: AsyncIterator[Event],
+    transcribe: Callable[[Samples], str],
+    show: Callable[[Caption], None],
+    subtitles: WebVtt | None = None,
+) -> None:
+    """Captions a room until its events end. Recognition runs on a thread, so the connection is never kept waiting."""
+    captioner, news = Captioner(), asyncio.Event()
+
+    async def listen() -> None:
+        try:
+            async for event in events:
+                if subtitles and isinstance(event, Frame):
+                    subtitles.begin(event.captured_at)
+                captioner.hear(event)
+                news.set()
+        finally:
+            captioner.close()
+            news.set()
+
+    listening = asyncio.create_task(listen())
+    try:
+        while (task := captioner.next_task()) or not listening.done():
+            if task is None:
+                await news.wait()
+                news.clear()
+                continue
+            blank, samples = task
+            show(done := replace(blank, text=await asyncio.to_thread(transcribe, samples)))
+            if subtitles:
+                subtitles.add(done)
+                subtitles.write_until(captioner.settled_until)
+        await listening
+    finally:
+        listening.cancel()
+        if subtitles:
+            subtitles.write_until(math.inf)

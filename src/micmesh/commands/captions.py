@@ -1,0 +1,70 @@
+"""Prints each talker's words as they are spoken, until the room closes or Ctrl-C.
+
+    micmesh captions aspen --vtt aspen.vtt
+    micmesh captions aspen --json | your-display
+
+With --json, each line is {"start", "end", "stream", "text", "final"}, in Unix times. A line replaces the last one of
+its stream, unless that was final.
+"""
+
+import argparse
+import asyncio
+import shutil
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+
+from micmesh.client.captions import Caption, WebVtt, caption
+from micmesh.commands.connecting import add_client_arguments, client_from
+from micmesh.errors import InputError
+from micmesh.recognition import Recogniser
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("room", metavar="ROOM")
+    parser.add_argument("--vtt", type=Path, metavar="FILE", help="also write WebVTT to this new file")
+    parser.add_argument("--json", action="store_true", help="print lines of JSON, unfinished phrases too")
+    add_client_arguments(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    client = client_from(arguments)
+    asyncio.run(client.status(arguments.room))  # so that a wrong room or token leaves no file behind
+    with ExitStack() as stack:
+        try:
+            subtitles = arguments.vtt and WebVtt(stack.enter_context(arguments.vtt.open("x", encoding="utf-8")))
+        except OSError as error:
+            raise InputError(f"cannot create {arguments.vtt}: {error.strerror}; give --vtt a new file") from error
+        show = _print_json if arguments.json else _Screen().show
+        asyncio.run(caption(client.events(arguments.room), Recogniser().transcribe, show, subtitles))
+    return 0
+
+
+def _print_json(line: Caption) -> None:
+    print(msgspec.json.encode(line).decode(), flush=True)
+
+
+class _Screen:
+    """Finished phrases scroll by. On a terminal, those still being spoken are redrawn below them."""
+
+    def __init__(self) -> None:
+        self._numbers: dict[str, int] = {}
+        self._unfinished: dict[str, str] = {}
+
+    def show(self, line: Caption) -> None:
+        talker = f"talker {self._numbers.setdefault(line.stream, len(self._numbers) + 1)}"
+        if self._unfinished:
+            print(f"\x1b[{len(self._unfinished)}F\x1b[J", end="")
+        if line.final:
+            self._unfinished.pop(talker, None)
+            if line.text:
+                print(f"{time.strftime('%H:%M:%S', time.localtime(line.start))}  {talker}: {line.text}")
+        elif sys.stdout.isatty():
+            self._unfinished[talker] = line.text
+        room_for_text = max(10, shutil.get_terminal_size().columns - 24)
+        for name, text in self._unfinished.items():
+            print(f"\x1b[2m     ...  {name}: {text[-room_for_text:]}\x1b[0m")
+        sys.stdout.flush()

@@ -1,0 +1,192 @@
+"""The figures of made-up runs come out as they were made."""
+
+from copy import deepcopy
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from micmesh.check import sound
+from micmesh.check.report import check_run
+from micmesh.events import Groups
+from micmesh.scene import Scene
+from micmesh.sound import RATE_HZ
+from tests.check.made_up import STARTED_AT, Draft, MadeUpRun, drafts, drifting, fault, small_room
+
+
+def room() -> Scene:
+    return small_room(40, talkers=2, at_once=1.4)
+
+
+@cache
+def _cleaned(talker: int, quieter_db: float) -> list[Draft]:
+    return drafts(room(), talker, quieter_db=quieter_db, clock=drifting(-100, slew_ppm=400))
+
+
+def cleaned(talker: int, quieter_db: float = 10, name: str | None = None, span: slice = slice(None)) -> list[Draft]:
+    frames = deepcopy(_cleaned(talker, quieter_db)[span])
+    for seq, draft in enumerate(frames):
+        draft.seq, draft.stream, draft.epoch = seq, name or draft.stream, 1 + talker + 2 * bool(name)
+    return frames
+
+
+def frame_table(folder: Path) -> np.ndarray:
+    return np.genfromtxt(folder / "detail" / "aspen.csv", delimiter=",", names=True)
+
+
+def test_ten_decibels_less_noise_on_a_drifting_clock_reads_ten_more(tmp_path: Path) -> None:
+    frames = cleaned(0) + cleaned(1)
+    for draft in frames:
+        draft.claimed_error_s = 0.3
+    report = MadeUpRun(room(), frames).report(tmp_path)
+    for key in ("gain_db", "worst_gain_db", "solo_gain_db", "overlap_gain_db"):
+        assert report[key] == pytest.approx(10, abs=0.1), key
+    assert report["delay_p50_ms"] == pytest.approx(200, abs=0.01)
+    assert report["saved_p99_ms"] == pytest.approx(500, abs=1)
+    exact = {"late_share": 0, "saved_share": 1, "talkers_found_share": 1, "ghost_streams": 0, "stream_changes": 0}
+    assert {key: report[key] for key in exact} == exact
+    assert report["first_word_s"] < 0.1
+
+
+@pytest.mark.parametrize("length", [320, 1024, 2048])
+def test_a_very_clean_microphone_is_no_worse_than_itself(length: int, tmp_path: Path) -> None:
+    scene = small_room(10, talkers=1, at_once=1, snr_db=35)
+    frames = drafts(scene, 0, quieter_db=0, clock=drifting(100, slew_ppm=500), length=length)
+    report = MadeUpRun(scene, frames).report(tmp_path)
+    assert report["broken"] == {}
+    assert report["worst_margin_db"] > -0.5
+    assert np.nanmax(frame_table(tmp_path)["snr_db"]) > 35
+
+
+def test_references_whose_clocks_disagree_are_each_placed_exactly(tmp_path: Path) -> None:
+    scene = small_room(10, talkers=1, at_once=1, snr_db=35)
+    first, second = np.argsort(-scene.mic_snr_db[0])[:2].tolist()
+    one = drafts(scene, 0, quieter_db=0, node=first, clock=drifting(60, 0.2))
+    other = drafts(scene, 0, quieter_db=0, node=second, clock=drifting(60, 21.7))
+    frames = [pair[seq % 7 == 3] for seq, pair in enumerate(zip(one, other, strict=True))]
+    assert MadeUpRun(scene, frames).report(tmp_path)["broken"] == {}
+    table = frame_table(tmp_path)
+    errors = table["true_sample"] - [draft.true_s * RATE_HZ for draft in frames]
+    assert np.abs(errors[table["checked"] == 1]).max() < 0.02
+
+
+def test_a_run_checked_in_many_windows_reads_the_same(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(sound, "_WINDOW_S", 7.0)
+    frames = cleaned(0, 20)
+    turns = room().in_turn(0, 0, room().samples)
+    for draft in frames:
+        draft.waveform *= turns[max(0, 1024 * draft.seq - 8000) : 1024 * draft.seq + 2048].any()
+    report = MadeUpRun(room(), frames).report(tmp_path)
+    assert "order_jump" not in report["broken"]
+    assert report["rooms"]["aspen"]["talkers"][0]["gain_db"] == pytest.approx(20, abs=0.1)
+    assert report["leak_db"] < -35
+
+
+def test_late_and_undiscovered_audio_counts_as_silence(tmp_path: Path) -> None:
+    frames = cleaned(0, 30)
+    for draft in frames[1::2]:
+        draft.received_after_s = 0.26
+    report = MadeUpRun(room(), frames).report(tmp_path)
+    half_late, undiscovered = report["rooms"]["aspen"]["talkers"]
+    assert half_late["snr_db"] == pytest.approx(0, abs=1)
+    assert undiscovered["gain_db"] == pytest.approx(-10 - undiscovered["best_mic_snr_db"])
+    assert report["late_share"] == pytest.approx(0.5, abs=0.02)
+    assert report["talkers_found_share"] == 0.5
+
+
+def test_of_two_streams_at_once_the_better_counts_and_the_other_is_a_ghost(tmp_path: Path) -> None:
+    noise = cleaned(1, name="7")
+    for draft in noise:
+        draft.waveform = np.random.default_rng(draft.seq).normal(0, 0.01, 1024)
+    report = MadeUpRun(room(), cleaned(0, 10) + cleaned(0, 20, "5") + noise).report(tmp_path)
+    assert report["rooms"]["aspen"]["talkers"][0]["gain_db"] == pytest.approx(20, abs=0.2)
+    assert (report["ghost_streams"], report["stream_changes"]) == (2, 0)
+
+
+def test_a_late_start_and_a_change_of_stream_are_counted(tmp_path: Path) -> None:
+    frames = cleaned(0, span=slice(125, 400)) + cleaned(0, name="5", span=slice(400, None))
+    report = MadeUpRun(room(), frames).report(tmp_path)
+    missed_s = room().in_turn(0, 0, 125 * 1024).sum() / RATE_HZ
+    assert report["rooms"]["aspen"]["talkers"][0]["first_word_s"] == pytest.approx(missed_s, abs=0.05)
+    assert (report["ghost_streams"], report["stream_changes"]) == (0, 1)
+
+
+def test_recovery_runs_to_the_first_good_second(tmp_path: Path) -> None:
+    frames = cleaned(0)
+    for draft in frames:
+        draft.degraded = any(start <= draft.true_s < stop for start, stop in [(5, 6), (6.7, 8), (12, 17), (25, 31)])
+    faults = [
+        fault(5, 1, "kill", "head", stream="0"),
+        fault(12, 4, "partition", "half"),
+        fault(25, 1, "kill", "any"),
+        fault(29, 1, "pause", "any"),
+    ]
+    report = MadeUpRun(room(), frames, faults=faults).report(tmp_path)
+    recoveries_s = [entry["recovery_s"] for entry in report["rooms"]["aspen"]["recoveries"]]
+    assert recoveries_s == pytest.approx([3, 1, None, 2], abs=0.07)
+    assert report["recovery_s"] == recoveries_s[0]
+    assert report["gain_after_fault_db"] is None  # it has under 5 s behind it
+
+
+def test_gain_after_a_fault_is_over_only_the_seconds_that_follow_it(tmp_path: Path) -> None:
+    strikes_s = [6, 14, 22, 30]
+    frames = [
+        poor if any(at + 1.9 < good.true_s < at + 7 for at in strikes_s) else good
+        for good, poor in zip(cleaned(0, 20), cleaned(0, 6), strict=True)
+    ]
+    faults = [fault(at_s, 1, "kill", "head", stream="0") for at_s in strikes_s]
+    report = MadeUpRun(room(), frames, faults=faults).report(tmp_path)
+    assert report["gain_after_fault_db"] == pytest.approx(6, abs=0.3)
+
+
+def test_air_clocks_epochs_and_cpu_come_from_the_labs_logs(tmp_path: Path) -> None:
+    frames = cleaned(0)
+    rates = {frames[0].reference: 50e-6, frames[0].borrowed[0]: 52e-6, 99: 0.0}
+    logs = {
+        "air": [{"at": STARTED_AT + step / 10, "bytes": 62_500 if step == 77 else 12_500} for step in range(400)],
+        "clocks": [
+            {"node": node, "at": STARTED_AT + second, "room_s": second * (1 + rate)}
+            for node, rate in rates.items()
+            for second in range(40)
+        ],
+    }
+    run = MadeUpRun(room(), frames, logs=logs)
+    run.live += [(Groups("aspen", epoch, {}), at_s) for epoch, at_s in [(5, 3), (5, 31), (6, 33), (6, 34), (7, 35)]]
+    run.write(tmp_path).joinpath("usage.json").write_text(
+        '{"seconds": 40, "processes": [{"room": "aspen", "kind": "node", "cpu_s": 10, "pss_mb": 20},'
+        '{"room": null, "kind": "archive", "cpu_s": 30, "pss_mb": 200}]}'
+    )
+    report = check_run(tmp_path, html=False)
+    expected = {"kbps_mean": 1010, "kbps_peak": 1400, "clock_error_ppm": 2, "epochs_per_min": 12}
+    expected |= {"cores_per_room": 1, "node_mb": 20}
+    assert {key: report[key] for key in expected} == pytest.approx(expected)
+    assert report["busiest_node_cpu"] == 0.25
+
+
+def test_a_run_with_no_streams_is_reported(tmp_path: Path) -> None:
+    report = check_run(MadeUpRun(small_room(10, talkers=1, at_once=1, snr_db=35), []).write(tmp_path))
+    assert (report["broken"], report["talkers_found_share"], report["delay_p50_ms"]) == ({}, 0, None)
+    assert "No frame arrived" in (tmp_path / "report.html").read_text()
+
+
+def test_a_recording_is_timed_from_its_audio_but_not_scored(tmp_path: Path) -> None:
+    frames = cleaned(0, span=slice(150))
+    for draft in frames:
+        draft.claimed_error_s = 0.05
+    run = MadeUpRun(room(), frames)
+    run.scenario = replace(run.scenario, room_tables=(replace(room().room, recording=str(room().folder)),))
+    report = check_run(run.write(tmp_path), words=True)
+    assert (report["broken"], report["gain_db"], report["snr_checked"], report["wer"]) == ({}, None, None, None)
+    assert report["delay_p50_ms"] == pytest.approx(200, abs=0.1)
+
+
+def test_word_errors_count_a_missing_talker_and_a_double(tmp_path: Path) -> None:
+    scene = small_room(10, talkers=1, at_once=1, snr_db=35)
+    frames = drafts(scene, 0, quieter_db=10)
+    double = [Draft(**vars(draft) | {"stream": "5", "epoch": 2}) for draft in frames]
+    once = MadeUpRun(scene, frames).report(tmp_path / "once", words=True)
+    assert once["wer"] < 0.7
+    assert MadeUpRun(scene, frames + double).report(tmp_path / "twice", words=True)["wer"] > once["wer"] + 0.6
+    assert MadeUpRun(scene, []).report(tmp_path / "never", words=True)["wer"] == 1

@@ -1,0 +1,110 @@
+"""Phrases are cut sensibly, captions keep up, and the WebVTT is in order."""
+
+import asyncio
+import io
+import json
+import re
+from collections.abc import AsyncIterator
+from importlib.metadata import distribution
+from pathlib import Path
+
+import numpy as np
+import pytest
+import soundfile
+import soxr
+
+from micmesh.cli import main
+from micmesh.client.captions import Caption, Captioner, WebVtt, caption
+from micmesh.events import RATE_HZ, End, Event, Frame, to_audio
+from micmesh.recognition import PhraseCutter
+from micmesh.sound import Samples
+from tests.gateway import scripted_room
+from tests.gateway.scripted_room import ScriptedRoom, until_connected, venue
+
+
+def bursts(seconds: float, *spans_s: tuple[float, float]) -> Samples:
+    """Noise that is 50 dB louder in those spans."""
+    levels = np.full(round(seconds * RATE_HZ), 10 ** (-50 / 20))
+    for start_s, stop_s in spans_s:
+        levels[round(start_s * RATE_HZ) : round(stop_s * RATE_HZ)] = 1
+    return (0.05 * levels * np.random.default_rng(0).normal(size=len(levels))).astype(np.float32)
+
+
+def frames(stream: str, audio: Samples) -> list[Frame]:
+    return [
+        Frame("aspen", stream, seq, 1, (0,), (), 0, False, False, 1024, "", 1000 + seq * 0.064, 0, to_audio(block))
+        for seq, block in enumerate(audio[: len(audio) // 1024 * 1024].reshape(-1, 1024))
+    ]
+
+
+def cuts_s(audio: Samples, size: int) -> list[float]:
+    cutter = PhraseCutter(6)
+    phrases = [phrase for at in range(0, len(audio), size) for phrase in cutter.push(audio[at : at + size])]
+    return [edge / RATE_HZ for start, samples in phrases for edge in (start, start + len(samples))]
+
+
+def test_phrases_end_at_pauses_or_else_at_the_quietest_moment() -> None:
+    audio = bursts(16, (0, 2), (5, 9.4), (9.6, 13), (15, 15.05))
+    assert cuts_s(audio, 1024) == pytest.approx([0, 2.2, 4.8, 9.5, 9.5, 13.2], abs=0.05)
+    assert cuts_s(audio / 100, 77_777) == cuts_s(audio, 1024)
+
+
+def test_speech_is_offered_for_recognition_within_a_second() -> None:
+    captioner, captioned_until = Captioner(), 1000.0
+    for frame in frames("1", bursts(20, (0, 20))):
+        captioner.hear(frame)
+        while task := captioner.next_task():
+            captioned_until = max(captioned_until, task[0].end)
+        assert frame.captured_at - captioned_until < 1
+
+
+def test_a_slow_recogniser_skips_updates_but_no_audio() -> None:
+    captioner, heard = Captioner(), frames("1", bursts(20, (0, 20)))
+    for event in (*heard, End("aspen", "1", len(heard) - 1)):
+        captioner.hear(event)
+    tasks = list(iter(captioner.next_task, None))
+    assert all(blank.final for blank, _ in tasks)
+    assert sum(len(samples) for _, samples in tasks) > 1024 * (len(heard) - 1)
+
+
+def test_cues_are_written_in_order_of_start_and_escaped() -> None:
+    async def events() -> AsyncIterator[Event]:
+        for pair in zip(frames("1", bursts(7, (0, 5))), frames("2", bursts(7, (0, 0.1), (2, 3))), strict=True):
+            for frame in pair:
+                yield frame
+            await asyncio.sleep(0)
+
+    file, shown = io.StringIO(), list[Caption]()
+    asyncio.run(caption(events(), lambda _: "a < b", shown.append, WebVtt(file)))
+    assert [line.stream for line in shown if line.final] == ["2", "1"]
+    assert file.getvalue().split("\n\n")[2:] == [
+        "00:00:00.000 --> 00:00:05.200\n<v 1>a &lt; b",
+        "00:00:01.800 --> 00:00:03.200\n<v 2>a &lt; b",
+        "",
+    ]
+
+
+def test_the_command_captions_a_real_voice_over_the_live_api(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    reading = distribution("moonshine-voice").locate_file("moonshine_voice/assets/two_cities.wav")
+    samples, rate_hz = soundfile.read(str(reading), dtype="float32", always_2d=True)
+    voice = 0.1 * soxr.resample(samples[:, 0], rate_hz, RATE_HZ)
+    monkeypatch.setattr(scripted_room, "tone", lambda _, seq: to_audio(voice[1024 * seq :][:1024]))
+    room, vtt = ScriptedRoom(), tmp_path / "aspen.vtt"
+
+    async def meeting() -> list[int]:
+        async with venue(room) as access:
+            words = ["--url", access.url, "--json", "--vtt", str(vtt)]
+            wrong_room = await asyncio.to_thread(main, ["captions", "birch", *words])
+            command = asyncio.create_task(asyncio.to_thread(main, ["captions", "aspen", *words]))
+            await until_connected(room)
+            room.begin("1")
+            room.advance(80)
+            room.close()
+            return [wrong_room, await command, await asyncio.to_thread(main, ["captions", "aspen", *words])]
+
+    assert asyncio.run(meeting()) == [2, 0, 2]  # the last would overwrite the file
+    lines = [json.loads(line) for line in capsys.readouterr().out.splitlines()]
+    assert "best of times" in " ".join(line["text"] for line in lines if line["final"]).lower()
+    assert re.search(r"\n00:00:0\d\.\d{3} --> 00:00:0\d\.\d{3}\n<v 1>It was the best", vtt.read_text())
