@@ -63,7 +63,7 @@ SILENCE = np.zeros(1024)
 LATE = {"emitted_after_s": 0.255, "received_after_s": 0.256}
 SPOILED_FRAMES: dict[str, tuple[str, Callable[[Frames], Frames]]] = {
     "a reference outside the nodes": ("labels_reference", lambda f: change(f, nodes=(ranked(-2),))),
-    "a node that does not exist": ("labels_missing", lambda f: change(f, borrowed=(99,))),
+    "a node that does not exist": ("labels_missing", lambda f: change(f, borrowed=(ranked(-1), 99))),
     "a filtered frame that names one node": ("labels_single_node", lambda f: change(f, borrowed=())),
     "an epoch that goes down": ("labels_epoch_down", lambda f: change(f, epoch=0)),
     "a stream that starts after seq 0": ("order_gap", lambda f: f[1:]),
@@ -96,7 +96,6 @@ SPOILED_FRAMES: dict[str, tuple[str, Callable[[Frames], Frames]]] = {
 }
 # Some faults cannot help breaking a second promise.
 ALSO = {
-    "a node that does not exist": {"order_gap", "order_jump", "saved_content", "never_worse"},
     "a missing frame": {"order_jump"},
     "a repeated frame": {"order_jump"},
     "a degraded frame that is silent": {"never_worse"},

@@ -1,5 +1,6 @@
 """The figures of made-up runs come out as they were made."""
 
+import dataclasses
 from copy import deepcopy
 from functools import cache
 from pathlib import Path
@@ -70,6 +71,16 @@ def test_references_whose_clocks_disagree_are_each_placed_exactly(tmp_path: Path
     table = frame_table(tmp_path)
     errors = table["true_sample"] - [draft.true_s * RATE_HZ for draft in frames]
     assert np.abs(errors[table["checked"] == 1]).max() < 0.02
+
+
+def test_a_lone_coarsely_coded_frame_from_another_node_is_placed_on_that_nodes_clock(tmp_path: Path) -> None:
+    scene = small_room(10, talkers=1, at_once=1, snr_db=35)
+    frames = drafts(scene, 0, quieter_db=10)
+    others = drafts(scene, 0, quieter_db=0, node=int(np.argsort(-scene.mic_snr_db[0])[1]), clock=drifting(80, 9.3))
+    lone = max(others, key=lambda draft: np.diff(draft.waveform).std())
+    lone.waveform += np.random.default_rng(0).normal(0, 0.15 * lone.waveform.std(), 1024)
+    lone.degraded, frames[lone.seq] = True, lone
+    assert "order_degraded" not in MadeUpRun(scene, frames).report(tmp_path)["broken"]
 
 
 def test_a_run_checked_in_many_windows_reads_the_same(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -185,7 +196,7 @@ def test_a_recording_is_timed_from_its_audio_but_not_scored(tmp_path: Path) -> N
 def test_word_errors_count_a_missing_talker_and_a_double(tmp_path: Path) -> None:
     scene = small_room(10, talkers=1, at_once=1, snr_db=35)
     frames = drafts(scene, 0, quieter_db=10)
-    double = [Draft(**vars(draft) | {"stream": "5", "epoch": 2}) for draft in frames]
+    double = [dataclasses.replace(draft, stream="5", epoch=2) for draft in frames]
     once = MadeUpRun(scene, frames).report(tmp_path / "once", words=True)
     assert once["wer"] < 0.7
     assert MadeUpRun(scene, frames + double).report(tmp_path / "twice", words=True)["wer"] > once["wer"] + 0.6

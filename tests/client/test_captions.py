@@ -27,7 +27,7 @@ def bursts(seconds: float, *spans_s: tuple[float, float]) -> Samples:
     levels = np.full(round(seconds * RATE_HZ), 10 ** (-50 / 20))
     for start_s, stop_s in spans_s:
         levels[round(start_s * RATE_HZ) : round(stop_s * RATE_HZ)] = 1
-    return (0.05 * levels * np.random.default_rng(0).normal(size=len(levels))).astype(np.float32)
+    return np.array(np.random.default_rng(0).normal(0, 0.05 * levels), np.float32)
 
 
 def frames(stream: str, audio: Samples) -> list[Frame]:
@@ -46,7 +46,7 @@ def cuts_s(audio: Samples, size: int) -> list[float]:
 def test_phrases_end_at_pauses_or_else_at_the_quietest_moment() -> None:
     audio = bursts(16, (0, 2), (5, 9.4), (9.6, 13), (15, 15.05))
     assert cuts_s(audio, 1024) == pytest.approx([0, 2.2, 4.8, 9.5, 9.5, 13.2], abs=0.05)
-    assert cuts_s(audio / 100, 77_777) == cuts_s(audio, 1024)
+    assert cuts_s(np.divide(audio, 128, dtype=np.float32), 77_777) == cuts_s(audio, 1024)
 
 
 def test_speech_is_offered_for_recognition_within_a_second() -> None:
@@ -60,8 +60,9 @@ def test_speech_is_offered_for_recognition_within_a_second() -> None:
 
 def test_a_slow_recogniser_skips_updates_but_no_audio() -> None:
     captioner, heard = Captioner(), frames("1", bursts(20, (0, 20)))
-    for event in (*heard, End("aspen", "1", len(heard) - 1)):
-        captioner.hear(event)
+    for frame in heard:
+        captioner.hear(frame)
+    captioner.hear(End("aspen", "1", len(heard) - 1))
     tasks = list(iter(captioner.next_task, None))
     assert all(blank.final for blank, _ in tasks)
     assert sum(len(samples) for _, samples in tasks) > 1024 * (len(heard) - 1)

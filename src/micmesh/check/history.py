@@ -164,6 +164,13 @@ def _frame_table() -> Table:
     )
 
 
+def _with_only(known: frozenset[int], frame: _Frame) -> _Frame:
+    """The frame has to keep its place in the stream's audio, whatever is wrong with its labels."""
+    nodes, borrowed = (tuple(node for node in named if node in known) for named in (frame.nodes, frame.borrowed))
+    reference = frame.reference if frame.reference in known else 0
+    return msgspec.structs.replace(frame, nodes=nodes, borrowed=borrowed, reference=reference)
+
+
 def read_history(run: Run, room: Room, findings: Findings) -> History:
     frames: defaultdict[str, Table] = defaultdict(_frame_table)
     labels: defaultdict[str, dict[Label, int]] = defaultdict(dict)
@@ -181,9 +188,10 @@ def read_history(run: Run, room: Room, findings: Findings) -> History:
             continue
         received_s = event.received_at - run.started_at
         match event:
-            case _Frame() if not known.issuperset((event.reference, *event.nodes, *event.borrowed)):
-                findings.add("labels_missing", why="no such node", stream=event.stream, seq=event.seq)
             case _Frame():
+                if not known.issuperset((event.reference, *event.nodes, *event.borrowed)):
+                    findings.add("labels_missing", why="no such node", stream=event.stream, seq=event.seq)
+                    event = _with_only(known, event)
                 seen = labels[event.stream]
                 label = seen.setdefault(Label(event.nodes, event.borrowed), len(seen))
                 frames[event.stream].add(

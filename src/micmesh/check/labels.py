@@ -12,6 +12,7 @@ from micmesh.check.history import History, Stream
 from micmesh.check.run import Run
 from micmesh.check.signals import Mask, decibels
 from micmesh.check.sound import Sound
+from micmesh.check.truth import Truth
 
 # A node's signal may differ from its recording by coding noise, and by no more.
 _CODING_SHARE_OF_FRAME = 0.05
@@ -42,20 +43,19 @@ def flag(findings: Findings, name: str, stream: Stream, wrong: Mask, **columns: 
         )
 
 
-def differs_from_recording(sound: Sound) -> Mask:
+def differs_from_recording(sound: Sound, truth: Truth) -> Mask:
     """The frames that name one node, are not silent, and are not what that node's microphone recorded."""
     sums, frames = sound.sums, sound.stream.frames
     single = sound.stream.single & ~sound.silent
     allowed = _CODING_SHARE_OF_FRAME * sums["mic"] + _ROUNDING_POWER * frames["samples"]
     for node in np.unique(frames["reference"][single]):
         mine = single & (frames["reference"] == node)
-        quiet_power = np.quantile(sums["mic"][mine] / frames["samples"][mine], 0.1)
-        allowed[mine] += _CODING_SHARE_OF_QUIET * quiet_power * frames["samples"][mine]
+        allowed[mine] += _CODING_SHARE_OF_QUIET * truth.quiet_power(int(node)) * frames["samples"][mine]
     cleaned = sound.in_turn & (decibels(sums["mic_noise"], sums["error"]) > _MOST_CLEANING_DB)
     return np.asarray(single & ((sums["mic_error"] > allowed) | cleaned))
 
 
-def check_frame_labels(sound: Sound, findings: Findings) -> None:
+def check_frame_labels(sound: Sound, truth: Truth, findings: Findings) -> None:
     stream, frames = sound.stream, sound.stream.frames
     pairs, which = np.unique(np.stack([frames["label"], frames["reference"]], 1), axis=0, return_inverse=True)
     among = np.array([reference in stream.labels[label].nodes for label, reference in pairs])[which.ravel()]
@@ -63,7 +63,7 @@ def check_frame_labels(sound: Sound, findings: Findings) -> None:
     lower = np.diff(frames["epoch"], prepend=frames["epoch"][0]) < 0
     flag(findings, "labels_epoch_down", stream, lower, epoch=frames["epoch"])
     match_db = decibels(sound.sums["mic"], sound.sums["mic_error"])
-    wrong = differs_from_recording(sound) & ~frames["degraded"]
+    wrong = differs_from_recording(sound, truth) & ~frames["degraded"]
     flag(findings, "labels_single_node", stream, wrong, at_s=sound.timing.starts_s, match_db=match_db)
 
 

@@ -10,6 +10,7 @@ from micmesh.check.signals import (
     Mask,
     Reader,
     band_gain,
+    in_band,
     radians,
     windows,
     windows_between_samples,
@@ -21,6 +22,7 @@ _REACH = 1280  # samples either side of the rough time
 _NEAR = 32  # a peak farther off may be a pitch period away from the truth, and has to be much higher
 _LEAST_SIGNIFICANCE = 5.0  # standard deviations
 _BAND_BINS = 16
+_NUDGE = 0.01  # samples, for a derivative
 
 
 class Match:
@@ -30,7 +32,7 @@ class Match:
         self._width = audio.shape[1]
         phases = (np.arange(self._width) + 0.5) / stream.frames["samples"][rows, None]
         self._window = np.sin(np.pi * np.minimum(phases, 1).astype(np.float32)) ** 2
-        self._audio = audio * self._window
+        self._lengths, self._unwindowed, self._audio = stream.frames["samples"][rows, None], audio, audio * self._window
         # A source is a node's number for its microphone, and the complement of that for the image there.
         references = stream.frames["reference"][rows].astype(np.int64)
         self._sources = references if talker is None else np.where(stream.single[rows], references, ~references)
@@ -75,6 +77,20 @@ class Match:
         matched = significance > _LEAST_SIGNIFICANCE
         exact = whitened.real.sum(axis=1) > 0.9 * np.abs(whitened).sum(axis=1)
         return lags, np.where(matched, 1.5 / information + 1e-6, np.inf), matched & exact
+
+    def fit(self, starts: Floats, slopes: Floats) -> tuple[Floats, Floats, Floats, Floats]:
+        """One Gauss-Newton step on the waveforms: the error before and after, the lag, and the change of slope."""
+        from_middle = (np.arange(self._width) - (self._lengths - 1) / 2).astype(np.float32)
+        target, nudged = (
+            windows_between_samples(self._read, self._sources, starts + by, slopes, self._width) for by in (0, _NUDGE)
+        )
+        pair = np.stack([self._unwindowed - target, (nudged - target) / _NUDGE]) * (from_middle < self._lengths / 2)
+        error, derivative = in_band(pair.reshape(2, -1)).reshape(pair.shape)
+        effects = np.stack([derivative, derivative * from_middle], axis=1).astype(float)
+        products = effects @ error[..., None]
+        steps = np.linalg.pinv(effects @ effects.transpose(0, 2, 1)) @ products
+        before = np.square(error).sum(axis=1, dtype=float)
+        return before, before - (steps * products).sum(axis=(1, 2)), steps[:, 0, 0], steps[:, 1, 0]
 
 
 def _banded(bins: NDArray[np.floating]) -> Floats:

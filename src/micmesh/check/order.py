@@ -12,7 +12,8 @@ from micmesh.check.timing import FASTEST_SLEW, middles
 from micmesh.check.truth import Truth
 from micmesh.sound import RATE_HZ
 
-_SMALLEST_JUMP = 2.0  # samples
+_SMALLEST_JUMP = 1.0  # samples
+_LONGEST_SLEW_S = 0.02  # within one silence; well short of a frame
 _CLOCKS_DIFFER_S = 0.002  # two nodes' ideas of room time, on top of the travel time between them
 _CLOCK_RESOLUTION_S = 0.002  # between the gateway's machine and the client's
 _LONGEST_DELIVERY_S = 0.1  # from the gateway to a client that is connected
@@ -38,11 +39,12 @@ def _check_continuity(sound: Sound, truth: Truth, findings: Findings) -> None:
     allowances = np.zeros(len(stream))
     for row in np.flatnonzero(np.diff(references)) + 1:
         allowances[row] = (truth.travel_s(references[row - 1], references[row]) + _CLOCKS_DIFFER_S) * RATE_HZ
-    allowed = np.cumsum(allowances) + (FASTEST_SLEW + truth.room.drift_ppm * 1e-6) * middles(stream)
     rows = np.flatnonzero(timing.anchors)
+    gaps = np.diff(middles(stream)[rows])
+    slews = np.minimum(FASTEST_SLEW * gaps, _LONGEST_SLEW_S * RATE_HZ) + truth.room.drift_ppm * 1e-6 * gaps
     jumps, wrong = np.zeros(len(stream)), np.zeros(len(stream), bool)
     jumps[rows[1:]] = np.diff(timing.offsets[rows])
-    wrong[rows[1:]] = np.abs(jumps[rows[1:]]) > _SMALLEST_JUMP + np.diff(allowed[rows])
+    wrong[rows[1:]] = np.abs(jumps[rows[1:]]) > _SMALLEST_JUMP + slews + np.diff(np.cumsum(allowances)[rows])
     flag(findings, "order_jump", stream, wrong, at_s=timing.starts_s, jump_ms=jumps / RATE_HZ * 1000)
 
 
@@ -62,7 +64,7 @@ def _check_lateness(sound: Sound, faults: list[Fault], findings: Findings) -> No
 def _check_fallbacks(sound: Sound, truth: Truth, faults: list[Fault], findings: Findings) -> None:
     stream, frames, sums = sound.stream, sound.stream.frames, sound.sums
     muted = sound.silent & (sums["mic"] > _INAUDIBLE_POWER * frames["samples"])
-    wrong = frames["degraded"] & ~frames["lost"] & (~stream.single | muted | differs_from_recording(sound))
+    wrong = frames["degraded"] & ~frames["lost"] & (~stream.single | muted | differs_from_recording(sound, truth))
     match_db = np.where(sound.silent, 0, decibels(sums["mic"], sums["mic_error"]))
     flag(findings, "order_degraded", stream, wrong, at_s=sound.timing.starts_s, match_db=match_db, silent=sound.silent)
     if frames["lost"].any():

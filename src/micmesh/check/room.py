@@ -81,7 +81,7 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
     counts = Counter(streams=len(sounds), epochs=operations.epochs_after_settling(history, truth.duration_s))
     delays_s, saved_delays_s = [np.empty(0)], [np.empty(0)]
     for sound in sounds:
-        check_frame_labels(sound, findings)
+        check_frame_labels(sound, truth, findings)
         check_content(sound.stream, findings)
         check_order(sound, history, truth, faults, findings)
         _check_never_worse(sound, findings)

@@ -17,21 +17,19 @@ from micmesh.check.signals import (
     Indices,
     Mask,
     chunks,
-    in_band,
     runs,
-    windows_between_samples,
 )
 from micmesh.check.truth import Truth
 from micmesh.sound import RATE_HZ, Floats, Samples
 
-FASTEST_SLEW = 1e-3  # beyond the clocks' own drift
+FASTEST_SLEW = 3e-3  # beyond the clocks' own drift
 
 _STIFFNESS = 300.0  # of the curve: a clock's rate is expected to change by about 4 ppm in a second
 _LONGEST_BRIDGE_S = 4.0
 _CHUNK_S = 16.0
-_NUDGE = 0.01  # samples, for a derivative
-_PLAIN_SHARE = 0.2  # of the difference between a frame and the recording
-_STEEPEST = 3e-3
+_SUDDEN_BEND = 100e-6  # a change of slope within six frames
+_LONGEST_LEAP = 64  # samples
+_PLAIN_SHARE = 0.2  # of the difference between a frame and what it should be
 
 
 @dataclass(frozen=True)
@@ -74,7 +72,7 @@ def place(stream: Stream, truth: Truth, talker: int | None, rough_offsets: Indic
         if anchors.any():
             timing = _timing(stream, *_curve(stream, anchors, offsets, variances, fastest), anchors)
     for chunk in chunks(stream.edges, _CHUNK_S):
-        _follow_recording(stream, truth, timing, chunk)
+        _fit_singly(stream, truth, talker, timing, chunk)
     return timing
 
 
@@ -108,31 +106,31 @@ def _audible_frames(stream: Stream, chunk: slice) -> tuple[Indices, Samples]:
     return chunk.start + np.flatnonzero(audible), audio[audible]
 
 
-def _follow_recording(stream: Stream, truth: Truth, timing: Timing, chunk: slice) -> None:
-    """Gives a frame of one node its own offset and slope, where the curve has plainly rounded off a change of rate.
+def _fit_singly(stream: Stream, truth: Truth, talker: int | None, timing: Timing, chunk: slice) -> None:
+    """Gives some frames their own offset and slope, where those fit plainly better than the curve's.
 
-    That can hide nothing: the fit is to the node's recording, noise and all, and not to the clean image.
+    The curve rounds off a sudden change of rate, and knows nothing of a node that gave one frame too rough to be an
+    anchor. Frames of one node are always tried, which hides nothing: their fit is to the recording, noise and all.
     """
     rows, audio = _audible_frames(stream, chunk)
-    wanted = stream.single[rows] & timing.anchors[rows]
-    rows, audio = rows[wanted], audio[wanted]
+    bends = np.take(timing.slopes, rows + 3, mode="clip") - np.take(timing.slopes, rows - 3, mode="clip")
+    tried = stream.single[rows] | (timing.anchors[rows] & (np.abs(bends) > _SUDDEN_BEND))
+    rows, audio = rows[tried], audio[tried]
     if not len(rows):
         return
-    lengths, references = stream.frames["samples"][rows, None], stream.frames["reference"][rows]
-    from_middle = (np.arange(audio.shape[1]) - (lengths - 1) / 2).astype(np.float32)
-    recorded, nudged = (
-        windows_between_samples(truth.mic, references, timing.starts[rows] + by, timing.slopes[rows], audio.shape[1])
-        for by in (0, _NUDGE)
-    )
-    pair = np.stack([audio - recorded, (nudged - recorded) / _NUDGE]) * (from_middle < lengths / 2)
-    error, derivative = in_band(pair.reshape(2, -1)).reshape(pair.shape)
-    effects = np.stack([derivative, derivative * from_middle], axis=1).astype(float)
-    products = effects @ error[..., None]
-    steps = np.linalg.pinv(effects @ effects.transpose(0, 2, 1)) @ products
-    plain = (steps * products).sum(axis=(1, 2)) > _PLAIN_SHARE * np.square(error).sum(axis=1)
-    lags, slopes = steps[plain, :, 0].T
-    timing.offsets[rows[plain]] += lags
-    timing.slopes[rows[plain]] = np.clip(timing.slopes[rows[plain]] + slopes, -_STEEPEST, _STEEPEST)
+    starts, slopes = timing.starts[rows], timing.slopes[rows]
+    match = Match(stream, truth, talker, rows, audio)
+    error_on_curve, error, lags, tilts = match.fit(starts, slopes)
+    if (loose := np.flatnonzero(~timing.anchors[rows])).size:
+        match = Match(stream, truth, talker, rows[loose], audio[loose])
+        leaps = np.clip(match.best_lags(starts[loose]), -_LONGEST_LEAP, _LONGEST_LEAP)
+        _, error_there, lags_there, tilts_there = match.fit(starts[loose] + leaps, slopes[loose])
+        better = error_there < error[loose] / 2
+        for here, there in ((error, error_there), (lags, leaps + lags_there), (tilts, tilts_there)):
+            here[loose[better]] = there[better]
+    plain = error < (1 - _PLAIN_SHARE) * error_on_curve
+    timing.offsets[rows[plain]] += lags[plain]
+    timing.slopes[rows[plain]] = np.clip((slopes + tilts)[plain], -2 * FASTEST_SLEW, 2 * FASTEST_SLEW)
     timing[chunk] = _timing(stream.part(chunk), timing.offsets[chunk], timing.slopes[chunk], timing.anchors[chunk])
 
 

@@ -25,6 +25,7 @@ class Truth:
         self.duration_s = run.scenario.duration_s
         self.scene: Scene | None = None
         self.turns: list[Floats] = []  # for each talker, rows of (start, stop) in samples
+        self._quiet_powers: dict[int, float] = {}
         folder = run.folder / run.scenes.get(room.name, "scene") if room.recording is None else Path(room.recording)
         if not folder.is_dir():
             raise InputError(f"the sound of room {room.name} is no longer at {folder}; run the scenario again")
@@ -66,6 +67,15 @@ class Truth:
         for span in self.turn_spans(talker):
             energies += [np.square(in_band(self.image(talker)(node, *span))).sum() for node in nodes]
         return energies / max(1, int(np.diff(self.turns[talker]).sum()))
+
+    def quiet_power(self, node: int) -> float:
+        """In band, in the quietest tenth of a node's recording."""
+        if node not in self._quiet_powers:
+            starts = np.linspace(0, max(0, self.duration_s * RATE_HZ - 3 * SETTLE), 100).astype(int).tolist()
+            glimpses = in_band(np.concatenate([self.mic(node, start, start + 3 * SETTLE) for start in starts]))
+            powers = np.square(glimpses).reshape(-1, 3, SETTLE)[:, 1].mean(axis=1)
+            self._quiet_powers[node] = float(np.quantile(powers, 0.1))
+        return self._quiet_powers[node]
 
     def travel_s(self, node: int, other: int) -> float:
         if self.scene is None:
