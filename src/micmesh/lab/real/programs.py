@@ -4,7 +4,7 @@ import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from random import Random
+from random import SystemRandom
 from typing import NoReturn
 
 import uvloop
@@ -59,7 +59,7 @@ class RoomPrograms:
         sound = open_sound(self.room, job.scenes.get(self.room.name))
         microphone = SoundCard(LabMicrophone(sound, me, clock, job.scenario.duration_s))
         devices = self._devices(me, clock, disk, RECEIVE_BUFFER_BYTES, microphone)
-        Driver(Node(me, self.key, Random(), job.settings, devices.disk.load()), devices).run()
+        Driver(Node(me, self.key, SystemRandom(), job.settings, devices.disk.load()), devices).run()
 
     def run_gateway(self, disk: Path) -> None:
         log_as_json()
