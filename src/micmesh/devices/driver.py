@@ -38,6 +38,8 @@ class Driver:
         devices = self._devices
         for effect in effects:
             match effect:
+                case Send(topic, _, restamp) if restamp:
+                    devices.radio.send(Send(topic, restamp(devices.clock.now_s())))
                 case Send():
                     devices.radio.send(effect)
                 case Tune():

@@ -8,7 +8,7 @@ the room time of sending, and one that is not of the present fails. Only the mes
 """
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from random import Random
 
@@ -60,6 +60,14 @@ class Link:
         self._first_tick = min(self._first_tick, self._tick)
 
     def send(self, topic: int, message: Message) -> None:
+        self._offer(Send(topic, self._seal(message)), message)
+
+    def send_stamped(self, topic: int, compose: Callable[[float], Message], now_s: float) -> None:
+        """For a message that tells the time: it is composed again as it leaves, if the step itself took time."""
+        message = compose(now_s)
+        self._offer(Send(topic, self._seal(message), lambda leaving_s: self._seal(compose(leaving_s))), message)
+
+    def _seal(self, message: Message) -> bytes:
         self._sent += 1
         laps, count = divmod(self._sent, 2**32)
         if count == 0:
@@ -67,12 +75,14 @@ class Link:
         dated = not isinstance(message, _UNDATED_MESSAGES)
         header = _HEADER.pack(self.me, self._boot, count, self._tick % _UNDATED if dated else _UNDATED)
         date = _DATE.pack(self._founding, self._tick) if dated else None
-        datagram = header + self._cipher.encrypt(header, _encode(message), date)
-        if len(datagram) > MAX_DATAGRAM_BYTES:
-            self.emit(Note("oversize", {"message": type(message).__name__, "bytes": len(datagram)}))
-            return
-        self.sent_bytes += len(datagram) + HEADER_BYTES
-        self.emit(Send(topic, datagram))
+        return header + self._cipher.encrypt(header, _encode(message), date)
+
+    def _offer(self, send: Send, message: Message) -> None:
+        if len(send.datagram) > MAX_DATAGRAM_BYTES:
+            self.emit(Note("oversize", {"message": type(message).__name__, "bytes": len(send.datagram)}))
+        else:
+            self.sent_bytes += len(send.datagram) + HEADER_BYTES
+            self.emit(send)
 
     def open(self, arrival: Arrival) -> Heard | None:
         """The message in a datagram, or None if it is forged, malformed, stale, a replay or this station's own."""

@@ -5,7 +5,7 @@ that come back, and steps it again at `wake_at_s`, or sooner if an urgent datagr
 Every time here is in seconds on the station's own clock.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol, TypeAlias
 
@@ -41,6 +41,7 @@ class Synced:
 class Send:
     topic: int
     datagram: bytes
+    restamp: Callable[[float], bytes] | None = None  # the datagram to send instead, given the time as it leaves
 
 
 @dataclass(frozen=True, slots=True)

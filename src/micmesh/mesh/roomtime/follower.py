@@ -89,8 +89,11 @@ class Follower:
         if now_s >= self._echo_due_s:
             if self._quickest is not None:
                 at_s, lead_s = self._quickest
-                room_s = now_s + lead_s + self.edge.drift(now_s) * (now_s - at_s)
-                self._link.send(inbox_topic(self.claim.station), Echo(room_s, self.edge.drift_doubt > _SURE_DRIFT))
+                lead_s += self.edge.drift(now_s) * (now_s - at_s)
+                unsure = self.edge.drift_doubt > _SURE_DRIFT
+                self._link.send_stamped(
+                    inbox_topic(self.claim.station), lambda at_s: Echo(at_s + lead_s, unsure), now_s
+                )
             self._quickest = None
             self._echo_due_s = now_s + (0.4 if now_s - self._born_s < _YOUNG_FOR_S else 2.0) * self._random.uniform(
                 0.5, 1.5

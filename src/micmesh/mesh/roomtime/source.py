@@ -52,12 +52,11 @@ class Source:
     def step(self, now_s: float, clock: RoomClock) -> float:
         if now_s < self._due_s:
             return self._due_s
-        room_s = clock.room_s(now_s)
-        self._link.send(Topic.TIME, self.claim.beacon(room_s, self.delay_s))
+        self._link.send_stamped(Topic.TIME, lambda at_s: self.claim.beacon(clock.room_s(at_s), self.delay_s), now_s)
         if now_s >= self._delay_due_s:
             self._delay_due_s = now_s + 2 * SLOT_S
             self._review_delay(now_s)
-        self._due_s = now_s + self._wait_s(now_s, room_s % SLOT_S)
+        self._due_s = now_s + self._wait_s(now_s, clock.room_s(now_s) % SLOT_S)
         return self._due_s
 
     def _wait_s(self, now_s: float, into_slot_s: float) -> float:
