@@ -81,8 +81,8 @@ def score_talker(talker: int, sounds: list[Sound], best_mic: Microphone, truth: 
         others |= truth.in_turn(other, middles)
     mic = best_mic.cells
     carriers, cells, doubles = _merge(sounds, in_turn)
-    missing = np.clip(1 - cells["samples"] / CELL, 0, 1)
-    cells["image"] += missing * mic["image"]
+    missing = cells["samples"] < CELL / 2  # a drifting clock leaves a cell a sample short with nothing missing
+    cells["image"][missing] += (1 - cells["samples"][missing] / CELL) * mic["image"][missing]
 
     after_fault = np.zeros(len(middles), bool)
     for fault in faults:
