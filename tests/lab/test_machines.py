@@ -28,9 +28,9 @@ def test_a_split_room_goes_on_when_a_machine_dies_and_rejoins(tmp_path: Path) ->
     shared = [scenario, "--machines", addresses, "--split", "aspen:0,1", "--archive-on", "0,0,1"]
     parts = [tmp_path / "part-0", tmp_path / "part-1"]
     with launched(*shared, "--machine", "0", "--out", parts[0]) as first:
-        with launched(*shared, "--machine", "1", "--out", parts[1]) as second:
+        with launched(*shared, "--machine", "1", "--out", parts[1], clock_ahead_s=0.3) as second:
             wait_for_line(second, "pause 1")
-        with launched(*shared, "--machine", "1", "--out", parts[1]) as second_again:
+        with launched(*shared, "--machine", "1", "--out", parts[1], clock_ahead_s=0.3) as second_again:
             assert (first.wait(), second_again.wait()) == (0, 0)
 
     run = tmp_path / "run"
@@ -40,5 +40,7 @@ def test_a_split_room_goes_on_when_a_machine_dies_and_rejoins(tmp_path: Path) ->
     _, rejoined_at = record["machines"]["1"]["joined_at"]
     assert {entry["node"] for entry in log(parts[1], "plans") if entry["at"] > rejoined_at} == {1, 3, 5}
     assert {entry["node"] for entry in log(run, "plans")} == set(range(6))
-    assert all(abs(entry["host_ahead_s"]) <= entry["within_s"] + 0.001 for entry in log(run, "offsets"))
+    offsets = log(run, "offsets")
+    assert offsets
+    assert all(abs(entry["host_ahead_s"] - 0.3) <= entry["within_s"] + 0.001 for entry in offsets)
     assert any(event["type"] == "saved" for event in log(run, "events"))

@@ -19,9 +19,9 @@ from micmesh.scenario import Scenario
 
 # By the cores that each needs, with room to spare for a browser.
 _ROOMS: dict[int, dict[str, object]] = {
-    6: {"nodes": 60, "talkers": 8, "at_once": 2.5, "size_m": [15, 11, 3.4]},
-    3: {"nodes": 36, "talkers": 5, "at_once": 2.2, "size_m": [12, 9, 3.2]},
-    1: {"nodes": 18, "talkers": 3, "at_once": 1.8, "size_m": [9, 7, 3]},
+    8: {"nodes": 60, "talkers": 8, "at_once": 2.5, "size_m": [15, 11, 3.4]},
+    4: {"nodes": 24, "talkers": 4, "at_once": 2, "size_m": [10, 8, 3]},
+    1: {"nodes": 10, "talkers": 2, "at_once": 1.5, "size_m": [7, 6, 3]},
 }
 
 

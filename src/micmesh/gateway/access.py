@@ -42,7 +42,7 @@ class Access:
     def __post_init__(self) -> None:
         if not 0 <= self.port < 2**16:
             raise InputError(f"there is no port {self.port}; choose one up to 65535")
-        if not self.token and not _is_loopback(self.host):
+        if not self.token and not is_loopback(self.host):
             raise InputError(f"listening on {self.host!r} needs a token; set MICMESH_TOKEN, or listen on 127.0.0.1")
         if self.tls_key and not self.tls_cert:
             raise InputError("a TLS key is no use without its certificate; give both")
@@ -74,12 +74,12 @@ class Access:
 
 def _names_loopback(address: str) -> bool:
     try:
-        return _is_loopback(URL(address if "://" in address else f"//{address}").host or "")
+        return is_loopback(URL(address if "://" in address else f"//{address}").host or "")
     except ValueError:
         return False
 
 
-def _is_loopback(host: str) -> bool:
+def is_loopback(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:

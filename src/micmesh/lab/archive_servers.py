@@ -6,8 +6,10 @@ import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import quote
 
 from micmesh.errors import InputError
+from micmesh.gateway.access import is_loopback
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,17 +26,19 @@ class ServerAddress:
 def server_command(index: int, addresses: Sequence[ServerAddress], folder: Path, token: str | None = None) -> list[str]:
     """Writes one server's settings and returns its command line. `folder` is its whole disk: empty it to wipe it."""
     me = addresses[index]
-    if token is None and not (me.host == "localhost" or me.host.startswith("127.")):
+    if token is None and not is_loopback(me.host):
         raise InputError(f"an archive server on {me.host} needs a token; only loopback may do without")
-    login = f"route:{token}@" if token else ""
+    login = f"route:{quote(token, safe='')}@" if token else ""
+    interface = me.host if is_loopback(me.host) else "0.0.0.0"  # a machine's own name may resolve to its loopback
     cluster: dict[str, object] = {
         "name": "micmesh",
-        "listen": f"{me.host}:{me.route_port}",
+        "listen": f"{interface}:{me.route_port}",
+        "advertise": f"{me.host}:{me.route_port}",
         "routes": [f"nats-route://{login}{peer.host}:{peer.route_port}" for peer in addresses if peer != me],
     }
     settings: dict[str, object] = {
         "server_name": f"archive-{index}",
-        "listen": f"{me.host}:{me.client_port}",
+        "listen": f"{interface}:{me.client_port}",
         "jetstream": {"store_dir": str(folder.resolve()), "sync_interval": "always"},
         "cluster": cluster,
     }

@@ -3,7 +3,6 @@
 import asyncio
 import hashlib
 import sys
-import tempfile
 import time
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
@@ -39,18 +38,19 @@ _GONE_AFTER_S = 3.0
 def run_real(job: Job, placement: Placement, disks: Path | None = None) -> Manifest:
     """`disks` is where the stations and the archive keep their folders; by default, in the run's."""
     run_folder.create(job.folder)
-    with tempfile.TemporaryDirectory(prefix="micmesh-") as scratch, closing(Nursery(programs.__name__)) as nursery:
-        lab = LabTime.create(Path(scratch) / "time")
+    with closing(Nursery(programs.__name__)) as nursery:
+        lab = LabTime.create(job.folder / "lab-time")
         crew = Crew(nursery, job.folder, placement.me)
         return asyncio.run(_Launcher(job, placement, disks or job.folder / "disks", lab, crew).run())
 
 
 def earlier_part(folder: Path, placement: Placement) -> Manifest | None:
-    """What this machine left of a run that it did not finish, and may therefore rejoin."""
+    """What this machine left of a run that is still going, and that it may therefore rejoin."""
     if placement.me == 0 or not (folder / "run.json").exists():
         return None
     manifest = Manifest.load(folder)
-    return manifest if str(placement.me) in manifest.machines and not manifest.completed else None
+    still_sounding = time.time() < manifest.started_at + manifest.scenario["duration_s"]
+    return manifest if str(placement.me) in manifest.machines and still_sounding else None
 
 
 class _Launcher:

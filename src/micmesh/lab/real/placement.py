@@ -10,6 +10,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from micmesh.errors import InputError
+from micmesh.gateway.access import is_loopback
 from micmesh.lab.archive_servers import ServerAddress
 from micmesh.lab.faults import ARCHIVE_SERVERS
 from micmesh.scenario import Room, Scenario
@@ -26,12 +27,8 @@ class Machine:
     first_port: int
 
     @property
-    def is_loopback(self) -> bool:
-        return self.host == "localhost" or self.host.startswith("127.")
-
-    @property
     def listen_host(self) -> str:
-        return self.host if self.is_loopback else "0.0.0.0"
+        return self.host if is_loopback(self.host) else "0.0.0.0"
 
     def url(self, port: int) -> str:
         return f"http://{self.host}:{port}"
@@ -131,8 +128,13 @@ def on_several_machines(
             raise InputError(f"there is no machine {number}; the {count} in --machines are numbered from 0")
     if archive_on and len(archive_on) != ARCHIVE_SERVERS:
         raise InputError(f"--archive-on takes {ARCHIVE_SERVERS} machines, one for each server")
-    if not token and not all(machine.is_loopback for machine in machines):
+    if not token and not all(is_loopback(machine.host) for machine in machines):
         raise InputError("machines off loopback need a token; set MICMESH_TOKEN to the same secret on each")
+    for machine in machines:
+        try:
+            socket.gethostbyname(machine.host)
+        except (OSError, UnicodeError):
+            raise InputError(f"--machines: {machine.host!r} has no IPv4 address") from None
     names = [room.name for room in scenario.rooms]
     if unknown := splits.keys() - names:
         raise InputError(f"--split: no room is called {min(unknown)}")

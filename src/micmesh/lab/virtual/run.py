@@ -22,6 +22,7 @@ from micmesh.lab.job import Job
 from micmesh.lab.logbook import Logbook
 from micmesh.lab.microphone import LabMicrophone
 from micmesh.lab.orphans import die_with_parent
+from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.run_folder import Crash, Manifest
 from micmesh.lab.virtual.room import VirtualRoom
 from micmesh.lab.virtual.world import STARTED_AT, World
@@ -36,7 +37,7 @@ def run_virtual(job: Job) -> Manifest:
     if len(rooms) == 1:
         return _run_room(job, rooms[0], 0)
     parts = [replace(job, folder=job.folder / "parts" / room.name) for room in rooms]
-    workers = min(len(rooms), len(os.sched_getaffinity(0)))
+    workers = min(len(rooms), job_limit())
     with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), die_with_parent, (os.getpid(),)) as pool:
         list(pool.map(_run_room, parts, rooms, [index % workers for index in range(len(rooms))]))
     manifest = run_folder.merge([part.folder for part in parts], job.folder)
