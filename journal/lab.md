@@ -58,7 +58,7 @@ CPU is counted only from the first sample to the last. Counting the idle seconds
 
 **Wrong guess:** that two cores would carry the demo with 18 nodes and 3 talkers. That took 1.74 cores and half the
 frames were degraded. A node that only sends cost 4.9% of a core at 17 steps a second, of which under a tenth was in the
-kernel. The demo's smallest room is now 10 nodes and 2 talkers.
+kernel. The demo's smallest room is now 10 nodes and 2 talkers: 1.15 cores, and 2% degraded.
 
 ## Several machines
 Each machine derives its share from the command line. Only two things cannot be derived: the starting time, and whom a

@@ -8,6 +8,7 @@ import msgspec
 
 from micmesh.lab.equipment import Dial
 from micmesh.mesh import records
+from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.station import Note
 
 # A note's fields may be numpy numbers or arrays.
@@ -29,7 +30,7 @@ class Logbook:
             assert isinstance(reading, float)
             read_s = clock.true_s(reading)
             self._write("clocks", read_s, [{"node": node, "true_s": read_s, **note.fields}])
-        elif note.kind == "plan":
+        elif note.kind == "plan" and node != GATEWAY_ID:
             self._write("plans", true_s, [{"node": node, **note.fields}])
         else:
             self._write("notes", true_s, [{"node": node, "kind": note.kind, **note.fields}])
