@@ -7,6 +7,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from micmesh.archive.log import NoAnswer, Offer, Tip
+from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.checkpoint import Checkpoint
 from micmesh.gateway.choices import WITNESSES, Entry, Position
 from micmesh.gateway.track import WINDOW, Senses
@@ -153,7 +154,9 @@ def _following_on(position: Position | None, choices: list[Choice]) -> tuple[Pos
         # Only what was published can be that far ahead: the archive has lost more than the nodes still hold.
         after_a_hole = choice.seq >= expected_seq + WINDOW and not run
         if begins or after_a_hole:
-            reached = position = Position(choice.seq, choice.slot, choice.epoch, choice.reference)
+            reached = position = Position(
+                choice.seq, choice.slot, choice.epoch, choice.reference, reached_at=choice.captured_at - SLOT_S
+            )
         if reached and (choice.seq, choice.slot) == (reached.seq, reached.slot) and choice.epoch >= reached.epoch:
             run.append(choice)
             reached = reached.after(choice)

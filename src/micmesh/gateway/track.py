@@ -98,7 +98,7 @@ class Track:
                 break
             captured_at = self._senses.time.local_s(self._next.slot * SLOT_S)
             # A slot is finished only with the next, and room time breaks only if every node has started afresh.
-            broken = self._next.seq > 0 and abs(captured_at - self._next.reached_at - SLOT_S) > _BREAK_S
+            broken = abs(captured_at - self._next.reached_at - SLOT_S) > _BREAK_S
             if broken or captured_at + 2.25 * SLOT_S > sound_ends_s:
                 self.stop_slot = self._next.slot
             else:
@@ -116,7 +116,7 @@ class Track:
         if not last_chance:
             return min(self._ask_again(captured_at, now_s), fall_back_at_s)
         if self._next.seq == 0 and age_s < _LIVE_AGE_S and slot < self._grace_until_slot:
-            self._next = self.published = replace(self._next, slot=slot + 1)
+            self._next = self.published = replace(self._next, slot=slot + 1, reached_at=captured_at)
             return now_s
         return self._fall_back(captured_at, now_s)
 
