@@ -1,0 +1,134 @@
+"""Three real JetStream servers, killed, frozen and wiped."""
+
+import asyncio
+import json
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import nats
+import pytest
+
+from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
+from micmesh.archive.log import Batch, Offer, Tip
+from micmesh.errors import InputError
+from micmesh.events import End
+from micmesh.lab.archive_servers import ServerAddress, server_command
+
+TOKEN = "let-me-in"
+
+
+class Servers:
+    def __init__(self, folder: Path) -> None:
+        with ExitStack() as stack:
+            ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(6)]
+        self._addresses = [ServerAddress("127.0.0.1", ports[index], ports[index + 3]) for index in range(3)]
+        self._folder = folder
+        self.urls = [address.url for address in self._addresses]
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def start(self, index: int) -> None:
+        command = server_command(index, self._addresses, self._folder / str(index), TOKEN)
+        self.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    def kill(self, index: int, *, wipe: bool = False) -> None:
+        process = self.processes.pop(index)
+        process.kill()
+        process.wait()
+        if wipe:
+            shutil.rmtree(self._folder / str(index))
+
+    async def leader(self) -> int:
+        client = await nats.connect(self.urls[min(self.processes)], token=TOKEN)
+        info = json.loads((await client.request("$JS.API.STREAM.INFO.micmesh-fir", timeout=30)).data)
+        await client.close()
+        return int(info["cluster"]["leader"].removeprefix("archive-"))
+
+
+@pytest.fixture
+def servers(tmp_path: Path) -> Iterator[Servers]:
+    servers = Servers(tmp_path)
+    for index in range(3):
+        servers.start(index)
+    yield servers
+    for index in list(servers.processes):
+        servers.kill(index)
+
+
+def batch(number: int, writer: str = "first") -> Batch:
+    return Batch(number, (End("fir", writer, number),), {}, b"")
+
+
+async def settle(archive: RoomArchive, offer: Offer) -> Tip:
+    """Offers until there is an answer, as a gateway does."""
+    while not isinstance(answer := await archive.exchange(offer), Tip):
+        await asyncio.sleep(0.2)
+    return answer
+
+
+async def append(archive: RoomArchive, numbers: range) -> None:
+    for number in numbers:
+        offer = Offer(batch(number), after=number)
+        while (tip := await settle(archive, offer)).position == number:
+            await asyncio.sleep(0.2)
+        assert (tip.position, tip.batch) == (number + 1, offer.batch)
+
+
+async def stored(servers: Servers) -> list[Batch]:
+    reader = RoomArchive(servers.urls, "fir", TOKEN)
+    while True:
+        try:
+            batches = [batch async for batch in reader.batches()]
+        except ArchiveUnreachableError:
+            await asyncio.sleep(0.2)
+        else:
+            await reader.close()
+            return batches
+
+
+def test_wiping_one_server_and_then_killing_the_leader_loses_nothing(servers: Servers) -> None:
+    async def story() -> None:
+        archive = RoomArchive(servers.urls, "fir", TOKEN)
+        await append(archive, range(20))
+        leader = await servers.leader()
+        follower = (leader + 1) % 3
+        servers.kill(follower, wipe=True)
+        await append(archive, range(20, 40))
+        servers.start(follower)
+        servers.kill(leader)  # at once, so that only one full copy is left
+        # JetStream will not elect with the vote of an empty server, so it may wait for the leader to come back.
+        appending = asyncio.create_task(append(archive, range(40, 50)))
+        await asyncio.wait([appending], timeout=10)  # longer than any election
+        servers.start(leader)
+        await appending
+        await archive.close()
+        assert await stored(servers) == [batch(number) for number in range(50)]
+
+    asyncio.run(story())
+
+
+def test_of_two_writers_only_one_is_taken_even_across_a_frozen_leader(servers: Servers) -> None:
+    async def story() -> None:
+        archives = {name: RoomArchive(servers.urls, "fir", TOKEN) for name in ("first", "second")}
+        await append(archives["first"], range(1))
+        leader = servers.processes[await servers.leader()]
+        for number in range(1, 12):
+            if number in (4, 8):
+                leader.send_signal(signal.SIGSTOP if number == 4 else signal.SIGCONT)
+            race = [settle(archive, Offer(batch(number, name), number)) for name, archive in archives.items()]
+            taken = [tip.batch for tip in await asyncio.gather(*race) if tip.position == number + 1]
+            assert taken and all(each == taken[0] for each in taken)
+        for archive in archives.values():
+            await archive.close()
+        assert [each.at for each in await stored(servers)] == list(range(12))
+
+    asyncio.run(story())
+
+
+def test_a_server_off_loopback_needs_a_token(tmp_path: Path) -> None:
+    with pytest.raises(InputError, match="needs a token"):
+        server_command(0, [ServerAddress("10.0.0.1", 4222, 6222)], tmp_path)

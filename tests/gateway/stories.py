@@ -1,0 +1,31 @@
+"""Hand-written schedules for the small rooms of the fault explorer."""
+
+from typing import Any
+
+from micmesh.events import Frame
+from micmesh.lab.explore.schedule import Blow, Moment, Schedule
+from micmesh.lab.explore.trial import Trial
+from micmesh.lab.virtual.world import STARTED_AT
+from micmesh.scenario import Fault
+
+
+def blow(at_s: float, do: Any, target: Any, for_s: float, moment: Moment = "now", **details: Any) -> Blow:
+    return Blow(at_s, Fault(at_s=at_s, do=do, target=target, for_s=for_s, **details), moment)
+
+
+def trial(*blows: Blow, nodes: int = 6, loss: float = 0.02) -> Trial:
+    return Trial(Schedule(1, blows, nodes, loss))
+
+
+def frames_of(played: Trial, start_s: float = -9, stop_s: float = 99) -> list[Frame]:
+    """Runs it to its end, which must break no promise. Returns the frames captured in a span of time."""
+    verdict = played.run()
+    assert not verdict.broken, "\n".join(verdict.story + verdict.broken)
+    assert not verdict.counts["softened"], "a blow was not struck as written"
+    frames = [frame for frame in played.promises.live.values() if start_s <= frame.captured_at - STARTED_AT < stop_s]
+    assert frames
+    return frames
+
+
+def delay_s(frame: Frame) -> float:
+    return frame.emitted_at - frame.captured_at

@@ -1,0 +1,43 @@
+"""Each story also passes all of the explorer's checks: live, synced and archived frames are the same."""
+
+import math
+
+from micmesh.events import Saved
+from micmesh.lab.explore.schedule import Blow
+from micmesh.lab.virtual.world import STARTED_AT
+from tests.gateway.stories import blow, delay_s, frames_of, trial
+
+
+def test_the_live_stream_does_not_wait_for_the_archive() -> None:
+    frames = frames_of(trial(blow(0.5, "pause", "archive", 1, count=3), loss=0), 0.5)
+    assert max(map(delay_s, frames)) < 0.25
+
+
+def test_a_copy_lost_while_the_archive_is_away_is_made_again() -> None:
+    played = trial(blow(0.5, "pause", "archive", 1, count=3), blow(2, "kill", "keepers", 9, count=2, disk="empty"))
+    frames_of(played)
+    dead = played.world.havoc.struck[0].victims
+    batches = [batch for batch in played.promises.archive if 3 < batch.at - STARTED_AT < 11]
+    holders = {node for batch in batches for event in batch.events if isinstance(event, Saved) for node in event.on}
+    assert len(dead) == 2 and holders and holders.isdisjoint(dead)
+
+
+def test_keepers_with_full_disks_are_replaced() -> None:
+    played = trial(Blow(3, "flipped bits"), nodes=8)
+
+    def fill_disks() -> None:
+        for disk in played.world.disks.values():
+            disk.capacity_bytes = 0 if disk.files else math.inf
+
+    played.world.at(1, fill_disks)
+    frames_of(played)
+
+
+def test_an_archive_that_loses_everything_is_refilled_by_the_gateway() -> None:
+    frames_of(trial(blow(1, "kill", "archive", 0.1, count=3, disk="empty")))
+
+
+def test_or_by_the_keepers_if_the_gateway_is_lost_with_it() -> None:
+    played = trial(blow(1, "kill", "gateway", 0.5, disk="empty"))
+    played.world.at(1.2, played.promises.archive.clear)
+    frames_of(played)

@@ -1,0 +1,44 @@
+"""What a client got live is what is saved, whatever becomes of the gateway that gave it."""
+
+from micmesh.lab.explore.schedule import Blow
+from tests.gateway.stories import blow, frames_of, trial
+
+
+def test_a_successor_adopts_what_was_published_while_the_archive_was_away() -> None:
+    played = trial(
+        blow(0.5, "pause", "archive", 0.1, count=3),
+        blow(2, "kill", "gateway", 0.5, "announcement", disk="empty"),
+        blow(2.1, "kill", "keepers", 20, disk="empty"),
+    )
+    assert not all(frame.degraded for frame in frames_of(played, 1, 1.7))
+    assert played.promises.counts["adopted"] > 30
+
+
+def test_a_gateway_that_is_not_heard_publishes_nothing_that_dies_with_it() -> None:
+    unheard = blow(1, "partition", "gateway", 1, one_way=True)
+    frames = frames_of(trial(unheard, blow(1.9, "kill", "gateway", 0.3, disk="empty")), 1, 1.6)
+    assert all(frame.degraded for frame in frames)
+
+
+def test_a_successor_waits_for_keepers_that_are_cut_off() -> None:
+    played = trial(blow(1, "kill", "gateway", 0.3, "announcement"), blow(4, "pause", "gateway", 0.01), nodes=8)
+
+    def cut_off_the_keepers() -> None:
+        for node in [node for node, disk in played.world.disks.items() if disk.files]:
+            fault = blow(1.2, "partition", node, 2).what
+            assert not isinstance(fault, str)
+            played.world.strike(fault)
+
+    played.world.at(1.2, cut_off_the_keepers)
+    frames_of(played)
+    assert played.promises.counts["adopted"]
+
+
+def test_a_second_gateway_deposes_the_first() -> None:
+    played = trial(Blow(1, "rival"))
+    assert len({frame.stream for frame in frames_of(played)}) == 2
+    assert played.promises.counts["takeovers"] == 2
+
+
+def test_a_gateway_that_wakes_after_being_replaced_cannot_contradict_its_successor() -> None:
+    frames_of(trial(Blow(1, "rival while frozen", "announcement", for_s=1.5)))

@@ -1,0 +1,38 @@
+"""Random schedules of faults break no promise; and with any one safeguard taken out, the explorer says so."""
+
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.gateway.choices import Entry
+from micmesh.gateway.track import Track
+from micmesh.lab.explore.schedule import draw
+from micmesh.lab.explore.trial import play
+from micmesh.mesh import coordinator
+from micmesh.mesh.keeper import Keeper
+
+SCHEDULES = 24
+
+# Each safeguard, how to take it out, and the promise that then breaks.
+SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = {
+    "fencing": (lambda: patch.object(Keeper, "_follows", _follow_any_gateway), "saved"),
+    "second copy": (lambda: patch.object(Entry, "is_kept", property(lambda entry: entry.holders)), "saved"),
+    "epoch rule": (lambda: patch.object(Track, "_follows_on", lambda *_: True), "labels"),
+    "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda after, *_: after + 1), "labels"),
+    "echo": (lambda: patch.object(Entry, "is_witnessed", True), "saved"),
+}
+
+
+def _follow_any_gateway(keeper: Keeper, term: int) -> bool:
+    if term != keeper._term:
+        keeper._enter(term)
+    return True
+
+
+@pytest.mark.parametrize("seed", range(SCHEDULES))
+def test_a_random_schedule_breaks_no_promise(seed: int) -> None:
+    verdict = play(draw(seed))
+    assert not verdict.broken, "\n".join(verdict.story + verdict.broken)
+    assert verdict.counts["frames"] > 30
