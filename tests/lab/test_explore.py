@@ -15,13 +15,21 @@ from micmesh.mesh.keeper import Keeper
 
 SCHEDULES = 24
 
-# Each safeguard, how to take it out, and the promise that then breaks.
-SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = {
-    "fencing": (lambda: patch.object(Keeper, "_follows", _follow_any_gateway), "saved"),
-    "second copy": (lambda: patch.object(Entry, "is_kept", property(lambda entry: entry.holders)), "saved"),
-    "epoch rule": (lambda: patch.object(Track, "_follows_on", lambda *_: True), "labels"),
-    "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda after, *_: after + 1), "labels"),
-    "echo": (lambda: patch.object(Entry, "is_witnessed", True), "saved"),
+# Each safeguard, how to take it out, what then goes wrong, and a seed to try first.
+SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str, int]] = {
+    "fencing": (lambda: patch.object(Keeper, "_follows", _follow_any_gateway), "two versions", 0),
+    "second copy": (
+        lambda: patch.object(Entry, "is_kept", property(lambda entry: entry.holders)),
+        "is on the disks of",
+        0,
+    ),
+    "epoch rule": (lambda: patch.object(Track, "_follows_on", lambda *_: True), "goes back in epoch", 7),
+    "author in the epoch": (
+        lambda: patch.object(coordinator, "next_serial", lambda after, *_: after + 1),
+        "two groups",
+        4,
+    ),
+    "echo": (lambda: patch.object(Entry, "is_witnessed", True), "two versions", 0),
 }
 
 
@@ -36,3 +44,11 @@ def test_a_random_schedule_breaks_no_promise(seed: int) -> None:
     verdict = play(draw(seed))
     assert not verdict.broken, "\n".join(verdict.story + verdict.broken)
     assert verdict.counts["frames"] > 30
+
+
+@pytest.mark.parametrize("safeguard", SABOTAGE)
+def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
+    take_out, symptom, likely_seed = SABOTAGE[safeguard]
+    with take_out():
+        broken = (line for seed in (likely_seed, *range(100)) for line in play(draw(seed)).broken)
+        assert any(symptom in line for line in broken)
