@@ -1,3 +1,5 @@
+"""How the gateway chooses frames, in small rooms that also pass all of the explorer's checks."""
+
 from tests.gateway.stories import blow, delay_s, frames_of, trial
 
 

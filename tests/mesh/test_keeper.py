@@ -1,3 +1,5 @@
+"""A keeper, and what it has on its disk."""
+
 from random import Random
 
 from msgspec.structs import replace
