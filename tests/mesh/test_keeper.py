@@ -7,16 +7,29 @@ from msgspec.structs import replace
 from micmesh.mesh import records
 from micmesh.mesh.keeper import Keeper
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Choice, Chosen, Frame, Held, Kept, Message, Muster, Recall, Recalled
+from micmesh.mesh.messages import (
+    Choice,
+    ChoicesWanted,
+    Chosen,
+    Frame,
+    Held,
+    Kept,
+    Message,
+    Muster,
+    Recall,
+    Recalled,
+    Retrieved,
+)
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.shelf import CAPACITY_BYTES, Shelf
 from micmesh.mesh.station import Append, Arrival, Note, Remove, Send, Synced
 
 KEY = bytes(32)
+STREAM = 2**52
 
 
 def choice(seq: int, term: int = 1, coded: bytes = b"audio") -> Choice:
-    return Choice(7, seq, 100 + seq, 3, 2, (2, 4), (), False, 50.0, 50.2, bytes(16), coded, term, ticket=seq + 1)
+    return Choice(STREAM, seq, 100 + seq, 3, 2, (2, 4), (), False, 50.0, 50.2, bytes(16), coded, term, ticket=seq + 1)
 
 
 class Bench:
@@ -59,9 +72,10 @@ class Bench:
     def recall(self, term: int, archived: int = 0) -> list[Choice]:
         choices: list[Choice] = []
         while True:
-            after = (7, choices[-1].seq) if choices else None
-            (page,) = [it for it in self.tell(Recall(term, {7: archived}, after)) if isinstance(it, Recalled)]
-            choices += page.choices
+            after = (STREAM, choices[-1].seq) if choices else None
+            (page,) = [it for it in self.tell(Recall(term, {STREAM: archived}, after)) if isinstance(it, Recalled)]
+            said = self.tell(ChoicesWanted(term, tuple(version[:2] for version in page.versions)))
+            choices += [message.choice for message in said if isinstance(message, Retrieved)]
             if not page.more:
                 return choices
 
@@ -100,7 +114,7 @@ def test_a_failed_write_is_never_acknowledged_and_silences_the_keeper() -> None:
 def test_a_choice_whose_audio_was_not_overheard_is_not_echoed() -> None:
     bench = Bench()
     marked = [(replace(choice(seq), coded=b""), records.mark(coded)) for seq, coded in enumerate([b"heard", b"lost"])]
-    said = bench.tell(muster(1), Frame(7, 100, 3, 2, (2, 4), (), b"heard"), Chosen(1, 2, tuple(marked)))
+    said = bench.tell(muster(1), Frame(STREAM, 100, 3, 2, (2, 4), (), b"heard"), Chosen(1, 2, tuple(marked)))
     assert Held(1, 2, 0b10) in said
     assert bench.recall(2) == [choice(0, coded=b"heard")]
 
@@ -118,8 +132,8 @@ def test_a_node_that_has_just_booted_listens_before_it_echoes() -> None:
 
 def test_after_a_reboot_the_standing_versions_come_back_in_pages_that_fit() -> None:
     bench = Bench()
-    choices = [choice(seq, coded=bytes(size)) for seq, size in enumerate([1200, 5, 1050, 560, 560, 1200, 0, 1130])]
-    revised = replace(choices[3], degraded=True, ticket=20)
+    choices = [choice(seq, coded=bytes(size)) for seq, size in enumerate([1200, 5, 1050, 560, 560, 1200, 0, 1130] * 12)]
+    revised = replace(choices[3], degraded=True, ticket=200)
     bench.announce(*choices[:4], revised, *choices[4:])
     bench.sync()
     rebooted = Bench(bench.files)

@@ -1,20 +1,24 @@
-"""How much of the channel the gateway may use for what is not urgent, and how long an answer takes."""
+"""How much of the channel the gateway may use for repairs, which can wait, and how long an answer takes."""
 
 import math
 
-_CEILING_KBPS = 3100  # for the nodes' live traffic and the gateway's repairs together; its live traffic is on top
-_LEAST_KBPS = 250
+_CEILING_KBPS = 3400  # of all traffic together
+_LEAST_KBPS = 400
 _MOST_KBPS = 1500
-_BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel
+_BURST_BYTES = 2000  # a burst queues ahead of live frames: this is 4 ms of the channel
 _CROWDED_ROUND_TRIP_S = 0.06
+_BYTES_PER_KBIT = 125
 
 
 class Air:
     def __init__(self) -> None:
         self.round_trip_s = 0.012
-        self.nodes_kbps = 0
         self._spread_s = 0.002
+        self._live_kbps = 0.0
         self._free_at_s = -math.inf
+        self._measured_at_s = -math.inf
+        self._sent_bytes = 0
+        self._spent_bytes = 0
 
     @property
     def patience_s(self) -> float:
@@ -27,15 +31,23 @@ class Air:
         return self._free_at_s - _BURST_BYTES / self._bytes_per_s
 
     def spend(self, size: int, now_s: float) -> None:
-        """A negative size gives back what was set aside for an answer that turned out small."""
+        """Counts a repair and its answers. A negative size gives back what was set aside and not needed."""
+        self._spent_bytes += size
         self._free_at_s = max(self._free_at_s, now_s) + size / self._bytes_per_s
+
+    def measure(self, nodes_kbps: int, sent_bytes: int, now_s: float) -> None:
+        """From what the nodes report and all that the gateway has sent, less repairs, which both of them include."""
+        if (span_s := now_s - self._measured_at_s) >= 0.2:
+            own_kbps = (sent_bytes - self._sent_bytes - self._spent_bytes) / _BYTES_PER_KBIT / span_s
+            self._live_kbps += 0.4 * (nodes_kbps + own_kbps - self._live_kbps)
+            self._measured_at_s, self._sent_bytes, self._spent_bytes = now_s, sent_bytes, 0
 
     def timed(self, round_trip_s: float) -> None:
         error_s = min(round_trip_s, 3 * self.patience_s, 0.4) - self.round_trip_s
-        self.round_trip_s += error_s / 16
-        self._spread_s += (abs(error_s) - self._spread_s) / 16
+        self.round_trip_s += error_s / 48
+        self._spread_s += (abs(error_s) - self._spread_s) / 48
 
     @property
     def _bytes_per_s(self) -> float:
-        spare_kbps = 0 if self.round_trip_s > _CROWDED_ROUND_TRIP_S else _CEILING_KBPS - self.nodes_kbps
-        return 125 * min(max(spare_kbps, _LEAST_KBPS), _MOST_KBPS)
+        spare_kbps = 0 if self.round_trip_s > _CROWDED_ROUND_TRIP_S else _CEILING_KBPS - self._live_kbps
+        return _BYTES_PER_KBIT * min(max(spare_kbps, _LEAST_KBPS), _MOST_KBPS)

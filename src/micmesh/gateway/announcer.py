@@ -16,15 +16,15 @@ from micmesh.mesh.link import Link
 from micmesh.mesh.messages import Choice, Chosen, Held, Kept, Topic
 
 EMIT_BY_S = 0.246  # after capture; the rest of 250 ms is for reaching the client
-_SILENCE_WAITS_S = 0.015  # for an audible frame to share a datagram with
+_COMPANY_S = 0.02  # a frame that is silent, or late anyway, waits this long for others to share a datagram with
 _SILENCE_AGE_S = 0.2
 _LIVE_AGE_S = 0.3
 _POLL_S = 0.007
 _SPACING_S = 0.002  # choices made this close together share a datagram, and its echoes
 _COPY_AGAIN_S = 0.45
-_TICKETS_LAST_S = 5.0
+_TICKETS_REMEMBERED = 1000
 _DATAGRAM_BYTES = 1330
-_SHARE_OF_ECHOES_BYTES = 120
+_SHARE_OF_ECHOES_BYTES = 50
 
 
 class Announcer:
@@ -34,7 +34,8 @@ class Announcer:
         self._air = air
         self._term = term
         self._last_ticket = 0
-        self._tickets: dict[int, tuple[Entry, float]] = {}  # each announcement has its own, with its time
+        self._tickets: dict[int, Entry] = {}  # each announcement has its own
+        self._transmitted_at_s: dict[int, float] = {}  # of each datagram, by its last ticket
         self._unechoed: dict[Entry, float] = {}  # with when to announce it next
         self._unsynced: dict[Entry, float] = {}
         self._seen: dict[tuple[type, int], tuple[int, int]] = {}
@@ -44,8 +45,12 @@ class Announcer:
 
     def announce(self, entry: Entry, now_s: float) -> None:
         choice = entry.choice
-        waits = not choice.coded and not choice.degraded
-        self._unechoed[entry] = min(now_s + _SILENCE_WAITS_S, choice.captured_at + _SILENCE_AGE_S) if waits else now_s
+        if not _is_urgent(entry, now_s):
+            self._unechoed[entry] = now_s + _COMPANY_S
+        elif choice.coded or choice.degraded:
+            self._unechoed[entry] = now_s
+        else:
+            self._unechoed[entry] = min(now_s + _COMPANY_S, choice.captured_at + _SILENCE_AGE_S)
 
     def withdraw(self, entry: Entry) -> None:
         self._unechoed.pop(entry, None)
@@ -56,12 +61,13 @@ class Announcer:
         return {node for entry in (*self._unechoed, *self._unsynced) for node in entry.witnesses | entry.recalled_from}
 
     def echoed(self, keeper: int, echo: Held, at_s: float) -> None:
-        for entry, sent_at_s in self._news(keeper, echo, echo.mask):
+        if (sent_at_s := self._transmitted_at_s.get(echo.newest)) is not None:
+            self._air.timed(at_s - sent_at_s)
+        for entry in self._news(keeper, echo, echo.mask):
             entry.witnesses.add(keeper)
             if entry in self._unechoed and entry.is_witnessed:
                 del self._unechoed[entry]
                 self._unsynced[entry] = at_s + _COPY_AGAIN_S
-                self._air.timed(at_s - sent_at_s)
         self._polls = 0
         for entry, due_s in self._unechoed.items():
             if 0 < entry.ticket <= echo.newest and keeper not in entry.witnesses:
@@ -71,7 +77,7 @@ class Announcer:
                 self._unechoed[entry] = min(due_s, at_s + wait_s)
 
     def kept(self, keeper: int, kept: Kept, at_s: float) -> None:
-        for entry, _ in self._news(keeper, kept, int.from_bytes(kept.mask, "little")):
+        for entry in self._news(keeper, kept, int.from_bytes(kept.mask, "little")):
             entry.holders.add(keeper)
             entry.witnesses.add(keeper)
             if entry.is_witnessed and self._unechoed.pop(entry, None) is not None:
@@ -91,8 +97,6 @@ class Announcer:
     def step(self, now_s: float) -> float:
         if self._next_due_s(now_s) <= now_s:
             self._send(list(self._due(now_s)), now_s)
-            while self._tickets and now_s - self._tickets[oldest := next(iter(self._tickets))][1] > _TICKETS_LAST_S:
-                del self._tickets[oldest]
         if now_s >= self._poll_at_s:
             self._poll(now_s)
         return min(self._next_due_s(now_s), self._poll_at_s)
@@ -102,6 +106,7 @@ class Announcer:
         if not any(entry.ticket for entry in self._unechoed):
             self._poll_at_s = math.inf
         elif self._earshot.had_lull(self._sent_at_s, now_s) or now_s - self._sent_at_s > 2 * self._air.patience_s:
+            self._last_ticket += 1  # so that its answers can be told from those that were lost
             self._transmit((), now_s)
             self._polls += 1
             self._poll_at_s = now_s + min(max(_POLL_S, self._air.patience_s / 3) * max(1, self._polls - 4), 0.1)
@@ -113,26 +118,26 @@ class Announcer:
         due_s = max(min(self._unsynced.values(), default=math.inf), free_at_s)
         for entry, at_s in self._unechoed.items():
             if at_s < due_s:
-                due_s = min(due_s, at_s if _is_urgent(entry, now_s) else max(at_s, free_at_s))
+                due_s = min(due_s, at_s if _is_urgent(entry, now_s) or _is_cheap(entry) else max(at_s, free_at_s))
         return max(due_s, self._sent_at_s + _SPACING_S)
 
     def _due(self, now_s: float) -> Iterator[tuple[Choice, int]]:
         again_at_s = now_s + _COPY_AGAIN_S + self._air.patience_s
-        for waiting in (self._unechoed, self._unsynced):
+        for waiting in (self._unsynced, self._unechoed):  # the oldest first: saving goes in order
             for entry, at_s in waiting.items():
                 urgent = _is_urgent(entry, now_s)
-                if (at_s <= now_s or not entry.ticket) and (urgent or now_s >= self._air.free_at_s):
+                if (at_s <= now_s or not entry.ticket) and (urgent or _is_cheap(entry) or now_s >= self._air.free_at_s):
                     waiting[entry] = again_at_s
-                    choice, mark = self._ticketed(entry, now_s)
+                    choice, mark = self._ticketed(entry)
                     if not urgent:
                         self._air.spend(records.size_on_air(choice) + _SHARE_OF_ECHOES_BYTES, now_s)
                     yield choice, mark
 
-    def _ticketed(self, entry: Entry, now_s: float) -> tuple[Choice, int]:
-        by_mark = entry.overheard and entry.choice.coded and not entry.ticket
+    def _ticketed(self, entry: Entry) -> tuple[Choice, int]:
+        by_mark = _is_cheap(entry) and entry.choice.coded
         entry.ticket = self._last_ticket = self._last_ticket + 1
         entry.missed_by.clear()
-        self._tickets[entry.ticket] = entry, now_s
+        self._tickets[entry.ticket] = entry
         choice = replace(entry.choice, term=self._term, ticket=entry.ticket)
         return (replace(choice, coded=b""), records.mark(choice.coded)) if by_mark else (choice, 0)
 
@@ -151,9 +156,12 @@ class Announcer:
     def _transmit(self, announced: Sequence[tuple[Choice, int]], now_s: float) -> None:
         last_ticket = announced[-1][0].ticket if announced else self._last_ticket
         self._link.send(Topic.CHOICES, Chosen(self._term, last_ticket, tuple(announced)))
-        self._sent_at_s = now_s
+        self._sent_at_s = self._transmitted_at_s[last_ticket] = now_s
+        for by_ticket in (self._tickets, self._transmitted_at_s):
+            while len(by_ticket) > _TICKETS_REMEMBERED:
+                del by_ticket[next(iter(by_ticket))]
 
-    def _news(self, keeper: int, answer: Held | Kept, mask: int) -> Iterator[tuple[Entry, float]]:
+    def _news(self, keeper: int, answer: Held | Kept, mask: int) -> Iterator[Entry]:
         """The announcements that an answer names, except those that this keeper's last answer named too."""
         last_newest, last_mask = self._seen.get((type(answer), keeper), (0, 0))
         self._seen[type(answer), keeper] = answer.newest, mask
@@ -162,8 +170,13 @@ class Announcer:
         while mask:
             back = mask.bit_length() - 1
             mask ^= 1 << back
-            if announcement := self._tickets.get(answer.newest - back):
-                yield announcement
+            if entry := self._tickets.get(answer.newest - back):
+                yield entry
+
+
+def _is_cheap(entry: Entry) -> bool:
+    """Whether it will be announced without its audio."""
+    return entry.overheard and not entry.ticket
 
 
 def _is_urgent(entry: Entry, now_s: float) -> bool:

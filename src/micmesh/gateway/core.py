@@ -10,17 +10,17 @@ from micmesh.events import Event
 from micmesh.gateway.air import Air
 from micmesh.gateway.earshot import Earshot
 from micmesh.gateway.saver import groups_event
-from micmesh.gateway.takeover import Takeover
+from micmesh.gateway.takeover import Takeover, adopt
 from micmesh.gateway.term import Term
 from micmesh.gateway.track import Senses
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Recalled, Topic, inbox_topic, signal_topic
+from micmesh.mesh.messages import Topic, inbox_topic, signal_topic
 from micmesh.mesh.plan import GATEWAY_ID, Plan
 from micmesh.mesh.station import Arrival, Effect, Input, Note
 from micmesh.mesh.timekeeper import Timekeeper
 
-_RETUNE_EVERY_S = 0.5
+_RETUNE_EVERY_S = 0.25
 _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
 
 
@@ -91,7 +91,7 @@ class Gateway:
         if self._senses.plans.newest is not self._plan or now_s >= self._retune_at_s:
             self._retune(now_s)
         wake_at_s = min(self._senses.time.step(now_s), self._retune_at_s)
-        if self._term is None and self._takeover.is_complete(now_s):
+        if self._term is None and self._takeover.is_complete:
             self._lead(now_s)
         if self._term is None:
             wake_at_s = min(wake_at_s, self._takeover.step(now_s))
@@ -116,8 +116,8 @@ class Gateway:
             observer(heard)
         if self._term is not None:
             self._term.receive(heard)
-        elif isinstance(heard.message, Recalled):
-            self._takeover.recalled(heard.sender, heard.message, heard.at_s)
+        else:
+            self._takeover.receive(heard)
 
     def _retune(self, now_s: float) -> None:
         """Hears every sender, and for a while those of the last plans, which may still be in force."""
@@ -127,7 +127,7 @@ class Gateway:
         lazy = [Topic.SKETCHES, *map(signal_topic, self._senders)]
         self.link.listen(self, lazy=lazy, urgent=[Topic.FRAMES, inbox_topic(GATEWAY_ID)])
         earshot = self._senses.earshot
-        self._senses.air.nodes_kbps = earshot.nodes_kbps()
+        self._senses.air.measure(earshot.nodes_kbps(now_s), self.link.sent_bytes, now_s)
         if self._term is None and len(earshot.slots) > _WAITING_SLOTS:
             earshot.keep_only(sorted(earshot.slots)[-_WAITING_SLOTS], max(earshot.slots))
 
@@ -138,8 +138,8 @@ class Gateway:
         if checkpoint.plan is not None:
             self._senses.plans.recall(checkpoint.plan)
             self._outbox.events.append(groups_event(self._room, checkpoint.plan))
-        adoptions = self._takeover.adoptions()
+        adoptions = adopt(checkpoint, self._takeover.recollection.choices())
         self._term = Term(self._room, self._senses, self._random, tip)
-        self._term.adopt(adoptions, now_s)
+        self._term.adopt(adoptions, self._takeover.recollection.keepers(), now_s)
         adopted = sum(len(entries) for _, entries in adoptions.values())
         self.link.emit(Note("takeover", {"term": checkpoint.term, "streams": len(adoptions), "adopted": adopted}))

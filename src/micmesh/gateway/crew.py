@@ -31,6 +31,7 @@ class Crew:
         return node in self._reported_at_s
 
     def reported(self, keeper: int, at_s: float) -> None:
+        """Also how a predecessor's keepers are kept on."""
         self._reported_at_s[keeper] = at_s
 
     def review(self, now_s: float) -> set[int]:
@@ -48,7 +49,7 @@ class Crew:
     def call(self, now_s: float, release_before: float) -> None:
         """Musters the keepers if it is time. Only a change, or a keeper that may have missed one, wakes the room."""
         overdue = now_s - min(self._reported_at_s.values(), default=now_s) > _OVERDUE_S
-        urgent = overdue or now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S
+        urgent = overdue or not self.muster.number or now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S
         if urgent or now_s - self._mustered_at_s >= MUSTER_EVERY_S:
             self._mustered_at_s = now_s
             keepers = tuple(self._reported_at_s)

@@ -11,6 +11,7 @@ from micmesh.mesh.messages import Frame, Signal, Sketches, Unrecorded
 from micmesh.mesh.plan import GATEWAY_ID
 
 _REACHABLE_S = 1.0
+_PRESUMED_ALIVE_S = 15.0
 _DEAF_S = 0.4
 _LULL_S = 0.005
 
@@ -66,9 +67,9 @@ class Earshot:
         """Without one, what has not come is still queued for the channel, and asking again only lengthens the queue."""
         return self._lull_ended_s > since_s or now_s - self._last_heard_at_s > _LULL_S
 
-    def nodes_kbps(self) -> int:
-        """Nodes out of reach count too: they share the channel."""
-        return sum(self._sent_kbps.values())
+    def nodes_kbps(self, now_s: float) -> int:
+        """Nodes that are out of reach count too for a while: if they are only cut off, they still share the channel."""
+        return sum(kbps for node, kbps in self._sent_kbps.items() if now_s - self.heard_at_s[node] < _PRESUMED_ALIVE_S)
 
     def keep_only(self, first_slot: int, last_slot: int) -> None:
         for slot in [slot for slot in self.slots if not first_slot <= slot <= last_slot]:

@@ -9,10 +9,10 @@ from micmesh.gateway.earshot import Earshot
 from micmesh.mesh.link import Link
 from micmesh.mesh.messages import SignalsWanted, inbox_topic
 
-_SLOTS_AN_ASK = 8
-_SIGNAL_BYTES = 450
+_SLOTS_AN_ASK = 6
+_SIGNAL_BYTES = 500
 _ASK_BYTES = 100
-_SENDER_ANSWERS_S = 0.06
+_SENDER_ANSWERS_S = 0.1
 _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
 _TRIES_A_NODE = 4

@@ -28,7 +28,9 @@ class Term:
     def idle(self) -> bool:
         return not self._streams.tracks and self.saver.idle
 
-    def adopt(self, adoptions: dict[int, tuple[Position, list[Entry]]], now_s: float) -> None:
+    def adopt(self, adoptions: dict[int, tuple[Position, list[Entry]]], keepers: list[int], now_s: float) -> None:
+        for keeper in keepers:
+            self._crew.reported(keeper, now_s)
         for stream, (position, entries) in adoptions.items():
             self._streams.open(stream, position, entries, now_s)
 

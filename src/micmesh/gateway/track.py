@@ -22,6 +22,7 @@ WINDOW = 32  # at most this many of a stream's choices are announced and not yet
 NODES_FORGET_S = 125.0
 # Each age is counted from the capture of a slot's first sample.
 _FALL_BACK_AGES_S = (0.2, 0.234)
+_FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
 _LATEST_ASK_AGE_S = 0.205
 _LIVE_AGE_S = 0.3
 _ASK_EVERY_S = 0.008
@@ -29,7 +30,6 @@ _USUAL_SHARE = 0.93  # a frame is overdue once this share of frames would have c
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S = 0.25
-_OVERHEARD_S = 5.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,7 +109,7 @@ class Track:
         """Returns `now_s` if it got on, or else when to try again."""
         slot, age_s = self._next.slot, now_s - captured_at
         earliest_s, latest_s = _FALL_BACK_AGES_S
-        fall_back_at_s = captured_at + min(max(EMIT_BY_S - self._senses.air.patience_s, earliest_s), latest_s)
+        fall_back_at_s = captured_at + min(max(_FALLBACK_DUE_S - self._senses.air.patience_s, earliest_s), latest_s)
         last_chance = now_s >= fall_back_at_s
         if age_s < latest_s + _ASK_EVERY_S / 2 and self._take_frame(captured_at, now_s, last_chance):
             return now_s
@@ -166,7 +166,7 @@ class Track:
         heard = self._senses.earshot.slots[slot]
         if node is not None:
             choice = self._choice(self._next.epoch, node, (node,), (), True, captured_at, now_s, heard.signals[node])
-            overheard = self._fetcher.was_fetched(slot, node) or (node == preferred[0] and age_s < _OVERHEARD_S)
+            overheard = self._fetcher.was_fetched(slot, node) or node == preferred[0]
             if self._push(choice, overheard, now_s):
                 self._fallbacks_in_a_row += 1
             else:

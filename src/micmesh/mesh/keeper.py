@@ -13,6 +13,7 @@ from micmesh.mesh import records
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import (
     Choice,
+    ChoicesWanted,
     Chosen,
     Frame,
     Held,
@@ -20,6 +21,7 @@ from micmesh.mesh.messages import (
     Muster,
     Recall,
     Recalled,
+    Retrieved,
     Signal,
     Topic,
     inbox_topic,
@@ -32,9 +34,9 @@ from micmesh.mesh.station import Synced
 MUSTER_EVERY_S = 0.5
 REPORT_EVERY_S = 0.2
 _QUARANTINE_S = 2.4 * MUSTER_EVERY_S  # after a boot: its disk may have forgotten a term, so it listens first
-_LAPSE_S = 6 * MUSTER_EVERY_S
-_OVERHEARD = 1500  # blocks of audio: about six seconds
-_PAGE_BYTES = 1200
+_LAPSE_S = 20.0  # long enough to be at work still when a gateway comes back
+_OVERHEARD = 3000  # blocks of audio: ten seconds or more
+_PAGE = 40
 _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 
 
@@ -83,6 +85,8 @@ class Keeper:
                 self._obey(message, heard.at_s)
             elif isinstance(message, Recall):
                 self._answer(message)
+            elif isinstance(message, ChoicesWanted) and message.term == self._term:
+                self._retrieve(message)
 
     def synced(self, result: Synced) -> None:
         for choice in self._shelf.synced(result):
@@ -117,6 +121,7 @@ class Keeper:
         self._term = term
         self._held, self._on_disk = _Tickets(32), _Tickets(128)
         self._recalled: list[Choice] | None = None
+        self._recalled_audio: dict[int, bytes] = {}  # so that what is adopted need not cross the air again
 
     def _obey(self, muster: Muster, at_s: float) -> None:
         if self._muster is not None and (muster.term, muster.number) < (self._muster.term, self._muster.number):
@@ -126,6 +131,7 @@ class Keeper:
         self._named_until_s = at_s + _LAPSE_S if named else -math.inf
         if not named:
             self._overheard.clear()
+            self._recalled_audio.clear()
         self._shelf.release(muster.release_before)
 
     def _overhear(self, coded: bytes) -> None:
@@ -139,7 +145,7 @@ class Keeper:
         self._held.reach(chosen.last_ticket)
         self._echo_owed = True
         for choice, mark in chosen.choices:
-            coded = self._overheard.get(mark) if mark else choice.coded
+            coded = self._overheard.get(mark, self._recalled_audio.get(mark)) if mark else choice.coded
             if coded is not None and self._shelf.put(replace(choice, coded=coded)):
                 self._held.add(choice.ticket)
 
@@ -151,13 +157,17 @@ class Keeper:
             return
         if self._recalled is None:
             self._recalled = self._shelf.beyond(recall.archived)
-        held = self._recalled
-        start = stop = bisect.bisect(held, recall.after, key=lambda c: (c.stream, c.seq)) if recall.after else 0
-        room = _PAGE_BYTES
-        while stop < len(held) and ((room := room - records.size_on_air(held[stop])) >= 0 or stop == start):
-            stop += 1
-        muster = self._muster if room >= 0 or stop - start > 1 else None  # the largest choice fills a datagram alone
-        self._link.send(_TO_GATEWAY, Recalled(self._term, muster, tuple(held[start:stop]), stop < len(held)))
+            self._recalled_audio = {records.mark(choice.coded): choice.coded for choice in self._recalled}
+        start = bisect.bisect(self._recalled, recall.after, key=_frame) if recall.after else 0
+        versions = tuple((*_frame(choice), *choice.rank) for choice in self._recalled[start : start + _PAGE])
+        self._link.send(_TO_GATEWAY, Recalled(self._term, self._muster, versions, start + _PAGE < len(self._recalled)))
+
+    def _retrieve(self, wanted: ChoicesWanted) -> None:
+        held = self._recalled or []
+        for frame in wanted.frames:
+            index = bisect.bisect_left(held, frame, key=_frame)
+            if index < len(held) and _frame(held[index]) == frame:
+                self._link.send(_TO_GATEWAY, Retrieved(held[index]))
 
     def _listen(self, named: bool) -> None:
         references = self._muster.references if named and self._muster else ()
@@ -168,3 +178,7 @@ class Keeper:
             lazy = [Topic.HEARTBEATS, *[Topic.FRAMES, _TO_GATEWAY] * named, *map(signal_topic, references)]
             urgent = [Topic.NEWS, *[Topic.CHOICES] * named, *[inbox_topic(self._link.me)] * bool(self._recalled)]
             self._link.listen(self, lazy=lazy, urgent=urgent)
+
+
+def _frame(choice: Choice) -> tuple[int, int]:
+    return choice.stream, choice.seq

@@ -249,12 +249,23 @@ class Recall(Wire, frozen=True, tag=34):
 
 
 class Recalled(Wire, frozen=True, tag=35):
-    """One page of choices in order of (stream, seq), from a node that will follow no term below `term`."""
+    """One page of what a node holds, in order. It will follow no term below `term`."""
 
     term: Serial
     muster: Muster | None
-    choices: tuple[Choice, ...]
+    versions: tuple[tuple[Serial, Slot, Serial, Serial], ...]  # stream, seq, term, ticket
     more: bool
+
+
+class ChoicesWanted(Wire, frozen=True, tag=36):
+    """Asks for some of what was `Recalled`, by (stream, seq). Each comes back as a `Retrieved`."""
+
+    term: Serial
+    frames: tuple[tuple[Serial, Slot], ...]
+
+
+class Retrieved(Wire, frozen=True, tag=37):
+    choice: Choice
 
 
 Message: TypeAlias = (
@@ -280,4 +291,6 @@ Message: TypeAlias = (
     | Kept
     | Recall
     | Recalled
+    | ChoicesWanted
+    | Retrieved
 )

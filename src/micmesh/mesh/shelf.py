@@ -106,14 +106,10 @@ class Shelf:
             if any(seq >= archived.get(stream, 0) for stream, seq in segment.last_seqs.items()):
                 for choice in records.parse(bytes(segment.data)):
                     if choice.seq >= archived.get(choice.stream, 0):
-                        note_version(standing, choice)
+                        known = standing.setdefault((choice.stream, choice.seq), choice)
+                        if choice.rank > known.rank:
+                            standing[choice.stream, choice.seq] = choice
         return [standing[key] for key in sorted(standing)]
-
-
-def note_version(standing: dict[tuple[int, int], Choice], choice: Choice) -> None:
-    known = standing.get((choice.stream, choice.seq))
-    if known is None or choice.rank > known.rank:
-        standing[choice.stream, choice.seq] = choice
 
 
 def _name(number: int) -> str:
