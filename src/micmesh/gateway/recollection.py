@@ -87,12 +87,11 @@ class Recollection:
 
     def choices(self) -> list[Entry]:
         holding = {node: it.ranks for node, it in self._holdings.items() if it.ranks}
-        return [
-            Entry(
-                choice, overheard=True, adopted=True, recalled_from=frozenset(n for n in holding if frame in holding[n])
-            )
-            for frame, choice in sorted(self._retrieved.items())
-        ]
+        entries = []
+        for frame, choice in sorted(self._retrieved.items()):
+            holders = frozenset(node for node, ranks in holding.items() if frame in ranks)
+            entries.append(Entry(choice, overheard=True, adopted=True, recalled_from=holders))
+        return entries
 
     def _has_heard_enough(self, now_s: float) -> bool:
         """Each published choice has `WITNESSES` among the last keepers, so fewer than that may stay unheard."""
