@@ -168,3 +168,22 @@ def test_resuming_at_a_deleted_frame_is_refused_rather_than_skipped() -> None:
         assert drop.value.code == GONE
 
     asyncio.run(story())
+
+
+def test_a_client_that_left_before_the_first_frame_is_not_taken_back_to_an_earlier_plan() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.regroup()
+        room.begin("1")
+        room.store()
+        async with connected(room, None) as before:
+            pass
+        room.advance(5)
+        room.begin("2")
+        room.advance(5)
+        async with connected(room, {"from": ""}) as after:
+            pass
+        assert [event.epoch for event in before + after if isinstance(event, Groups)] == [2, 2, 3]
+        assert seqs(after, "1") == list(range(10))
+
+    asyncio.run(story())

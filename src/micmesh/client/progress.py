@@ -13,7 +13,7 @@ class Progress:
         self._next_seq: dict[str, int] = {}
         self._unsaved: defaultdict[str, set[int]] = defaultdict(set)
         self._ended: list[str] = []
-        self._epoch: int | None = None
+        self._epoch = 0
 
     def note(self, event: Event) -> bool:
         """Whether the event is news. A frame always counts as news: the client hides no fault of the server's."""
@@ -36,12 +36,11 @@ class Progress:
         query = {}
         if self._next_seq or self._from_start:
             query["from"] = ",".join(f"{stream}:{seq}" for stream, seq in self._next_seq.items())
+            query["epoch"] = str(self._epoch)
         if self._next_seq:
             query["saved"] = ",".join(
                 f"{stream}:{min(self._unsaved[stream], default=seq)}" for stream, seq in self._next_seq.items()
             )
-        if self._epoch is not None:
-            query["epoch"] = str(self._epoch)
         return query
 
     def _forget_oldest(self) -> None:

@@ -9,6 +9,7 @@ from aiohttp import WSCloseCode, web
 
 _PROGRAM = [sys.executable, "-m", "micmesh", "captions"]
 _BACKLOG_LINES = 200
+_RESTART_AFTER_S = 5.0  # pages reconnect at once, and a recogniser that keeps failing must not keep a core busy
 _NICENESS = 15  # the rooms' own processes come first
 
 
@@ -47,6 +48,7 @@ class Captioning:
                 os.setpriority(os.PRIO_PROCESS, process.pid, max(_NICENESS, os.getpriority(os.PRIO_PROCESS, 0)))
             async for line in process.stdout:
                 self._tell(line.decode().strip())
+            await asyncio.sleep(_RESTART_AFTER_S)
             self._tell(None)
         finally:
             with contextlib.suppress(ProcessLookupError):

@@ -42,7 +42,7 @@ class Cursor:
         self._ended: set[str] = set()
         self._left_at = -math.inf
         self._whole_if_born_after = math.inf
-        self._in_doubt: list[tuple[Event, float]] | None = [] if next_seq else None
+        self._in_doubt: list[tuple[Event, float]] | None = []
 
     @classmethod
     def resuming(cls, query: Mapping[str, str]) -> Self:
@@ -69,7 +69,7 @@ class Cursor:
         """The time from which a resuming client must be shown the room's history."""
         known = {stream: extents[stream] for stream in self.named if stream in extents}
         if not known:  # it has nothing that this room ever sent
-            self._whole_if_born_after, self._in_doubt = -math.inf, None
+            self._whole_if_born_after, self.named = -math.inf, frozenset()
             return -math.inf
         left_at = max(time_of(min(self._next_seq[stream], e.frames), e) for stream, e in known.items())
         self._whole_if_born_after = left_at - _SLACK_S
@@ -91,7 +91,7 @@ class Cursor:
             self._left_at = max(self._left_at, named_frame.emitted_at)
             return
         self._in_doubt.append((event, published_at))
-        if named_frame or len(self._in_doubt) > _MOST_IN_DOUBT:
+        if named_frame or (isinstance(event, Frame) and not self.named) or len(self._in_doubt) > _MOST_IN_DOUBT:
             self.settle()
 
     def settle(self) -> None:
@@ -100,6 +100,9 @@ class Cursor:
         # A stream that the client must have met, that has ended, and that it does not name, is one it is done with.
         met = {e.stream for e, _ in in_doubt if isinstance(e, Frame) and e.emitted_at < self._left_at}
         self._ended |= {e.stream for e, _ in in_doubt if isinstance(e, End) and e.stream in met - self.named}
+        if not self.named and not self._told_epoch:
+            # It may have seen any plan from before the first frame, and must not be taken back to an earlier one.
+            self._epoch = max((e.epoch - 1 for e, _ in in_doubt if isinstance(e, Groups)), default=self._epoch)
         for event, published_at in in_doubt:
             self.show(event, published_at)
 

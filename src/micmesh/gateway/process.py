@@ -40,7 +40,7 @@ async def serve(
         try:
             yield archive
         finally:
-            await archive.close()
+            await asyncio.shield(archive.close())  # a client that hangs up cancels its feed
 
     core = Gateway(room, key, SystemRandom())
     if closing_at is not None:

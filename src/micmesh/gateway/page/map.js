@@ -11,9 +11,16 @@ function shape(tag, attributes = {}) {
   return made;
 }
 
+// The map has no unit, so each axis is stretched to fill the picture.
+function fit(values) {
+  const [low, high] = [Math.min(...values), Math.max(...values)];
+  return (value) => (0.9 * EDGE * (2 * value - low - high)) / Math.max(high - low, EDGE);
+}
+
 // Nodes that hear alike land on one spot, so nudge them apart until each can be seen and clicked.
 function spread(nodes) {
-  const points = nodes.map(({ node, x, y }) => ({ x: 0.9 * x + Math.cos(2.4 * node), y: 0.9 * y + Math.sin(2.4 * node) }));
+  const [across, down] = ["x", "y"].map((axis) => fit(nodes.map((node) => node[axis])));
+  const points = nodes.map(({ node, x, y }) => ({ x: across(x) + Math.cos(2.4 * node), y: down(y) + Math.sin(2.4 * node) }));
   for (let round = 0; round < 40; round++) {
     for (const a of points) {
       for (const b of points) {
