@@ -1,0 +1,1 @@
+"""Measurements that the journal cites. They are timed, so they are not tests."""
