@@ -10,13 +10,15 @@ from random import Random
 import aiohttp
 import pytest
 import uvloop
+from aiohttp import web
 from prometheus_client.parser import text_string_to_metric_families
 
 from micmesh.client import Client
 from micmesh.errors import InputError
-from micmesh.events import Event, Frame
+from micmesh.events import Event, Frame, labels
 from micmesh.gateway import live
 from micmesh.gateway.access import TOO_SLOW, Access
+from micmesh.gateway.web import accept_websocket, http_protocol, listening
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, door, free_access, until_connected, venue
 
@@ -84,7 +86,29 @@ def test_a_stuck_client_is_told_why_it_is_dropped_and_delays_nobody(monkeypatch:
     uvloop.run(story())
 
 
-def test_a_frozen_gateway_is_noticed_and_holds_up_no_other_room() -> None:
+def test_the_client_leaves_a_connection_that_has_frozen(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("micmesh.client.live._QUIET_S", 0.2)
+
+    async def freeze_once(request: web.Request) -> web.StreamResponse:
+        asked.append(request.query["from"])
+        socket = await accept_websocket(request)
+        if len(asked) == 1:
+            await socket.send_bytes(labels(first) + b"\n")
+            await asyncio.Future()
+        return socket
+
+    async def story() -> None:
+        access = free_access()
+        routes = [web.get("/v1/rooms/aspen/live", freeze_once)]
+        async with http_protocol(routes, access) as protocol, listening(protocol, access):
+            assert len(await everything(access.url)) == 1
+
+    first, asked = frames(short_meeting().history)[0], list[str]()
+    uvloop.run(story())
+    assert asked[:2] == ["", "1:1"]
+
+
+def test_a_frozen_gateway_is_reported_and_holds_up_no_other_room() -> None:
     async def story() -> None:
         frozen = await asyncio.start_server(lambda *connection: held.append(connection), "127.0.0.1", 0)
         room, inner, outer = short_meeting(), free_access(), free_access()
@@ -164,6 +188,7 @@ REQUESTS = [
     b"GET /v1/rooms/aspen/status HTTP/1.1\r\nHost: localhost\r\nOrigin: http://[::1]:1\r\n\r\n",
     b'PUT /v1/rooms/aspen/names/1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 14\r\n\r\n{"name":"Ada"}',
     b"POST /v1/lab/faults HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n",
+    b"GET /v1/rooms/oak/captions HTTP/1.1\r\n" + UPGRADE,
     b"GET /page/index.html HTTP/1.1\r\nHost: localhost\r\nRange: bytes=0-5\r\n\r\n",
 ]
 SPLINTERS = [b"%", b"%00", b"%ff", b"/../", b":", b",", b"-1", b"9" * 30, b"\r\n", b"\xff", b"[", b"A" * 40_000]
