@@ -139,6 +139,34 @@ def test_of_two_rooms_founded_apart_the_younger_steps_forward(younger_by_s: floa
         assert [room.lives[node].keeper.era for node in NODES] == [1, 1, 0, 0]
 
 
+def test_a_station_that_takes_up_another_founding_gives_up_its_old_time_at_once() -> None:
+    room = ClockRoom(13)
+    room.impose(None, Partition(frozenset({3})))
+    room.run_to(2)
+    room.boot(3)
+    room.run_to(5)
+    room.impose()
+    life = room.lives[3]
+    while life.link._founding != room.lives[0].link._founding:
+        room.run_to(room.now_s + 0.01)
+    assert (life.keeper.locked, life.keeper.era) == (False, 1)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_station_that_boots_behind_a_queue_does_not_take_the_queue_for_an_offset(seed: int) -> None:
+    room = ClockRoom(seed)
+    room.run_to(5)
+    room.impose(Radio(kbps=1900, jitter_ms=30))
+    room.run_to(5.5)
+    room.boot(2)
+    room.run_to(9)
+    room.impose()
+    room.run_to(16)
+    true_s = room.lives[0].readings
+    assert max(abs(room_s - true_s[at_s]) for at_s, room_s in room.lives[2].readings.items()) < 5e-3
+    assert_agreed(room, within_s=3e-3)
+
+
 def test_the_gateway_carries_room_time_over_a_reboot_of_every_node() -> None:
     room = settled_room(10)
     before_s = room.lives[0].readings[20]

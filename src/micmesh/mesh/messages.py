@@ -68,6 +68,7 @@ class TimeWanted(Wire, frozen=True, tag=2):
 
 class TimeGiven(Wire, frozen=True, tag=3):
     challenge: Serial
+    arrived_s: RoomSeconds  # of the question
     beacon: Beacon
 
 

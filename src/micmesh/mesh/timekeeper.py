@@ -14,7 +14,7 @@ from micmesh.mesh.messages import Beacon, Echo, TimeGiven, TimeWanted, Topic, in
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.roomtime.asking import Asker
 from micmesh.mesh.roomtime.clock import RoomClock
-from micmesh.mesh.roomtime.follower import Follower
+from micmesh.mesh.roomtime.follower import TOLERANCE_S, Follower
 from micmesh.mesh.roomtime.source import Claim, Source
 from micmesh.mesh.station import Note
 
@@ -23,23 +23,22 @@ _SILENCE_S = 3 * SLOT_S  # after which a source may be dead
 _STAND_IN_AFTER_S = 0.8
 _STEER_EVERY_S = 0.2
 _IDLE_S = 0.3
+_UNLOCKED_STEP_S = 0.04
 _STALE_S = 1.5
-_LONGEST_SLEW_S = 4e-3
 _TOO_CLOSE_S = 0.25  # the radio's delay can hide which of two foundings is ahead
 
 
 class Timekeeper:
     def __init__(self, link: Link, random: Random) -> None:
         self.locked = False
-        self.era = 0  # rises whenever room time has had to step
+        self.era = 0  # rises whenever room time is given up or has to step
         self._link = link
         self._random = random
         self._clock = RoomClock(0.0, 0.0)
         self._asker = Asker(link, random)
         self._source: Source | None = None
         self._follower: Follower | None = None  # kept while standing in, for when the old source returns
-        self._starting_over = True  # the clock is to be set as soon as the follower is ready
-        self._challenges: dict[int, int] = {}  # to be answered, by asker
+        self._challenges: dict[int, tuple[int, float]] = {}  # to be answered, by asker, with when each came
         self._stepped_s = self._awake_since_s = self._steer_due_s = self._note_due_s = -math.inf
         self._reluctance_s = random.uniform(0, 1)
         link.keep_time(random.getrandbits(32), 0.0)  # a founding that nobody shares
@@ -54,14 +53,14 @@ class Timekeeper:
     def receive(self, heard: Heard) -> None:
         match heard.message:
             case Beacon() as beacon:
-                self._take_beacon(beacon, Claim(beacon.doubt_ppb, heard.sender, beacon.founding), heard.at_s)
+                self._take_beacon(beacon, Claim.of(heard.sender, beacon), heard.at_s)
             case Echo() as echo if self._source:
                 self._source.take(echo, heard.at_s, self._clock)
             case TimeWanted(challenge):
-                self._challenges[heard.sender] = challenge
+                self._challenges[heard.sender] = challenge, heard.at_s
                 self._asker.overhear(heard.sender, heard.at_s)
-            case TimeGiven(challenge, beacon) if self._asker.has_asked(challenge, heard.at_s):
-                self._take_answer(beacon, Claim(beacon.doubt_ppb, heard.sender, beacon.founding), heard.at_s)
+            case TimeGiven() as answer if (asked_s := self._asker.asked_at_s(answer.challenge, heard.at_s)) is not None:
+                self._take_answer(answer, heard, asked_s)
 
     def step(self, now_s: float) -> float:
         """Returns when next to be stepped."""
@@ -70,100 +69,96 @@ class Timekeeper:
         self._stepped_s = now_s
         if not self._held and self._asker.may_found(now_s, self._awake_since_s):
             self._found(now_s, _FOUNDED_AT_S)
-        due_s = self._asker.step(now_s, timeless=not self._held)
-        if self._follower and not self._source:
-            due_s = min(due_s, self._follow(now_s, self._follower))
+        due_s = self._follow(now_s, self._follower) if self._follower and not self._source else math.inf
         if self._source:
-            due_s = min(due_s, self._source.step(now_s, self._clock))
+            due_s = self._source.step(now_s, self._clock)
+        self._asker.step(now_s, needy=not self.locked and (not self._follower or self._follower.needs_answer))
         if held := self._held:
-            self._link.keep_time(held.claim.founding, self._best_room_s(now_s))
+            self._link.keep_time(held.claim.founding, self.room_s(now_s))
             self._answer(now_s, held)
         self._challenges.clear()
         if self.locked and now_s >= self._note_due_s:
             self._note_due_s = now_s + 1
             self._link.emit(Note("clock", {"local_s": now_s, "room_s": self.room_s(now_s)}))
-        return min(due_s, now_s + _IDLE_S)
+        return min(due_s, now_s + (_IDLE_S if self.locked else _UNLOCKED_STEP_S))
 
     @property
     def _held(self) -> Source | Follower | None:
         return self._source or self._follower
 
-    def _best_room_s(self, local_s: float) -> float:
-        """By the count that this station holds to, even if its clock is not yet set to it."""
-        return self._follower.room_s(local_s) if self._follower and self._starting_over else self.room_s(local_s)
-
     def _take_beacon(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
         held = self._held
         if not held:
             return
-        behind_s = self._best_room_s(at_s) - beacon.room_s
+        room_s = self.room_s(at_s)
+        delay_s = room_s - beacon.room_s
         if claim.founding != held.claim.founding:
-            if behind_s < _TOO_CLOSE_S:
+            if delay_s < _TOO_CLOSE_S:
                 self._asker.wonder()
+        elif not self._prevails(claim, held, at_s):
             return
-        if claim > held.claim and not self._is_sourceless(at_s, 2 * _SILENCE_S):
-            return
-        if abs(behind_s) > _STALE_S:  # a recording, or this station's own clock has jumped
+        elif abs(delay_s) > _STALE_S:  # a recording, or this station's own clock has jumped
             self._asker.wonder()
-        elif not self._follower or self._follower.astray:
+        elif not self._follower or self._follower.astray or (self.locked and delay_s < -TOLERANCE_S):
             self._start_following(beacon, claim, at_s)
         else:
             self._source = None
-            self._link.keep_time(claim.founding, beacon.room_s + behind_s)
+            self._link.keep_time(claim.founding, room_s)
             self._follower.take(beacon, claim, at_s)
 
-    def _take_answer(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
-        held = self._held
-        behind_s = self._best_room_s(at_s) - beacon.room_s
+    def _take_answer(self, answer: TimeGiven, heard: Heard, asked_s: float) -> None:
+        held, claim = self._held, Claim.of(heard.sender, answer.beacon)
+        delay_s = self.room_s(heard.at_s) - answer.beacon.room_s
         if held and claim.founding == held.claim.founding:
-            if abs(behind_s) > _STALE_S and (claim <= held.claim or self._is_sourceless(at_s, 2 * _SILENCE_S)):
-                self._start_following(beacon, claim, at_s)
-        elif not held or behind_s < 0:
-            self._start_following(beacon, claim, at_s)
-        elif self._source and behind_s < _TOO_CLOSE_S and claim.founding < held.claim.founding:
+            if abs(delay_s) > _STALE_S and self._prevails(claim, held, heard.at_s):
+                self._start_following(answer.beacon, claim, heard.at_s)
+        elif not held or delay_s < 0:
+            self._start_following(answer.beacon, claim, heard.at_s)
+        elif self._source and delay_s < _TOO_CLOSE_S and claim.founding < held.claim.founding:
             self._found(self._stepped_s, self.room_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
+        if self._follower and self._follower.claim == claim:
+            self._follower.take_answer(asked_s, answer.arrived_s)
 
-    def _is_sourceless(self, at_s: float, for_s: float) -> bool:
-        return not self._source and self._follower is not None and at_s - self._follower.heard_at_s > for_s
+    def _prevails(self, claim: Claim, held: Source | Follower, at_s: float) -> bool:
+        return claim <= held.claim or (isinstance(held, Follower) and at_s - held.heard_at_s > 2 * _SILENCE_S)
 
     def _answer(self, now_s: float, held: Source | Follower) -> None:
         """With no source, all who have room time answer: so the gateway carries it over a reboot of every node."""
-        if self._challenges and self.locked and (self._source or self._is_sourceless(now_s, _SILENCE_S)):
-            beacon = held.claim.beacon(self._best_room_s(now_s), held.delay_s)
-            for asker, challenge in self._challenges.items():
-                self._link.send(inbox_topic(asker), TimeGiven(challenge, beacon))
-            if self._source:
-                self._source.hurry(now_s)
+        if not (self._challenges and self.locked):
+            return
+        if isinstance(held, Source):
+            held.hurry(now_s)
+        elif now_s - held.heard_at_s < _SILENCE_S:
+            return
+        beacon = held.claim.beacon(self.room_s(now_s), held.delay_s)
+        for asker, (challenge, at_s) in self._challenges.items():
+            self._link.send(inbox_topic(asker), TimeGiven(challenge, self.room_s(at_s), beacon))
 
     def _start_following(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
         self._source, self._follower = None, Follower(self._link, self._random, claim, beacon, at_s)
-        self._starting_over = True
+        self._set(RoomClock(at_s, self._follower.room_s(at_s)), locked=False)
         self._link.keep_time(claim.founding, beacon.room_s)
 
     def _found(self, now_s: float, room_s: float) -> None:
-        self._set(now_s, room_s, 0.0)
+        self._set(RoomClock(now_s, room_s), locked=True)
         self._follower = None
         self._source = Source(self._link, Claim(0, self._link.me, self._random.getrandbits(32)), None, now_s)
 
-    def _set(self, now_s: float, room_s: float, drift: float) -> None:
+    def _set(self, clock: RoomClock, locked: bool) -> None:
         self.era += self.locked
-        self.locked, self._starting_over = True, False
-        self._clock = RoomClock(now_s, room_s, drift)
+        self._clock, self.locked = clock, locked
 
     def _follow(self, now_s: float, follower: Follower) -> float:
-        patience_s = _STAND_IN_AFTER_S + self._reluctance_s + min(follower.edge.drift_doubt / 2e-6, 1)
+        patience_s = _STAND_IN_AFTER_S + self._reluctance_s + min(follower.edge.drift_doubt / 2e-6, 2)
         standing_in = self._link.me != GATEWAY_ID and now_s - max(follower.heard_at_s, self._awake_since_s) > patience_s
-        if self._starting_over:
-            if not (standing_in or follower.is_ready(now_s)):
-                return min(follower.echo(now_s), now_s + SLOT_S)
-            if not self.locked or abs(follower.room_s(now_s) - self.room_s(now_s)) > _LONGEST_SLEW_S:
-                self._set(now_s, follower.room_s(now_s), follower.edge.drift(now_s))
-            self._starting_over = False
-        if standing_in:
-            self._stand_in(now_s, follower)
+        if not self.locked:
+            clock = RoomClock(now_s, follower.room_s(now_s), follower.edge.drift(now_s))
+            self._set(clock, locked=standing_in or follower.is_ready(now_s))
         elif now_s >= self._steer_due_s:
             self._steer_due_s = now_s + _STEER_EVERY_S
             follower.steer(now_s, self._clock)
+        if standing_in:
+            self._stand_in(now_s, follower)
         return follower.echo(now_s)
 
     def _stand_in(self, now_s: float, follower: Follower) -> None:

@@ -4,13 +4,11 @@ import math
 from collections import deque
 from random import Random
 
-from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.link import Link
 from micmesh.mesh.messages import TimeWanted, Topic
 from micmesh.mesh.plan import GATEWAY_ID
 
-_ASK_EVERY_S = 2 * SLOT_S
-_ASK_SLOWLY_EVERY_S = 0.5
+_ASK_EVERY_S = 0.1
 _ANSWER_WITHIN_S = 2.0
 _FOUND_AFTER_S = 0.55
 _FOUND_ANYWAY_AFTER_S = 1.5
@@ -22,6 +20,7 @@ class Asker:
         self._random = random
         self._asked: deque[tuple[float, int]] = deque(maxlen=16)  # when, and the challenge
         self._due_s = -math.inf
+        self._count = 0
         self._wondering = False
         self._outranked_at_s = -math.inf
 
@@ -39,13 +38,18 @@ class Asker:
         """A beacon has been heard that would change this station's time, if it is not a recording."""
         self._wondering = True
 
-    def has_asked(self, challenge: int, at_s: float) -> bool:
-        return any(asked == challenge and at_s - asked_s < _ANSWER_WITHIN_S for asked_s, asked in self._asked)
+    def asked_at_s(self, challenge: int, answered_s: float) -> float | None:
+        """When this challenge was sent, if that was lately and by this station."""
+        asked_s = next((at_s for at_s, asked in self._asked if asked == challenge), -math.inf)
+        return asked_s if answered_s - asked_s < _ANSWER_WITHIN_S else None
 
-    def step(self, now_s: float, timeless: bool) -> float:
-        if (timeless or self._wondering) and now_s >= self._due_s:
-            self._due_s = now_s + (_ASK_EVERY_S if timeless else _ASK_SLOWLY_EVERY_S)
+    def step(self, now_s: float, needy: bool) -> None:
+        """Asks less and less often, lest the questions be what keeps a narrow channel full."""
+        if not (needy or self._wondering) and now_s > self._due_s + 1:
+            self._count = 0
+        elif (needy or self._wondering) and now_s >= self._due_s:
+            self._count += 1
+            self._due_s = now_s + min(_ASK_EVERY_S * max(1, self._count / 4), 1) * self._random.uniform(0.8, 1.2)
             self._asked.append((now_s, challenge := self._random.getrandbits(53)))
             self._link.send(Topic.TIME, TimeWanted(challenge))
         self._wondering = False
-        return now_s + SLOT_S / 2 if timeless else math.inf

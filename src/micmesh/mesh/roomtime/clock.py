@@ -15,6 +15,7 @@ class _Knot(NamedTuple):
 
 class RoomClock:
     def __init__(self, local_s: float, room_s: float, drift: float = 0.0) -> None:
+        self.set_at_s = local_s
         self._knots = deque([_Knot(local_s, room_s, drift)], maxlen=_KNOTS)  # newest first
 
     def room_s(self, local_s: float) -> float:

@@ -47,8 +47,13 @@ class Edge:
     def drift_doubt(self) -> float:
         return math.sqrt(self._covariance[1, 1])
 
-    def loosen(self, lead_doubt_s: float, drift_doubt: float) -> None:
+    def is_sharp(self, now_s: float) -> bool:
+        """Whether beacons keep landing on it, as they do not while they queue."""
+        return now_s - self._at_s < 1 < now_s - self.moved_at_s and self._blur_s < _SEARCH_DOUBT_S / 10
+
+    def loosen(self, at_s: float, lead_doubt_s: float, drift_doubt: float) -> None:
         """Allows for the edge, its drift and its trend having changed by about so much."""
+        self.moved_at_s = self._born_s = at_s
         self._covariance += np.diag([lead_doubt_s, min(drift_doubt, _FIRST_DRIFT_DOUBT), _FIRST_TREND_DOUBT]) ** 2
 
     def add(self, at_s: float, lead_s: float) -> None:

@@ -23,6 +23,10 @@ class Claim(NamedTuple):
     station: int
     founding: int
 
+    @classmethod
+    def of(cls, sender: int, beacon: Beacon) -> "Claim":
+        return cls(beacon.doubt_ppb, sender, beacon.founding)
+
     def beacon(self, room_s: float, delay_s: float | None) -> Beacon:
         return Beacon(room_s, self.founding, self.doubt_ppb, None if delay_s is None else round(delay_s * 1e6))
 
