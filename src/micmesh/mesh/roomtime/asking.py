@@ -49,7 +49,7 @@ class Asker:
             self._count = 0
         elif (needy or self._wondering) and now_s >= self._due_s:
             self._count += 1
-            self._due_s = now_s + min(_ASK_EVERY_S * max(1, self._count / 4), 1) * self._random.uniform(0.8, 1.2)
+            self._due_s = now_s + min(_ASK_EVERY_S * max(1, self._count / 8), 1) * self._random.uniform(0.8, 1.2)
             self._asked.append((now_s, challenge := self._random.getrandbits(53)))
             self._link.send(Topic.TIME, TimeWanted(challenge))
         self._wondering = False

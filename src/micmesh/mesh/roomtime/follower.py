@@ -64,7 +64,8 @@ class Follower:
         if self.delay_s is None:
             return False
         trips_s = [arrived_s - asked_s - self.edge.lead_s(asked_s) for asked_s, arrived_s in self._questions]
-        return abs(min(trips_s, default=math.inf) / 2 - self.delay_s) > TOLERANCE_S / 2
+        slack_s = TOLERANCE_S * max(1, len(trips_s) / 6)  # under heavy jitter, no trip may be quick
+        return abs(min(trips_s, default=math.inf) / 2 - self.delay_s) > slack_s
 
     def is_ready(self, now_s: float) -> bool:
         steady = now_s - max(self._born_s, self.edge.moved_at_s) > _READY_AFTER_S
