@@ -40,10 +40,11 @@ class Attribution:
             self.shares = self.owned.sum(axis=1) / bins
 
     def overlap(self, index: int) -> float:
-        """How far another fingerprint stands out in the very bins where this one does. Only an echo does so much."""
+        """How far a stronger fingerprint stands out in the very bins where this one does. Only an echo does so much."""
         excess = np.maximum(power(self._beams) / (self._norms + 1e-6) - 1, 0) * self._audible
-        shared = np.minimum(np.delete(excess, index, axis=0), excess[index]).sum(axis=(1, 2))
-        return float(shared.max(initial=0) / (excess[index].sum() + 1e-6))
+        totals = excess.sum(axis=(1, 2))
+        shared = np.minimum(excess[totals > totals[index]], excess[index]).sum(axis=(1, 2))
+        return float(shared.max(initial=0) / (totals[index] + 1e-6))
 
     def evidence(self, index: int) -> Evidence:
         """What one fingerprint's bins say of each node.

@@ -23,7 +23,7 @@ EARLY = 16
 MOST_EARLY = 0.1
 POW = 3
 CLEAR = 0.38
-SPAN = 0.7
+SPAN = 0.75
 
 
 class Evidence(NamedTuple):
@@ -64,16 +64,17 @@ class Place(NamedTuple):
 
     def distance_m(self, other: "Place") -> float:
         """Roughly how far apart two places are. A move makes some paths shorter by that much, and others longer."""
-        shared = (self.strengths > 0) & (other.strengths > 0)
-        if shared.sum() < 3:
+        nodes = min(len(self.delays), len(other.delays))  # nodes join at the end
+        shared = np.flatnonzero(self.strengths[:nodes] * other.strengths[:nodes])
+        if len(shared) < 2:
             return np.inf
         weights = np.stack([self.strengths[shared], other.strengths[shared]]) ** POW
         weights = (weights / weights.sum(axis=1, keepdims=True)).mean(axis=0)
-        changes = (self.delays - other.delays)[shared]
+        changes = self.delays[shared] - other.delays[shared]
         order = np.argsort(changes)
         changes, shares = changes[order], np.cumsum(weights[order])
         # The narrowest span that holds most of the weight, since some nodes will have taken an echo for the path.
-        ends = np.searchsorted(shares, np.append(0, shares[:-1]) + SPAN)
+        ends = np.searchsorted(shares, np.append(0, shares[:-1]) + max(SPAN, 1 - len(shared) / 80))
         whole = ends < len(changes)
         return float(np.min(changes[ends[whole]] - changes[whole])) / SAMPLES_PER_M
 

@@ -1,25 +1,27 @@
 """What is known of one source of speech: where it is and has been, what it sounds like, and who hears it best."""
 
 from collections import deque
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.fingerprint import Fingerprint, Place
+from micmesh.dsp.fingerprint import Evidence, Fingerprint, Place
 from micmesh.dsp.sketch import BANDS, BINS_PER_BAND, Sketched
-from micmesh.dsp.units import SLOT_S, Floats
+from micmesh.dsp.units import Floats
 from micmesh.dsp.voice import Voice
 
-WALKED_M = 0.3
-WALK_M_PER_S = 1.2
-TRAIL = 4
-SWAY_M = 0.12
-STEP_M = 0.42
-CSTEP_M = 0.55
-STRIDE_M = 0.8
-STILL = 0.035
+_TRAIL = 4  # hearings
+STILL = 0.01
+STILL_SLOTS = 4
+MOVED_M = 0.1
+FRESH_CLARITY = 0.9
+WALKED_M = 0.35
 MOST_OVERLAP = 0.65
+LEAST_PROOF = 1.8
+LEAST_RISE_DB = 9.0
+SETTLED_HEARINGS = 6
 
 
 class Hearing(NamedTuple):
@@ -30,6 +32,7 @@ class Hearing(NamedTuple):
     excess_db: Floats  # (slot, node, band): above the noise floor
     owned: Floats  # (bin, slot): the chance that each bin is this source's
     leads: NDArray[np.bool_]  # (slot): whether it is the room's main sound
+    middle_slot: float  # when it mostly spoke
     overlap: float  # how much of it another source would explain as well
 
 
@@ -39,58 +42,77 @@ class Source:
         self.voice = Voice()
         self.born_slot = self.last_heard_slot = slot
         self.hearings = 0
-        self.proof = 0.0  # in hearings, each counting only as far as it was as clear as a talker near a node would be
-        self.rise_db = 0.0  # above the noise floor, at its best node. Ventilation is the floor.
-        self.stepped_from: Place | None = None
-        self.trail = deque[Place](maxlen=TRAIL)
+        self.is_walking = False  # when last heard
+        self.trail = deque[Place](maxlen=_TRAIL)
+        self.trail_slots = deque[float](maxlen=_TRAIL)
+        self.seat: Place | None = None  # where it first stayed, or has stayed since
+        self.disowned: Place | None = None  # where it was wrongly thought to have gone
+        self._proof = 0.0
+        self._rise_db = 0.0
 
-    def hear(self, fingerprint: Fingerprint, hearing: Hearing) -> None:
-        self.fingerprint, self.last_heard_slot = fingerprint, hearing.slot
-        self.trail.append(fingerprint.place)
-        self.hearings += 1
-        self.proof += min(fingerprint.place.clarity, 1) ** 4 * (hearing.overlap < MOST_OVERLAP)
-        best = fingerprint.place.strengths.argmax()
-        best_db = hearing.excess_db[:, best].T
-        weights = hearing.owned.reshape(BANDS, BINS_PER_BAND, -1).mean(axis=1) ** 4 * np.isfinite(best_db) + 1e-12
-        rise_db = float(np.average(np.nan_to_num(best_db), weights=weights))
-        self.rise_db += (rise_db - self.rise_db) / min(self.hearings, 10)
-        own = hearing.leads & np.isfinite(best_db[0])
-        self.voice.hear(hearing.sketched.pitches_hz[own, best], hearing.sketched.levels_db[own, best])
-
-    def move_to(self, other: "Source") -> None:
-        self.fingerprint, self.trail, self.last_heard_slot = other.fingerprint, other.trail, other.last_heard_slot
+    @property
+    def place(self) -> Place:
+        return self.fingerprint.place
 
     @property
     def strayed_m(self) -> float:
         """How far it moved over the last few times that it was heard."""
-        return self.trail[-1].distance_m(self.trail[0]) if self.trail else 0.0
-
-    @property
-    def is_walking(self) -> bool:
-        """Whether it was under way when last heard. One jump is not a walk: it may have been a mistake."""
-        return (
-            len(self.trail) > 2
-            and self.strayed_m > WALKED_M
-            and self.trail[-1].distance_m(self.trail[-3]) > WALKED_M / 2
-        )
-
-    def could_step_to(self, place: Place) -> bool:
-        """Going straight back is not a step: those are two talkers who sit close."""
-        if self.stepped_from and self.stepped_from.distance_m(place) < SWAY_M:
-            return False
-        return self.fingerprint.place.distance_m(place) < (
-            STRIDE_M if self.is_walking else STEP_M if self.hearings > 5 else CSTEP_M
-        )
+        return max((self.place.distance_m(earlier) for earlier in list(self.trail)[:-1]), default=0.0)
 
     @property
     def is_still(self) -> bool:
-        return self.strayed_m < STILL * len(self.trail)
+        slots = self.trail_slots[-1] - self.trail_slots[0] if self.trail else 0
+        return slots > STILL_SLOTS and self.strayed_m < min(STILL * slots, 0.2)
 
-    def could_walk_m(self, slot: int) -> float:
-        return WALK_M_PER_S * SLOT_S * (slot - self.last_heard_slot)
+    @property
+    def is_speech(self) -> bool:
+        """Unlike an echo, speech is clear again and again. Unlike ventilation, it rises above the noise floor."""
+        return self._proof > LEAST_PROOF and self._rise_db > LEAST_RISE_DB
+
+    def updated(self, fingerprint: Fingerprint, evidence: Evidence) -> Fingerprint:
+        """Averaging would hide the start of a walk, and lag behind it."""
+        if self.hearings < 3 or self.strayed_m > MOVED_M:
+            fresh = Fingerprint(evidence)
+            if fresh.place.clarity > FRESH_CLARITY and MOVED_M < fresh.place.distance_m(fingerprint.place) < 0.6:
+                return fresh
+        return fingerprint.learned(evidence)
+
+    def hear(self, fingerprint: Fingerprint, hearing: Hearing) -> None:
+        self.fingerprint, self.last_heard_slot = fingerprint, hearing.slot
+        self.hearings += 1
+        self.trail_slots.append(hearing.middle_slot)
+        self._note_place()
+        if hearing.overlap < MOST_OVERLAP:
+            self._proof += min(self.place.clarity, 1) ** 4
+        best = self.place.strengths.argmax()
+        excess_db = hearing.excess_db[:, best].T
+        arrived = np.isfinite(excess_db)
+        dominance = hearing.owned.reshape(BANDS, BINS_PER_BAND, -1).mean(axis=1) ** 4
+        if arrived.any():
+            rise_db = float(np.average(excess_db[arrived], weights=dominance[arrived] + 1e-12))
+            self._rise_db += (rise_db - self._rise_db) / min(self.hearings, 10)
+        own = hearing.leads & arrived[0]
+        self.voice = self.voice.learned(hearing.sketched.pitches_hz[own, best], hearing.sketched.levels_db[own, best])
+
+    def _note_place(self) -> None:
+        self.trail.append(self.place)
+        if len(self.trail) < 3:
+            return
+        if self.is_still:
+            self.is_walking = False
+            if self.seat is None or self.place.distance_m(self.seat) < 0.15:
+                self.seat = self.place
+        elif self.strayed_m > WALKED_M and sum(a.distance_m(b) > 0.08 for a, b in pairwise(self.trail)) > 1:
+            self.is_walking = True
+
+    def move_to(self, other: "Source") -> None:
+        self.seat = self.seat or self.place
+        self.fingerprint, self.trail, self.last_heard_slot = other.fingerprint, other.trail, other.last_heard_slot
+        self.trail_slots = other.trail_slots
+        self.is_walking = not other.is_still
 
     @property
     def scores_db(self) -> Floats:
-        coherent = np.clip(self.fingerprint.place.strengths, 0.01, 0.85) ** 2
+        coherent = np.clip(self.place.strengths, 0.01, 0.85) ** 2
         scores_db: Floats = 10 * np.log10(coherent / (0.81 - coherent))
         return scores_db

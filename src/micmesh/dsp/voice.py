@@ -1,33 +1,40 @@
-"""What a talker sounds like: pitch, and the balance of the bands. Far too crude to name anyone, but it helps to say
-which of a few silent talkers has just turned up somewhere else."""
+"""What a talker sounds like: pitch, and the balance of the bands.
+
+It is far too crude to tell a newcomer from someone known. It only helps to say which of a few silent talkers is
+the one now walking across the room.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
 from micmesh.dsp.sketch import LEVELS
 from micmesh.dsp.units import Floats
 
-_PITCHES = np.linspace(np.log(70), np.log(380), 24, dtype=np.float32)
-_PITCH_WIDTH = 0.07
+_LOG_PITCHES = np.linspace(np.log(70), np.log(380), 30, dtype=np.float32)
+_PITCH_WIDTH = 0.06
 _MEMORY_SLOTS = 1000
-TRAITS = len(_PITCHES) + LEVELS
+_TILT_WEIGHT = 0.4  # for each dB
+PITCHES, TILTS = len(_LOG_PITCHES), LEVELS - 1
 
 
-class Voice:
-    def __init__(self) -> None:
-        self.traits: Floats = np.zeros(TRAITS, np.float32)  # how often each pitch is heard, then each band's mean in dB
-        self.slots = 0
+class Voice(NamedTuple):
+    pitches: Floats = np.zeros(PITCHES, np.float32)  # the share of slots near each pitch
+    tilts_db: Floats = np.zeros(TILTS, np.float32)  # the mean step from each band to the next
+    slots: int = 0
 
-    def hear(self, pitches_hz: Floats, levels_db: Floats) -> None:
-        """Takes in slots that this talker dominates, as one node heard them."""
-        if not len(pitches_hz):
-            return
-        pitches = np.nan_to_num(np.exp(-0.5 * ((np.log(pitches_hz)[:, None] - _PITCHES) / _PITCH_WIDTH) ** 2))
-        traits = np.column_stack([pitches, levels_db - levels_db.mean(axis=1, keepdims=True)])
-        self.slots = min(self.slots + len(traits), _MEMORY_SLOTS)
-        self.traits = self.traits + (traits - self.traits).sum(axis=0) / self.slots
+    def learned(self, pitches_hz: Floats, levels_db: Floats) -> "Voice":
+        """After hearing some more slots that are mostly this talker's, at one node."""
+        slots = min(self.slots + len(pitches_hz), _MEMORY_SLOTS)
+        pitches = np.nan_to_num(np.exp(-0.5 * ((np.log(pitches_hz)[:, None] - _LOG_PITCHES) / _PITCH_WIDTH) ** 2))
+        return Voice(
+            self.pitches + (pitches - self.pitches).sum(axis=0) / max(slots, 1),
+            self.tilts_db + (np.diff(levels_db) - self.tilts_db).sum(axis=0) / max(slots, 1),
+            slots,
+        )
 
-    def unlikeness(self, other: "Voice") -> float:
-        """About 1 between two stretches of one voice, and 3 between two voices."""
-        mine, theirs = (np.sqrt(each.traits[:-LEVELS] / (each.traits[:-LEVELS].sum() + 1e-6)) for each in (self, other))
-        balance_db = (self.traits - other.traits)[-LEVELS:].std()
-        return float(4 * (1 - mine @ theirs) + balance_db / 4)
+    def unlikeness(self, sample: "Voice") -> float:
+        """Typically 0.5 for two seconds of this same voice, and 1.8 for another's."""
+        odds = 0.1 + 0.9 * PITCHES * self.pitches / (self.pitches.sum() + 1e-6)
+        pitch = -np.log(odds) @ sample.pitches / (sample.pitches.sum() + 0.3)
+        return float(pitch + _TILT_WEIGHT * np.sqrt(np.mean((self.tilts_db - sample.tilts_db) ** 2)))
