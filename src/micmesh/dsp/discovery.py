@@ -4,6 +4,8 @@ A pair that coheres at some delay has heard one source. The best pairs each seed
 to the other nodes: steer at the source with the nodes known so far, and look for it in each of the rest.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -13,44 +15,21 @@ from micmesh.dsp.fingerprint import REACH, Fingerprint, Place
 from micmesh.dsp.sketch import BINS
 from micmesh.dsp.units import Floats, Spectra
 
-PAIR_REACH = 120  # samples: two nodes that hear one talker well are within 2.5 m
 SEEDS = 3
 GROWTH_ROUNDS = 3
-LEAST_PAIR = 4.2
+LEAST_PAIR = 5.2
 LEAST_GROWN = 8.0
 
-_LAGS = np.arange(-PAIR_REACH, PAIR_REACH + 1, 1.5, dtype=np.float32)
-_ANGLES = np.outer(_LAGS, RADIANS_PER_SAMPLE)
-_COSINES, _SINES = np.cos(_ANGLES), np.sin(_ANGLES)
+_ROWS = 12  # of the matrix of pairs at a time, so that they stay in the cache
+_LAGS = np.arange(0, 121, 1.5, dtype=np.float32)  # samples: two nodes that hear one talker well are within 2.5 m
+_COSINES, _SINES = np.cos(np.outer(_LAGS, RADIANS_PER_SAMPLE)), np.sin(np.outer(_LAGS, RADIANS_PER_SAMPLE))
 
 
-def cross_spectra(phasors: Spectra, weights: Floats) -> Spectra:
-    """The weighted sum over slots of u u^H, as (bin, node, node), with the diagonal left at 0."""
-    cross: Spectra = (phasors * weights[:, :, None]).transpose(0, 2, 1) @ phasors.conj()
-    diagonal = np.arange(phasors.shape[2])
-    cross[:, diagonal, diagonal] = 0
-    return cross
-
-
-def pair_peaks(cross: Spectra) -> tuple[Floats, Floats]:
-    """For all pairs (node, node): how far their best delay stands out, in standard deviations, and that delay."""
-    nodes = cross.shape[1]
-    rows, columns = np.triu_indices(nodes, 1)
-    pairs = cross.reshape(BINS, -1).take(rows * nodes + columns, axis=1)
-    correlations = np.concatenate([pairs.real, pairs.imag]).T @ np.concatenate([_COSINES, -_SINES], axis=1).T
-    best = correlations.argmax(axis=1)
-    heights, delays = np.zeros((2, nodes, nodes), np.float32)
-    heights[rows, columns] = correlations[np.arange(len(best)), best] / chance(pairs)
-    delays[rows, columns] = _LAGS[best]
-    return heights + heights.T, delays - delays.T
-
-
-def discover(phasors: Spectra, unexplained: Floats, known: list[Place]) -> list[Fingerprint]:
+def discover(phasors: Spectra, unexplained: Floats, known: Iterable[Place]) -> list[Fingerprint]:
     """Fingerprints of what is coherent in the unexplained bins, clearest first. Some may be of the same place."""
-    if unexplained.sum() < BINS / 2 or phasors.shape[2] < 2:
+    if unexplained.sum() < BINS / 2:
         return []
-    cross = cross_spectra(phasors, unexplained)
-    heights, lags = pair_peaks(cross)
+    heights, lags = pair_peaks(phasors, unexplained)
     for place in known:
         heights[_explained(place, lags)] = 0
     grown = []
@@ -59,13 +38,29 @@ def discover(phasors: Spectra, unexplained: Floats, known: list[Place]) -> list[
         partner = int(heights[node].argmax())
         if heights[node, partner] < LEAST_PAIR:
             break
-        delays, strengths = np.zeros((2, len(heights)), np.float32)
-        delays[partner], strengths[[node, partner]] = lags[partner, node], 1
-        delays, strengths, clarity = _grow(cross, delays, strengths)
-        heights[_explained(Place(delays, strengths), lags)] = heights[node, partner] = heights[partner, node] = 0
-        if clarity > LEAST_GROWN:
-            grown.append((clarity, Fingerprint.of_direct_path(delays, strengths)))
+        seed = Place(*np.zeros((2, len(heights)), np.float32))
+        seed.delays[partner], seed.strengths[[node, partner]] = lags[partner, node], 1
+        place, certainty = _grow(seed, phasors, unexplained)
+        heights[_explained(place, lags)] = heights[node, partner] = heights[partner, node] = 0
+        if certainty > LEAST_GROWN:
+            grown.append((certainty, Fingerprint.of(place)))
     return [_polish(each, phasors, unexplained) for _, each in sorted(grown, key=lambda pair: -pair[0])]
+
+
+def pair_peaks(phasors: Spectra, weights: Floats) -> tuple[Floats, Floats]:
+    """For all pairs (node, node): how far their best delay stands out, in standard deviations, and that delay."""
+    nodes = phasors.shape[2]
+    weighted, conjugates = (phasors * weights[:, :, None]).transpose(0, 2, 1), phasors.conj()
+    heights, lags = np.zeros((2, nodes, nodes), np.float32)
+    for first in range(0, nodes, _ROWS):
+        cross = (weighted[:, first : first + _ROWS] @ conjugates[:, :, first:]).reshape(BINS, -1)
+        even, odd = _COSINES @ np.ascontiguousarray(cross.real), _SINES @ np.ascontiguousarray(cross.imag)
+        either_way = even + np.abs(odd)
+        best = either_way.argmax(axis=0), np.arange(cross.shape[1])
+        heights[first : first + _ROWS, first:] = (either_way[best] / chance(cross)).reshape(-1, nodes - first)
+        lags[first : first + _ROWS, first:] = np.copysign(_LAGS[best[0]], -odd[best]).reshape(-1, nodes - first)
+    heights, lags = np.triu(heights, 1), np.triu(lags, 1)
+    return heights + heights.T, lags - lags.T
 
 
 def _explained(place: Place, lags: Floats) -> NDArray[np.bool_]:
@@ -74,13 +69,19 @@ def _explained(place: Place, lags: Floats) -> NDArray[np.bool_]:
     return np.asarray((np.abs(delays[:, None] - delays - lags) < 4) & (np.outer(strengths, strengths) > 0))
 
 
-def _grow(cross: Spectra, delays: Floats, strengths: Floats) -> tuple[Floats, Floats, float]:
+def _grow(seed: Place, phasors: Spectra, weights: Floats) -> tuple[Place, float]:
+    """The place at every node that hears it, and how far it stands out in standard deviations."""
+    delays, strengths = seed
+    weighted = (phasors * weights[:, :, None]).transpose(0, 2, 1)
+    with_itself = weights @ (phasors[0] != 0).astype(np.float32)
     for _ in range(GROWTH_ROUNDS):
-        with_beam = (cross @ (steering(delays) * strengths)[:, :, None])[:, :, 0]
-        delays, heights = strongest_delays(with_beam, REACH)
-        excess = np.maximum(heights / chance(with_beam) - 3.3, 0)
-        strengths = 0.6 * np.minimum(excess / (np.sort(excess)[-2] + 1e-6), 1)
-    return delays, strengths, float(np.linalg.norm(excess))
+        template = steering(delays) * strengths
+        beam = phasors @ template.conj()[:, :, None]
+        with_others = (weighted @ beam.conj())[:, :, 0] - with_itself * template
+        delays, heights = strongest_delays(with_others, REACH)
+        excess = np.maximum(heights / (chance(with_others) + 1e-2) - 3.3, 0)
+        strengths = 0.6 * np.minimum(excess / (np.sort(excess)[-2] + 1e-6), 1)  # no one node may take over
+    return Place(delays, strengths), float(np.linalg.norm(excess))
 
 
 def _polish(fingerprint: Fingerprint, phasors: Spectra, unexplained: Floats) -> Fingerprint:

@@ -23,7 +23,7 @@ EARLY = 16
 MOST_EARLY = 0.1
 POW = 3
 CLEAR = 0.38
-SPAN = 0.75
+SPAN = 0.7
 
 
 class Evidence(NamedTuple):
@@ -91,7 +91,8 @@ class Fingerprint:
         self.place = Place(self.delays, self.strengths)
 
     @classmethod
-    def of_direct_path(cls, delays: Floats, strengths: Floats) -> "Fingerprint":
+    def of(cls, place: Place) -> "Fingerprint":
+        delays, strengths = place
         counts = np.broadcast_to((strengths > 0).astype(np.float32), (BINS, len(delays)))
         return cls(Evidence(steering(delays) * strengths.astype(np.float32), counts))
 

@@ -12,8 +12,8 @@ from micmesh.dsp.units import SLOT_S
 
 SAME_M = 0.25
 NUDGE_M = 0.45
-STEP_M = 0.6
-STRIDE_M = 0.9
+STEP_M = 0.7
+STRIDE_M = 1.1
 RECENT = 17
 WALK_M_PER_S = 2.0
 MARGIN = 0.7
@@ -21,7 +21,7 @@ PATIENCE = 5
 MOST_DOUBT = 3.0
 MOST_UNLIKE = 1.6
 DECOY = 0.4
-WALKB = 1.5
+WALKB = 1.0
 DISTW = 0.2
 
 

@@ -4,7 +4,6 @@ import numpy as np
 from scipy.sparse.csgraph import shortest_path
 
 from micmesh.dsp.delays import power
-from micmesh.dsp.discovery import cross_spectra
 from micmesh.dsp.units import Floats, Spectra
 
 _BINS = slice(0, 64, 2)  # the lowest, where coherence depends most on distance
@@ -23,7 +22,7 @@ class Nearness:
     def hear(self, phasors: Spectra) -> None:
         phasors = phasors[_BINS]
         present = (phasors[0] != 0).astype(np.float32)
-        self._sums = _KEPT * self._sums + cross_spectra(phasors, np.ones(phasors.shape[:2], np.float32))
+        self._sums = _KEPT * self._sums + phasors.transpose(0, 2, 1) @ phasors.conj()
         self._counts = _KEPT * self._counts + present.T @ present
 
     def coherence(self) -> Floats:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.fingerprint import Evidence, Fingerprint, Place
+from micmesh.dsp.ranking import OWN_CELLS, Mean, scores_db
 from micmesh.dsp.sketch import BANDS, BINS_PER_BAND, Sketched
 from micmesh.dsp.units import Floats
 from micmesh.dsp.voice import Voice
@@ -17,6 +18,7 @@ STILL = 0.01
 STILL_SLOTS = 4
 MOVED_M = 0.1
 FRESH_CLARITY = 0.9
+WALK_CELLS = 2
 WALKED_M = 0.35
 MOST_OVERLAP = 0.65
 LEAST_PROOF = 1.8
@@ -30,6 +32,7 @@ class Hearing(NamedTuple):
     slot: int  # the first that is not in it
     sketched: Sketched
     excess_db: Floats  # (slot, node, band): above the noise floor
+    prominence_db: Floats  # (slot, node, band): above the node's usual level
     owned: Floats  # (bin, slot): the chance that each bin is this source's
     leads: NDArray[np.bool_]  # (slot): whether it is the room's main sound
     middle_slot: float  # when it mostly spoke
@@ -40,6 +43,7 @@ class Source:
     def __init__(self, fingerprint: Fingerprint, slot: int) -> None:
         self.fingerprint = fingerprint
         self.voice = Voice()
+        self.prominence = Mean.empty(len(fingerprint.place.delays))
         self.born_slot = self.last_heard_slot = slot
         self.hearings = 0
         self.is_walking = False  # when last heard
@@ -88,6 +92,9 @@ class Source:
         excess_db = hearing.excess_db[:, best].T
         arrived = np.isfinite(excess_db)
         dominance = hearing.owned.reshape(BANDS, BINS_PER_BAND, -1).mean(axis=1) ** 4
+        self.prominence = self.prominence.updated(
+            hearing.prominence_db, dominance.T**0.75, WALK_CELLS if self.strayed_m > 0.2 else OWN_CELLS
+        )
         if arrived.any():
             rise_db = float(np.average(excess_db[arrived], weights=dominance[arrived] + 1e-12))
             self._rise_db += (rise_db - self._rise_db) / min(self.hearings, 10)
@@ -108,11 +115,9 @@ class Source:
     def move_to(self, other: "Source") -> None:
         self.seat = self.seat or self.place
         self.fingerprint, self.trail, self.last_heard_slot = other.fingerprint, other.trail, other.last_heard_slot
-        self.trail_slots = other.trail_slots
+        self.trail_slots, self.prominence = other.trail_slots, other.prominence
         self.is_walking = not other.is_still
 
     @property
     def scores_db(self) -> Floats:
-        coherent = np.clip(self.place.strengths, 0.01, 0.85) ** 2
-        scores_db: Floats = 10 * np.log10(coherent / (0.81 - coherent))
-        return scores_db
+        return scores_db(self.prominence, self.place.strengths)

@@ -14,6 +14,7 @@ from micmesh.dsp.discovery import discover
 from micmesh.dsp.fingerprint import Fingerprint
 from micmesh.dsp.health import quantile
 from micmesh.dsp.identity import PATIENCE, SAME_M, owner_of_seat, stepper_to, walkers_to
+from micmesh.dsp.ranking import UsualLevels
 from micmesh.dsp.sketch import BINS_PER_BAND, Sketched
 from micmesh.dsp.source import MOST_OVERLAP, Hearing, Source
 from micmesh.dsp.units import Floats, Spectra
@@ -33,6 +34,7 @@ class Tracker:
     def __init__(self, new_id: Callable[[], int]) -> None:
         self.talkers: dict[int, Source] = {}
         self._new_id = new_id
+        self._usual = UsualLevels()
         self._candidates: list[Source] = []
 
     @property
@@ -42,11 +44,13 @@ class Tracker:
     def widen(self, nodes: int) -> None:
         for source in self._sources:
             source.fingerprint = source.fingerprint.widened(nodes)
+            source.prominence = source.prominence.widened(nodes)
 
     def hear(self, sketched: Sketched, floors_db: Floats, slot: int) -> None:
         """Takes in the sketches of the slots up to `slot`."""
         excess_db = (sketched.levels_db - floors_db)[:, :, 1:-1]
         audible = np.repeat(quantile(excess_db, 0.95, axis=1).T > AUDIBLE_DB, BINS_PER_BAND, axis=0).astype(np.float32)
+        prominence_db = self._usual.prominence_db(sketched.levels_db[:, :, 1:-1])
         heard = self._recognise(sketched.phasors, audible)
         known = list(heard)
         fingerprints = [*heard.values(), *self._search(sketched.phasors, audible, list(heard.values()))]
@@ -71,7 +75,14 @@ class Tracker:
             source.hear(
                 fingerprint,
                 Hearing(
-                    slot, sketched, excess_db, owned, leads[index], slot - shares.shape[1] + middles[index], overlap
+                    slot,
+                    sketched,
+                    excess_db,
+                    prominence_db,
+                    owned,
+                    leads[index],
+                    slot - shares.shape[1] + middles[index],
+                    overlap,
                 ),
             )
         self._settle(slot)

@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.fingerprint import Fingerprint
 from micmesh.dsp.health import Health
 from micmesh.dsp.nearness import Nearness, embed
+from micmesh.dsp.signature import Signature, sign
 from micmesh.dsp.sketch import SKETCH_BYTES, Sketched, unpack
 from micmesh.dsp.source import Source
 from micmesh.dsp.tracker import Tracker
@@ -17,9 +17,6 @@ REFRESH_SLOTS = 8
 MOST_TALKERS = 12
 FAREWELL_SLOTS = round(15 * 60 / SLOT_S)  # a talker who is silent this long has left
 _HELD_SLOTS = 8 * REFRESH_SLOTS
-_SIGNED_NODES = 120
-_SIGNED = np.dtype([("node", "<u2"), ("delay", "<i2"), ("strength", "u1")])
-_DELAY_STEPS = 16  # a sample
 
 
 class Talker(NamedTuple):
@@ -62,24 +59,15 @@ class Survey:
 
     def signature(self, stream: int) -> bytes:
         """All that another survey needs to know this stream's talker again."""
-        fingerprint = self._tracker.talkers[stream].fingerprint
-        columns = np.argsort(-fingerprint.strengths)[: min(_SIGNED_NODES, np.count_nonzero(fingerprint.strengths))]
-        signed = np.empty(len(columns), _SIGNED)
-        signed["node"] = np.array(list(self._columns))[columns]
-        signed["delay"] = np.round(fingerprint.delays[columns] * _DELAY_STEPS)
-        signed["strength"] = np.ceil(np.minimum(fingerprint.strengths[columns], 1) * 255)
-        return signed.tobytes()
+        return sign(self._tracker.talkers[stream], list(self._columns))
 
     def adopt(self, stream: int, signature: bytes, slot: int) -> None:
         """Learns a talker from another survey, as if last heard at `slot`. A stream already known is left as it is."""
-        if stream in self._tracker.talkers or not signature or len(signature) % _SIGNED.itemsize:
+        if stream in self._tracker.talkers or not (read := Signature.read(signature)):
             return
-        signed = np.frombuffer(signature, _SIGNED)
-        columns = [self._columns.setdefault(int(node), len(self._columns)) for node in signed["node"]]
+        columns = [self._columns.setdefault(node, len(self._columns)) for node in read.nodes]
         self._widen()
-        delays, strengths = np.zeros((2, self._width), np.float32)
-        delays[columns], strengths[columns] = signed["delay"] / _DELAY_STEPS, signed["strength"] / 255
-        self._tracker.talkers[stream] = Source(Fingerprint.of_direct_path(delays, strengths), slot)
+        self._tracker.talkers[stream] = read.source(columns, self._width, slot)
         self._publish()
 
     def forget(self, stream: int) -> None:

@@ -1,0 +1,63 @@
+"""A signature is what one survey tells another of a talker: enough to know them again, and to rank the nodes."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from micmesh.dsp.fingerprint import Fingerprint, Place
+from micmesh.dsp.ranking import Mean
+from micmesh.dsp.source import Source
+from micmesh.dsp.voice import PITCHES, TILTS, Voice
+
+_MOST_NODES = 120
+_VOICE = np.dtype([("pitches", "u1", PITCHES), ("tilts", "i1", TILTS), ("slots", "<u2")])
+_NODE = np.dtype([("node", "<u2"), ("delay", "<i2"), ("strength", "u1"), ("prominence", "i1")])
+_STEPS_PER_SAMPLE, _STEPS_PER_DB = 16, 4
+_HEARSAY_CELLS = 40.0  # what another survey's levels weigh against this one's own
+
+
+def sign(source: Source, nodes: Sequence[int]) -> bytes:
+    delays, strengths = source.place
+    columns = np.argsort(-strengths)[: min(_MOST_NODES, np.count_nonzero(strengths))]
+    voice = np.array((source.voice.pitches * 255, _signed_bytes(source.voice.tilts_db), source.voice.slots), _VOICE)
+    signed = np.empty(len(columns), _NODE)
+    signed["node"] = np.array(nodes)[columns]
+    signed["delay"] = np.round(delays[columns] * _STEPS_PER_SAMPLE)
+    signed["strength"] = np.ceil(np.minimum(strengths[columns], 1) * 255)
+    signed["prominence"] = _signed_bytes(source.prominence.values_db[columns])
+    return voice.tobytes() + signed.tobytes()
+
+
+class Signature(NamedTuple):
+    voice: Voice
+    signed: NDArray[np.void]
+
+    @classmethod
+    def read(cls, signature: bytes) -> "Signature | None":
+        nodes, left_over = divmod(len(signature) - _VOICE.itemsize, _NODE.itemsize)
+        if left_over or not 0 < nodes <= _MOST_NODES:
+            return None
+        pitches, tilts, slots = np.frombuffer(signature, _VOICE, count=1)[0]
+        voice = Voice(pitches / 255, tilts / _STEPS_PER_DB, int(slots))
+        return cls(voice, np.frombuffer(signature, _NODE, offset=_VOICE.itemsize))
+
+    @property
+    def nodes(self) -> list[int]:
+        return [int(node) for node in self.signed["node"]]
+
+    def source(self, columns: list[int], width: int, slot: int) -> Source:
+        """The talker, in a survey that has `width` nodes and keeps this signature's in `columns`."""
+        place, prominence = Place(*np.zeros((2, width), np.float32)), Mean.empty(width)
+        place.delays[columns] = self.signed["delay"] / _STEPS_PER_SAMPLE
+        place.strengths[columns] = self.signed["strength"] / 255
+        prominence.values_db[columns] = self.signed["prominence"] / _STEPS_PER_DB
+        prominence.weights[columns] = _HEARSAY_CELLS
+        source = Source(Fingerprint.of(place), slot)
+        source.voice, source.prominence, source.seat = self.voice, prominence, place
+        return source
+
+
+def _signed_bytes(values_db: NDArray[np.floating]) -> NDArray[np.int8]:
+    return np.clip(np.round(values_db * _STEPS_PER_DB), -127, 127).astype(np.int8)
