@@ -4,7 +4,8 @@ import asyncio
 import math
 from bisect import bisect_left
 from collections.abc import AsyncGenerator, Iterable
-from typing import NamedTuple
+from operator import itemgetter
+from typing import TypeAlias
 
 from micmesh.archive.log import Extent
 from micmesh.dsp.units import SLOT_S
@@ -16,9 +17,7 @@ _TRIM_EVERY_S = 1.0
 _MOST_AT_ONCE = 128  # entries; the gateway's own work gets a turn between two such runs
 
 
-class Entry(NamedTuple):
-    at: float
-    event: Event
+Entry: TypeAlias = tuple[float, Event]  # with when it was published; the garbage collector skips a plain tuple
 
 
 def extent_up_to(frame: Frame) -> Extent:
@@ -46,9 +45,9 @@ class Recent:
         self._wake()
 
     def extend(self, events: Iterable[Event], now: float) -> None:
-        now = max(now, self._entries[-1].at) if self._entries else now  # the host's clock may be set back
+        now = max(now, self._entries[-1][0]) if self._entries else now  # the host's clock may be set back
         for event in events:
-            self._entries.append(Entry(now, event))
+            self._entries.append((now, event))
             match event:
                 case Frame():
                     self.extents[event.stream] = extent_up_to(event)
@@ -56,7 +55,7 @@ class Recent:
                     self.extents[event.stream] = Extent(extent.began_at, extent.frames, True)
                 case Groups():
                     self.groups = event
-        if self._entries and self._entries[0].at < now - KEPT_S - _TRIM_EVERY_S:
+        if self._entries and self._entries[0][0] < now - KEPT_S - _TRIM_EVERY_S:
             self.trimmed_until = now - KEPT_S
             stale = self.position_at(self.trimmed_until) - self._trimmed
             del self._entries[:stale]
@@ -69,7 +68,7 @@ class Recent:
 
     def position_at(self, at: float) -> int:
         """Of the first entry made at or after that time. Positions count from the gateway's start."""
-        return self._trimmed + bisect_left(self._entries, at, key=lambda entry: entry.at)
+        return self._trimmed + bisect_left(self._entries, at, key=itemgetter(0))
 
     async def follow(self, position: int) -> AsyncGenerator[list[Entry], None]:
         """Runs of entries until the room closes; one empty run marks having caught up. Raises DropError."""

@@ -27,7 +27,7 @@ export class VenueView {
       });
     });
     const troubled = rooms.filter((status) => status.troubles.length).length;
-    const troubles = troubled ? [`${troubled} of ${rooms.length} rooms need a look`] : [];
+    const troubles = troubled ? [`rooms in trouble: ${troubled} of ${rooms.length}`] : [];
     showTroubles(document.getElementById("troubles"), { reachable: true, troubles });
   }
 
