@@ -7,13 +7,13 @@ _LEAST_KBPS = 400
 _MOST_KBPS = 1500
 _BURST_BYTES = 2000  # a burst queues ahead of live frames: this is 4 ms of the channel
 _CROWDED_ROUND_TRIP_S = 0.06
+_NUDGE = 1.02
 _BYTES_PER_KBIT = 125
 
 
 class Air:
     def __init__(self) -> None:
-        self.round_trip_s = 0.012
-        self._spread_s = 0.002
+        self.round_trip_s = 0.012  # the median
         self._live_kbps = 0.0
         self._free_at_s = -math.inf
         self._measured_at_s = -math.inf
@@ -22,8 +22,8 @@ class Air:
 
     @property
     def patience_s(self) -> float:
-        """Nearly every answer that comes at all comes within this."""
-        return self.round_trip_s + 2 * self._spread_s
+        """An answer comes within this, unless it is lost or has to queue behind a slot's signals."""
+        return 1.4 * self.round_trip_s
 
     @property
     def free_at_s(self) -> float:
@@ -43,9 +43,7 @@ class Air:
             self._measured_at_s, self._sent_bytes, self._spent_bytes = now_s, sent_bytes, 0
 
     def timed(self, round_trip_s: float) -> None:
-        error_s = min(round_trip_s, 3 * self.patience_s, 0.4) - self.round_trip_s
-        self.round_trip_s += error_s / 48
-        self._spread_s += (abs(error_s) - self._spread_s) / 48
+        self.round_trip_s *= _NUDGE if round_trip_s > self.round_trip_s else 1 / _NUDGE
 
     @property
     def _bytes_per_s(self) -> float:

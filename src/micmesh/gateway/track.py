@@ -57,6 +57,7 @@ class Track:
         self._usual_age_s = 0.19
         self._ask_at_s = -math.inf
         self._fallbacks_in_a_row = 0
+        self._dozing = -1, -math.inf  # for this slot, only its frame or this time can change anything
 
     @property
     def done(self) -> bool:
@@ -91,7 +92,9 @@ class Track:
         return ready
 
     def step(self, now_s: float, sound_ends_s: float) -> float:
-        wake_at_s = now_s
+        dozing_slot, until_s = self._dozing
+        dozes = dozing_slot == self._next.slot and self.stream not in self._senses.earshot.slots[dozing_slot].frames
+        wake_at_s = until_s if dozes else now_s
         while wake_at_s <= now_s:
             if len(self._pending) >= WINDOW or self._next.slot >= self.stop_slot:
                 wake_at_s = math.inf
@@ -114,7 +117,8 @@ class Track:
         if age_s < latest_s + _ASK_EVERY_S / 2 and self._take_frame(captured_at, now_s, last_chance):
             return now_s
         if not last_chance:
-            return min(self._ask_again(captured_at, now_s), fall_back_at_s)
+            self._dozing = slot, min(self._ask_again(captured_at, now_s), fall_back_at_s)
+            return self._dozing[1]
         if self._next.seq == 0 and age_s < _LIVE_AGE_S and slot < self._grace_until_slot:
             self._next = self.published = replace(self._next, slot=slot + 1, reached_at=captured_at)
             return now_s
