@@ -4,8 +4,8 @@ import math
 
 _CEILING_KBPS = 3400  # of all traffic together
 _LEAST_KBPS = 400
-_MOST_KBPS = 1500
-_BURST_BYTES = 2000  # a burst queues ahead of live frames: this is 4 ms of the channel
+_MOST_KBPS = 1800
+_BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel
 _CROWDED_ROUND_TRIP_S = 0.06
 _NUDGE = 1.02
 _BYTES_PER_KBIT = 125
@@ -14,6 +14,8 @@ _BYTES_PER_KBIT = 125
 class Air:
     def __init__(self) -> None:
         self.round_trip_s = 0.012  # the median
+        self.is_short = False  # repairs have been using all that they may
+        self._use = 0.0
         self._live_kbps = 0.0
         self._free_at_s = -math.inf
         self._measured_at_s = -math.inf
@@ -39,6 +41,8 @@ class Air:
         """From what the nodes report and all that the gateway has sent, less repairs, which both of them include."""
         if (span_s := now_s - self._measured_at_s) >= 0.2:
             own_kbps = (sent_bytes - self._sent_bytes - self._spent_bytes) / _BYTES_PER_KBIT / span_s
+            self._use += 0.5 * (min(self._spent_bytes / span_s / self._bytes_per_s, 1) - self._use)
+            self.is_short = self._use > (0.35 if self.is_short else 0.6)
             self._live_kbps += 0.4 * (nodes_kbps + own_kbps - self._live_kbps)
             self._measured_at_s, self._sent_bytes, self._spent_bytes = now_s, sent_bytes, 0
 

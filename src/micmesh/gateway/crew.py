@@ -49,14 +49,22 @@ class Crew:
     def call(self, now_s: float, release_before: float) -> None:
         """Musters the keepers if it is time. Only a change, or a keeper that may have missed one, wakes the room."""
         overdue = now_s - min(self._reported_at_s.values(), default=now_s) > _OVERDUE_S
-        urgent = overdue or not self.muster.number or now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S
+        wants_air = self._senses.air.is_short
+        urgent = (
+            overdue
+            or not self.muster.number
+            or wants_air != self.muster.wants_air
+            or now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S
+        )
         if urgent or now_s - self._mustered_at_s >= MUSTER_EVERY_S:
             self._mustered_at_s = now_s
             keepers = tuple(self._reported_at_s)
             former = tuple(sorted(self._relied_on().difference(keepers)))[: 4 * KEEPERS]
             plan = self._senses.plans.newest
             references = tuple(group.reference for group in plan.groups if group.nodes) if plan else ()
-            self.muster = Muster(self.muster.term, self.muster.number + 1, keepers, former, references, release_before)
+            self.muster = Muster(
+                self.muster.term, self.muster.number + 1, keepers, former, references, release_before, wants_air
+            )
             self._senses.link.send(Topic.NEWS if urgent else Topic.HEARTBEATS, self.muster)
 
     def _silent(self, now_s: float) -> set[int]:

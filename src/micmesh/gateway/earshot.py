@@ -56,8 +56,8 @@ class Earshot:
         for node in nodes:
             self.heard_at_s.setdefault(node, -math.inf)
 
-    def reaches(self, node: int, now_s: float) -> bool:
-        return now_s - self.heard_at_s.get(node, -math.inf) < _REACHABLE_S
+    def reaches(self, node: int, now_s: float, within_s: float = _REACHABLE_S) -> bool:
+        return now_s - self.heard_at_s.get(node, -math.inf) < within_s
 
     def hearing_for_s(self, now_s: float) -> float:
         """How long the gateway has had ears. Only then does a node's silence say anything about that node."""

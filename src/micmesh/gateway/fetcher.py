@@ -10,11 +10,12 @@ from micmesh.mesh.link import Link
 from micmesh.mesh.messages import SignalsWanted, inbox_topic
 
 _SLOTS_AN_ASK = 6
-_SIGNAL_BYTES = 500
+_SIGNAL_BYTES = 460
 _ASK_BYTES = 100
 _SENDER_ANSWERS_S = 0.1
 _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
+_SENDING_S = 0.15
 _TRIES_A_NODE = 4
 
 
@@ -52,8 +53,12 @@ class Fetcher:
         unrecorded = self._earshot.slots[slot].unrecorded
         return bool(unrecorded) and unrecorded.issuperset(self._earshot.heard_at_s)
 
-    def ask_now(self, slot: int, node: int) -> None:
-        self._link.send(inbox_topic(node), SignalsWanted((slot,)))
+    def ask_unless_heard(self, slot: int, group: Sequence[int], now_s: float) -> None:
+        """For a live slot. Nodes with several microphones send only blends unasked, and those are no fallback."""
+        if self._earshot.slots[slot].signals.keys().isdisjoint(group):
+            sending = [node for node in group if self._earshot.reaches(node, now_s, _SENDING_S)]
+            for node in sending[:1]:
+                self._link.send(inbox_topic(node), SignalsWanted((slot,)))
 
     def fetch(self, slots: range, preferred: Sequence[int], senders: frozenset[int], now_s: float) -> float:
         """Asks for as many of the slots as the air allows, and returns when to call again."""

@@ -152,13 +152,14 @@ class Track:
         slot, group = self._next.slot, self._group_in_force()
         if group is not None and group.head is not None:
             self._senses.link.send(inbox_topic(group.head), FrameWanted(self.stream, slot))
-        if group is not None and self._senses.earshot.slots[slot].signals.keys().isdisjoint(group.nodes):
-            reachable = [node for node in group.nodes if self._senses.earshot.reaches(node, now_s)]
-            for node in reachable[:1]:
-                self._fetcher.ask_now(slot, node)
+        self._line_up_fallback(now_s)
         # Asking hard gets through a spell of loss, but only adds to the trouble of a dead head or a full channel.
         self._ask_at_s = now_s + (_ASK_EVERY_S if self._fallbacks_in_a_row < 3 else SLOT_S / 2)
         return self._ask_at_s
+
+    def _line_up_fallback(self, now_s: float) -> None:
+        if group := self._group_in_force():
+            self._fetcher.ask_unless_heard(self._next.slot, group.nodes, now_s)
 
     def _fall_back(self, captured_at: float, now_s: float) -> float:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
@@ -173,6 +174,8 @@ class Track:
             overheard = self._fetcher.was_fetched(slot, node) or node == preferred[0]
             if self._push(choice, overheard, now_s):
                 self._fallbacks_in_a_row += 1
+                if age_s < _LIVE_AGE_S:
+                    self._line_up_fallback(now_s)
             else:
                 del heard.signals[node]
             return now_s

@@ -11,8 +11,9 @@ from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.tape import Tape
 
 _STEP_PER_FLOOR = 0.7
-_MAX_BYTES = (480, 380, 300, 240, 190, 150)  # of one signal, at each level of thrift
-_THRIFT_FOR_PAIRS = 2  # from here on, only the first two nodes of a group send
+# At each level of thrift. A signal may become a degraded frame, so fewer nodes send rather than all more coarsely.
+_MAX_BYTES = (480, 400, 400, 360, 360, 360)
+_SENDERS_A_GROUP = (None, None, 2, 2, 2, 1)
 _REPAIR_EVERY_S = 0.012
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
@@ -29,7 +30,7 @@ class Member:
 
     def sends(self, slot: int) -> bool:
         """A frame needs the block after its own, and a coming plan needs a first block to start from."""
-        depth = 2 if self._plans.thrift >= _THRIFT_FOR_PAIRS else None
+        depth = _SENDERS_A_GROUP[self._plans.thrift]
         plans = [plan for plan in (self._plans.at(slot - 1), self._plans.newest) if plan]
         return any(self._link.me in group.nodes[:depth] for plan in plans for group in plan.groups)
 

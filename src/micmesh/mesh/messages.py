@@ -211,6 +211,7 @@ class Muster(Wire, frozen=True, tag=30):
     former: tuple[NodeId, ...]  # no longer keepers, but they hold choices that the keepers may not have yet
     references: tuple[NodeId, ...]  # whose signals the keepers overhear, since they are the likeliest fallbacks
     release_before: UnixSeconds  # choices emitted before this Unix time have long been on every archive server
+    wants_air: bool = False  # it has more to fetch than the spare air will carry
 
 
 class Chosen(Wire, frozen=True, tag=31):

@@ -2,12 +2,14 @@
 
 from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.link import Heard
-from micmesh.mesh.messages import MAX_THRIFT, Signal, Sketches
+from micmesh.mesh.messages import MAX_THRIFT, Muster, Signal, Sketches
 
 _SPARE_SILENCE_S = 1.6  # six batches of sketches
 _SENDER_SILENCE_S = 0.55  # eight signals
 _CONGESTED_S = 0.06  # signals that come this long after their slot are too late for the filters
 _CLEAR_S = 0.036
+_CATCH_UP_THRIFT = MAX_THRIFT - 1
+_CATCH_UP_LAPSES_S = 0.8
 _TIGHTEN_EVERY_S = 0.25
 _LOOSEN_EVERY_S = 1.0
 
@@ -20,10 +22,14 @@ class Roll:
         self._delays_s: list[float] = []
         self._judged_at_s = self._clear_since_s = now_s
         self.reports: dict[int, Sketches] = {}
+        self._needed_thrift = 0
+        self._catch_up_until_s = now_s
         self.thrift = 0
 
     def note(self, heard: Heard, room_s: float) -> None:
-        if isinstance(message := heard.message, Sketches):
+        if isinstance(message := heard.message, Muster):
+            self._catch_up_until_s = heard.at_s + _CATCH_UP_LAPSES_S * message.wants_air
+        if isinstance(message, Sketches):
             self.reports[heard.sender] = message
         elif isinstance(message, Signal):
             self._signalled_at_s[heard.sender] = heard.at_s
@@ -38,7 +44,7 @@ class Roll:
 
     def alive(self, now_s: float) -> frozenset[int]:
         """A node whose last word was a signal is missed sooner. On a jammed channel, silence means less."""
-        patience = 3 if self.thrift else 1
+        patience = 3 if self._needed_thrift else 1
         return frozenset(
             node
             for node, at_s in self._heard_at_s.items()
@@ -56,10 +62,12 @@ class Roll:
         self._judged_at_s, self._delays_s = now_s, []
         if delay_s > _CLEAR_S:
             self._clear_since_s = now_s
-            self.thrift = min(self.thrift + (delay_s > _CONGESTED_S), MAX_THRIFT)
+            self._needed_thrift = min(self._needed_thrift + (delay_s > _CONGESTED_S), MAX_THRIFT)
         elif now_s - self._clear_since_s > _LOOSEN_EVERY_S:
             self._clear_since_s = now_s
-            self.thrift = max(self.thrift - 1, 0)
+            self._needed_thrift = max(self._needed_thrift - 1, 0)
+        # While the gateway is behind, every frame is late however good it is, so its fetching gets the air.
+        self.thrift = max(self._needed_thrift, _CATCH_UP_THRIFT * (now_s < self._catch_up_until_s))
 
     def _was_sending(self, node: int) -> bool:
         return node in self._signalled_at_s and self._heard_at_s[node] - self._signalled_at_s[node] < SLOT_S
