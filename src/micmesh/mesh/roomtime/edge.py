@@ -13,6 +13,7 @@ import numpy as np
 
 _LEAST_BLUR_S = 20e-6
 _BLUR_GAIN = 0.05
+_BLUR_DECAY = 2e-4  # a blur that is far too large sees no overshoot to correct it
 _MEAN_OVERSHOOT = 0.7  # of the beacons above the edge, in standard deviations
 _FIRST_TREND_DOUBT = 0.025e-6  # drift itself changes, as a crystal warms and cools: by about this much a second
 _WANDER = 2e-17  # the variance that this trend gains in a second
@@ -65,10 +66,7 @@ class Edge:
             return
         self._advance(at_s)
         spread_s = math.sqrt(self._lead_doubt_s**2 + self._blur_s**2)
-        if under_s < 0:
-            overshoot = min(-under_s / spread_s, _SURPRISE)
-            blur_s = self._blur_s * (1 + _BLUR_GAIN * (overshoot - _MEAN_OVERSHOOT))
-            self._blur_s = min(max(blur_s, _LEAST_BLUR_S), _SEARCH_DOUBT_S)
+        self._learn_blur(-under_s / spread_s)
         if under_s < -_SURPRISE * spread_s:
             self._surprises += 1
             if self._surprises > 2 or self._lead_doubt_s > self._blur_s:
@@ -80,6 +78,10 @@ class Edge:
         height = (under_s - self._lead_doubt_s**2 / window_s) / spread_s
         hazard = math.sqrt(2 / math.pi) * math.exp(-(height**2) / 2) / math.erfc(-height / math.sqrt(2))
         self._correct(hazard / spread_s - 1 / window_s, hazard * (hazard + height) / spread_s**2)
+
+    def _learn_blur(self, overshoot: float) -> None:
+        growth = _BLUR_GAIN * (min(overshoot, _SURPRISE) - _MEAN_OVERSHOOT) if overshoot > 0 else -_BLUR_DECAY
+        self._blur_s = min(max(self._blur_s * (1 + growth), _LEAST_BLUR_S), _SEARCH_DOUBT_S)
 
     def _window_s(self) -> float:
         return max(_WINDOW_BLURS * self._blur_s, _WINDOW_DOUBTS * self._lead_doubt_s)
@@ -104,6 +106,8 @@ class Edge:
 
     def _search_from(self, at_s: float, lead_s: float) -> None:
         self._advance(at_s)
+        if abs(lead_s - self._lead_s) > _SEARCH_DOUBT_S:  # another edge altogether
+            self._blur_s = _LEAST_BLUR_S
         self.moved_at_s = at_s
         self._lead_s, self._lead_doubt_s = lead_s, _SEARCH_DOUBT_S
         self._covariance[0, :] = self._covariance[:, 0] = 0

@@ -63,7 +63,8 @@ class Follower:
         """Beacons alone cannot tell a queue from an offset. Its own round trip must match the source's least delay."""
         if self.delay_s is None:
             return False
-        trips_s = [arrived_s - asked_s - self.edge.lead_s(asked_s) for asked_s, arrived_s in self._questions]
+        recent = [question for question in self._questions if question[0] > self.edge.moved_at_s]
+        trips_s = [arrived_s - asked_s - self.edge.lead_s(asked_s) for asked_s, arrived_s in recent]
         slack_s = TOLERANCE_S * max(1, len(trips_s) / 6)  # under heavy jitter, no trip may be quick
         return abs(min(trips_s, default=math.inf) / 2 - self.delay_s) > slack_s
 
@@ -83,7 +84,8 @@ class Follower:
             error_s = 0.0
         span_s = min(max(_SLEW_SHARE * (age_s - _YOUNG_FOR_S), _SLEW_SPAN_S[0]), _SLEW_SPAN_S[1])
         clock.steer(now_s, self.edge.drift(now_s), max(-_FASTEST_SLEW, min(error_s / span_s, _FASTEST_SLEW)))
-        self._audit(now_s, self._above_edge_s - error_s)
+        self.astray |= abs(error_s) > TOLERANCE_S
+        self._audit(now_s)
 
     def echo(self, now_s: float) -> float:
         """Sends an echo if one is due, and returns when the next is. They are spread so that some meet no queue."""
@@ -106,9 +108,10 @@ class Follower:
         self.edge.loosen(at_s, _HANDOVER_DOUBT_S, max(added_doubt, _HANDOVER_DRIFT_DOUBT))
         self.claim, self._quickest = claim, None
 
-    def _audit(self, now_s: float, above_edge_s: float) -> None:
+    def _audit(self, now_s: float) -> None:
         """The clock should be above the edge by the radio's delay. Only a sharp and steady edge can show otherwise."""
-        agrees = not self._settled or self.delay_s is None or abs(above_edge_s - self.delay_s) < TOLERANCE_S
-        if agrees or not self.edge.is_sharp(now_s):
+        delay_s = self.delay_s or 0.0
+        slack_s = TOLERANCE_S + delay_s / 2  # a queue is not the same both ways
+        if not self._settled or abs(self._above_edge_s - delay_s) < slack_s or not self.edge.is_sharp(now_s):
             self._agreed_at_s = now_s
         self.astray |= now_s - self._agreed_at_s > _DISAGREE_FOR_S
