@@ -15,7 +15,7 @@ from micmesh.lab.channel import Channel, Conditions, Partition
 from micmesh.lab.clocks import Clock
 from micmesh.mesh.link import Link
 from micmesh.mesh.plan import GATEWAY_ID
-from micmesh.mesh.station import Arrival, Send, Tune
+from micmesh.mesh.station import HEADER_BYTES, Arrival, Send, Tune
 from micmesh.mesh.timekeeper import Timekeeper
 from micmesh.scenario import Radio, Room, Scenario
 
@@ -47,7 +47,7 @@ class ClockRoom:
     ) -> None:
         self.now_s = BOOT_S
         self.lives: dict[int, Life] = {}
-        self.sent: list[tuple[float, int, int]] = []  # when, by whom, bytes
+        self.sent: list[tuple[float, int, bytes]] = []  # when, by whom, what
         self._random = Random(seed)
         self._radio = radio or Radio()
         self._lateness_s = lateness_s
@@ -80,6 +80,15 @@ class ClockRoom:
         senders = [sender for at_s, sender, _ in self.sent[-1000:] if at_s > self.now_s - 1]
         return {sender for sender in senders if senders.count(sender) > 10}
 
+    def kbps(self, from_s: float, to_s: float) -> float:
+        sizes = [len(datagram) + HEADER_BYTES for at_s, _, datagram in self.sent if from_s <= at_s < to_s]
+        return sum(sizes) * 8e-3 / (to_s - from_s)
+
+    def play_back(self, recording: list[tuple[float, int, bytes]], later_by_s: float) -> None:
+        """Somebody without the key sends a recording to every station."""
+        for at_s, _, datagram in recording:
+            self._at(max(at_s + later_by_s, self.now_s), partial(self._inject, datagram))
+
     def errors_s(self, from_s: float, to_s: float, stations: list[int] | None = None) -> Floats:
         """(station, reading): room time less that of the median station. By default, of all living nodes."""
         times_s = np.arange(from_s, to_s + READING_S / 2, READING_S)
@@ -111,6 +120,10 @@ class ClockRoom:
                 self._at(start_s + self._random.uniform(from_s, to_s), partial(self._crowd, size))
         self._at(start_s, self._crowd_the_channel)
 
+    def _inject(self, datagram: bytes) -> None:
+        for life in self.lives.values():
+            life.inbox.append((self.now_s, self.now_s, datagram))
+
     def _crowd(self, size: int) -> None:
         self._channel.transmit(_NOBODY, _NOBODY, size, self.now_s)
 
@@ -136,7 +149,7 @@ class ClockRoom:
         self._at(self.now_s + min(wake_at_s - local_s, 0.256) + 1e-5, partial(self._step, station, life))
 
     def _transmit(self, station: int, send: Send) -> None:
-        self.sent.append((self.now_s, station, len(send.datagram)))
+        self.sent.append((self.now_s, station, send.datagram))
         for receiver, at_s, stamp_s, _ in self._channel.transmit(station, send.topic, len(send.datagram), self.now_s):
             if receiver in self.lives:
                 self.lives[receiver].inbox.append((at_s, stamp_s, send.datagram))

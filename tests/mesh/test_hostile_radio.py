@@ -199,9 +199,9 @@ def test_without_the_key_no_datagram_changes_one_byte_that_is_sent_or_published(
     assert stormy.sent == calm.sent
 
 
-@pytest.mark.parametrize("seed", range(DATAGRAMS // 5000))
+@pytest.mark.parametrize("seed", range(DATAGRAMS // 10_000))
 def test_with_the_key_absurd_messages_crash_nothing(scene: Scene, seed: int) -> None:
     siege = Siege(scene)
     insider = Insider(siege, Random(seed))
-    siege.run(1000, insider.forge, from_s=3)
-    assert insider.well_formed > 500
+    siege.run(2500, insider.forge, from_s=3)
+    assert insider.well_formed > 1250

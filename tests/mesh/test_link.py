@@ -1,11 +1,12 @@
 """What a link lets through, and what it refuses."""
 
+import math
 from random import Random
 
 import pytest
 
-from micmesh.mesh.link import Link
-from micmesh.mesh.messages import Message, Signal, TimeWanted
+from micmesh.mesh.link import Heard, Link
+from micmesh.mesh.messages import Echo, Message, Signal, TimeWanted
 from micmesh.mesh.replays import WINDOW, ReplayFilter
 from micmesh.mesh.station import MAX_DATAGRAM_BYTES, Arrival, Note, Send
 
@@ -109,3 +110,18 @@ def test_a_message_that_does_not_fit_is_logged_and_not_sent() -> None:
     assert hears(booted(2), seal(link, Signal(5, bytes(room_left))))
     link.send(0, Signal(5, bytes(room_left + 1)))
     assert link.flush() == [Note("oversize", {"message": "Signal", "bytes": MAX_DATAGRAM_BYTES + 1})]
+
+
+def test_a_stamped_message_can_be_sealed_again_as_it_leaves_under_a_new_nonce() -> None:
+    link = booted(1)
+    link.send_stamped(0, lambda at_s: Echo(at_s, unsure=False), now_s=5.0)
+    (send,) = link.flush()
+    assert isinstance(send, Send) and send.restamp
+    datagram = send.restamp(5.25)
+    assert booted(2).open(Arrival(datagram, 0)) == Heard(1, Echo(5.25, unsure=False), 0)
+    assert datagram[:14] != send.datagram[:14]
+
+
+@pytest.mark.parametrize("message", [Signal(-1, b""), Signal(2**40, b""), Echo(math.nan, False), Echo(1e300, False)])
+def test_an_authentic_message_with_an_absurd_field_is_refused(message: Message) -> None:
+    assert not hears(booted(2), seal(booted(1), message))

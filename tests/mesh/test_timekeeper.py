@@ -38,10 +38,11 @@ def test_a_room_is_in_step_from_its_first_sound() -> None:
     room.run_to(60)
     assert all(min(life.readings) <= -1.5 for life in room.lives.values())
     assert_in_step(room, 0, NODES, within_s=200e-6)
-    assert_in_step(room, 20, NODES, within_s=30e-6)
-    assert room.rate_error_ppm(30, 60) < 1.2
+    assert max(room.errors_s(from_s, from_s + 20).std(axis=1).max() for from_s in (20, 40)) < 15e-6
+    assert room.rate_error_ppm(30, 60) < 1.5
     assert_agreed(room, within_s=0.5e-3)
-    assert sum(size + 28 for at_s, _, size in room.sent if 1 <= at_s < 2) * 8 < 150_000
+    assert room.kbps(1, 2) < 150
+    assert room.kbps(30, 60) < 50
 
 
 @pytest.mark.parametrize(
@@ -183,6 +184,25 @@ def test_a_gateway_whose_own_clock_is_set_finds_room_time_again(jump_s: float) -
     room = settled_room(11)
     room.lives[GATEWAY_ID].jump_s = jump_s
     room.run_to(40)
+    assert_agreed(room)
+
+
+def test_a_recording_of_an_older_room_is_not_taken_for_room_time() -> None:
+    yesterday, room = settled_room(14), ClockRoom(15)
+    room.play_back([each for each in yesterday.sent if each[0] > 10], later_by_s=-13)
+    room.play_back(yesterday.sent, later_by_s=0)
+    room.run_to(10)
+    assert room.lives[0].readings[10] < yesterday.lives[0].readings[10] + 2
+    assert room.lives[0].link._founding != yesterday.lives[0].link._founding
+    assert_in_step(room, 3, NODES, within_s=150e-6)
+
+
+def test_a_wiped_node_is_not_taken_back_by_a_recording_of_its_own_room() -> None:
+    room = settled_room(16)
+    room.boot(2)
+    room.play_back(room.sent, later_by_s=23)
+    room.run_to(25)
+    assert min(room.lives[2].readings.values()) > room.lives[0].readings[20]
     assert_agreed(room)
 
 

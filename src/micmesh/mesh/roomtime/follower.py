@@ -12,7 +12,7 @@ from micmesh.mesh.roomtime.source import Claim
 
 _READY_AFTER_S = 0.4
 _YOUNG_FOR_S = 2.0
-_SURE_DRIFT = 0.45e-6
+_SURE_DRIFT = 1e-6  # from here on, dense beacons buy the filter nothing
 _FASTEST_SLEW = 1000e-6
 _SLEW_SHARE = 1.5  # an error is slewed away over this many times the span for which beacons have been heard
 _SLEW_SPAN_S = (0.5, 60.0)
