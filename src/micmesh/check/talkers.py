@@ -7,10 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.check.run import Fault
-from micmesh.check.signals import Indices, Mask, decibels
+from micmesh.check.signals import Indices, Mask, decibels, in_band
 from micmesh.check.sound import CELL, CELL_SUMS, Sound, cell_count
 from micmesh.check.truth import Truth
-from micmesh.sound import RATE_HZ, Floats
+from micmesh.sound import RATE_HZ, Floats, Samples
 
 LEAST_DATA_S = 5.0
 CELL_S = CELL / RATE_HZ
@@ -127,6 +127,16 @@ def best_microphone(truth: Truth, talker: int) -> Microphone:
             cells["image"][span] = np.square(image).sum(axis=1)
     in_turn, scored = _turn_cells(truth, talker)
     return max(contenders, key=lambda mic: float(_si_snr_db(*_totals(mic.cells, scored if scored.any() else in_turn))))
+
+
+def compare_in_step(truth: Truth, talker: int, reference: int, audio: Samples) -> Comparison:
+    """Scores audio that is on the room's true clock and all on time, as a method run offline gives it."""
+    _, scored = _turn_cells(truth, talker)
+    count = len(scored) * CELL
+    heard = in_band(np.stack([audio[:count], truth.image(talker)(reference, 0, count)]))
+    audio, image = heard.reshape(2, -1, CELL)[:, scored].reshape(2, -1).astype(float)
+    sums = [[audio @ image, audio @ audio, image @ image], _totals(best_microphone(truth, talker).cells, scored)]
+    return Comparison(float(scored.sum() * CELL_S), np.array(sums))
 
 
 def _cell_middles(truth: Truth) -> Floats:

@@ -1,0 +1,20 @@
+"""What a sound desk does: each talker's best microphone as it is, or behind a gain-sharing automixer."""
+
+import numpy as np
+from scipy.signal import lfilter
+
+from micmesh.bench.peers.given import Given, Made
+from micmesh.sound import RATE_HZ
+
+
+def best_microphone(given: Given) -> Made:
+    nodes = given.snr_db.argmax(1).tolist()
+    return Made(given.mics[nodes], nodes, len(set(nodes)), delay_s=0)
+
+
+def automixer(given: Given, exponent: float = 1.0, memory_s: float = 0.05) -> Made:
+    """Dugan's rule: a channel's gain is its share of all channels' levels. Each talker gets its channel's direct out."""
+    nodes = given.best_nodes(given.talkers)
+    channels, kept = given.mics[nodes], np.exp(-1 / (memory_s * RATE_HZ))
+    levels = (lfilter([1 - kept], [1, -kept], np.square(channels)) + 1e-20) ** (exponent / 2)
+    return Made((channels * levels / levels.sum(0)).astype(np.float32), nodes, len(nodes), delay_s=0)
