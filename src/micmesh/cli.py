@@ -13,6 +13,7 @@ COMMANDS = {
     "run": "run a scenario, as real processes or on virtual time",
     "merge": "join the folders that several machines left of one run",
     "check": "hold a run against the promises and measure it",
+    "bench": "put micmesh and its peers side by side on the same rooms",
     "explore": "play random schedules of faults on virtual time, and check the promises",
     "captions": "live text for each talker, and WebVTT",
     "door": "serve a venue's rooms and the live page at one address",

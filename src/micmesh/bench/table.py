@@ -11,7 +11,9 @@ Gain is `gain_db`, over each talker's best microphone. Peers get raw, synchronou
 talker's best microphones; for word errors, the truth also mutes them outside their talker's turns. Their delay is the
 method's alone, and their air is 16-bit audio with no headers. micmesh is told nothing; its delay is the 99th percentile
 from capture to client, and its air and cores are those of the whole room, saving included."""
-_VIRTUAL_NOTE = "It ran on virtual time, where computing takes no time and cores include the simulated clocks and radio."
+_VIRTUAL_NOTE = (
+    "It ran on virtual time, where computing takes no time and cores include the simulated clocks and radio."
+)
 
 
 def table(results: Sequence[Result]) -> str:
@@ -26,7 +28,9 @@ def table(results: Sequence[Result]) -> str:
         if not (own := [result for result in results if result.contender == contender]):
             continue
         by_stage = [[result for result in own if result.stage == stage] for stage in rooms]
-        by_stage = [some if len(some) == len(every) else [] for some, every in zip(by_stage, rooms.values(), strict=True)]
+        by_stage = [
+            some if len(some) == len(every) else [] for some, every in zip(by_stage, rooms.values(), strict=True)
+        ]
         rows.append(
             [
                 contender,

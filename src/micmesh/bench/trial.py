@@ -20,7 +20,6 @@ from micmesh.bench.peers.textbook import textbook
 from micmesh.bench.peers.wired import automixer, best_microphone
 from micmesh.check.report import check_run
 from micmesh.check.run import Run
-from micmesh.check.signals import in_band
 from micmesh.check.talkers import compare_in_step
 from micmesh.check.truth import Truth
 from micmesh.check.words import word_error_rate
@@ -99,7 +98,7 @@ def try_peer(contender: str, stage: Stage, *, words: bool) -> Result:
     truth = Truth(Run(Path(), 0, scenario, True, {room.name: str(stage.scene)}, ()), room)
     scene = truth.scene
     assert scene is not None
-    mics = np.array([in_band(scene.mic(node, 0, scene.samples)) for node in range(room.nodes)])
+    mics = np.array([scene.mic(node, 0, scene.samples) for node in range(room.nodes)])
     began_s = time.process_time()
     made = PEERS[contender](Given(mics, np.nan_to_num(scene.mic_snr_db, nan=-100).clip(-100, 100)))
     cores = (time.process_time() - began_s) / scenario.duration_s
@@ -130,7 +129,7 @@ def _sorted_by_truth(made: Made, scene: Scene) -> Samples:
     stft = Stft(_SORTING_WINDOW)
     candidates, voices = stft.analyse(made.voices), []
     for talker, node in enumerate(made.references):
-        image = stft.analyse(in_band(scene.image(talker, node, 0, scene.samples))[None])[0]
+        image = stft.analyse(scene.image(talker, node, 0, scene.samples)[None])[0]
         frames = scene.in_turn(talker, 0, scene.samples)[stft.middles(scene.samples)]
         products = np.einsum("ft,cft->cf", image[:, frames], candidates[..., frames].conj())
         factors = products / (np.square(abs(candidates[..., frames])).sum(2) + 1e-12)

@@ -7,7 +7,7 @@ from functools import partial
 from meeteval.wer.wer.cp import cp_word_error_rate
 
 from micmesh.check.room import Evidence, WordErrors
-from micmesh.check.signals import SETTLE, in_band
+from micmesh.check.signals import SETTLE, Reader, in_band
 from micmesh.recognition import PhraseCutter, Recogniser
 from micmesh.scene import Scene
 from micmesh.sound import RATE_HZ, Samples
@@ -20,8 +20,7 @@ _SPELLED_OUT = {"mr": "mister", "mrs": "missus", "dr": "doctor", "st": "saint"}
 def word_errors(evidence: Evidence, scene: Scene) -> WordErrors:
     """Every stream counts, whole: a ghost's words are insertions, and an undiscovered talker's are deletions."""
     talkers = range(scene.room.talkers)
-    said = {str(t): plain(" ".join(turn.text for turn in scene.turns if turn.talker == t)) for t in talkers}
-    read = partial(_transcript, Recogniser())
+    said, read = _said(scene), partial(_transcript, Recogniser())
 
     def best_mic(talker: int, start: int, stop: int) -> Samples:
         return scene.mic(evidence.best_mics[talker].node, start, stop) * scene.in_turn(talker, start, stop)
@@ -35,10 +34,23 @@ def word_errors(evidence: Evidence, scene: Scene) -> WordErrors:
     return WordErrors(spoken, {name: _errors(said, texts) for name, texts in heard.items()})
 
 
+def word_error_rate(scene: Scene, voice: Reader) -> float | None:
+    """Of one signal for each talker, read as `voice(talker, start, stop)` on the room's true clock."""
+    said, recogniser = _said(scene), Recogniser()
+    heard = {talker: _transcript(recogniser, partial(voice, int(talker)), scene.samples) for talker in said}
+    spoken = sum(len(text.split()) for text in said.values())
+    return _errors(said, heard) / spoken if spoken else None
+
+
 def plain(text: str) -> str:
     """Lower case with no punctuation, as LibriSpeech writes it."""
     words = re.findall(r"\w+(?:'\w+)*", text.lower().replace("\u2019", "'"))
     return " ".join(_SPELLED_OUT.get(word, word) for word in words)
+
+
+def _said(scene: Scene) -> dict[str, str]:
+    talkers = range(scene.room.talkers)
+    return {str(t): plain(" ".join(turn.text for turn in scene.turns if turn.talker == t)) for t in talkers}
 
 
 def _transcript(recogniser: Recogniser, read: Callable[[int, int], Samples], length: int) -> str:

@@ -23,10 +23,10 @@ _SMOOTHED_BINS = 17  # finer detail changes whenever the talker sways
 _FRAMES_AN_UPDATE = 24
 _KEPT_AN_UPDATE = 0.9
 _RELAXATION = 0.2
-_LOADING = 1e-3
+_LOADING = 0.03  # keeps the filter from trading on tiny differences between microphones
 
 
-def danse_step(covariance: Complexes, weights: Complexes, relaxation: float, smoothed_bins: int = 1) -> Complexes:
+def danse_step(covariance: Complexes, weights: Complexes, relaxation: float, smoothed_bins: int = 1, loading: float = 0) -> Complexes:
     """The next `weights`, (bin, mic), for a fused signal w^H y.
 
     `covariance` is (bin, channel, channel), over this node's microphones, then the others' signals, then the target.
@@ -41,7 +41,7 @@ def danse_step(covariance: Complexes, weights: Complexes, relaxation: float, smo
     mixture, voice = (uniform_filter1d(part, smoothed_bins, axis=0, mode="nearest") for part in (mixture, voice))
 
     # For a single bin, the leading generalised eigenvector is DANSE's own mixture^-1 voice.
-    root = np.linalg.cholesky(_loaded(mixture, _LOADING * (smoothed_bins > 1)))
+    root = np.linalg.cholesky(_loaded(mixture, loading))
     whitener = np.linalg.inv(root)
     whitened = whitener @ voice @ whitener.conj().mT
     whitened[:, 0, 0] += 1e-12  # where there is no voice to go by, the first microphone
@@ -73,7 +73,7 @@ class Fusion:
         return np.asarray(np.sum([np.convolve(*pair, "valid") for pair in zip(heard, self._taps, strict=True)], axis=0))
 
     def learn(self, own: Samples, others: Mapping[int, Samples], target: Samples) -> None:
-        """One window of the node's microphones, of other nodes' signals (zeros where lost), and of the talker's voice."""
+        """One window of the node's microphones, of other nodes' signals (zeros where lost), and of the voice."""
         if list(others) != self._others:
             self._rearrange(list(others))
         frame = analyse(np.vstack([own, *others.values(), target]))
@@ -82,7 +82,7 @@ class Fusion:
         self._frames.append(frame / np.sqrt(np.maximum(level, 1e-6 * level.mean() + 1e-20)))
         if len(self._frames) == _FRAMES_AN_UPDATE:
             self._gather()
-            self._weights = danse_step(self._covariance, self._weights, _RELAXATION, _SMOOTHED_BINS)
+            self._weights = danse_step(self._covariance, self._weights, _RELAXATION, _SMOOTHED_BINS, _LOADING)
             self._taps = _taps(self._weights)
             self._covariance *= _KEPT_AN_UPDATE
 

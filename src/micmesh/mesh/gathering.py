@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Collection
 
 from micmesh.dsp import codec
+from micmesh.dsp.estimate import FUSED, Channel
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_topic
@@ -22,7 +23,8 @@ class Gatherer:
     def __init__(self, link: Link) -> None:
         self._link = link
         self._nodes: frozenset[int] = frozenset()
-        self._coded: dict[int, dict[int, bytes]] = {}  # by slot, then node
+        self._coded: dict[int, dict[int, Signal]] = {}  # by slot, then node
+        self._fusing: dict[int, bool] = {}
         self._newest: dict[int, int] = {}
         self._last_arrival_s: dict[int, float] = {}
         self._usual_s = 0.025
@@ -36,8 +38,9 @@ class Gatherer:
     def receive(self, heard: Heard, room_s: float) -> None:
         signal = heard.message
         if isinstance(signal, Signal) and heard.sender in self._nodes and 0 < room_s / SLOT_S - signal.slot < 4:
-            self._coded.setdefault(signal.slot, {})[heard.sender] = signal.coded
-            self._newest[heard.sender] = max(signal.slot, self._newest.get(heard.sender, 0))
+            self._coded.setdefault(signal.slot, {})[heard.sender] = signal
+            if signal.slot >= self._newest.get(heard.sender, 0):
+                self._newest[heard.sender], self._fusing[heard.sender] = signal.slot, signal.fused
             self._last_arrival_s[signal.slot] = max(room_s, self._last_arrival_s.get(signal.slot, 0))
 
     def wait(self, slot: int, nodes: Collection[int], room_s: float) -> float | None:
@@ -54,12 +57,16 @@ class Gatherer:
             self._ask(slot, missing, room_s)
         return min(max(room_s + _LOOK_EVERY_S, end_s + self._usual_s + 0.001), end_s + _GIVE_UP_S + 1e-4)
 
-    def take(self, slot: int) -> dict[int, Samples]:
+    def channel_of(self, node: int) -> Channel:
+        """A node's fused signal and its first microphone sound different, so to a filter they are two channels."""
+        return node, FUSED if self._fusing.get(node) else 0
+
+    def take(self, slot: int) -> dict[Channel, Samples]:
         """The blocks of a slot that have come since they were last taken."""
         blocks = {}
-        for node, coded in self._coded.pop(slot, {}).items():
+        for node, signal in self._coded.pop(slot, {}).items():
             with contextlib.suppress(ValueError):
-                blocks[node] = codec.decode(coded)
+                blocks[node, FUSED if signal.fused else 0] = codec.decode(signal.coded)
         return blocks
 
     def move_on(self, slot: int) -> None:

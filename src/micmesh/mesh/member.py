@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from micmesh.dsp import codec
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.fusing import Fuser
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, Unrecorded, inbox_topic, signal_topic
 from micmesh.mesh.plan import GATEWAY_ID
@@ -27,6 +28,7 @@ class Member:
         self._asked: list[tuple[int, SignalsWanted]] = []
         self._repaired_at_s = 0.0
         self._floor = codec.NoiseFloor()
+        self.fuser: Fuser | None = None  # only on a node with several microphones
 
     def sends(self, slot: int) -> bool:
         """A frame needs the block after its own, and a coming plan needs a first block to start from."""
@@ -36,14 +38,21 @@ class Member:
 
     def hear(self, slot: int, block: Samples, room_s: float) -> None:
         self._floor.update(block[0])
+        if len(block) > 1 and not self.fuser:
+            self.fuser = Fuser(self._link, self._plans, len(block))
         if room_s / SLOT_S < slot + 1 + _FRESH_SLOTS and self.sends(slot):
-            signal = self._code(slot, block[0])
+            fused = self.fuser.fuse(slot, block) if self.fuser else None
+            signal = self._code(slot, block[0]) if fused is None else self._code(slot, fused, fused=True)
             self._sent = {old: sent for old, sent in self._sent.items() if old >= slot - _FRESH_SLOTS} | {slot: signal}
             self._link.send(signal_topic(self._link.me), signal)
+        elif self.fuser:
+            self.fuser.rest()
 
     def receive(self, heard: Heard) -> None:
         if isinstance(heard.message, SignalsWanted):
             self._asked.append((heard.sender, heard.message))
+        elif self.fuser:
+            self.fuser.receive(heard)
 
     def step(self, room_s: float) -> None:
         """Answers only now, when the tape has been cut up to date."""
@@ -71,5 +80,6 @@ class Member:
                 self._repaired_at_s = room_s
                 self._link.send(signal_topic(self._link.me), self._sent[slot])
 
-    def _code(self, slot: int, block: Samples) -> Signal:
-        return Signal(slot, codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, _MAX_BYTES[self._plans.thrift]))
+    def _code(self, slot: int, block: Samples, *, fused: bool = False) -> Signal:
+        coded = codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, _MAX_BYTES[self._plans.thrift])
+        return Signal(slot, coded, fused)

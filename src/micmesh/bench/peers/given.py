@@ -12,7 +12,7 @@ from micmesh.sound import RATE_HZ, Floats, Samples
 
 @dataclass(frozen=True)
 class Given:
-    mics: Samples  # (node, sample): first microphones, from 100 Hz to 7 kHz
+    mics: Samples  # (node, sample): every node's first microphone
     snr_db: Floats  # (talker, node), from the truth
 
     @property

@@ -23,14 +23,15 @@ def textbook(given: Given, window: int = 2048, sharpness: float = 2, memory_s: f
     masks = loudness**sharpness / (loudness**sharpness).sum(0)
     voices = []
     for reference, mask in zip(references, masks, strict=True):
-        nodes = [reference, *(node for node in np.flatnonzero(clusters == clusters[reference]) if node != reference)]
+        mates: list[int] = np.flatnonzero(clusters == clusters[reference]).tolist()
+        nodes = [reference, *(node for node in mates if node != reference)]
         kept = np.exp(-_FRAMES_A_SOLVE * stft.window_s / 2 / memory_s)
         voices.append(stft.synthesise(_filter(stft.analyse(given.mics[nodes]), mask, kept, mu), given.mics.shape[1]))
     return Made(np.array(voices), references, len(given.mics), stft.window_s)
 
 
 def cluster(coherence: Floats, count: int) -> NDArray[np.intp]:
-    """Each node's cluster: the best of several fits of B B^T to all but the diagonal, by damped multiplicative steps."""
+    """Each node's cluster: the best of several fits of B B^T off the diagonal, by damped multiplicative steps."""
     off_diagonal = 1 - np.eye(len(coherence))
     target = coherence * off_diagonal
     bases = np.random.default_rng(0).random((_STARTS, len(coherence), count))

@@ -1,7 +1,7 @@
 """What a sound desk does: each talker's best microphone as it is, or behind a gain-sharing automixer."""
 
 import numpy as np
-from scipy.signal import lfilter
+from scipy.signal import butter, lfilter, sosfilt
 
 from micmesh.bench.peers.given import Given, Made
 from micmesh.sound import RATE_HZ
@@ -13,8 +13,9 @@ def best_microphone(given: Given) -> Made:
 
 
 def automixer(given: Given, exponent: float = 1.0, memory_s: float = 0.05) -> Made:
-    """Dugan's rule: a channel's gain is its share of all channels' levels. Each talker gets its channel's direct out."""
+    """Dugan's rule: a channel's gain is its share of all channels' levels. A talker gets its channel's direct out."""
     nodes = given.best_nodes(given.talkers)
     channels, kept = given.mics[nodes], np.exp(-1 / (memory_s * RATE_HZ))
-    levels = (lfilter([1 - kept], [1, -kept], np.square(channels)) + 1e-20) ** (exponent / 2)
+    sidechain = sosfilt(butter(2, 100, "highpass", fs=RATE_HZ, output="sos"), channels)
+    levels = (lfilter([1 - kept], [1, -kept], np.square(sidechain)) + 1e-20) ** (exponent / 2)
     return Made((channels * levels / levels.sum(0)).astype(np.float32), nodes, len(nodes), delay_s=0)

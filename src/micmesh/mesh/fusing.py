@@ -1,0 +1,98 @@
+"""A member with several microphones: learns to fuse them from what is on the air anyway, and so sends nothing extra.
+
+Its target is its own group's frames. The signals that it need not repeat are the references' and its own group's.
+"""
+
+import contextlib
+import math
+from collections import defaultdict
+
+import numpy as np
+
+from micmesh.dsp import codec
+from micmesh.dsp.fusion import Fusion
+from micmesh.dsp.units import BLOCK, Samples
+from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.link import Heard, Link
+from micmesh.mesh.messages import Frame, Signal, Topic, signal_topic
+from micmesh.mesh.plan import Group, Plan
+
+# A group's first nodes stay plain: the reference, and the node that is its fallback and its likely successor.
+PLAIN_NODES = 2
+_LAG_SLOTS = 3  # by the time that a block is cut, the frame of this many slots before has come
+_ATTENTIVE_SLOTS = 16  # after the talker was last heard; then only frames are listened for
+
+
+class Fuser:
+    def __init__(self, link: Link, plans: PlanFollower, mics: int) -> None:
+        self._link = link
+        self._plans = plans
+        self._mics = mics
+        self._fusion = Fusion(mics)
+        self._stream: int | None = None
+        self._others: list[int] = []
+        self._own: dict[int, Samples] = {}
+        self._voice: dict[int, bytes] = {}
+        self._signals: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # by slot, then node
+        self._decoded: tuple[int, list[int], Samples] | None = None
+        self._voiced_slot = -_ATTENTIVE_SLOTS
+
+    def fuse(self, slot: int, block: Samples) -> Samples | None:
+        """The signal for a block, (mic, sample), or None if this node is to send its first microphone."""
+        plan, me = self._plans.newest, self._link.me
+        plans = [each for each in (self._plans.at(slot - 1), plan) if each]
+        seats = [(each, group) for each in plans for group in each.groups if me in group.nodes]
+        if not seats or any(me in group.nodes[:PLAIN_NODES] for _, group in seats):
+            self.rest()
+            return None
+        self._join(*seats[-1])
+        self._own[slot] = block
+        for kept in self._own, self._voice, self._signals:
+            for old in [old for old in kept if not slot - _LAG_SLOTS - 1 <= old <= slot + 1]:
+                del kept[old]
+        attentive = slot < self._voiced_slot + _ATTENTIVE_SLOTS
+        self._link.listen(Fuser, lazy=[Topic.FRAMES, *map(signal_topic, self._others if attentive else ())])
+        return self._fusion.fuse(block)
+
+    def receive(self, heard: Heard) -> None:
+        message = heard.message
+        if not isinstance(message, Frame | Signal) or abs(message.slot - max(self._own, default=0)) > _LAG_SLOTS:
+            return
+        if isinstance(message, Frame) and message.stream == self._stream and message.coded:
+            self._voice[message.slot] = message.coded
+        elif isinstance(message, Signal) and heard.sender in self._others:
+            self._signals[message.slot][heard.sender] = message.coded
+
+    def step(self, now_s: float) -> float:
+        """Only windows in which the talker speaks teach anything, so silence costs nothing and forgets nothing."""
+        slot = max(self._own, default=0) - _LAG_SLOTS
+        if slot > self._voiced_slot and all(at in self._voice and at in self._own for at in (slot - 1, slot)):
+            self._voiced_slot = slot
+            if self._signals[slot - 1]:
+                window = np.hstack([self._blocks(slot - 1), self._blocks(slot)])
+                own, others, voice = window[: self._mics], window[self._mics : -1], window[-1]
+                self._fusion.learn(own, dict(zip(self._others, others, strict=True)), voice)
+        return math.inf
+
+    def rest(self) -> None:
+        self._link.listen(Fuser)  # by class, so that this also ends what an earlier era's fuser listened to
+        self._stream, self._others, self._own = None, [], {}
+
+    def _join(self, plan: Plan, group: Group) -> None:
+        """A filter that was learned for another talker is a fair start, and it changes too slowly to upset a head."""
+        references = [other.reference for other in plan.groups if other.nodes]
+        self._others = sorted({*references, *group.nodes} - {self._link.me})
+        self._stream = group.stream
+
+    def _blocks(self, slot: int) -> Samples:
+        """Own microphones, the others' signals, and the voice. A slot is in two windows, but is decoded once."""
+        if not (self._decoded and self._decoded[:2] == (slot, self._others)):
+            coded = [*(self._signals[slot].get(node, b"") for node in self._others), self._voice[slot]]
+            self._decoded = slot, self._others, np.vstack([self._own[slot], *map(_decoded, coded)])
+        return self._decoded[2]
+
+
+def _decoded(coded: bytes) -> Samples:
+    with contextlib.suppress(ValueError):
+        return codec.decode(coded)
+    return np.zeros(BLOCK, np.float32)
