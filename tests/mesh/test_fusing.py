@@ -27,7 +27,7 @@ class Seat:
         self.link, self._ear = Link(ME, bytes(16), Random(0)), Link(0, bytes(16), Random(1))
         self.plans = PlanFollower(self.link)
         self.plans.recall(Plan(1, 0, 0, (Group(STREAM, 0, nodes, nodes[0]),)))
-        self.member = Member(self.link, self.plans, Tape(Timekeeper(self.link, Random(0))))
+        self.member = Member(self.link, self.plans, Tape(Timekeeper(Link(ME, bytes(16), Random(0)), Random(0))))
         self.topics: frozenset[int] = frozenset()
 
     def send(self, slot: int, block: Samples) -> Signal:

@@ -26,7 +26,9 @@ _RELAXATION = 0.2
 _LOADING = 0.03  # keeps the filter from trading on tiny differences between microphones
 
 
-def danse_step(covariance: Complexes, weights: Complexes, relaxation: float, smoothed_bins: int = 1, loading: float = 0) -> Complexes:
+def danse_step(
+    covariance: Complexes, weights: Complexes, relaxation: float, smoothed_bins: int = 1, loading: float = 0
+) -> Complexes:
     """The next `weights`, (bin, mic), for a fused signal w^H y.
 
     `covariance` is (bin, channel, channel), over this node's microphones, then the others' signals, then the target.
