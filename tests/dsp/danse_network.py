@@ -3,7 +3,7 @@
 `python -m tests.dsp.danse_network` prints the table in journal/danse.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -49,7 +49,7 @@ def _error(inputs: Complexes, target: Complexes) -> Floats:
 
 
 def main() -> None:
-    schedules = {
+    schedules: dict[str, Callable[[Network, int], None]] = {
         "sequential": lambda network, step: network.update([step % NODES]),
         "simultaneous": lambda network, step: network.update(range(NODES)),
         "relaxed, 0.5": lambda network, step: network.update(range(NODES), 0.5),
