@@ -12,7 +12,7 @@ def best_microphone(given: Given) -> Made:
     return Made(given.mics[nodes], nodes, len(set(nodes)), delay_s=0)
 
 
-def automixer(given: Given, exponent: float = 1.0, memory_s: float = 0.05) -> Made:
+def automixer(given: Given, exponent: float = 0.5, memory_s: float = 0.03) -> Made:
     """Dugan's rule: a channel's gain is its share of all channels' levels. A talker gets its channel's direct out."""
     nodes = given.best_nodes(given.talkers)
     channels, kept = given.mics[nodes], np.exp(-1 / (memory_s * RATE_HZ))
