@@ -54,6 +54,10 @@ missed, and sending an old `groups` again would make an epoch go down.
 - Real processes found what the script had not: a client that left before the room's first frame has nothing to put in
   `from=`, and was sent the early plans again, so its epochs went 1, 3, 1, 3. It now gets only the last of them.
 
+Four clients written from the wire format alone then followed a real room through two gateway kills with an empty disk, a
+5 s pause and the death of an archive server. One reconnected 82 times and one stayed away for 75 s. All four had the
+same 10,313 frames once each and in order, and every `saved`, `groups` and `end`.
+
 One doubt remains for a client that sends only `from=`. If two plans are published at the very moment of its leaving,
 the gateway cannot know whether it had both, and sends both. `epoch=` and `saved=` remove the doubt; our client sends them.
 

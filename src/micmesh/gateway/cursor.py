@@ -1,6 +1,6 @@
 """One client's place in a room's history. Shown events, even overlapping runs of them, it picks those that it lacks.
 
-`from=` names only frames, but it also says when the client left: it has seen every `groups` and `end` that was
+`from=` names only frames, but it also says when the client left: it has seen every other event that was
 published before the last frame it has. Until that frame has been shown, those events wait in doubt.
 """
 
@@ -118,12 +118,13 @@ class Cursor:
             return False
         if event.seq >= next_seq:
             raise GapError(event.stream, next_seq, published_at - (event.seq - next_seq) * SLOT_S)
+        maybe_unseen = self._told_saved or published_at >= self._left_at
         if isinstance(event, Saved):
-            is_news = event.seq >= self._next_saved.get(event.stream, 0)
+            is_news = maybe_unseen and event.seq >= self._next_saved.get(event.stream, 0)
             if is_news:
                 self._next_saved[event.stream] = event.seq + 1
             return is_news
-        is_news = event.stream not in self._ended and (self._told_saved or published_at >= self._left_at)
+        is_news = maybe_unseen and event.stream not in self._ended
         self._ended.add(event.stream)
         return is_news
 
