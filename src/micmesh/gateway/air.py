@@ -5,9 +5,11 @@ import math
 _CEILING_KBPS = 3400  # of all traffic together
 _LEAST_KBPS = 400
 _MOST_KBPS = 1800
+_CROWDED_KBPS = 150
+_REGAINED_KBPS_A_SECOND = 500
 _BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel
 _CROWDED_ROUND_TRIP_S = 0.06
-_NUDGE = 1.02
+_NUDGE = 1.03
 _BYTES_PER_KBIT = 125
 
 
@@ -16,6 +18,7 @@ class Air:
         self.round_trip_s = 0.012  # the median
         self.is_short = False  # repairs have been using all that they may
         self._use = 0.0
+        self._bearable_kbps = float(_MOST_KBPS)  # halves while there is a queue, since the channel may have shrunk
         self._live_kbps = 0.0
         self._free_at_s = -math.inf
         self._measured_at_s = -math.inf
@@ -26,6 +29,11 @@ class Air:
     def patience_s(self) -> float:
         """An answer comes within this, unless it is lost or has to queue behind a slot's signals."""
         return 1.4 * self.round_trip_s
+
+    @property
+    def is_crowded(self) -> bool:
+        """The channel is narrower than it should be, and has a standing queue."""
+        return self.round_trip_s > _CROWDED_ROUND_TRIP_S
 
     @property
     def free_at_s(self) -> float:
@@ -44,6 +52,8 @@ class Air:
             self._use += 0.5 * (min(self._spent_bytes / span_s / self._bytes_per_s, 1) - self._use)
             self.is_short = self._use > (0.35 if self.is_short else 0.6)
             self._live_kbps += 0.4 * (nodes_kbps + own_kbps - self._live_kbps)
+            regained_kbps = min(self._bearable_kbps + _REGAINED_KBPS_A_SECOND * span_s, _MOST_KBPS)
+            self._bearable_kbps = max(self._bearable_kbps / 2, _CROWDED_KBPS) if self.is_crowded else regained_kbps
             self._measured_at_s, self._sent_bytes, self._spent_bytes = now_s, sent_bytes, 0
 
     def timed(self, round_trip_s: float) -> None:
@@ -51,5 +61,4 @@ class Air:
 
     @property
     def _bytes_per_s(self) -> float:
-        spare_kbps = 0 if self.round_trip_s > _CROWDED_ROUND_TRIP_S else _CEILING_KBPS - self._live_kbps
-        return _BYTES_PER_KBIT * min(max(spare_kbps, _LEAST_KBPS), _MOST_KBPS)
+        return _BYTES_PER_KBIT * min(max(_CEILING_KBPS - self._live_kbps, _LEAST_KBPS), self._bearable_kbps)

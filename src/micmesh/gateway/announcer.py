@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
+from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.air import Air
 from micmesh.gateway.choices import Entry
 from micmesh.gateway.earshot import Earshot
@@ -21,6 +22,7 @@ _SILENCE_AGE_S = 0.178  # any later, and its echoes would queue behind the signa
 _LIVE_AGE_S = 0.3
 _POLL_S = 0.007
 _SPACING_S = 0.002  # choices made this close together share a datagram, and its echoes
+_TRIES_WITHOUT_AUDIO = 3
 _COPY_AGAIN_S = 0.45
 _TICKETS_REMEMBERED = 1000
 _DATAGRAM_BYTES = 1330
@@ -35,7 +37,7 @@ class Announcer:
         self._term = term
         self._last_ticket = 0
         self._tickets: dict[int, Entry] = {}  # each announcement has its own
-        self._transmitted_at_s: dict[int, float] = {}  # of each datagram, by its last ticket
+        self._datagrams: dict[int, tuple[range, float]] = {}  # by its last ticket: all its tickets, and its time
         self._unechoed: dict[Entry, float] = {}  # with when to announce it next
         self._unsynced: dict[Entry, float] = {}
         self._seen: dict[tuple[type, int], tuple[int, int]] = {}
@@ -61,7 +63,8 @@ class Announcer:
         return {node for entry in (*self._unechoed, *self._unsynced) for node in entry.witnesses | entry.recalled_from}
 
     def echoed(self, keeper: int, echo: Held, at_s: float) -> None:
-        if (sent_at_s := self._transmitted_at_s.get(echo.newest)) is not None:
+        datagram, sent_at_s = self._datagrams.get(echo.newest, (range(0), None))
+        if sent_at_s is not None:
             self._air.timed(at_s - sent_at_s)
         for entry in self._news(keeper, echo, echo.mask):
             entry.witnesses.add(keeper)
@@ -72,6 +75,8 @@ class Announcer:
         for entry, due_s in self._unechoed.items():
             if 0 < entry.ticket <= echo.newest and keeper not in entry.witnesses:
                 entry.missed_by.add(keeper)
+                if entry.ticket in datagram:  # the announcement came, so what is missing is the audio
+                    entry.overheard = False
                 # The other keepers' echoes may well be enough, and about to come.
                 wait_s = self._air.patience_s / 2 if len(entry.missed_by) < 3 else 0.0
                 self._unechoed[entry] = min(due_s, at_s + wait_s)
@@ -92,6 +97,7 @@ class Announcer:
         for entry in published:
             entry.holders -= keepers
             if not entry.is_kept:
+                entry.overheard = False
                 self._unsynced.setdefault(entry, now_s)
 
     def step(self, now_s: float) -> float:
@@ -109,7 +115,7 @@ class Announcer:
             self._last_ticket += 1  # so that its answers can be told from those that were lost
             self._transmit((), now_s)
             self._polls += 1
-            self._poll_at_s = now_s + min(max(_POLL_S, self._air.patience_s / 3) * max(1, self._polls - 4), 0.1)
+            self._poll_at_s = now_s + min(max(_POLL_S, self._air.patience_s / 2) * max(1, self._polls - 4), 0.2)
         else:
             self._poll_at_s = now_s + _POLL_S / 2
 
@@ -119,7 +125,7 @@ class Announcer:
         for entry, at_s in self._unechoed.items():
             if at_s < due_s:
                 due_s = min(due_s, at_s if _is_urgent(entry, now_s) or _is_cheap(entry) else max(at_s, free_at_s))
-        return max(due_s, self._sent_at_s + _SPACING_S)
+        return max(due_s, self._sent_at_s + (SLOT_S if self._air.is_crowded else _SPACING_S))
 
     def _due(self, now_s: float) -> Iterator[tuple[Choice, int]]:
         again_at_s = now_s + _COPY_AGAIN_S + self._air.patience_s
@@ -136,6 +142,7 @@ class Announcer:
     def _ticketed(self, entry: Entry) -> tuple[Choice, int]:
         by_mark = _is_cheap(entry) and entry.choice.coded
         entry.ticket = self._last_ticket = self._last_ticket + 1
+        entry.announcements += 1
         entry.missed_by.clear()
         self._tickets[entry.ticket] = entry
         choice = replace(entry.choice, term=self._term, ticket=entry.ticket)
@@ -156,8 +163,9 @@ class Announcer:
     def _transmit(self, announced: Sequence[tuple[Choice, int]], now_s: float) -> None:
         last_ticket = announced[-1][0].ticket if announced else self._last_ticket
         self._link.send(Topic.CHOICES, Chosen(self._term, last_ticket, tuple(announced)))
-        self._sent_at_s = self._transmitted_at_s[last_ticket] = now_s
-        for by_ticket in (self._tickets, self._transmitted_at_s):
+        self._sent_at_s = now_s
+        self._datagrams[last_ticket] = range(last_ticket + 1 - len(announced), last_ticket + 1), now_s
+        for by_ticket in (self._tickets, self._datagrams):
             while len(by_ticket) > _TICKETS_REMEMBERED:
                 del by_ticket[next(iter(by_ticket))]
 
@@ -176,7 +184,7 @@ class Announcer:
 
 def _is_cheap(entry: Entry) -> bool:
     """Whether it will be announced without its audio."""
-    return entry.overheard and not entry.ticket
+    return entry.overheard and entry.announcements < _TRIES_WITHOUT_AUDIO
 
 
 def _is_urgent(entry: Entry, now_s: float) -> bool:

@@ -44,6 +44,7 @@ class Entry:
     recalled_from: frozenset[int] = frozenset()  # the nodes that held it for a predecessor
     missed_by: set[int] = field(default_factory=set)  # keepers known to lack its latest announcement
     ticket: int = 0  # of that announcement
+    announcements: int = 0
 
     @property
     def is_witnessed(self) -> bool:

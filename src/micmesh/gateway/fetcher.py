@@ -36,6 +36,8 @@ class Fetcher:
     def best_to_be_had(self, slot: int, preferred: Sequence[int], now_s: float) -> int | None:
         """For a slot that is late anyway: None while a better node is worth waiting for."""
         heard = self._earshot.slots[slot]
+        if self._air.is_crowded and heard.signals:  # asking for a better one would only put all of them further behind
+            return self.best_heard(slot, preferred)
         settling = self._earshot.hearing_for_s(now_s) < _SETTLE_S
         for node in preferred:
             if node in heard.signals:

@@ -145,6 +145,8 @@ class Track:
 
     def _ask_again(self, captured_at: float, now_s: float) -> float:
         ask_at_s = max(self._ask_at_s, captured_at + min(self._usual_age_s + 0.002, _LATEST_ASK_AGE_S))
+        if self._senses.air.is_crowded:  # no answer could come in time
+            return math.inf
         if now_s < ask_at_s:
             return ask_at_s
         if not self._senses.earshot.had_lull(now_s - 2 * _ASK_EVERY_S, now_s):
@@ -174,7 +176,7 @@ class Track:
             overheard = self._fetcher.was_fetched(slot, node) or node == preferred[0]
             if self._push(choice, overheard, now_s):
                 self._fallbacks_in_a_row += 1
-                if age_s < _LIVE_AGE_S:
+                if age_s < _LIVE_AGE_S and not self._senses.air.is_crowded:
                     self._line_up_fallback(now_s)
             else:
                 del heard.signals[node]
