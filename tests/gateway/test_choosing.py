@@ -34,3 +34,7 @@ def test_a_node_that_is_only_cut_off_is_waited_for() -> None:
     others = [blow(1, "kill", node, 0.5) for node in range(1, 6)]
     frames = frames_of(trial(blow(0.9, "partition", 0, 3), *others), 1.1, 1.4)
     assert {frame.nodes for frame in frames} == {(0,)}
+
+
+def test_a_gateway_that_missed_a_reboot_of_every_node_takes_their_new_time() -> None:
+    frames_of(trial(blow(1, "partition", "gateway", 3), blow(1.1, "kill", "any", 0.3, count=99)), 4)

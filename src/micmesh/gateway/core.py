@@ -58,6 +58,7 @@ class Gateway:
         self._plan: Plan | None = None
         self._senders: dict[int, float] = {}  # with when a plan last named each
         self._retune_at_s = -math.inf
+        self._era = senses.time.era
 
     @property
     def caught_up(self) -> bool:
@@ -91,6 +92,9 @@ class Gateway:
         if self._senses.plans.newest is not self._plan or now_s >= self._retune_at_s:
             self._retune(now_s)
         wake_at_s = min(self._senses.time.step(now_s), self._retune_at_s)
+        if self._senses.time.era != self._era:  # slots may now be counted differently
+            self._era = self._senses.time.era
+            self._senses.earshot.slots.clear()
         if self._term is None and self._takeover.is_complete:
             self._lead(now_s)
         if self._term is None:

@@ -22,6 +22,7 @@ _FOUNDED_AT_S = 1000.0
 _SILENCE_S = 3 * SLOT_S  # after which a source may be dead
 _STAND_IN_AFTER_S = 0.8
 _STEER_EVERY_S = 0.2
+_STRANDED_S = 3.0
 _IDLE_S = 0.3
 _UNLOCKED_STEP_S = 0.04
 _STALE_S = 1.5
@@ -93,7 +94,7 @@ class Timekeeper:
         room_s = self.room_s(at_s)
         delay_s = room_s - beacon.room_s
         if claim.founding != held.claim.founding:
-            if delay_s < _TOO_CLOSE_S:
+            if delay_s < _TOO_CLOSE_S or self._is_stranded(at_s):
                 self._asker.wonder()
         elif not self._prevails(claim, held, at_s):
             return
@@ -112,12 +113,17 @@ class Timekeeper:
         if held and claim.founding == held.claim.founding:
             if abs(delay_s) > _STALE_S and self._prevails(claim, held, heard.at_s):
                 self._start_following(answer.beacon, claim, heard.at_s)
-        elif not held or delay_s < 0:
+        elif not held or delay_s < 0 or self._is_stranded(heard.at_s):
             self._start_following(answer.beacon, claim, heard.at_s)
         elif self._source and delay_s < _TOO_CLOSE_S and claim.founding < held.claim.founding:
             self._found(self._stepped_s, self.room_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
         if self._follower and self._follower.claim == claim:
             self._follower.take_answer(asked_s, answer.arrived_s)
+
+    def _is_stranded(self, at_s: float) -> bool:
+        """A gateway sends no beacons, so nodes that founded room time without it would never learn of its count."""
+        silent_since_s = max(self._follower.heard_at_s, self._awake_since_s) if self._follower else math.inf
+        return self._link.me == GATEWAY_ID and at_s - silent_since_s > _STRANDED_S
 
     def _prevails(self, claim: Claim, held: Source | Follower, at_s: float) -> bool:
         return claim <= held.claim or (isinstance(held, Follower) and at_s - held.heard_at_s > 2 * _SILENCE_S)
