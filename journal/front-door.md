@@ -73,3 +73,5 @@ The kernel would buffer megabytes for a stuck client, twice over through the doo
 
 Mutating valid requests found two ways to get status 500 out of the WebSocket handshake, both by a byte that is not
 ASCII. Neither stopped the server; both are now a 400.
+Then 1,000,000 mutated requests (`fuzz` in tests/gateway/test_live_api.py, 50 seeds), half at the door and half at a
+gateway, brought no 500 and no logged error, and a client that followed the room meanwhile got every frame unchanged.
