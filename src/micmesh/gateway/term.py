@@ -44,6 +44,10 @@ class Term:
                 self._crew.reported(heard.sender, heard.at_s)
 
     def step(self, now_s: float, sound_ends_s: float, events: list[Event]) -> float:
+        for track in self._streams.tracks.values():
+            for entry in track.publishable(now_s):
+                events.append(frame_event(self._room, entry.choice))
+                self.saver.add(entry)
         if now_s >= self._crew.review_at_s:
             if gone := self._crew.review(now_s):
                 self._announcer.lose_copies(gone, self.saver.unsaved(), now_s)
@@ -51,12 +55,7 @@ class Term:
         # Live announcements go before fetches can take the air, and fresh choices go in this same step.
         self._announcer.step(now_s)
         wake_at_s = self._streams.step(now_s, sound_ends_s)
-        wake_at_s = min(wake_at_s, self._announcer.step(now_s))
-        for track in self._streams.tracks.values():
-            for entry in track.publishable(now_s):
-                events.append(frame_event(self._room, entry.choice))
-                self.saver.add(entry)
-        return min(wake_at_s, self._crew.review_at_s)
+        return min(wake_at_s, self._announcer.step(now_s), self._crew.review_at_s)
 
     def offer(self, now_s: float) -> Offer:
         return self.saver.offer(now_s, self._crew.muster, tuple(self._senses.earshot.heard_at_s))

@@ -21,7 +21,7 @@ from micmesh.mesh.timekeeper import Timekeeper
 WINDOW = 32  # at most this many of a stream's choices are announced and not yet published
 NODES_FORGET_S = 125.0
 # Each age is counted from the capture of a slot's first sample.
-_FALL_BACK_AGES_S = (0.2, 0.241)
+_FALL_BACK_AGES_S = (0.2, 0.234)
 _FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
 _LATEST_ASK_AGE_S = 0.205
 _LIVE_AGE_S = 0.3
@@ -74,7 +74,7 @@ class Track:
             self._familiar = list(dict.fromkeys([*group.nodes, *self._familiar]))[:8]
 
     def publishable(self, now_s: float) -> list[Entry]:
-        """Choices that have been announced. One that has missed its deadline meanwhile is taken back."""
+        """Choices that enough keepers have echoed. One that has missed its deadline meanwhile is taken back."""
         ready = []
         while self._pending:
             entry = self._pending[0]
@@ -82,7 +82,7 @@ class Track:
                 while self._pending:
                     self._announcer.withdraw(self._pending.pop())
                 self._next = self.published
-            elif entry.ticket:
+            elif entry.is_witnessed:
                 if not entry.adopted:
                     entry.choice = replace(entry.choice, emitted_at=now_s)
                 self.published = self.published.after(entry.choice)
@@ -112,7 +112,7 @@ class Track:
         """Returns `now_s` if it got on, or else when to try again."""
         slot, age_s = self._next.slot, now_s - captured_at
         earliest_s, latest_s = _FALL_BACK_AGES_S
-        fall_back_at_s = captured_at + min(max(_FALLBACK_DUE_S, earliest_s), latest_s)
+        fall_back_at_s = captured_at + min(max(_FALLBACK_DUE_S - self._senses.air.patience_s, earliest_s), latest_s)
         last_chance = now_s >= fall_back_at_s
         if age_s < latest_s + _ASK_EVERY_S / 2 and self._take_frame(captured_at, now_s, last_chance):
             return now_s
