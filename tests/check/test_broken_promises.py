@@ -168,6 +168,7 @@ SPOILED_RECORDS: dict[str, tuple[str, Callable[[MadeUpRun], object]]] = {
         "saved_changed",
         lambda run: edit_live(run, Frame, digest=(new := second_version(run)).digest, audio=new.audio),
     ),
+    "an end beyond the last frame": ("order_gap", lambda run: run.live.append((End(run.room, "0", 999), 9.0))),
     "a frame after the end": ("order_repeat", lambda run: run.live.append((End(run.room, "0", 9), 5.9))),
 }
 

@@ -55,6 +55,7 @@ def test_speech_is_offered_for_recognition_within_a_second() -> None:
         captioner.hear(frame)
         while task := captioner.next_task():
             captioned_until = max(captioned_until, task[0].end)
+            captioner.done("1")
         assert frame.captured_at - captioned_until < 1
 
 
@@ -63,7 +64,11 @@ def test_a_slow_recogniser_skips_updates_but_no_audio() -> None:
     for frame in heard:
         captioner.hear(frame)
     captioner.hear(End("aspen", "1", len(heard) - 1))
-    tasks = list(iter(captioner.next_task, None))
+    tasks = []
+    while task := captioner.next_task():
+        assert captioner.next_task() is None  # or a stream's captions could overtake each other
+        captioner.done("1")
+        tasks.append(task)
     assert all(blank.final for blank, _ in tasks)
     assert sum(len(samples) for _, samples in tasks) > 1024 * (len(heard) - 1)
 

@@ -90,6 +90,11 @@ class Grouping(NamedTuple):
     groups: dict[str, tuple[int, ...]]
 
 
+class Ending(NamedTuple):
+    received_s: float
+    last_seq: int
+
+
 @dataclass
 class Stream:
     """One stream's frames in order of receipt. Digests are held as their `hash`."""
@@ -145,7 +150,7 @@ class History:
     streams: list[Stream]
     saved: dict[str, NDArray[np.void]]
     groupings: list[Grouping]
-    ended_s: dict[str, float]
+    endings: dict[str, Ending]
 
 
 def _frame_table() -> Table:
@@ -204,7 +209,7 @@ def read_history(run: Run, room: Room, findings: Findings) -> History:
             case _Groups():
                 history.groupings.append(Grouping(received_s, event.epoch, event.groups))
             case _End():
-                history.ended_s.setdefault(event.stream, received_s)
+                history.endings.setdefault(event.stream, Ending(received_s, event.seq))
     folder = run.folder / "streams" / room.name
     history.streams = [
         Stream(name, folder / f"{name}.flac", table.array(), list(labels[name])) for name, table in frames.items()

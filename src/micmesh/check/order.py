@@ -3,7 +3,7 @@
 import numpy as np
 
 from micmesh.check.findings import Findings
-from micmesh.check.history import History
+from micmesh.check.history import Ending, History
 from micmesh.check.labels import differs_from_recording, flag
 from micmesh.check.run import Fault
 from micmesh.check.signals import Mask, decibels
@@ -26,9 +26,10 @@ def check_order(sound: Sound, history: History, truth: Truth, faults: list[Fault
     stream, frames = sound.stream, sound.stream.frames
     steps = frames["seq"] - np.maximum.accumulate(np.concatenate([[-1], frames["seq"][:-1]]))
     flag(findings, "order_gap", stream, steps > 1, skipped=steps - 1)
-    flag(
-        findings, "order_repeat", stream, (steps < 1) | (frames["received_s"] > history.ended_s.get(stream.id, np.inf))
-    )
+    ending = history.endings.get(stream.id, Ending(np.inf, 0))
+    if ending.last_seq > frames["seq"].max():
+        findings.add("order_gap", stream=stream.id, ended_at_seq=ending.last_seq)
+    flag(findings, "order_repeat", stream, (steps < 1) | (frames["received_s"] > ending.received_s))
     _check_continuity(sound, truth, findings)
     _check_lateness(sound, faults, findings)
     _check_fallbacks(sound, truth, faults, findings)

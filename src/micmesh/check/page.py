@@ -57,9 +57,9 @@ def page(run: Run, report: Figures, rooms: dict[str, Exhibits]) -> str:
 
     scenario, name = run.scenario, escape(run.folder.resolve().name)
     about = (
-        f"{name}: {len(rooms)} room{'s' * (len(rooms) > 1)}, {sum(room.nodes for room in scenario.rooms):,} nodes, "
+        f"{name}: {_counted(len(rooms), 'room')}, {sum(room.nodes for room in scenario.rooms):,} nodes, "
         f"{scenario.duration_s:g} s {'on virtual time' if run.virtual else 'as real processes'}, "
-        f"{len(run.faults)} faults, seed {scenario.seed}"
+        f"{_counted(len(run.faults), 'fault')}, seed {scenario.seed}"
     )
     sections = (
         _room(room, report["rooms"][room], rooms[room], rank) for rank, room in enumerate(sorted(rooms, key=trouble))
@@ -75,6 +75,10 @@ def page(run: Run, report: Figures, rooms: dict[str, Exhibits]) -> str:
 <h2>All figures</h2><div class="figures">{"".join(_section(title, report) for title in SECTIONS)}</div>
 </html>
 """
+
+
+def _counted(count: int, noun: str) -> str:
+    return f"{count} {noun}{'s' * (count != 1)}"
 
 
 def _promise(prefix: str, broken: dict[str, int]) -> str:
@@ -126,7 +130,7 @@ def _room(name: str, room: Figures, shows: Exhibits, rank: int) -> str:
     if faults := room["recoveries"]:
         rows = [(f"{f['do']} {f['target']}", f"{f['at_s']:.1f}", shown("", f["recovery_s"])) for f in faults[:200]]
         table = _table(rows, ("fault", "at, s", "recovery, s"))
-        parts.append(f'<details><summary>{len(faults)} faults</summary><div class="figures">{table}</div></details>')
+        parts.append(f'<details><summary>Each fault</summary><div class="figures">{table}</div></details>')
     if shows.cases:
         cases = escape("\n".join(json.dumps(case) for case in shows.cases))
         parts.append(f'<p class="soft">The first of detail/broken.jsonl:</p><pre>{cases}</pre>')

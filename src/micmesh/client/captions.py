@@ -4,7 +4,6 @@ import asyncio
 import heapq
 import html
 import math
-from collections import deque
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field, replace
 from typing import TextIO
@@ -44,7 +43,8 @@ class Captioner:
 
     def __init__(self) -> None:
         self._voices: dict[str, _Voice] = {}
-        self._finished: deque[tuple[Caption, Samples]] = deque()
+        self._finished: list[tuple[Caption, Samples]] = []
+        self._busy: dict[str, float] = {}  # the start of what is being recognised
 
     def hear(self, event: Event) -> None:
         if isinstance(event, Frame):
@@ -53,6 +53,7 @@ class Captioner:
             voice.heard += event.samples
             for phrase in voice.cutter.push(event.waveform):
                 self._finished.append(self._task(event.stream, phrase, final=True))
+                voice.captioned = 0  # words after the cut leave the screen with that phrase, so read them again at once
         elif isinstance(event, End) and event.stream in self._voices:
             self._end(event.stream)
 
@@ -61,22 +62,36 @@ class Captioner:
             self._end(stream)
 
     def next_task(self) -> tuple[Caption, Samples] | None:
-        """A caption that lacks only its text, and the audio to get that from."""
-        if self._finished:
-            return self._finished.popleft()
-        waits = {name: v.heard - max(v.captioned, v.cutter.unfinished_from) for name, v in self._voices.items()}
-        for stream in sorted(waits, key=waits.__getitem__, reverse=True):
-            voice = self._voices[stream]
-            if waits[stream] >= _UPDATE_S * RATE_HZ and (phrase := voice.cutter.unfinished()):
-                voice.captioned = voice.heard
-                return self._task(stream, phrase, final=False)
-        return None
+        """A caption that lacks only its text, and the audio for that. Its stream gets no other until it is `done`."""
+        task = self._next_finished() or self._next_update()
+        if task:
+            self._busy[task[0].stream] = task[0].start
+        return task
+
+    def done(self, stream: str) -> None:
+        del self._busy[stream]
 
     @property
     def settled_until(self) -> float:
         """No caption that is still to come starts before this, among the streams heard so far."""
         unfinished = (voice.time_of(voice.cutter.unfinished_from) for voice in self._voices.values())
-        return min([*unfinished, *(caption.start for caption, _ in self._finished)], default=math.inf)
+        waiting = (blank.start for blank, _ in self._finished)
+        return min([*unfinished, *waiting, *self._busy.values()], default=math.inf)
+
+    def _next_finished(self) -> tuple[Caption, Samples] | None:
+        for index, (blank, _) in enumerate(self._finished):
+            if blank.stream not in self._busy:
+                return self._finished.pop(index)
+        return None
+
+    def _next_update(self) -> tuple[Caption, Samples] | None:
+        waits = {name: v.heard - max(v.captioned, v.cutter.unfinished_from) for name, v in self._voices.items()}
+        for stream in sorted(waits.keys() - self._busy.keys(), key=waits.__getitem__, reverse=True):
+            voice = self._voices[stream]
+            if waits[stream] >= _UPDATE_S * RATE_HZ and (phrase := voice.cutter.unfinished()):
+                voice.captioned = voice.heard
+                return self._task(stream, phrase, final=False)
+        return None
 
     def _end(self, stream: str) -> None:
         if phrase := self._voices[stream].cutter.unfinished():
@@ -124,8 +139,9 @@ async def caption(
     transcribe: Callable[[Samples], str],
     show: Callable[[Caption], None],
     subtitles: WebVtt | None = None,
+    threads: int = 1,
 ) -> None:
-    """Captions a room until its events end. Recognition runs on a thread, so the connection is never kept waiting."""
+    """Captions a room until its events end. Recognition runs on threads, so the connection is never kept waiting."""
     captioner, news = Captioner(), asyncio.Event()
 
     async def listen() -> None:
@@ -139,18 +155,22 @@ async def caption(
             captioner.close()
             news.set()
 
-    listening = asyncio.create_task(listen())
-    try:
+    async def recognise() -> None:
         while (task := captioner.next_task()) or not listening.done():
             if task is None:
-                await news.wait()
                 news.clear()
+                await news.wait()
                 continue
             blank, samples = task
-            show(done := replace(blank, text=await asyncio.to_thread(transcribe, samples)))
+            show(line := replace(blank, text=await asyncio.to_thread(transcribe, samples)))
+            captioner.done(line.stream)
             if subtitles:
-                subtitles.add(done)
+                subtitles.add(line)
                 subtitles.write_until(captioner.settled_until)
+
+    listening = asyncio.create_task(listen())
+    try:
+        await asyncio.gather(*(recognise() for _ in range(threads)))
         await listening
     finally:
         listening.cancel()

@@ -27,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room", metavar="ROOM")
     parser.add_argument("--vtt", type=Path, metavar="FILE", help="also write WebVTT to this new file")
     parser.add_argument("--json", action="store_true", help="print lines of JSON, unfinished phrases too")
+    parser.add_argument("--threads", type=int, default=3, help="talkers to recognise at once (default: %(default)s)")
     add_client_arguments(parser)
 
 
@@ -39,7 +40,8 @@ def run(arguments: argparse.Namespace) -> int:
         except OSError as error:
             raise InputError(f"cannot create {arguments.vtt}: {error.strerror}; give --vtt a new file") from error
         show = _print_json if arguments.json else _Screen().show
-        asyncio.run(caption(client.events(arguments.room), Recogniser().transcribe, show, subtitles))
+        events = client.events(arguments.room)
+        asyncio.run(caption(events, Recogniser().transcribe, show, subtitles, max(1, arguments.threads)))
     return 0
 
 
