@@ -2,9 +2,13 @@
 
 import math
 
+import pytest
+
 from micmesh.events import Saved
+from micmesh.gateway.crew import KEEPERS
 from micmesh.lab.explore.schedule import Blow
 from micmesh.lab.virtual.world import STARTED_AT
+from micmesh.mesh import records, shelf
 from tests.gateway.stories import blow, delay_s, frames_of, trial
 
 
@@ -31,6 +35,17 @@ def test_keepers_with_full_disks_are_replaced() -> None:
 
     played.world.at(1, fill_disks)
     frames_of(played)
+
+
+def test_full_keepers_hold_on_to_their_frames_while_others_take_over(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Their copies once counted as lost, and making them again filled the next keepers at once, and so on."""
+    monkeypatch.setattr(shelf, "CAPACITY_BYTES", 45_000)
+    played = trial(blow(0, "pause", "archive", 0.1, count=3), nodes=16, loss=0)
+    frames = frames_of(played)
+    stored = [
+        len(list(records.parse(bytes(data)))) for disk in played.world.disks.values() for data in disk.files.values()
+    ]
+    assert len(stored) > KEEPERS and sum(stored) < 1.15 * KEEPERS * len(frames)
 
 
 def test_an_archive_that_loses_everything_is_refilled_by_the_gateway() -> None:

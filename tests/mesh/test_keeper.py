@@ -81,7 +81,7 @@ class Bench:
 
 
 def muster(term: int, release_before: float = 0) -> Muster:
-    return Muster(term, 1, (5, 300, 301, 302), tuple(range(400, 416)), tuple(range(500, 512)), release_before)
+    return Muster(term, 1, (5, 300, 301, 302), tuple(range(400, 464)), tuple(range(500, 512)), release_before)
 
 
 def claims_a_copy(said: list[Message]) -> bool:
@@ -105,10 +105,10 @@ def test_a_choice_is_echoed_at_once_but_called_kept_only_when_synced() -> None:
     assert claims_a_copy(bench.sync())
 
 
-def test_a_failed_write_is_never_acknowledged_and_silences_the_keeper() -> None:
+def test_a_failed_write_is_never_acknowledged_and_the_keeper_asks_to_be_relieved() -> None:
     bench = Bench()
     bench.announce(choice(0))
-    assert bench.sync(ok=False) == []
+    assert bench.sync(ok=False) == [Kept(1, 0, bytes(16), takes_more=False)]
 
 
 def test_a_choice_whose_audio_was_not_overheard_is_not_echoed() -> None:

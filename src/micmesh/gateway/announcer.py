@@ -4,7 +4,9 @@ No client hears of a choice before two keepers hold it, so the next gateway find
 """
 
 import math
+from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -24,6 +26,7 @@ _POLL_S = 0.007
 _SPACING_S = 0.002  # choices made this close together share a datagram, and its echoes
 _TRIES_WITHOUT_AUDIO = 3
 _COPY_AGAIN_S = 0.45
+_COPIED_AT_ONCE = 96
 _TICKETS_REMEMBERED = 1000
 _DATAGRAM_BYTES = 1330
 _SHARE_OF_ECHOES_BYTES = 50
@@ -40,6 +43,7 @@ class Announcer:
         self._datagrams: dict[int, tuple[range, float]] = {}  # by its last ticket: all its tickets, and its time
         self._unechoed: dict[Entry, float] = {}  # with when to announce it next
         self._unsynced: dict[Entry, float] = {}
+        self._to_copy: deque[Entry] = deque()  # there may be minutes of these, so they join `_unsynced` a few at a time
         self._seen: dict[tuple[type, int], tuple[int, int]] = {}
         self._sent_at_s = -math.inf
         self._poll_at_s = math.inf
@@ -60,7 +64,8 @@ class Announcer:
 
     def relied_on(self) -> set[int]:
         """The nodes that hold choices of which the keepers may lack copies."""
-        return {node for entry in (*self._unechoed, *self._unsynced) for node in entry.witnesses | entry.recalled_from}
+        entries = (*self._unechoed, *self._unsynced, *islice(reversed(self._to_copy), _COPIED_AT_ONCE))
+        return {node for entry in entries for node in entry.witnesses | entry.recalled_from}
 
     def echoed(self, keeper: int, echo: Held, at_s: float) -> None:
         datagram, sent_at_s = self._datagrams.get(echo.newest, (range(0), None))
@@ -90,17 +95,21 @@ class Announcer:
             if entry.is_kept:
                 self._unsynced.pop(entry, None)
 
-    def lose_copies(self, keepers: set[int], published: Iterable[Entry], now_s: float) -> None:
-        """A keeper that has been replaced may come back with any disk, so its copies are made again."""
+    def lose_copies(self, keepers: set[int], published: Iterable[Entry]) -> None:
+        """A keeper that has fallen silent may come back with any disk, so its copies are made again."""
         for entry in (*self._unechoed, *self._unsynced):
             entry.holders -= keepers
+        self._to_copy.clear()
         for entry in published:
             entry.holders -= keepers
             if not entry.is_kept:
                 entry.overheard = False
-                self._unsynced.setdefault(entry, now_s)
+                self._to_copy.append(entry)
 
     def step(self, now_s: float) -> float:
+        while self._to_copy and len(self._unsynced) < _COPIED_AT_ONCE:
+            if not (entry := self._to_copy.popleft()).is_kept:
+                self._unsynced.setdefault(entry, now_s)
         if self._next_due_s(now_s) <= now_s:
             self._send(list(self._due(now_s)), now_s)
         if now_s >= self._poll_at_s:

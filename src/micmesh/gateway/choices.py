@@ -40,7 +40,7 @@ class Entry:
     overheard: bool = False  # the keepers have probably heard its audio already
     adopted: bool = False  # a predecessor may have published it, so it can never be revised
     witnesses: set[int] = field(default_factory=set)  # the keepers that have echoed it
-    holders: set[int] = field(default_factory=set)  # those that have synced it, and are still keepers
+    holders: set[int] = field(default_factory=set)  # those that have synced it, and have not fallen silent since
     recalled_from: frozenset[int] = frozenset()  # the nodes that held it for a predecessor
     missed_by: set[int] = field(default_factory=set)  # keepers known to lack its latest announcement
     ticket: int = 0  # of that announcement

@@ -10,9 +10,9 @@ from micmesh.events import Event
 from micmesh.gateway.air import Air
 from micmesh.gateway.earshot import Earshot
 from micmesh.gateway.saver import groups_event
+from micmesh.gateway.senses import Senses
 from micmesh.gateway.takeover import Takeover, adopt
 from micmesh.gateway.term import Term
-from micmesh.gateway.track import Senses
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Topic, inbox_topic, signal_topic

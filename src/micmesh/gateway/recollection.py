@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from micmesh.gateway.checkpoint import Checkpoint
 from micmesh.gateway.choices import WITNESSES, Entry
-from micmesh.gateway.track import Senses
+from micmesh.gateway.senses import Senses
 from micmesh.mesh import records
 from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import Choice, ChoicesWanted, Muster, Recall, Recalled, Retrieved, Topic, inbox_topic

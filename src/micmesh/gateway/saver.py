@@ -67,6 +67,10 @@ class Saver:
     def unsaved(self) -> Iterator[Entry]:
         return (entry for entries in self._waiting.values() for entry in entries)
 
+    def unsaved_since(self, now_s: float) -> float:
+        """When the oldest frame that is in no batch yet was emitted."""
+        return min((entries[0].choice.emitted_at for entries in self._waiting.values() if entries), default=now_s)
+
     def add(self, entry: Entry) -> None:
         self._waiting[entry.choice.stream].append(entry)
 
@@ -108,8 +112,7 @@ class Saver:
             self._offered_at_s = now_s - 0.9 * BATCH_EVERY_S  # refilling, so hardly wait
             return []
         if answer.everywhere:
-            oldest = min((entries[0].choice.emitted_at for entries in self._waiting.values() if entries), default=now_s)
-            self.release_before = oldest - _KEEPERS_HOLD_S
+            self.release_before = self.unsaved_since(now_s) - _KEEPERS_HOLD_S
         while self._drafts and self._drafts[0][0] < now_s - _GATEWAY_HOLDS_S:
             self._drafts.popleft()
         told, self._untold = self._untold, None

@@ -6,7 +6,8 @@ from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.announcer import Announcer
 from micmesh.gateway.choices import Entry, Position
 from micmesh.gateway.saver import Saver
-from micmesh.gateway.track import Senses, Track
+from micmesh.gateway.senses import Senses
+from micmesh.gateway.track import Track
 from micmesh.mesh.following import SILENCE_S
 from micmesh.mesh.messages import Closed, Outdated, inbox_topic
 from micmesh.mesh.plan import Group, Plan

@@ -12,7 +12,8 @@ from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.checkpoint import Checkpoint
 from micmesh.gateway.choices import Entry, Position
 from micmesh.gateway.recollection import Recollection
-from micmesh.gateway.track import WINDOW, Senses
+from micmesh.gateway.senses import Senses
+from micmesh.gateway.track import WINDOW
 from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import Recalled
 

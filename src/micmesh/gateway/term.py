@@ -8,8 +8,8 @@ from micmesh.gateway.announcer import Announcer
 from micmesh.gateway.choices import Entry, Position, frame_event
 from micmesh.gateway.crew import Crew
 from micmesh.gateway.saver import Saver
+from micmesh.gateway.senses import Senses
 from micmesh.gateway.streams import Streams
-from micmesh.gateway.track import Senses
 from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import Held, Kept
 
@@ -30,7 +30,7 @@ class Term:
 
     def adopt(self, adoptions: dict[int, tuple[Position, list[Entry]]], keepers: list[int], now_s: float) -> None:
         for keeper in keepers:
-            self._crew.reported(keeper, now_s)
+            self._crew.enlist(keeper, now_s)
         for stream, (position, entries) in adoptions.items():
             self._streams.open(stream, position, entries, now_s)
 
@@ -41,7 +41,7 @@ class Term:
                 self._announcer.echoed(heard.sender, message, heard.at_s)
             else:
                 self._announcer.kept(heard.sender, message, heard.at_s)
-                self._crew.reported(heard.sender, heard.at_s)
+                self._crew.reported(heard.sender, message, heard.at_s)
 
     def step(self, now_s: float, sound_ends_s: float, events: list[Event]) -> float:
         for track in self._streams.tracks.values():
@@ -49,8 +49,8 @@ class Term:
                 events.append(frame_event(self._room, entry.choice))
                 self.saver.add(entry)
         if now_s >= self._crew.review_at_s:
-            if gone := self._crew.review(now_s):
-                self._announcer.lose_copies(gone, self.saver.unsaved(), now_s)
+            if gone := self._crew.review(now_s, self.saver.unsaved_since(now_s)):
+                self._announcer.lose_copies(gone, self.saver.unsaved())
             self._crew.call(now_s, self.saver.release_before)
         # Live announcements go before fetches can take the air, and fresh choices go in this same step.
         self._announcer.step(now_s)

@@ -2,21 +2,16 @@
 
 import math
 from collections import deque
-from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from micmesh.dsp.units import SLOT_S
-from micmesh.gateway.air import Air
 from micmesh.gateway.announcer import EMIT_BY_S, Announcer
 from micmesh.gateway.choices import Entry, Position, sealed
-from micmesh.gateway.earshot import Earshot
 from micmesh.gateway.fetcher import Fetcher
-from micmesh.mesh.following import PlanFollower
-from micmesh.mesh.link import Link
+from micmesh.gateway.senses import Senses
 from micmesh.mesh.messages import Choice, Frame, FrameWanted, inbox_topic
 from micmesh.mesh.plan import Group
-from micmesh.mesh.timekeeper import Timekeeper
 
 WINDOW = 32  # at most this many of a stream's choices are announced and not yet published
 NODES_FORGET_S = 125.0
@@ -30,15 +25,6 @@ _USUAL_SHARE = 0.93  # a frame is overdue once this share of frames would have c
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S = 0.25
-
-
-@dataclass(frozen=True, slots=True)
-class Senses:
-    link: Link
-    time: Timekeeper
-    plans: PlanFollower
-    earshot: Earshot
-    air: Air
 
 
 class Track:

@@ -36,7 +36,7 @@ REPORT_EVERY_S = 0.2
 _QUARANTINE_S = 2.4 * MUSTER_EVERY_S  # after a boot: its disk may have forgotten a term, so it listens first
 _LAPSE_S = 20.0  # long enough to be at work still when a gateway comes back
 _OVERHEARD = 3000  # blocks of audio: ten seconds or more
-_PAGE = 40
+_PAGE = 32
 _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 
 
@@ -67,7 +67,7 @@ class Keeper:
         self._muster: Muster | None = None
         self._overheard: dict[int, bytes] = {}
         self._booted_at_s = math.inf
-        self._named_until_s = -math.inf
+        self._named_until_s = self._reports_until_s = -math.inf
         self._report_at_s = -math.inf
         self._echo_owed = False
         self._wish: tuple[bool, bool, tuple[int, ...]] | None = None
@@ -102,13 +102,12 @@ class Keeper:
         wake_at_s = self._shelf.step(now_s)
         named = now_s < self._named_until_s
         self._listen(named)
-        if not named:
+        if now_s >= self._reports_until_s:
             return wake_at_s
         if now_s >= self._report_at_s:
             self._report_at_s = now_s + REPORT_EVERY_S
-            if self._shelf.is_sound(now_s):  # otherwise its silence has it replaced
-                mask = self._on_disk.mask.to_bytes(16, "little")
-                self._link.send(_TO_GATEWAY, Kept(self._term, self._on_disk.newest, mask))
+            mask = self._on_disk.mask.to_bytes(16, "little")
+            self._link.send(_TO_GATEWAY, Kept(self._term, self._on_disk.newest, mask, self._shelf.is_sound(now_s)))
         return min(wake_at_s, self._report_at_s)
 
     def _follows(self, term: int) -> bool:
@@ -129,6 +128,9 @@ class Keeper:
         self._muster, self._recalled = muster, None
         named = self._link.me in muster.keepers and at_s - self._booted_at_s > _QUARANTINE_S
         self._named_until_s = at_s + _LAPSE_S if named else -math.inf
+        # A former keeper vouches for its copies only while it has never stopped: after a reboot its disk may be any.
+        vouches = self._link.me in muster.former and at_s < self._reports_until_s
+        self._reports_until_s = at_s + _LAPSE_S if named or vouches else -math.inf
         if not named:
             self._overheard.clear()
             self._recalled_audio.clear()

@@ -234,11 +234,12 @@ class Held(Wire, frozen=True, tag=32):
 
 
 class Kept(Wire, frozen=True, tag=33):
-    """As `Held`, but synced to disk; the mask is little-endian. It is also a keeper's sign of good health."""
+    """As `Held`, but synced to disk; the mask is little-endian. It also says that no copy has been lost since."""
 
     term: Serial
     newest: Serial
     mask: bytes
+    takes_more: bool  # false if its disk is full, failing or stuck
 
 
 class Recall(Wire, frozen=True, tag=34):
