@@ -38,3 +38,8 @@ def test_a_node_that_is_only_cut_off_is_waited_for() -> None:
 
 def test_a_gateway_that_missed_a_reboot_of_every_node_takes_their_new_time() -> None:
     frames_of(trial(blow(1, "partition", "gateway", 3), blow(1.1, "kill", "any", 0.3, count=99)), 4)
+
+
+def test_audio_recorded_under_a_room_time_that_was_given_up_is_not_lost() -> None:
+    rebooted = trial(blow(1, "kill", "any", 0.5, count=99), blow(1.1, "pause", "gateway", 2.4))
+    assert not any(frame.lost for frame in frames_of(rebooted, 1.8, 3))

@@ -28,6 +28,7 @@ class Node:
         self._link = Link(me, key, random)
         self._settings = settings
         self._time = Timekeeper(self._link, random)
+        self._tape = Tape(self._time)
         self._plans = PlanFollower(self._link)
         self._election = Election(self._link, self._plans, random)
         self._keeper = Keeper(self._link, files)
@@ -55,7 +56,7 @@ class Node:
     def _start_era(self) -> None:
         """All that is counted in slots starts again if room time has had to step."""
         self._era = self._time.era
-        self._tape = Tape(self._time)
+        self._tape.start_over()
         self._member = Member(self._link, self._plans, self._tape)
         self._sketcher = Sketcher(self._link, self._plans, self._time)
         self._leave_head()

@@ -12,6 +12,7 @@ from micmesh.mesh.station import Capture
 from micmesh.mesh.timekeeper import Timekeeper
 
 KEPT_SLOTS = round(120 / SLOT_S)
+_TRIAL_SLOTS = round(5 / SLOT_S)  # room time that was only just founded may yet give way to an older count
 _RETRY_S = 0.002
 _UNCUT_SAMPLES = 15 * RATE_HZ  # audio that waits for room time to be known, or for a paused node to wake
 
@@ -44,7 +45,13 @@ class Tape:
             yield slot, block
             slot, start = slot + 1, stop
         self._next_slot = slot
-        self._let_go(int(start) - BLOCK)
+        if len(self._kept) > _TRIAL_SLOTS:
+            self._let_go(int(start) - BLOCK)
+
+    def start_over(self) -> None:
+        """Room time has had to step, so whatever is still held as it was recorded is cut again."""
+        self._kept.clear()
+        self._next_slot = None
 
     def next_block_at_s(self, now_s: float) -> float:
         """When to cut again. A sound card that is a little late is tried again soon, not a whole slot later."""
