@@ -14,6 +14,7 @@ COMMANDS = {
     "merge": "join the folders that several machines left of one run",
     "check": "hold a run against the promises and measure it",
     "bench": "put micmesh and its peers side by side on the same rooms",
+    "train-guard": "train the guard again on simulated rooms",
     "explore": "play random schedules of faults on virtual time, and check the promises",
     "captions": "live text for each talker, and WebVTT",
     "door": "serve a venue's rooms and the live page at one address",
@@ -29,7 +30,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, formatter_class=argparse.RawDescriptionHelpFormatter)
         if words[:1] == [name]:
-            module = importlib.import_module(f"micmesh.commands.{name}")
+            module = importlib.import_module(f"micmesh.commands.{name.replace('-', '_')}")
             command.description = module.__doc__
             command.set_defaults(run=module.run)
             module.add_arguments(command)

@@ -33,8 +33,13 @@ class Evidence:
 @dataclass(frozen=True)
 class Estimate:
     voice: Samples  # as the reference would have heard it alone
-    reference: Samples | None  # what the reference did hear; None if that block was lost
+    reference: Samples | None  # what the reference did hear, less its rumble; None if that block was lost
     channels: tuple[Channel, ...]  # all that shaped `voice`
     error_rms: float  # how far the model expects `voice` to be from the truth
     dozing: bool  # no wanted talker sounds, so only the sentinel ran and `voice` is silence
     evidence: Evidence | None  # None if no channel had a whole window, so that nothing could be filtered
+
+    @property
+    def joint(self) -> bool:
+        """Whether more than one node shaped `voice`."""
+        return self.channels[0][0] != self.channels[-1][0]

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from micmesh.dsp.estimate import Channel, Estimate, Evidence
 from micmesh.dsp.hearing import power_of
+from micmesh.dsp.rumble import without_rumble
 from micmesh.dsp.stft import FADE_OUT, analyse, synthesise
 from micmesh.dsp.units import BLOCK, SLOT_S, Samples
 from micmesh.dsp.wiener import Separation, WienerFilter
@@ -39,6 +40,7 @@ class Separator:
         self._wanted: tuple[int, ...] = ()
         self._windows = np.zeros((0, 2, BLOCK), np.float32)
         self._arrived = np.zeros((0, 2), bool)
+        self._last_heard: dict[int, Samples | None] = {}  # by stream, at its reference
         self._tails: dict[int, _Half] = {}
         self._slot = self._changed_at = 0
         self._referenced_at: dict[int, int] = {}
@@ -53,6 +55,7 @@ class Separator:
         if channels == self._arranged and talkers == self._talkers:
             return
         unmoved = {stream for stream, reference in talkers.items() if self._talkers.get(stream) == reference}
+        self._last_heard = {stream: block for stream, block in self._last_heard.items() if stream in unmoved}
         self._referenced_at = {s: self._referenced_at[s] if s in unmoved else self._slot for s in talkers}
         self._dropped_at = {c: self._dropped_at.get(c, self._slot) for c in self._channels if c not in channels}
         self._arranged, self._changed_at = channels, self._slot
@@ -82,7 +85,7 @@ class Separator:
             tail = tails.get(stream, _Half())
             estimates[stream] = Estimate(
                 voice=tail.samples + head.samples,
-                reference=self._reference(stream, 0),
+                reference=self._plain(stream),
                 channels=tuple(sorted({self._talkers[stream], *tail.channels, *head.channels})),
                 error_rms=((tail.error_power + head.error_power) / 2) ** 0.5,
                 dozing=found is not None and found.dozing and tail.samples is _SILENCE,
@@ -102,7 +105,7 @@ class Separator:
         """Lets slots go by unheard."""
         if slots > 0:
             self._slot += slots
-            self._arrived[:], self._tails = False, {}
+            self._arrived[:], self._tails, self._last_heard = False, {}, {}
 
     def is_mature(self, stream: int) -> bool:
         """Whether this talker has been heard for long enough to be filtered well."""
@@ -171,6 +174,11 @@ class Separator:
 
     def _class_of(self, stream: int) -> int:
         return list(self._talkers).index(stream)
+
+    def _plain(self, stream: int) -> Samples | None:
+        before, block = self._last_heard.get(stream), self._reference(stream, 0)
+        self._last_heard[stream] = block
+        return None if block is None else without_rumble(before, block, self._reference(stream, 1))
 
     def _reference(self, stream: int, half: int) -> Samples | None:
         row = self._channels.index(self._talkers[stream])

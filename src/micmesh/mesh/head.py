@@ -120,7 +120,7 @@ class Head:
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
             if self._settings.explain:
                 about = {"guard": self._guards[group.stream], "reference": group.reference, "emitted": emits}
-                self._link.emit(Note("estimate", {"slot": slot, "estimate": estimate, **about}))
+                self._link.emit(Note("estimate", {"stream": group.stream, "slot": slot, "estimate": estimate, **about}))
 
 
 def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Verdict) -> Frame:

@@ -1,0 +1,58 @@
+"""The guard: sends as much of the filter's work as is safe, and else the plain reference, or silence.
+
+No blind filter is never worse than its best microphone, so the 1 dB promise is kept by judging every block.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.fft import idct
+
+from micmesh.dsp.codec import NoiseFloor
+from micmesh.dsp.estimate import Estimate
+from micmesh.dsp.guard.features import BAND_WIDTHS, Observer
+from micmesh.dsp.guard.policy import DEPTHS, PLAIN, SILENCE, choose, trained_policy
+from micmesh.dsp.units import BLOCK, Samples
+
+_STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
+_STEP_PER_FLOOR = 0.6
+_FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest block so far may be loud
+
+
+@dataclass(frozen=True)
+class Verdict:
+    samples: Samples | None  # None is silence
+    step: float = 0.0  # the coarsest quantiser step that does the block no harm
+    filtered: bool = False  # if not, the block is the reference's own signal, or silence
+
+
+class Guard:
+    def __init__(self, caution: float) -> None:
+        self._caution = caution
+        self._observer = Observer()
+        self._floor = NoiseFloor()
+        self._blocks = 0
+
+    def judge(self, estimate: Estimate) -> Verdict:
+        reference = estimate.reference
+        assert reference is not None
+        self._floor.update(reference)
+        self._blocks += 1
+        plain_step = _STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
+        if estimate.evidence is None:
+            return Verdict(reference, plain_step)
+        if not self._caution and estimate.joint:
+            return Verdict(estimate.voice, max(_STEP_PER_ERROR * estimate.error_rms, plain_step / 4), filtered=True)
+        if not self._caution:
+            return Verdict(None if estimate.dozing else reference, plain_step)
+
+        look = self._observer.look(estimate)
+        opinion = trained_policy().consider(look.features[None])
+        option = int(choose(opinion, np.array([look.heard / look.level]), np.array([estimate.joint]), self._caution)[0])
+        step = _STEP_PER_ERROR * float(np.sqrt(opinion.errors[0, option] * look.heard / BLOCK))
+        if option == SILENCE:
+            return Verdict(None)
+        if option == PLAIN:
+            return Verdict(reference, min(step, plain_step))
+        removed = idct(DEPTHS[option] * np.repeat(opinion.gains[0], BAND_WIDTHS) * look.removed, norm="ortho")
+        return Verdict((reference - removed).astype(np.float32), step, filtered=True)

@@ -1,0 +1,20 @@
+"""Takes the rumble out of a block without shifting any phase.
+
+The filter leaves out the lowest bins. If a plain block kept them, each change between the two would be a step, and a
+step is heard in every band.
+"""
+
+import numpy as np
+from scipy.fft import irfft, rfft, rfftfreq
+
+from micmesh.dsp.units import BLOCK, RATE_HZ, Samples
+
+_GONE_HZ, _KEPT_HZ = 40, 75
+_THROUGH = np.clip((rfftfreq(3 * BLOCK, 1 / RATE_HZ) - _GONE_HZ) / (_KEPT_HZ - _GONE_HZ), 0, 1)
+_RESPONSE = (np.sin(np.pi / 2 * _THROUGH) ** 2).astype(np.float32)
+
+
+def without_rumble(before: Samples | None, block: Samples, after: Samples | None) -> Samples:
+    """A neighbour that was lost is stood in for by the block's mirror image."""
+    around = [block[::-1] if neighbour is None else neighbour for neighbour in (before, block, after)]
+    return np.asarray(irfft(rfft(np.concatenate(around)) * _RESPONSE)[BLOCK : 2 * BLOCK], np.float32)

@@ -1,0 +1,1 @@
+"""Trains the guard: runs the mesh in many rooms, marks each estimate against the truth, and fits the nets."""

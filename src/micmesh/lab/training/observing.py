@@ -1,0 +1,58 @@
+"""Runs a room on virtual time with the guard off, and keeps every estimate that a head would have had to judge."""
+
+from dataclasses import dataclass, field
+from typing import cast
+
+from micmesh.dsp.estimate import Estimate, Evidence
+from micmesh.dsp.units import RATE_HZ
+from micmesh.lab.equipment import SoundCard
+from micmesh.lab.microphone import LabMicrophone
+from micmesh.lab.virtual.world import World
+from micmesh.mesh.node import Node
+from micmesh.mesh.settings import NodeSettings
+from micmesh.mesh.station import Effect, Note
+from micmesh.scenario import Scenario
+from micmesh.scene import Scene
+
+_SETTINGS = NodeSettings(caution=0, explain=True)
+
+
+@dataclass
+class Track:
+    """All that one guard saw in its life."""
+
+    stream: int
+    estimates: list[Estimate] = field(default_factory=list)
+    references: list[int] = field(default_factory=list)
+    spans: list[tuple[float, float]] = field(default_factory=list)  # of each block, in true samples at its reference
+    emitted: list[bool] = field(default_factory=list)  # an understudy's frames are judged, but not sent
+
+
+def observe(scenario: Scenario, scene: Scene) -> list[Track]:
+    spans: dict[tuple[object, object], tuple[float, float]] = {}
+    tracks: dict[object, Track] = {}
+
+    def overhear(node: int, effect: Effect) -> None:
+        match effect:
+            case Note("block", {"slot": slot, "start_s": float(start_s), "stop_s": float(stop_s)}):
+                true_s = world.seats[node].clock.true_s
+                spans[node, slot] = true_s(start_s) * RATE_HZ, true_s(stop_s) * RATE_HZ
+            case Note("estimate", {"estimate": Estimate(evidence=Evidence()) as estimate} as fields) if (
+                span := spans.get((fields["reference"], fields["slot"]))
+            ):
+                track = tracks.setdefault(fields["guard"], Track(cast(int, fields["stream"])))
+                track.estimates.append(estimate)
+                track.references.append(cast(int, fields["reference"]))
+                track.spans.append(span)
+                track.emitted.append(bool(fields["emitted"]))
+
+    world = World(
+        scenario,
+        scenario.rooms[0],
+        lambda boot: Node(boot.me, boot.key, boot.random, _SETTINGS, boot.files),
+        lambda node, clock: SoundCard(LabMicrophone(scene, node, clock, scenario.duration_s)),
+        gateway=False,
+    )
+    world.before_effect.append(overhear)
+    world.run_until(scenario.duration_s)
+    return list(tracks.values())
