@@ -16,8 +16,8 @@ from tqdm import tqdm
 
 from micmesh.dsp.guard.policy import WEIGHTS
 from micmesh.errors import InputError
+from micmesh.lab.guard_training import fitting, lessons
 from micmesh.lab.rooms.workers import job_limit
-from micmesh.lab.training import fitting, lessons
 
 _HELD_OUT_EVERY = 5
 _CAUTIONS = (1e-5, 1e-3, 0.01, 0.03, 0.1, 0.3, 1, 3, 10)
@@ -56,5 +56,6 @@ def _fit(files: list[Path], out: Path) -> None:
     for score in fitting.score(policy, lessons.load(held_out), _CAUTIONS):
         print(
             f"caution {score.caution:<6g} gain {score.gain_db:5.2f} dB  leak {score.leak_db:5.1f} dB  "
-            f"plain {score.plain_share:4.0%}  violations {score.violations} in {score.checked}"
+            f"plain {score.plain_share:4.0%}  violations {score.violations} in {score.checked}, "
+            f"among {score.talkers_wronged} of {score.talkers} talkers"
         )

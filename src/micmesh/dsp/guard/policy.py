@@ -24,7 +24,7 @@ SILENCE, PLAIN = len(DEPTHS), len(DEPTHS) + 1  # the plain reference, last, is t
 OPTIONS = PLAIN + 1
 MARGINS_DB = np.array([-0.8, 0.5, 2.0, 4.0])  # misses are rare, so the jury also learns from near misses
 
-_PRICE = 1e5  # of a broken promise, in frames of usual error
+_PRICE = 1e4  # of a broken promise, in frames of usual error
 _USUAL_ERROR = 0.02  # of a filtered frame, over the talker's mean power
 _LOUDEST = 5.0  # beyond this, it is likelier that the mean is wrong than that so much is at stake
 

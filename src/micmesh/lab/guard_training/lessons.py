@@ -7,10 +7,10 @@ from pathlib import Path
 
 import numpy as np
 
+from micmesh.lab.guard_training.curriculum import scenario_for
+from micmesh.lab.guard_training.marking import Lesson, join, mark
+from micmesh.lab.guard_training.observing import observe
 from micmesh.lab.rooms import render
-from micmesh.lab.training.curriculum import scenario_for
-from micmesh.lab.training.marking import Lesson, join, mark
-from micmesh.lab.training.observing import observe
 from micmesh.scene import Scene
 
 _TALKERS_A_ROOM = 100

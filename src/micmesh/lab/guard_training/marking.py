@@ -5,7 +5,7 @@ the error left in that band is nn - 2 g nr + g^2 rr.
 """
 
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,8 +15,10 @@ from scipy.signal import butter, sosfiltfilt
 from micmesh.dsp.guard.features import Observer, band_sums
 from micmesh.dsp.resample import REACH, read_at
 from micmesh.dsp.units import BLOCK, RATE_HZ, Floats
-from micmesh.lab.training.observing import Track
+from micmesh.lab.guard_training.observing import Track
 from micmesh.scene import Scene
+
+Mask: TypeAlias = NDArray[np.bool_]
 
 _JUDGED_BAND = butter(4, (100, 7000), "bandpass", fs=RATE_HZ, output="sos")
 _LEAST_LIKENESS = 0.3
@@ -36,9 +38,9 @@ class Lesson(NamedTuple):
     best_snr: Floats  # over all the nodes that shaped the estimate
     level: Floats  # the guard's own idea of the talker's mean power
     in_turn: Floats  # the share of the frame that lies in a turn
-    emitted: NDArray[np.bool_]
-    scored: NDArray[np.bool_]  # counts towards the gain
-    joint: NDArray[np.bool_]
+    emitted: Mask
+    scored: Mask  # counts towards the gain
+    joint: Mask
     talker: NDArray[np.integer]
     room_best_snr_db: Floats
 
@@ -63,11 +65,11 @@ def mark(tracks: Sequence[Track], scene: Scene, first_talker: int) -> Iterator[L
             yield Lesson._make(column[counts] for column in lesson)
 
 
-def _within(track: Track, other: Track) -> NDArray[np.bool_]:
+def _within(track: Track, other: Track) -> Mask:
     return (_starts(track) >= other.spans[0][0]) & (_starts(track) <= other.spans[-1][0])
 
 
-def _error_share(lesson: Lesson, where: NDArray[np.bool_]) -> float:
+def _error_share(lesson: Lesson, where: Mask) -> float:
     return float((lesson.nn - 2 * lesson.nr + lesson.rr)[where].sum() / (lesson.image[where].sum() + 1e-9))
 
 

@@ -24,8 +24,8 @@ def scenario_for(seed: int) -> Scenario:
 
 def _room(random: Generator, duration_s: int) -> dict[str, Any]:
     layout = str(random.choice(list(_SIZES_M), p=[0.45, 0.33, 0.22]))
-    nodes = int(random.integers(40, 61) if random.random() < 0.8 else random.integers(10, 40))
-    talkers = min(int(random.choice([2, 3, 4, 5, 6, 7, 8, 8, 8, 8, 8, 8])), nodes // 2)
+    nodes = int(random.integers(40, 61) if random.random() < 0.88 else random.integers(10, 40))
+    talkers = min(int(random.choice([2, 3, 4, 5, 6, 7, *[8] * 9])), nodes // 2)
     walks = [
         {
             "talker": int(talker),
@@ -49,7 +49,7 @@ def _room(random: Generator, duration_s: int) -> dict[str, Any]:
         "talkers": talkers,
         "at_once": min(float(random.choice([1, 1.3, 1.3, 1.6, 2, 2, 3, 3, 4.5, 6.5])), 0.85 * talkers),
         "skew": float(random.choice([0, 0, 0.5, 1])),
-        "sway_cm": float(random.choice([0, 2, 3, 3, 3, 4, 6])),
+        "sway_cm": float(random.choice([0, 2, 3, 3, 3, 3, 4, 5])),
         "snr_db": random.triangular(10, 25, 42),
         "walks": walks,
         "bad_mics": bad_mics,

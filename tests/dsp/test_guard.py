@@ -1,0 +1,54 @@
+"""The guard passes a clean microphone untouched, filters a noisy one, mutes other voices, and ignores level."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from micmesh.dsp.estimate import Estimate, Evidence
+from micmesh.dsp.guard import Guard
+from micmesh.dsp.guard.features import Observer
+from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose
+from micmesh.dsp.rumble import without_rumble
+from micmesh.dsp.stft import BINS
+from micmesh.dsp.units import BLOCK, RATE_HZ
+
+
+def estimate_at(level: float, seed: int) -> Estimate:
+    voice, noise = level * np.random.default_rng(seed).standard_normal((2, BLOCK), np.float32)
+    powers, classes = np.full(4, level**2), np.array([0.9, 0.5, 0, 0.1])
+    evidence = Evidence(
+        np.full(BINS, level**2 / 9), 2 * powers, powers, powers, classes, classes, 99 * classes, np.ones(3), 0, 50, 50
+    )
+    return Estimate(voice, voice + noise, ((1, 0), (2, 0)), level / 3, False, evidence)
+
+
+def test_features_do_not_depend_on_the_level() -> None:
+    loud, quiet = Observer(), Observer()
+    for seed in range(20):
+        expected = loud.look(estimate_at(0.3, seed)).features
+        np.testing.assert_allclose(quiet.look(estimate_at(3e-4, seed)).features, expected, atol=1e-3)
+
+
+@pytest.mark.parametrize(("risk", "caution", "option"), [(1e-9, 1, 0), (1e-2, 1, PLAIN), (1e-2, 1e-4, 0)])
+def test_gain_is_given_up_as_risk_and_caution_rise(risk: float, caution: float, option: int) -> None:
+    opinion = Opinion(np.ones((1, 12)), np.array([[0.02, 0.05, 0.15, 0.5, 0.5]]), np.array([[risk, risk, risk, 1, 0]]))
+    assert choose(opinion, np.ones(1), np.array([True]), caution) == [option]
+
+
+def test_one_node_alone_is_never_filtered() -> None:
+    opinion = Opinion(np.ones((1, 12)), np.array([[0, 0, 0, 0.4, 0.6]]), np.zeros((1, 5)))
+    assert choose(opinion, np.ones(1), np.array([False]), 1) == [SILENCE]
+    alone = replace(estimate_at(0.1, 0), channels=((1, 0), (1, 1)))
+    assert not any(Guard(caution).judge(alone).filtered for caution in (0, 1))
+
+
+def test_with_no_evidence_the_reference_goes_out_as_it_is() -> None:
+    estimate = replace(estimate_at(0.1, 0), evidence=None)
+    assert Guard(1).judge(estimate).samples is estimate.reference
+
+
+def test_rumble_goes_and_the_voice_keeps_its_phase() -> None:
+    times_s = np.arange(3 * BLOCK, dtype=np.float32) / RATE_HZ
+    voice, rumble = np.sin(2 * np.pi * 130 * times_s), 1 + np.sin(2 * np.pi * 21 * times_s)
+    assert abs(without_rumble(*(voice + rumble).reshape(3, BLOCK)) - voice[BLOCK:-BLOCK]).max() < 0.01

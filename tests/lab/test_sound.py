@@ -1,0 +1,35 @@
+"""The main job, on virtual time, as the checker sees it."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from micmesh.cli import main
+
+ROOM = "[[room]]\nnodes = 14\ntalkers = 3\nat_once = 2\nsize_m = [9, 7, 3]\nrt60_s = 0.45\n"
+
+
+def measure(folder: Path, head: str) -> Any:
+    (folder / "scenario.toml").write_text(f"seed = 11\n{head}\n{ROOM}")
+    assert main(["run", str(folder / "scenario.toml"), "--virtual", "--out", str(folder / "run")]) == 0
+    main(["check", str(folder / "run"), "--jobs", "1"])
+    return json.loads((folder / "run/report.json").read_text())
+
+
+def test_every_talker_gets_a_stream_that_beats_the_best_microphone(tmp_path: Path) -> None:
+    report = measure(tmp_path, "duration_s = 40")
+    assert report["broken"] == {}
+    assert (report["talkers_found_share"], report["ghost_streams"], report["stream_changes"]) == (1, 0, 0)
+    assert report["gain_db"] > 6
+    assert report["late_share"] <= 0.005
+
+
+def test_filtering_comes_back_when_a_head_and_then_the_coordinator_die(tmp_path: Path) -> None:
+    faults = (
+        'fault = [{ at_s = 22, target = "head" }, { at_s = 31, target = "coordinator", disk = "empty", for_s = 2 }]'
+    )
+    report = measure(tmp_path, f"duration_s = 40\n{faults}")
+    assert report["broken"] == {}
+    assert (report["stream_changes"], report["saved_share"]) == (0, 1)
+    assert report["recovery_s"] <= 2
+    assert report["gain_db"] > 3
