@@ -5,6 +5,7 @@ import pytest
 
 from micmesh.lab.channel import Partition
 from micmesh.mesh.plan import GATEWAY_ID
+from micmesh.mesh.roomtime.edge import Edge
 from micmesh.scenario import Radio
 from tests.mesh.clock_room import READING_S, ClockRoom
 
@@ -60,6 +61,14 @@ def test_other_radios_and_a_slow_sender_cost_only_precision(radio: Radio, latene
     room.run_to(30)
     assert_in_step(room, 15, NODES, within_s=150e-6)
     assert_agreed(room, within_s=2.5e-3)
+
+
+def test_a_wrong_first_guess_of_drift_is_not_kept_once_it_has_lost_the_edge() -> None:
+    edge = Edge(0, 0)
+    random = np.random.default_rng(0)
+    for at_s in np.arange(0, 12, 0.005):
+        edge.add(at_s, (300e-6 * at_s if at_s < 3 else 0) - random.exponential(2e-3))
+    assert abs(edge.drift(12)) < 5e-6
 
 
 def test_a_follower_carries_on_when_the_source_dies() -> None:

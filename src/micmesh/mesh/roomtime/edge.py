@@ -18,6 +18,7 @@ _MEAN_OVERSHOOT = 0.7  # of the beacons above the edge, in standard deviations
 _FIRST_TREND_DOUBT = 0.025e-6  # drift itself changes, as a crystal warms and cools: by about this much a second
 _WANDER = 2e-17  # the variance that this trend gains in a second
 _FIRST_DRIFT_DOUBT = 100e-6
+_PROVEN_DRIFT_DOUBT = 5e-6
 _SEARCH_DOUBT_S = 3e-3
 _WINDOW_BLURS = 40.0
 _WINDOW_DOUBTS = 8.0
@@ -34,7 +35,7 @@ class Edge:
         self._covariance = np.diag([_SEARCH_DOUBT_S, _FIRST_DRIFT_DOUBT, _FIRST_TREND_DOUBT]) ** 2
         self._lead_doubt_s = _SEARCH_DOUBT_S
         self._blur_s = _LEAST_BLUR_S
-        self._misses = 0
+        self._misses = self._near_misses = 0
         self._surprises = 0.0
 
     def lead_s(self, at_s: float) -> float:
@@ -60,9 +61,7 @@ class Edge:
     def add(self, at_s: float, lead_s: float) -> None:
         under_s = self.lead_s(at_s) - lead_s
         if under_s > self._window_s():
-            self._misses += 1
-            if self._misses > _MISSES and at_s - self._at_s > min(self._at_s - self._born_s, _LONGEST_PATIENCE_S):
-                self._search_from(at_s, lead_s)
+            self._miss(at_s, lead_s)
             return
         self._advance(at_s)
         spread_s = math.sqrt(self._lead_doubt_s**2 + self._blur_s**2)
@@ -79,6 +78,14 @@ class Edge:
         hazard = math.sqrt(2 / math.pi) * math.exp(-(height**2) / 2) / math.erfc(-height / math.sqrt(2))
         self._correct(hazard / spread_s - 1 / window_s, hazard * (hazard + height) / spread_s**2)
 
+    def _miss(self, at_s: float, lead_s: float) -> None:
+        self._misses += 1
+        self._near_misses += self.lead_s(at_s) - lead_s < _SEARCH_DOUBT_S / 2
+        if self._misses > _MISSES and at_s - self._at_s > min(self._at_s - self._born_s, _LONGEST_PATIENCE_S):
+            if self.drift_doubt > _PROVEN_DRIFT_DOUBT and self._near_misses > _MISSES / 10:
+                self._covariance[1, 1] = _FIRST_DRIFT_DOUBT**2  # the line has left the edge, not the edge the line
+            self._search_from(at_s, lead_s)
+
     def _learn_blur(self, overshoot: float) -> None:
         growth = _BLUR_GAIN * (min(overshoot, _SURPRISE) - _MEAN_OVERSHOOT) if overshoot > 0 else -_BLUR_DECAY
         self._blur_s = min(max(self._blur_s * (1 + growth), _LEAST_BLUR_S), _SEARCH_DOUBT_S)
@@ -93,7 +100,7 @@ class Edge:
         self._covariance = motion @ self._covariance @ motion.T
         self._covariance[2, 2] += abs(span_s) * _WANDER
         self._lead_doubt_s = math.sqrt(self._covariance[0, 0])
-        self._misses = 0
+        self._misses = self._near_misses = 0
 
     def _correct(self, slope: float, curvature: float) -> None:
         """Takes in the slope and curvature of a beacon's log-likelihood at the predicted edge."""
