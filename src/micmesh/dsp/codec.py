@@ -15,6 +15,8 @@ from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples
 
 MAX_BYTES = 1200  # leaves room in a datagram for a frame's labels
 
+_RUMBLE_BINS = 100 * 2 * BLOCK // RATE_HZ + 1
+_COARSEST_STEP_PER_RMS = 0.65  # leaves an error of 3.5%, so that the block still sounds like itself
 _BANDS = 32
 _WIDTH = BLOCK // _BANDS
 _STEPS = 2.0 ** (np.arange(128) / 4 - 24)
@@ -32,13 +34,22 @@ _TABLES = {size: _table(_REACHES[size], 0.17 + 0.85 * _SIZES[size]) for size in 
 _SIZE_CHANGES = _table(len(_SIZES), 1.6)
 
 
-def encode(block: Samples, step: float, max_bytes: int = MAX_BYTES) -> bytes:
-    """Codes a block with a step no larger than `step`, or with the smallest that fits `max_bytes`."""
-    bands = dct(block, norm="ortho").reshape(_BANDS, _WIDTH)
-    index = _first_fitting_step((bands * bands).mean(1), step, max_bytes)
-    while len(coded := bytes([index]) + _pack(np.rint(bands / _STEPS[index]).astype(np.int32))) > max_bytes:
+def encode(block: Samples, step: float, aim_bytes: int = MAX_BYTES) -> bytes:
+    """Codes a block with a step no larger than `step`, or with the smallest that fits `aim_bytes`.
+
+    A hiss needs up to 400 bytes to stay recognisable, and gets them whatever the aim.
+    """
+    spectrum = dct(block, norm="ortho")
+    heard, bands = spectrum[_RUMBLE_BINS:], spectrum.reshape(_BANDS, _WIDTH)
+    band_power = (bands * bands).mean(1)
+    finest = _index_below(max(step, math.sqrt(band_power.max()) / (0.8 * _SIZES[-1])))
+    coarsest = max(_index_below(_COARSEST_STEP_PER_RMS * math.sqrt(heard @ heard / BLOCK)), finest)
+    index = min(_first_fitting_index(band_power, finest, aim_bytes), coarsest)
+    while True:
+        coded = bytes([index]) + _pack(np.rint(bands / _STEPS[index]).astype(np.int32))
+        if len(coded) <= (aim_bytes if index < coarsest else MAX_BYTES):
+            return coded
         index += 1
-    return coded
 
 
 def decode(coded: bytes) -> Samples:
@@ -56,12 +67,14 @@ def step_of(coded: bytes) -> float:
     return float(_STEPS[coded[0]])
 
 
-def _first_fitting_step(band_power: Floats, step: float, max_bytes: int) -> int:
+def _index_below(step: float) -> int:
+    return max(int(np.searchsorted(_STEPS, step, side="right")) - 1, 0)
+
+
+def _first_fitting_index(band_power: Floats, first: int, aim_bytes: int) -> int:
     """From the entropy of each band, so that a loud block is seldom coded twice."""
-    finest = max(step, math.sqrt(band_power.max()) / (0.8 * _SIZES[-1]))
-    first = max(int(np.searchsorted(_STEPS, finest, side="right")) - 1, 0)
     bits = _WIDTH / 2 * np.log2(1 + 15 * band_power / _STEPS[first : first + 48, None] ** 2).sum(1)
-    return first + int(np.count_nonzero(bits > 8 * (max_bytes - 20)))
+    return first + int(np.count_nonzero(bits > 8 * (aim_bytes - 20)))
 
 
 def _pack(levels: NDArray[np.int32]) -> bytes:
@@ -88,7 +101,6 @@ class NoiseFloor:
     """The rms of a microphone's quietest recent blocks, rumble aside: detail far below it is not worth sending."""
 
     _RISE = 10 ** (0.1 * BLOCK / RATE_HZ / 20)  # 0.1 dB a second: slow enough to outlast minutes of talk
-    _RUMBLE_BINS = 100 * 2 * BLOCK // RATE_HZ + 1
     _LEAST = 2.0**-17  # anything quieter than a 16-bit converter is a muted input, not a room
 
     def __init__(self) -> None:
@@ -99,6 +111,6 @@ class NoiseFloor:
         return self._rms if self._rms < math.inf else self._LEAST
 
     def update(self, block: Samples) -> None:
-        heard = dct(block, norm="ortho")[self._RUMBLE_BINS :]
+        heard = dct(block, norm="ortho")[_RUMBLE_BINS:]
         if (rms := math.sqrt(heard @ heard / BLOCK)) > self._LEAST:
             self._rms = min(self._rms * self._RISE, rms)

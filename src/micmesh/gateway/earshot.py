@@ -63,6 +63,9 @@ class Earshot:
         """How long the gateway has had ears. Only then does a node's silence say anything about that node."""
         return now_s - self._hearing_since_s if now_s - self._last_heard_at_s < _DEAF_S else 0.0
 
+    def has_heard(self, since_s: float) -> bool:
+        return self._last_heard_at_s > since_s
+
     def had_lull(self, since_s: float, now_s: float) -> bool:
         """Without one, what has not come is still queued for the channel, and asking again only lengthens the queue."""
         return self._lull_ended_s > since_s or now_s - self._last_heard_at_s > _LULL_S

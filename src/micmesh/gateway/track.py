@@ -21,7 +21,7 @@ _FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
 _LATEST_ASK_AGE_S = 0.205
 _LIVE_AGE_S = 0.3
 _ASK_EVERY_S = 0.008
-_USUAL_SHARE = 0.93  # a frame is overdue once this share of frames would have come
+_USUAL_SHARE, _OVERDUE_S = 0.8, 0.005  # a frame is overdue so long after that share of frames would have come
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S = 0.25
@@ -41,7 +41,7 @@ class Track:
         self._familiar = [position.reference]  # nodes that have served this stream, the latest first
         self._grace_until_slot = position.slot + _GRACE_SLOTS
         self._usual_age_s = 0.19
-        self._ask_at_s = -math.inf
+        self._asked_at_s = -math.inf
         self._fallbacks_in_a_row = 0
         self._dozing = -1, -math.inf  # for this slot, only its frame or this time can change anything
 
@@ -130,20 +130,21 @@ class Track:
         return frame.epoch >= self._next.epoch
 
     def _ask_again(self, captured_at: float, now_s: float) -> float:
-        ask_at_s = max(self._ask_at_s, captured_at + min(self._usual_age_s + 0.002, _LATEST_ASK_AGE_S))
+        """Asking hard gets through a spell of loss, but only adds to the trouble of a dead head or a full channel."""
         if self._senses.air.is_crowded:  # no answer could come in time
             return math.inf
+        every_s = max(_ASK_EVERY_S, 0.8 * self._senses.air.round_trip_s) if self._fallbacks_in_a_row < 3 else SLOT_S
+        ask_at_s = max(self._asked_at_s + every_s, captured_at + min(self._usual_age_s + _OVERDUE_S, _LATEST_ASK_AGE_S))
         if now_s < ask_at_s:
             return ask_at_s
-        if not self._senses.earshot.had_lull(now_s - 2 * _ASK_EVERY_S, now_s):
-            return now_s + _ASK_EVERY_S / 2
+        if not self._senses.earshot.has_heard(self._asked_at_s) and now_s < self._asked_at_s + 3 * every_s:
+            return now_s + _ASK_EVERY_S / 3  # still deaf, it seems: every head's answer would be lost
         slot, group = self._next.slot, self._group_in_force()
         if group is not None and group.head is not None:
             self._senses.link.send(inbox_topic(group.head), FrameWanted(self.stream, slot))
         self._line_up_fallback(now_s)
-        # Asking hard gets through a spell of loss, but only adds to the trouble of a dead head or a full channel.
-        self._ask_at_s = now_s + (_ASK_EVERY_S if self._fallbacks_in_a_row < 3 else SLOT_S / 2)
-        return self._ask_at_s
+        self._asked_at_s = now_s
+        return now_s + every_s
 
     def _line_up_fallback(self, now_s: float) -> None:
         if group := self._group_in_force():
@@ -200,7 +201,7 @@ class Track:
         except ValueError:
             return False
         self._fetcher.forget(choice.slot)
-        self._ask_at_s = -math.inf
+        self._asked_at_s = -math.inf
         self.adopt(entry, now_s)
         return True
 

@@ -22,9 +22,10 @@ from micmesh.mesh.messages import (
 )
 from micmesh.mesh.plan import Group, Plan, next_serial
 from micmesh.mesh.roll import Roll
-from micmesh.mesh.sketching import BATCH_SLOTS
 from micmesh.mesh.survey import REFRESH_SLOTS, Survey
+from micmesh.mesh.thrift import Thrift
 from micmesh.mesh.timekeeper import Timekeeper
+from micmesh.mesh.timetable import BATCH_SLOTS
 
 _BEAT_EVERY_S = 2 * SLOT_S
 _NOTICE_SLOTS = 3  # from a plan's announcement to its start
@@ -45,6 +46,7 @@ class Coordinator:
         self._time = time
         self._signatures = signatures
         self._roll = Roll(now_s)
+        self._thrift = Thrift(now_s)
         self._survey = Survey(self._new_serial)
         self._serial = 0
         self._groups: dict[int, Group] = {}
@@ -62,7 +64,8 @@ class Coordinator:
 
     def receive(self, heard: Heard) -> None:
         if self._time.locked:
-            self._roll.note(heard, self._time.room_s(heard.at_s))
+            self._roll.note(heard)
+            self._thrift.note(heard, self._time.room_s(heard.at_s))
         match heard.message:
             case Sketches(first_slot=first_slot, sketches=sketches):
                 for slot, sketch in enumerate(sketches, first_slot):
@@ -78,7 +81,8 @@ class Coordinator:
     def step(self, now_s: float) -> float:
         slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
         self.following = self._roll.following(self._link.me, now_s)
-        self._roll.judge_channel(now_s)
+        self._thrift.judge(now_s)
+        self._roll.jammed = self._thrift.needed > 0
         self._adopt_signatures(slot, now_s)
         self._replan(slot, now_s)
         if now_s >= self._beat_at_s:
@@ -155,6 +159,7 @@ class Coordinator:
         self._ready &= {(group.stream, group.understudy) for group in groups}
         plan = Plan(self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended))
         self._plans.recall(plan)
+        self._thrift.follow(plan)
         self._link.listen(self, lazy=[Topic.SKETCHES, *map(signal_topic, plan.senders)])
         self._outbid, self._news = False, 3
         self._beat_at_s = self._sign_at_s = now_s
@@ -163,7 +168,7 @@ class Coordinator:
     def _beat(self, now_s: float) -> None:
         """A new plan is announced three times, further apart than a spell of loss, before it begins."""
         assert self._plans.newest
-        beat = Heartbeat(self._plans.newest, self.following, self._roll.thrift)
+        beat = Heartbeat(self._plans.newest, self.following, self._thrift.level)
         self._plans.obey(beat, now_s)
         self._link.send(Topic.NEWS if self._news else Topic.HEARTBEATS, beat)
         self._news = max(self._news - 1, 0)

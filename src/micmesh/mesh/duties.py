@@ -1,9 +1,9 @@
 """What a plan asks of one head: which streams it filters, and from which nodes."""
 
 from dataclasses import dataclass
-from itertools import zip_longest
 
 from micmesh.mesh.plan import Group, Plan
+from micmesh.mesh.timetable import by_rank
 
 _NODES = 16  # the filter's cost grows with the cube of this
 
@@ -24,6 +24,5 @@ def duties_of(me: int, plan: Plan) -> Duties:
     # Every talker's reference, then this node's own group, then the other groups a rank at a time.
     references = [group.reference for group in (*emits, *studies, *staffed)]
     own = [node for group in staffed if me in group.nodes for node in group.nodes]
-    rest = [node for rank in zip_longest(*(group.nodes for group in staffed)) for node in rank if node is not None]
-    wanted = list(dict.fromkeys([me, *references, *own, *rest]))
+    wanted = list(dict.fromkeys([me, *references, *own, *by_rank(plan)]))
     return Duties(emits, studies, tuple(wanted[1 : max(_NODES, 1 + len(staffed))]))

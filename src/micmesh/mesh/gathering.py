@@ -1,7 +1,13 @@
-"""Gathers the signals that a head's filter needs for each slot: waits as briefly as it can, and asks for the lost."""
+"""Gathers the signals that a head's filter needs for each slot: waits as briefly as it can, and asks for the lost.
+
+It learns when each node's signal usually comes, so it knows when to look and what is overdue on any radio. Here, times
+are counted from the end of the slot, except for `room_s` and those named `at_s`.
+"""
 
 import contextlib
-from collections.abc import Collection
+import math
+from collections import defaultdict
+from collections.abc import Collection, Sequence
 
 from micmesh.dsp import codec
 from micmesh.dsp.estimate import FUSED, Channel
@@ -9,78 +15,113 @@ from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_topic
 
-# Times are from the end of the slot. Past the last, the frame could no longer be filtered and sent twice.
-_GIVE_UP_S = 0.052
-_OVERDUE_S = 0.006  # after the last signal usually comes
-_LOOK_EVERY_S = 0.004
-_ASK_EVERY_S = 0.013
+_BUDGET_S = 0.096  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
+_MINOR_NODES = 2  # so few are worth one repair, but not the frame's time for its own
+_LOOK_SPREADS, _OVERDUE_SPREADS = 2.5, 6.0
+_LOOK_EVERY_S = 0.003
+_PROBES = 3  # all that is asked for while this node may be deaf
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
-_REPAIRS_PER_SLOT = 1.0  # asking for more than this, for long, would jam a channel that is already in trouble
-_REPAIRS_SAVED = 16
+_REPAIRS_SAVED = 32
 
 
 class Gatherer:
     def __init__(self, link: Link) -> None:
         self._link = link
         self._nodes: frozenset[int] = frozenset()
-        self._coded: dict[int, dict[int, Signal]] = {}  # by slot, then node
-        self._fusing: dict[int, bool] = {}
-        self._newest: dict[int, int] = {}
-        self._last_arrival_s: dict[int, float] = {}
-        self._usual_s = 0.025
+        self._signals: defaultdict[int, dict[int, Signal]] = defaultdict(dict)  # by slot, then node
+        self._taken: defaultdict[int, set[int]] = defaultdict(set)
+        self._newest: dict[int, Signal] = {}
+        self._lacking: set[tuple[int, int]] = set()  # (node, slot) that the last window went without
+        self._usual_s: dict[int, float] = {}
+        self._spread_s = 0.002
+        self._queued_s = 0.0  # how much later than usual the last signal was
         self._repairs = float(_REPAIRS_SAVED)
-        self._asked_at_s = 0.0
+        self._asked_at_s: dict[int, float] = {}
+        self._heard_at_s = -math.inf
 
     def tune(self, nodes: Collection[int]) -> None:
         self._nodes = frozenset(nodes)
+        self._usual_s = {node: usual_s for node, usual_s in self._usual_s.items() if node in self._nodes}
         self._link.listen(self, lazy=map(signal_topic, nodes))
 
     def receive(self, heard: Heard, room_s: float) -> None:
-        signal = heard.message
-        if isinstance(signal, Signal) and heard.sender in self._nodes and 0 < room_s / SLOT_S - signal.slot < 4:
-            self._coded.setdefault(signal.slot, {})[heard.sender] = signal
-            if signal.slot >= self._newest.get(heard.sender, 0):
-                self._newest[heard.sender], self._fusing[heard.sender] = signal.slot, signal.fused
-            self._last_arrival_s[signal.slot] = max(room_s, self._last_arrival_s.get(signal.slot, 0))
+        node, signal, self._heard_at_s = heard.sender, heard.message, room_s
+        if isinstance(signal, Signal) and node in self._nodes and 0 < room_s / SLOT_S - signal.slot < 4:
+            self._signals[signal.slot][node] = signal
+            if signal.slot >= self._newest.get(node, signal).slot:
+                self._newest[node] = signal
+            if not signal.repeated:
+                self._time(node, room_s - (signal.slot + 1) * SLOT_S)
 
-    def wait(self, slot: int, nodes: Collection[int], room_s: float) -> float | None:
-        """The room time at which to look again, or None if the filter should go ahead with what there is."""
+    def wait(self, slot: int, nodes: Sequence[int], vital: Collection[int], room_s: float) -> float | None:
+        """The room time at which to look again, or None if the filter should go ahead with what there is.
+
+        `nodes` come most needed first. There is no frame at all without the `vital` ones.
+        """
         end_s = (slot + 1) * SLOT_S
-        missing = self._missing(slot, nodes)
-        if not missing and self._asked_at_s < end_s and slot in self._last_arrival_s:
-            self._usual_s += 0.1 * (self._last_arrival_s[slot] - end_s - self._usual_s)
-        if not missing or room_s >= end_s + _GIVE_UP_S:
+        missing = {node: slots for node in nodes if (slots := self._missing(node, slot))}
+        if not missing:
             return None
-        # The channel is a queue: while signals are still coming, the rest are behind them, not lost.
-        overdue_s = max(end_s + self._usual_s, self._last_arrival_s.get(slot, 0)) + _OVERDUE_S
-        if room_s >= max(overdue_s, self._asked_at_s + _ASK_EVERY_S):
-            self._ask(slot, missing, room_s)
-        return min(max(room_s + _LOOK_EVERY_S, end_s + self._usual_s + 0.001), end_s + _GIVE_UP_S + 1e-4)
+        since_s, last_s = room_s - end_s, max(self._usual_s[node] for node in missing)
+        transit_s = max(min(self._usual_s.values()), _LOOK_EVERY_S)
+        margin_s = max(_OVERDUE_SPREADS * self._spread_s, _LOOK_EVERY_S) + self._queued_s
+        give_up_s = max(_BUDGET_S - 3 * transit_s, min(last_s + margin_s, _BUDGET_S - transit_s))
+        if len(missing) <= _MINOR_NODES and missing.keys().isdisjoint(vital):
+            give_up_s = min(give_up_s, max(self._usual_s.values()) + margin_s + 3 * transit_s)
+        overdue = {n: slots for n, slots in missing.items() if slots[0] < slot or since_s > self._usual_s[n] + margin_s}
+        self._ask(overdue, room_s, again_s=1.6 * transit_s)
+        in_vain = overdue == missing and all(room_s - self._asked_at_s.get(n, 0) > 3 * transit_s for n in missing)
+        if since_s >= give_up_s or in_vain:
+            self._lacking = {(node, slot) for node in missing}
+            return None
+        return end_s + min(max(since_s + _LOOK_EVERY_S, last_s + _LOOK_SPREADS * self._spread_s), give_up_s + 1e-4)
 
     def channel_of(self, node: int) -> Channel:
         """A node's fused signal and its first microphone sound different, so to a filter they are two channels."""
-        return node, FUSED if self._fusing.get(node) else 0
+        return node, FUSED if node in self._newest and self._newest[node].fused else 0
+
+    def is_fine(self, node: int, slot: int) -> bool:
+        """Whether that block has all the detail of a plain frame."""
+        return node in self._signals[slot] and self._signals[slot][node].fine
 
     def take(self, slot: int) -> dict[Channel, Samples]:
         """The blocks of a slot that have come since they were last taken."""
         blocks = {}
-        for node, signal in self._coded.pop(slot, {}).items():
-            with contextlib.suppress(ValueError):
-                blocks[node, FUSED if signal.fused else 0] = codec.decode(signal.coded)
+        for node, signal in self._signals[slot].items():
+            if node not in self._taken[slot]:
+                self._taken[slot].add(node)
+                with contextlib.suppress(ValueError):
+                    blocks[node, FUSED if signal.fused else 0] = codec.decode(signal.coded)
         return blocks
 
-    def move_on(self, slot: int) -> None:
-        """Forgets all before this slot."""
-        self._coded = {kept: coded for kept, coded in self._coded.items() if kept >= slot}
-        self._last_arrival_s = {kept: at_s for kept, at_s in self._last_arrival_s.items() if kept >= slot}
-        self._repairs = min(self._repairs + _REPAIRS_PER_SLOT, _REPAIRS_SAVED)
+    def move_on(self, slot: int, repairs: float) -> None:
+        """Forgets all that a frame made with this slot does not need, and earns some repairs."""
+        for by_slot in (self._signals, self._taken):
+            for old in [old for old in by_slot if old < slot - 1]:
+                del by_slot[old]
+        self._repairs = min(self._repairs + repairs, _REPAIRS_SAVED)
 
-    def _missing(self, slot: int, nodes: Collection[int]) -> list[int]:
-        come = self._coded.get(slot, {})
-        return [node for node in nodes if node not in come and self._newest.get(node, 0) >= slot - _ABSENT_SLOTS]
+    def _time(self, node: int, since_s: float) -> None:
+        error_s = since_s - self._usual_s.setdefault(node, since_s)
+        self._queued_s = max(error_s - 2 * self._spread_s, 0)
+        limit_s = 4 * self._spread_s + _LOOK_EVERY_S  # one stall must not make the next slots late
+        error_s = min(error_s, limit_s)
+        self._usual_s[node] += error_s / 8
+        self._spread_s += (min(abs(error_s), limit_s) - self._spread_s) / 128
 
-    def _ask(self, slot: int, missing: list[int], room_s: float) -> None:
-        for node in missing[: int(self._repairs)]:
-            self._link.send(inbox_topic(node), SignalsWanted((slot,)))
-            self._repairs -= 1
-            self._asked_at_s = room_s
+    def _missing(self, node: int, slot: int) -> tuple[int, ...]:
+        """A window spans two slots, so a block that came too late for the last is still worth having."""
+        if node not in self._usual_s or self._newest[node].slot < slot - _ABSENT_SLOTS:
+            return ()
+        needed = (slot - 1, slot) if (node, slot - 1) in self._lacking else (slot,)
+        return tuple(each for each in needed if node not in self._signals[each])
+
+    def _ask(self, overdue: dict[int, tuple[int, ...]], room_s: float, again_s: float) -> None:
+        """Losses come in spells, and whatever is sent to a deaf node only delays the others' frames."""
+        asked_at_s = {node: self._asked_at_s.get(node, -math.inf) for node in overdue}
+        deaf = self._heard_at_s < max(asked_at_s.values(), default=-math.inf)
+        for node in list(overdue)[: _PROBES if deaf else None]:
+            if room_s >= asked_at_s[node] + again_s and self._repairs >= 1:
+                self._link.send(inbox_topic(node), SignalsWanted(overdue[node]))
+                self._repairs -= len(overdue[node])
+                self._asked_at_s[node] = room_s

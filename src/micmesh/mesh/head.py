@@ -14,7 +14,9 @@ from micmesh.mesh.messages import Frame, FrameWanted, Ready, Topic, inbox_topic
 from micmesh.mesh.plan import Group, Plan
 from micmesh.mesh.settings import NodeSettings
 from micmesh.mesh.station import Note
+from micmesh.mesh.thrift import RATIONS
 from micmesh.mesh.timekeeper import Timekeeper
+from micmesh.mesh.timetable import by_rank
 
 _STALE_S = 0.11  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
 _READY_EVERY_SLOTS = 16
@@ -55,7 +57,7 @@ class Head:
         self._own = {slot: block for slot, block in self._own.items() if room_s < (slot + 1) * SLOT_S + _STALE_S}
         if self._own:
             slot = min(self._own)
-            if (look_at_s := self._gatherer.wait(slot, self._duties.nodes, room_s)) is not None:
+            if (look_at_s := self._wait(slot, room_s)) is not None:
                 return self._time.local_s(look_at_s)
             self._filter(slot, self._own.pop(slot))
             return now_s  # the frames go out before the filter learns from them
@@ -72,6 +74,11 @@ class Head:
             self._gatherer.tune({*self._duties.nodes, *duties_of(self._link.me, newest).nodes})
             self._tuned_epoch = newest.epoch
 
+    def _wait(self, slot: int, room_s: float) -> float | None:
+        sending = by_rank(self._plan, RATIONS[self._plans.thrift].depth) if self._plan else []
+        nodes = [node for node in self._duties.nodes if node in sending]
+        return self._gatherer.wait(slot, nodes, [group.reference for group in self._duties.emits], room_s)
+
     def _filter(self, slot: int, own: Samples) -> None:
         """The block of one slot completes the frame of the slot before."""
         plan = self._plans.at(slot - 1)
@@ -87,7 +94,7 @@ class Head:
 
         blocks = self._blocks(slot) | {(self._link.me, microphone): block for microphone, block in enumerate(own)}
         estimates = self._separator.push(blocks, self._blocks(slot - 1))
-        self._gatherer.move_on(slot)
+        self._gatherer.move_on(slot, RATIONS[self._plans.thrift].repairs)
         self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - 4}
         if plan.from_slot < slot:
             self._deliver(plan, slot - 1, estimates)
@@ -113,14 +120,19 @@ class Head:
             if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
                 continue
             verdict = self._guards[group.stream].judge(estimate)
-            if emits:
+            if emits and self._may_send(group, slot, verdict):
                 self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict)
                 self._link.send(Topic.FRAMES, frame)
-            elif slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
+            elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
             if self._settings.explain:
                 about = {"guard": self._guards[group.stream], "reference": group.reference, "emitted": emits}
                 self._link.emit(Note("estimate", {"stream": group.stream, "slot": slot, "estimate": estimate, **about}))
+
+    def _may_send(self, group: Group, slot: int, verdict: Verdict) -> bool:
+        """Another node's coarse signal is worse than its microphone, so it may go out only as a degraded frame."""
+        relayed = verdict.samples is not None and not verdict.filtered and group.reference != self._link.me
+        return RATIONS[self._plans.thrift].frames and (not relayed or self._gatherer.is_fine(group.reference, slot))
 
 
 def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Verdict) -> Frame:

@@ -1,6 +1,9 @@
 """What any node does with its own audio: sends it while it is in a group, and sends it again to whoever asks."""
 
+import math
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from micmesh.dsp import codec
 from micmesh.dsp.units import SLOT_S, Samples
@@ -8,14 +11,14 @@ from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.fusing import Fuser
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, Unrecorded, inbox_topic, signal_topic
-from micmesh.mesh.plan import GATEWAY_ID
+from micmesh.mesh.plan import GATEWAY_ID, Group
 from micmesh.mesh.tape import Tape
+from micmesh.mesh.thrift import RATIONS
+from micmesh.mesh.timetable import signal_turns_s
 
 _STEP_PER_FLOOR = 0.7
-# At each level of thrift. A signal may become a degraded frame, so fewer nodes send rather than all more coarsely.
-_MAX_BYTES = (480, 400, 400, 360, 360, 360)
-_SENDERS_A_GROUP = (None, None, 2, 2, 2, 1)
-_REPAIR_EVERY_S = 0.012
+_FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
+_REPAIR_EVERY_S = 0.008
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
 
@@ -26,15 +29,18 @@ class Member:
         self._tape = tape
         self._sent: dict[int, Signal] = {}
         self._asked: list[tuple[int, SignalsWanted]] = []
-        self._repaired_at_s = 0.0
+        self._repaired_at_s: dict[int, float] = {}  # by slot
         self._floor = codec.NoiseFloor()
         self.fuser: Fuser | None = None  # only on a node with several microphones
 
+    @property
+    def turn_s(self) -> float:
+        """How long after a slot's end its block is to be sent."""
+        return signal_turns_s(plan).get(self._link.me, 0.0) if (plan := self._plans.newest) else 0.0
+
     def sends(self, slot: int) -> bool:
-        """A frame needs the block after its own, and a coming plan needs a first block to start from."""
-        depth = _SENDERS_A_GROUP[self._plans.thrift]
-        plans = [plan for plan in (self._plans.at(slot - 1), self._plans.newest) if plan]
-        return any(self._link.me in group.nodes[:depth] for plan in plans for group in plan.groups)
+        depth = RATIONS[self._plans.thrift].depth
+        return any(self._link.me in group.nodes[:depth] for group in self._groups(slot))
 
     def hear(self, slot: int, block: Samples, room_s: float) -> None:
         self._floor.update(block[0])
@@ -42,8 +48,10 @@ class Member:
             self.fuser = Fuser(self._link, self._plans, len(block))
         if room_s / SLOT_S < slot + 1 + _FRESH_SLOTS and self.sends(slot):
             fused = self.fuser.fuse(slot, block) if self.fuser else None
-            signal = self._code(slot, block[0]) if fused is None else self._code(slot, fused, fused=True)
-            self._sent = {old: sent for old, sent in self._sent.items() if old >= slot - _FRESH_SLOTS} | {slot: signal}
+            signal = self._live(slot, block[0]) if fused is None else replace(self._code(slot, fused), fused=True)
+            self._sent[slot], self._repaired_at_s[slot] = signal, -math.inf
+            for old in [old for old in self._sent if old < slot - _FRESH_SLOTS]:
+                del self._sent[old], self._repaired_at_s[old]
             self._link.send(signal_topic(self._link.me), signal)
         elif self.fuser:
             self.fuser.rest()
@@ -76,10 +84,24 @@ class Member:
     def _repair(self, slots: Sequence[int], room_s: float) -> None:
         """One answer serves every head that asked, so that eight impatient heads cannot jam the channel."""
         for slot in self._sent.keys() & slots:
-            if room_s > self._repaired_at_s + _REPAIR_EVERY_S:
-                self._repaired_at_s = room_s
-                self._link.send(signal_topic(self._link.me), self._sent[slot])
+            if room_s > self._repaired_at_s[slot] + _REPAIR_EVERY_S:
+                self._repaired_at_s[slot] = room_s
+                self._link.send(signal_topic(self._link.me), replace(self._sent[slot], repeated=True))
 
-    def _code(self, slot: int, block: Samples, *, fused: bool = False) -> Signal:
-        coded = codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, _MAX_BYTES[self._plans.thrift])
-        return Signal(slot, coded, fused)
+    def _groups(self, slot: int) -> list[Group]:
+        """A frame needs the block after its own, and a coming plan needs a first block to start from."""
+        return [group for plan in (self._plans.at(slot - 1), self._plans.newest) if plan for group in plan.groups]
+
+    def _live(self, slot: int, block: Samples) -> Signal:
+        """Where another node heads this one's stream, a plain frame is this very signal, coding noise and all."""
+        me = self._link.me
+        lends = any(group.nodes[:1] == (me,) and group.head != me for group in self._groups(slot))
+        if not (lends and RATIONS[self._plans.thrift].fine_references):
+            return self._code(slot, block)
+        step = _FINE_STEP_PER_FLOOR * self._floor.rms
+        coded = codec.encode(block, step)
+        return Signal(slot, coded, fine=codec.step_of(coded) <= step)
+
+    def _code(self, slot: int, block: Samples) -> Signal:
+        aim_bytes = RATIONS[self._plans.thrift].signal_bytes
+        return Signal(slot, codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, aim_bytes))

@@ -143,6 +143,8 @@ class Signal(Wire, frozen=True, tag=20):
     slot: Slot
     coded: bytes
     fused: bool = False
+    fine: bool = False  # its coding noise is too faint to matter even in a plain frame
+    repeated: bool = False  # so its time of arrival says nothing about the channel
 
 
 class Frame(Wire, frozen=True, tag=21):

@@ -104,7 +104,7 @@ class Node:
         sending = self._member.sends(slot)
         self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if sending or self._head else ())
         if sending or self._head:
-            wake_at_s = min(wake_at_s, self._tape.next_block_at_s(now_s))
+            wake_at_s = min(wake_at_s, self._tape.next_block_at_s(now_s, self._member.turn_s))
         for role in (self._head, self._member.fuser):
             if role:  # what is already said must not wait for a filter
                 wake_at_s = min(wake_at_s, now_s if self._link.sent_bytes > sent_bytes else role.step(now_s))

@@ -53,12 +53,12 @@ class Tape:
         self._kept.clear()
         self._next_slot = None
 
-    def next_block_at_s(self, now_s: float) -> float:
+    def next_block_at_s(self, now_s: float, turn_s: float) -> float:
         """When to cut again. A sound card that is a little late is tried again soon, not a whole slot later."""
         slot = int(self._time.room_s(now_s) / SLOT_S)
         if self._next_slot == slot - 1:
-            return max((self._sample_at(slot) + REACH + 2) / RATE_HZ, now_s + _RETRY_S)
-        return (self._sample_at(slot + 1) + REACH + 2) / RATE_HZ
+            return max((self._sample_at(slot) + REACH + 2) / RATE_HZ + turn_s, now_s + _RETRY_S)
+        return (self._sample_at(slot + 1) + REACH + 2) / RATE_HZ + turn_s
 
     def replay(self, slot: int) -> Samples | None:
         """What the first microphone recorded in a past slot."""

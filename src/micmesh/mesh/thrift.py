@@ -1,0 +1,93 @@
+"""How the mesh fits itself to a narrow channel: what each level of thrift allows, and which level is called for."""
+
+import math
+from typing import NamedTuple
+
+from micmesh.dsp.units import SLOT_S
+from micmesh.mesh.link import Heard
+from micmesh.mesh.messages import MAX_THRIFT, Muster, Signal
+from micmesh.mesh.plan import Plan
+from micmesh.mesh.timetable import signal_turns_s
+
+
+class Ration(NamedTuple):
+    signal_bytes: int
+    depth: int | None  # how many nodes of each group send
+    sketches: int  # of the four in a batch
+    repairs: float  # signals that a head may ask for in a slot, on average
+    fine_references: bool = False  # a reference that another node filters sends all the detail of a plain frame
+    frames: bool = True  # without them, all that the gateway has is the references' signals
+
+
+RATIONS = (
+    Ration(320, None, 4, 2.0, fine_references=True),
+    Ration(280, 2, 4, 1.0, fine_references=True),
+    Ration(240, 2, 2, 0.5),
+    Ration(200, 2, 0, 0.5),
+    Ration(200, 1, 0, 0.25),
+    Ration(200, 1, 0, 0.0, frames=False),
+)
+
+_JUDGE_EVERY_S = 2 * SLOT_S
+_CLEAR_S, _CONGESTED_S, _JAMMED_S = 0.006, 0.024, 0.07  # of queue
+_SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
+_LOOSEN_EVERY_S = 0.4
+_RETRY_AFTER_S = (0.5, 2.0)  # the least and the most before a level that was too much is tried again
+_TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
+_CATCH_UP_THRIFT = 3
+_CATCH_UP_LAPSES_S = 0.8
+
+
+class Thrift:
+    """The coordinator's judge of the channel. Loss is no sign of congestion on a radio, so it goes by the queue."""
+
+    def __init__(self, now_s: float) -> None:
+        self.level = 0
+        self.needed = 0  # by the channel itself
+        self._turns_s: dict[int, float] = {}
+        self._delays_s: list[tuple[float, float]] = []  # of each signal: its turn, and how long after that it came
+        self._transit_s = math.inf
+        self._judged_at_s = self._tightened_at_s = self._loosen_at_s = self._catch_up_until_s = now_s
+        self._loosened_at_s = -math.inf
+        self._retry_after_s = _RETRY_AFTER_S[0]
+
+    def follow(self, plan: Plan) -> None:
+        self._turns_s = signal_turns_s(plan)
+
+    def note(self, heard: Heard, room_s: float) -> None:
+        message = heard.message
+        if isinstance(message, Muster):
+            self._catch_up_until_s = heard.at_s + _CATCH_UP_LAPSES_S * message.wants_air
+        elif isinstance(message, Signal) and not message.repeated and heard.sender in self._turns_s:
+            turn_s = self._turns_s[heard.sender]
+            self._delays_s.append((turn_s, room_s - (message.slot + 1) * SLOT_S - turn_s))
+
+    def judge(self, now_s: float) -> None:
+        if now_s - self._judged_at_s < _JUDGE_EVERY_S:
+            return
+        if self._delays_s or not self._turns_s:
+            queue_s = self._queue_s(now_s - self._judged_at_s) if self._delays_s else 0.0
+            if queue_s > _CONGESTED_S:
+                self._tighten(2 if queue_s > _JAMMED_S else 1, now_s)
+            elif queue_s > _CLEAR_S:
+                self._loosen_at_s = max(self._loosen_at_s, now_s + _LOOSEN_EVERY_S)
+            elif self.needed and now_s >= self._loosen_at_s:
+                self.needed, self._loosened_at_s, self._loosen_at_s = self.needed - 1, now_s, now_s + _LOOSEN_EVERY_S
+        self._judged_at_s, self._delays_s = now_s, []
+        # While the gateway is behind, every frame is late however good it is, so its fetching gets the air.
+        self.level = max(self.needed, _CATCH_UP_THRIFT * (now_s < self._catch_up_until_s))
+
+    def _queue_s(self, span_s: float) -> float:
+        """The later turns meet the longest queue. Jitter and slow nodes hardly move their lower quartile."""
+        later_s = sorted(delay_s for _, delay_s in sorted(self._delays_s)[len(self._delays_s) // 2 :])
+        least_s = max(min(delay_s for _, delay_s in self._delays_s), 0)
+        self._transit_s = min(self._transit_s + _TRANSIT_RISE * span_s, least_s)
+        return later_s[len(later_s) // 4] - self._transit_s
+
+    def _tighten(self, levels: int, now_s: float) -> None:
+        if now_s - self._tightened_at_s > _SETTLE_S:
+            least_s, most_s = _RETRY_AFTER_S
+            tried_too_soon = now_s - self._loosened_at_s < most_s
+            self._retry_after_s = min(2 * self._retry_after_s, most_s) if tried_too_soon else least_s
+            self.needed, self._tightened_at_s = min(self.needed + levels, MAX_THRIFT), now_s
+        self._loosen_at_s = now_s + self._retry_after_s
