@@ -23,7 +23,7 @@ def test_error_is_a_twelfth_of_the_squared_step(rms: float) -> None:
     assert np.mean((decode(coded) - block) ** 2) == pytest.approx(step_of(coded) ** 2 / 12, rel=0.15)
 
 
-@pytest.mark.parametrize("max_bytes", [100, 400, MAX_BYTES])
+@pytest.mark.parametrize("max_bytes", [200, 400, MAX_BYTES])
 def test_a_block_fills_its_allowance_and_no_more(max_bytes: int) -> None:
     assert 0.8 * max_bytes < len(encode(voice_like(0.1), 0, max_bytes)) <= max_bytes
 

@@ -19,8 +19,10 @@ NODES_FORGET_S = 125.0
 _FALL_BACK_AGES_S = (0.2, 0.234)
 _FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
 _LATEST_ASK_AGE_S = 0.205
+_SLACK_S = 0.004
 _LIVE_AGE_S = 0.3
-_ASK_EVERY_S = 0.008
+_QUICK_ANSWER, _ASK_EVERY = 0.9, 1.8  # round trips
+_HEARING_S, _LISTEN_EVERY_S = 0.005, 0.003
 _USUAL_SHARE, _OVERDUE_S = 0.8, 0.005  # a frame is overdue so long after that share of frames would have come
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
@@ -41,7 +43,7 @@ class Track:
         self._familiar = [position.reference]  # nodes that have served this stream, the latest first
         self._grace_until_slot = position.slot + _GRACE_SLOTS
         self._usual_age_s = 0.19
-        self._asked_at_s = -math.inf
+        self._ask_at_s = -math.inf
         self._fallbacks_in_a_row = 0
         self._dozing = -1, -math.inf  # for this slot, only its frame or this time can change anything
 
@@ -100,10 +102,10 @@ class Track:
         earliest_s, latest_s = _FALL_BACK_AGES_S
         fall_back_at_s = captured_at + min(max(_FALLBACK_DUE_S - self._senses.air.patience_s, earliest_s), latest_s)
         last_chance = now_s >= fall_back_at_s
-        if age_s < latest_s + _ASK_EVERY_S / 2 and self._take_frame(captured_at, now_s, last_chance):
+        if age_s < latest_s + _SLACK_S and self._take_frame(captured_at, now_s, last_chance):
             return now_s
         if not last_chance:
-            self._dozing = slot, min(self._ask_again(captured_at, now_s), fall_back_at_s)
+            self._dozing = slot, min(self._ask_again(captured_at, now_s, fall_back_at_s), fall_back_at_s)
             return self._dozing[1]
         if self._next.seq == 0 and age_s < _LIVE_AGE_S and slot < self._grace_until_slot:
             self._next = self.published = replace(self._next, slot=slot + 1, reached_at=captured_at)
@@ -129,22 +131,23 @@ class Track:
         """The epoch rule: nothing takes a stream back."""
         return frame.epoch >= self._next.epoch
 
-    def _ask_again(self, captured_at: float, now_s: float) -> float:
+    def _ask_again(self, captured_at: float, now_s: float, fall_back_at_s: float) -> float:
         """Asking hard gets through a spell of loss, but only adds to the trouble of a dead head or a full channel."""
-        if self._senses.air.is_crowded:  # no answer could come in time
+        if now_s + _QUICK_ANSWER * self._senses.air.round_trip_s > fall_back_at_s:  # it would only delay the fallback
             return math.inf
-        every_s = max(_ASK_EVERY_S, 0.8 * self._senses.air.round_trip_s) if self._fallbacks_in_a_row < 3 else SLOT_S
-        ask_at_s = max(self._asked_at_s + every_s, captured_at + min(self._usual_age_s + _OVERDUE_S, _LATEST_ASK_AGE_S))
+        ask_at_s = max(self._ask_at_s, captured_at + min(self._usual_age_s + _OVERDUE_S, _LATEST_ASK_AGE_S))
         if now_s < ask_at_s:
             return ask_at_s
-        if not self._senses.earshot.has_heard(self._asked_at_s) and now_s < self._asked_at_s + 3 * every_s:
-            return now_s + _ASK_EVERY_S / 3  # still deaf, it seems: every head's answer would be lost
+        if not self._senses.earshot.has_heard(now_s - _HEARING_S):  # every head's answer might be lost again
+            return now_s + _LISTEN_EVERY_S
         slot, group = self._next.slot, self._group_in_force()
         if group is not None and group.head is not None:
             self._senses.link.send(inbox_topic(group.head), FrameWanted(self.stream, slot))
         self._line_up_fallback(now_s)
-        self._asked_at_s = now_s
-        return now_s + every_s
+        self._ask_at_s = now_s + (
+            _ASK_EVERY * self._senses.air.round_trip_s if self._fallbacks_in_a_row < 3 else SLOT_S
+        )
+        return self._ask_at_s
 
     def _line_up_fallback(self, now_s: float) -> None:
         if group := self._group_in_force():
@@ -201,7 +204,7 @@ class Track:
         except ValueError:
             return False
         self._fetcher.forget(choice.slot)
-        self._asked_at_s = -math.inf
+        self._ask_at_s = -math.inf
         self.adopt(entry, now_s)
         return True
 

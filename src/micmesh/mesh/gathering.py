@@ -16,12 +16,13 @@ from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_topic
 
 _BUDGET_S = 0.096  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
-_MINOR_NODES = 2  # so few are worth one repair, but not the frame's time for its own
+_MAJOR_NODES = 9  # the references and the head's own group. The rest get one early repair or none.
+_FEW_NODES = 2  # nor are so few of any kind worth more than one
 _LOOK_SPREADS, _OVERDUE_SPREADS = 2.5, 6.0
 _LOOK_EVERY_S = 0.003
-_PROBES = 3  # all that is asked for while this node may be deaf
+_PROBES = 1  # all that is asked for while this node may be deaf
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
-_REPAIRS_SAVED = 32
+_REPAIRS_SAVED, _REPAIRS_LOW = 32, 16
 
 
 class Gatherer:
@@ -37,7 +38,7 @@ class Gatherer:
         self._queued_s = 0.0  # how much later than usual the last signal was
         self._repairs = float(_REPAIRS_SAVED)
         self._asked_at_s: dict[int, float] = {}
-        self._heard_at_s = -math.inf
+        self._heard_at_s = self._repaired_at_s = self._last_ask_at_s = -math.inf
 
     def tune(self, nodes: Collection[int]) -> None:
         self._nodes = frozenset(nodes)
@@ -50,7 +51,9 @@ class Gatherer:
             self._signals[signal.slot][node] = signal
             if signal.slot >= self._newest.get(node, signal).slot:
                 self._newest[node] = signal
-            if not signal.repeated:
+            if signal.repeated:
+                self._repaired_at_s = room_s
+            else:
                 self._time(node, room_s - (signal.slot + 1) * SLOT_S)
 
     def wait(self, slot: int, nodes: Sequence[int], vital: Collection[int], room_s: float) -> float | None:
@@ -59,21 +62,30 @@ class Gatherer:
         `nodes` come most needed first. There is no frame at all without the `vital` ones.
         """
         end_s = (slot + 1) * SLOT_S
+        since_s = room_s - end_s
         missing = {node: slots for node in nodes if (slots := self._missing(node, slot))}
         if not missing:
             return None
-        since_s, last_s = room_s - end_s, max(self._usual_s[node] for node in missing)
-        transit_s = max(min(self._usual_s.values()), _LOOK_EVERY_S)
+        transit_s, all_in_s = max(min(self._usual_s.values()), _LOOK_EVERY_S), max(self._usual_s.values())
         margin_s = max(_OVERDUE_SPREADS * self._spread_s, _LOOK_EVERY_S) + self._queued_s
-        give_up_s = max(_BUDGET_S - 3 * transit_s, min(last_s + margin_s, _BUDGET_S - transit_s))
-        if len(missing) <= _MINOR_NODES and missing.keys().isdisjoint(vital):
-            give_up_s = min(give_up_s, max(self._usual_s.values()) + margin_s + 3 * transit_s)
+        again_s = 2 * (transit_s + self._queued_s)
+        overdue_s = min(all_in_s + margin_s, _BUDGET_S - transit_s)
+        # Where loss is heavy the repairs run low, and the frame will need the time for its own.
+        give_up_s = overdue_s + max(_BUDGET_S - 3 * transit_s - overdue_s, 0) * min(
+            self._repairs / _REPAIRS_LOW + 0.5, 1
+        )
+        if since_s > overdue_s + again_s + 2 * _LOOK_EVERY_S:
+            missing = {node: slots for node, slots in missing.items() if node in nodes[:_MAJOR_NODES]}
+            if len(missing) <= _FEW_NODES and missing.keys().isdisjoint(vital):
+                give_up_s = since_s
+
         overdue = {n: slots for n, slots in missing.items() if slots[0] < slot or since_s > self._usual_s[n] + margin_s}
-        self._ask(overdue, room_s, again_s=1.6 * transit_s)
-        in_vain = overdue == missing and all(room_s - self._asked_at_s.get(n, 0) > 3 * transit_s for n in missing)
+        in_vain = overdue == missing and self._repairs < 1 and room_s > self._last_ask_at_s + again_s
         if since_s >= give_up_s or in_vain:
-            self._lacking = {(node, slot) for node in missing}
+            self._lacking = {(node, slot) for node in missing if node in nodes[:_MAJOR_NODES]}
             return None
+        self._ask(overdue, end_s, room_s, again_s)
+        last_s = max(self._usual_s[node] for node in missing)
         return end_s + min(max(since_s + _LOOK_EVERY_S, last_s + _LOOK_SPREADS * self._spread_s), give_up_s + 1e-4)
 
     def channel_of(self, node: int) -> Channel:
@@ -116,12 +128,13 @@ class Gatherer:
         needed = (slot - 1, slot) if (node, slot - 1) in self._lacking else (slot,)
         return tuple(each for each in needed if node not in self._signals[each])
 
-    def _ask(self, overdue: dict[int, tuple[int, ...]], room_s: float, again_s: float) -> None:
+    def _ask(self, overdue: dict[int, tuple[int, ...]], end_s: float, room_s: float, again_s: float) -> None:
         """Losses come in spells, and whatever is sent to a deaf node only delays the others' frames."""
-        asked_at_s = {node: self._asked_at_s.get(node, -math.inf) for node in overdue}
-        deaf = self._heard_at_s < max(asked_at_s.values(), default=-math.inf)
+        deaf = self._heard_at_s < max(end_s, self._last_ask_at_s)
+        answers_are_coming = room_s < self._repaired_at_s + again_s / 3  # so the rest are queued, not lost
         for node in list(overdue)[: _PROBES if deaf else None]:
-            if room_s >= asked_at_s[node] + again_s and self._repairs >= 1:
+            waited_s = room_s - self._asked_at_s.get(node, -math.inf)
+            if waited_s >= again_s * (1 + answers_are_coming) and self._repairs >= 1:
                 self._link.send(inbox_topic(node), SignalsWanted(overdue[node]))
                 self._repairs -= len(overdue[node])
-                self._asked_at_s[node] = room_s
+                self._asked_at_s[node] = self._last_ask_at_s = room_s

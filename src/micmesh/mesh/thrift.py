@@ -1,6 +1,8 @@
 """How the mesh fits itself to a narrow channel: what each level of thrift allows, and which level is called for."""
 
 import math
+import statistics
+from collections import deque
 from typing import NamedTuple
 
 from micmesh.dsp.units import SLOT_S
@@ -29,13 +31,21 @@ RATIONS = (
 )
 
 _JUDGE_EVERY_S = 2 * SLOT_S
-_CLEAR_S, _CONGESTED_S, _JAMMED_S = 0.006, 0.024, 0.07  # of queue
+_CLEAR_S, _CONGESTED_S, _JAMMED_S = 0.003, 0.02, 0.06  # of queue
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
-_LOOSEN_EVERY_S = 0.4
-_RETRY_AFTER_S = (0.5, 2.0)  # the least and the most before a level that was too much is tried again
+_PROBATION_S = 1.5  # a queue this soon after loosening shows that the channel is still narrow
+_RETRY_AFTER_S = 15.0  # the looser level is then tried again, or as soon as the channel seems wider
 _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
 _CATCH_UP_THRIFT = 3
 _CATCH_UP_LAPSES_S = 0.8
+
+
+class _Loosening(NamedTuple):
+    at_s: float
+    queue_s: float  # just before it
+
+
+_NEVER = _Loosening(-math.inf, math.inf)
 
 
 class Thrift:
@@ -47,9 +57,10 @@ class Thrift:
         self._turns_s: dict[int, float] = {}
         self._delays_s: list[tuple[float, float]] = []  # of each signal: its turn, and how long after that it came
         self._transit_s = math.inf
-        self._judged_at_s = self._tightened_at_s = self._loosen_at_s = self._catch_up_until_s = now_s
-        self._loosened_at_s = -math.inf
-        self._retry_after_s = _RETRY_AFTER_S[0]
+        self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
+        self._usual_queue_s = _CLEAR_S  # what jitter and slow nodes make of no queue at all
+        self._judged_at_s = self._changed_at_s = self._catch_up_until_s = now_s
+        self._loosened = self._regretted = _NEVER
 
     def follow(self, plan: Plan) -> None:
         self._turns_s = signal_turns_s(plan)
@@ -66,13 +77,9 @@ class Thrift:
         if now_s - self._judged_at_s < _JUDGE_EVERY_S:
             return
         if self._delays_s or not self._turns_s:
-            queue_s = self._queue_s(now_s - self._judged_at_s) if self._delays_s else 0.0
-            if queue_s > _CONGESTED_S:
-                self._tighten(2 if queue_s > _JAMMED_S else 1, now_s)
-            elif queue_s > _CLEAR_S:
-                self._loosen_at_s = max(self._loosen_at_s, now_s + _LOOSEN_EVERY_S)
-            elif self.needed and now_s >= self._loosen_at_s:
-                self.needed, self._loosened_at_s, self._loosen_at_s = self.needed - 1, now_s, now_s + _LOOSEN_EVERY_S
+            self._queues_s.append(self._queue_s(now_s - self._judged_at_s) if self._delays_s else 0.0)
+            if now_s - self._changed_at_s > _SETTLE_S:
+                self._adjust(now_s)
         self._judged_at_s, self._delays_s = now_s, []
         # While the gateway is behind, every frame is late however good it is, so its fetching gets the air.
         self.level = max(self.needed, _CATCH_UP_THRIFT * (now_s < self._catch_up_until_s))
@@ -84,10 +91,23 @@ class Thrift:
         self._transit_s = min(self._transit_s + _TRANSIT_RISE * span_s, least_s)
         return later_s[len(later_s) // 4] - self._transit_s
 
-    def _tighten(self, levels: int, now_s: float) -> None:
-        if now_s - self._tightened_at_s > _SETTLE_S:
-            least_s, most_s = _RETRY_AFTER_S
-            tried_too_soon = now_s - self._loosened_at_s < most_s
-            self._retry_after_s = min(2 * self._retry_after_s, most_s) if tried_too_soon else least_s
-            self.needed, self._tightened_at_s = min(self.needed + levels, MAX_THRIFT), now_s
-        self._loosen_at_s = now_s + self._retry_after_s
+    def _adjust(self, now_s: float) -> None:
+        """Giving up the frames is the last resort, so no jump goes that far."""
+        needed, queues_s = self.needed, self._queues_s
+        if queues_s[-1] > _JAMMED_S and needed < MAX_THRIFT - 1:
+            needed = min(needed + 3, MAX_THRIFT - 1)
+        elif min(queues_s) > _CONGESTED_S and queues_s[-1] > 0.7 * queues_s[0]:
+            needed = min(needed + 1, MAX_THRIFT)
+        elif not needed:
+            self._usual_queue_s += (min(queues_s[-1], _CONGESTED_S / 2) - self._usual_queue_s) / 64
+        elif self._seems_wider(queue_s := statistics.median(queues_s), now_s):
+            needed, self._loosened, self._regretted = needed - 1, _Loosening(now_s, queue_s), _NEVER
+        if needed > self.needed and now_s < self._loosened.at_s + _PROBATION_S:
+            needed, self._regretted, self._loosened = self.needed + 1, self._loosened, _NEVER
+        if needed != self.needed:
+            self.needed, self._changed_at_s = needed, now_s
+
+    def _seems_wider(self, queue_s: float, now_s: float) -> bool:
+        if now_s > self._changed_at_s + _RETRY_AFTER_S:
+            return queue_s < _CONGESTED_S / 2
+        return queue_s < min(self._usual_queue_s + _CLEAR_S, self._regretted.queue_s * 0.6)

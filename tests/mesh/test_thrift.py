@@ -1,0 +1,78 @@
+"""Thrift follows the channel's queue, and nothing else."""
+
+from random import Random
+
+import pytest
+
+from micmesh.dsp.units import SLOT_S
+from micmesh.mesh.link import Heard
+from micmesh.mesh.messages import MAX_THRIFT, Muster, Signal
+from micmesh.mesh.plan import GATEWAY_ID, Group, Plan
+from micmesh.mesh.thrift import RATIONS, Thrift
+from micmesh.mesh.timetable import by_rank, signal_turns_s
+
+PLAN = Plan(1, 0, 99, tuple(Group(stream, 0, (stream, 10 + stream, 20 + stream), stream) for stream in range(8)))
+
+
+class Room:
+    """A queue that is offered each level's signals, then the frames, the sketches and the rest."""
+
+    def __init__(self, delay_s: float = 0.003, jitter_s: float = 0.002, loss: float = 0.02) -> None:
+        self.thrift, self._random = Thrift(0), Random(0)
+        self.thrift.follow(PLAN)
+        self._delay_s, self._jitter_s, self._loss = delay_s, jitter_s, loss
+        self.slot, self._free_at_s = 0, 0.0
+
+    def play(self, span_s: float, kbps: int) -> list[tuple[int, float]]:
+        """For each slot, the level and the queue at its start."""
+        history = []
+        for _ in range(round(span_s / SLOT_S)):
+            self.slot += 1
+            end_s, ration = (self.slot + 1) * SLOT_S, RATIONS[self.thrift.level]
+            history.append((self.thrift.level, self._free_at_s - end_s))
+            for node in by_rank(PLAN, ration.depth):
+                at_s = self._queue(end_s + signal_turns_s(PLAN)[node], ration.signal_bytes + 70, kbps)
+                if self._random.random() > self._loss:
+                    at_s += self._delay_s + self._jitter_s * self._random.expovariate(1)
+                    self.thrift.note(Heard(node, Signal(self.slot, b""), at_s), at_s)
+            self._queue(end_s + 0.025, 3500 + 2500 * ration.frames + 900 * ration.sketches, kbps)
+            self.thrift.judge(end_s + SLOT_S)
+        return history
+
+    def _queue(self, at_s: float, size: int, kbps: int) -> float:
+        self._free_at_s = min(max(self._free_at_s, at_s) + size * 8e-3 / kbps, at_s + 0.1)
+        return self._free_at_s
+
+
+def test_each_level_allows_no_more_than_the_last() -> None:
+    assert len(RATIONS) == MAX_THRIFT + 1
+    for column in zip(*(ration._replace(depth=ration.depth or 99) for ration in RATIONS), strict=True):
+        assert list(column) == sorted(column, reverse=True)
+
+
+@pytest.mark.parametrize("radio", [(0.003, 0.002, 0.25), (0.01, 0.008, 0.02), (0.04, 0, 0)])
+def test_loss_delay_and_jitter_are_not_congestion(radio: tuple[float, float, float]) -> None:
+    assert not any(level for level, _ in Room(*radio).play(30, 4000))
+
+
+def test_a_shrunken_channel_soon_drains_and_seldom_queues_again() -> None:
+    room = Room()
+    room.play(2, 4000)
+    settled = room.play(30, 1500)[24:]
+    assert sum(queue_s > 0.02 for _, queue_s in settled) < 0.05 * len(settled)
+    assert RATIONS[settled[-1][0]].frames
+
+
+@pytest.mark.parametrize("kbps", [600, 1500, 2000])
+def test_full_rates_are_back_within_three_seconds(kbps: int) -> None:
+    room = Room()
+    room.play(2, 4000)
+    assert room.play(10, kbps)[-1][0] > 0
+    assert room.play(3, 4000)[-1][0] == 0
+
+
+def test_a_gateway_that_is_behind_gets_the_air_only_while_it_asks() -> None:
+    room = Room()
+    room.thrift.note(Heard(GATEWAY_ID, Muster(1, 1, (), (), (), 0.0, wants_air=True), SLOT_S), SLOT_S)
+    assert room.play(0.5, 4000)[-1][0] > 0
+    assert room.play(0.7, 4000)[-1][0] == 0
