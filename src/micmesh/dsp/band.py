@@ -8,15 +8,18 @@ solved, and a small net turns what the fit shows into better powers, in place of
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
+from micmesh.dsp.bearings import Bearings
 from micmesh.dsp.hearing import Hearing, neighbourly, power_of, smooth
 from micmesh.dsp.perceptron import Perceptron
 from micmesh.dsp.shapes import Fit, Former, Indices, Shapes, carry_over
 from micmesh.dsp.units import Floats, Spectra
 
 STRANGER, NOISE = -2, -1
-BIN_CUES = 27  # what the net is told of a class in a bin, besides the opinion of that class as a whole
+BIN_CUES = 31  # what the net is told of a class in a bin, besides the opinion of that class as a whole
 
+_COHERENCE_PER_STRENGTH = 1.1  # the survey sees only coarse phases, so it understates a path
 _MEMORY = 0.8  # how much of the first guess is the last frame's power
 _DOUBT, _DOUBT_IF_MISSING = 1e-4, 1e6
 _YOUNG_FRAMES = 60  # until then, a shape is updated twice as often
@@ -34,7 +37,7 @@ class Band:
         self._pitch = np.log(np.array(bins, np.float32) / 128)
         self._pending: Floats = np.zeros(0, np.float32)
         self._past: Floats = np.zeros((0, 3, len(bins)), np.float32)  # last frame's power; its echo; its long mean
-        self._rested = True
+        self.rested = True
 
     def rearrange(self, classes: Former, mics: Former, references: Sequence[int]) -> None:
         """Takes every reference, then the first mics for which there is room."""
@@ -45,6 +48,15 @@ class Band:
         self.shapes.rearrange(classes, rows, [*map(self.mics.index, references), None, None])
         self._past, self._pending = carry_over(self._past, classes), carry_over(self._pending, classes)
         self.learned_frames = carry_over(self.learned_frames, classes)
+
+    def aim(self, bearings: Bearings) -> None:
+        """Starts the shapes of talkers who have not been learned from yet at their direct paths."""
+        phasors = bearings.phasors[self.bins][..., self.mics]
+        for index in np.flatnonzero(self.learned_frames[:STRANGER] == 0) if len(phasors) else ():
+            direct = np.zeros((len(self.mics), len(self._pitch)), np.complex64)
+            coherent = _COHERENCE_PER_STRENGTH * phasors[:, index].T
+            direct[:, : len(phasors)] = coherent / np.sqrt(np.maximum(1 - power_of(coherent), 0.2))
+            self.shapes.start(int(index), direct)
 
     def guess(self, hearing: Hearing, classes: Indices) -> None:
         """Starts on a frame. `classes` are those that may be sounding, in order, and end with stranger and noise."""
@@ -63,6 +75,11 @@ class Band:
         power[NOISE] = 0.5 * hearing.floor[self.bins]
         self._solve(classes, power)
 
+    def narrow(self, rows: Indices) -> None:
+        """Goes on with only some of the fit's classes."""
+        self._at_reference, self._heard, self._share = self._at_reference[rows], self._heard[rows], self._share[rows]
+        self.fit = self.fit.only(rows)
+
     def refine(self, net: Perceptron, opinions: Floats) -> Floats:
         """Solves the frame again with better powers. Returns a last gain for each voice, (class, bin)."""
         fit = self.fit
@@ -70,8 +87,8 @@ class Band:
         cues = self._cues(correction, opinions)
         boost, trim = net(cues.reshape(len(cues), -1)).reshape(2, *fit.power.shape)
         correction[NOISE] = 1
-        self._solve(fit.classes, fit.power * correction * np.exp(np.clip(boost, -20, 20)))
-        return np.asarray(np.clip(1 + 0.2 * trim, 0, 1.5))
+        self._solve(fit.classes, fit.power * correction * np.exp(boost.clip(-20, 20)))
+        return np.asarray((1 + 0.2 * trim).clip(0, 1.5))
 
     def finish(self) -> None:
         """Remembers the frame's powers for the next."""
@@ -81,26 +98,25 @@ class Band:
         last[:] = 0
         last[fit.classes] = _posterior(fit)
         usual[fit.classes] += 0.03 * (last[fit.classes] - usual[fit.classes])
-        self._rested = False
+        self.rested = False
 
     def rest(self) -> None:
         """Lets a frame go by."""
-        if not self._rested:
-            self._past[:, :2], self._rested = 0, True
+        if not self.rested:
+            self._past[:, :2], self.rested = 0, True
 
-    def image(self, row: int) -> Spectra:
-        """One of the fit's classes, as each of the band's mics heard it."""
-        spread = self.shapes.spread(self.fit.classes[row], self.fit.whitened)
-        return np.asarray(spread * self.fit.power[row], np.complex64)
+    def image(self, index: int) -> Spectra:
+        """A class as each of the band's mics heard it; silence if it took no part in the fit."""
+        power = self.fit.power[self.fit.classes == index].sum(0)
+        return np.asarray(self.shapes.spread(index, self.fit.whitened) * power, np.complex64)
 
-    def learn(self, sounding: Indices) -> None:
-        """Learns those classes from the frame, and updates the shapes that have waited longest."""
-        for row in np.flatnonzero(np.isin(self.fit.classes, sounding)):
+    def learn(self, learning: NDArray[np.bool_]) -> None:
+        """Learns the chosen classes from the frame, and updates the shapes that have waited longest."""
+        for row in np.flatnonzero(learning[self.fit.classes]):
             self.shapes.gather(self.fit, int(row))
             self._pending[self.fit.classes[row]] += 1
             self.learned_frames[self.fit.classes[row]] += 1
         overdue = self._pending * (1 + (self.learned_frames < _YOUNG_FRAMES)) / self._frames_per_update
-        overdue[NOISE] /= 2
         for index in np.argsort(-overdue)[:2]:
             if overdue[index] >= 1:
                 self.shapes.update(index, self._doubt < 1)
@@ -117,7 +133,7 @@ class Band:
         cues = np.empty((BIN_CUES + len(opinions), *fit.power.shape), np.float32)
         posterior = _posterior(fit)
         powers = cues[1:15]
-        powers[0], powers[1], powers[2] = fit.power, power_of(fit.voices), fit.error
+        powers[0], powers[1], powers[2] = fit.power, fit.voiced, fit.error
         powers[3], powers[4] = self._heard, power_of(self._at_reference - fit.voices)
         powers[5:8] = self._past[fit.classes].swapaxes(0, 1)
         powers[8, :, 1:], powers[8, :, 0] = posterior[:, :-1], posterior[:, 0]
@@ -133,8 +149,11 @@ class Band:
         ratios += 1e-6
         np.log(ratios, out=ratios)
         ratios *= _SCALES
-        cues[0], cues[23], cues[24], cues[25] = 1, self._pitch, self._rested, mics / 12 - 1
+        cues[0], cues[23], cues[24], cues[25] = 1, self._pitch, self.rested, mics / 12 - 1
         cues[26] = np.log1p(np.minimum(self.learned_frames[fit.classes, None], 200)) / 2 - 1.5
+        scores = 0.3 * hearing.matches.scores[fit.classes, self.bins]
+        cues[27], cues[28], cues[29] = scores, smooth(scores + 1, 5) - 1, scores.max(0)
+        cues[30] = 0.5 * hearing.matches.clarity[fit.classes, None]
         cues[BIN_CUES:] = opinions[:, fit.classes, None]
         return cues
 
@@ -144,6 +163,6 @@ _SCALES = np.array([0.2] * 12 + [0.5] * 2 + [1.0] * 3 + [0.3, 1, 1, 0.3, 1], np.
 
 def _posterior(fit: Fit) -> Floats:
     """Each class's power, given the frame. Those with no reference have it from all mics alike."""
-    power = (power_of(fit.voices) + fit.error) / fit.level
+    power = (fit.voiced + fit.error) / fit.level
     power[STRANGER:] = fit.power[STRANGER:] * np.minimum(fit.explained[STRANGER:] / fit.due[STRANGER:], 10)
     return power

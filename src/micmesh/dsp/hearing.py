@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.ndimage import uniform_filter1d
 
+from micmesh.dsp.bearings import Bearings, Matches
 from micmesh.dsp.units import Floats, Spectra
 
 _FLOOR_RISE = 1.013  # a frame: about 1 dB a second
@@ -18,9 +19,10 @@ class Hearing(NamedTuple):
     typical: Floats  # (bin,), the mean over mics. Every learned cue is relative to it, so none depends on level.
     typical_before: Floats
     floor: Floats  # (bin,)
+    matches: Matches
 
 
-def hear(spectra: Spectra, present: NDArray[np.bool_], before: Hearing | None) -> Hearing:
+def hear(spectra: Spectra, present: NDArray[np.bool_], bearings: Bearings, before: Hearing | None) -> Hearing:
     """At least one mic must be present."""
     power = power_of(spectra)
     typical = (present / present.sum()).astype(np.float32) @ power
@@ -30,7 +32,8 @@ def hear(spectra: Spectra, present: NDArray[np.bool_], before: Hearing | None) -
     floor = smooth(typical, 17)
     if before is not None:
         floor = np.clip(_FLOOR_RISE * before.floor, 1e-6 * floor, floor)
-    return Hearing(spectra, present, power, typical, typical if before is None else before.typical, floor)
+    typical_before = typical if before is None else before.typical
+    return Hearing(spectra, present, power, typical, typical_before, floor, bearings.match(spectra, power, present))
 
 
 def power_of(spectra: Spectra) -> Floats:

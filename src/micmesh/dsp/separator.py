@@ -1,19 +1,22 @@
 """What a head runs: blocks from many microphones in, each wanted talker's voice out, one slot later."""
 
 from collections.abc import Collection, Mapping, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.estimate import Channel, Estimate, Evidence
 from micmesh.dsp.hearing import power_of
+from micmesh.dsp.levelling import Leveller
 from micmesh.dsp.rumble import without_rumble
 from micmesh.dsp.stft import FADE_OUT, analyse, synthesise
-from micmesh.dsp.units import BLOCK, SLOT_S, Samples
+from micmesh.dsp.units import BLOCK, SLOT_S, Floats, Samples
 from micmesh.dsp.wiener import Separation, WienerFilter
 
-__all__ = ["Channel", "Estimate", "Separator"]
+__all__ = ["Channel", "Estimate", "Paths", "Separator"]
+
+Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream, then node: see `signature.paths_in`
 
 _MATURE_FRAMES = 40
 _LINGERING_SLOTS = round(10 / SLOT_S)  # a dropped channel stays in the model this long, in case it comes back
@@ -33,10 +36,12 @@ class Separator:
 
     def __init__(self) -> None:
         self._filter = WienerFilter()
+        self._leveller = Leveller()
         self._arranged: list[Channel] = []
         self._channels: list[Channel] = []  # those arranged, then those that linger
         self._dropped_at: dict[Channel, int] = {}
         self._talkers: dict[int, Channel] = {}
+        self._paths: Paths = {}
         self._wanted: tuple[int, ...] = ()
         self._windows = np.zeros((0, 2, BLOCK), np.float32)
         self._arrived = np.zeros((0, 2), bool)
@@ -61,6 +66,12 @@ class Separator:
         self._arranged, self._changed_at = channels, self._slot
         self._rearrange(dict(talkers))
 
+    def aim(self, paths: Paths) -> None:
+        """Says how each stream's direct sound reaches the nodes, as far as that is known."""
+        if paths != self._paths:
+            self._paths = paths
+            self._aim()
+
     def push(self, blocks: Mapping[Channel, Samples], repaired: Mapping[Channel, Samples]) -> dict[int, Estimate]:
         """Takes slot n + 1, and blocks of slot n that came late; returns slot n of each wanted stream.
 
@@ -76,7 +87,7 @@ class Separator:
         energy = np.einsum("chs,chs->ch", self._windows, self._windows)
         present = np.asarray((self._arrived & (energy > 0) & (energy < np.inf)).all(1))
 
-        found = self._separate(present) if self._wanted and present.any() else None
+        found = self._separate(energy.sum(1), present) if self._wanted and present.any() else None
         used = frozenset(channel for channel, there in zip(self._channels, present, strict=True) if there)
         tails, self._tails = self._tails, {}
         estimates = {}
@@ -119,20 +130,32 @@ class Separator:
         moved = [rows.get(channel, -1) for channel in self._channels]
         self._windows = np.pad(self._windows, ((0, 1), (0, 0), (0, 0)))[moved]
         self._arrived = np.pad(self._arrived, ((0, 1), (0, 0)))[moved]
+        self._leveller.rearrange([rows.get(channel) for channel in self._channels])
         if not talkers:
             self._filter = WienerFilter()
             return
         mics = [rows.get(channel) if classes else None for channel in self._channels]
-        references = [self._channels.index(channel) for channel in talkers.values()]
-        self._filter.rearrange([classes.get(stream) for stream in talkers], mics, references)
+        self._references = [self._channels.index(channel) for channel in talkers.values()]
+        self._filter.rearrange([classes.get(stream) for stream in talkers], mics, self._references)
+        self._aim()
 
-    def _separate(self, present: NDArray[np.bool_]) -> Separation | None:
-        spectra = analyse(self._windows.reshape(len(present), -1))
+    def _aim(self) -> None:
+        paths = np.zeros((len(self._talkers), len(self._channels), 2), np.float32)
+        for path, stream in zip(paths, self._talkers, strict=True):
+            known = self._paths.get(stream, {})
+            path[:] = [known.get(node, (0, 0)) if microphone == 0 else (0, 0) for node, microphone in self._channels]
+        if paths.size:
+            self._filter.aim(paths[..., 0], paths[..., 1])
+
+    def _separate(self, energy: Floats, present: NDArray[np.bool_]) -> Separation | None:
+        self._gains = self._leveller.gains(energy, present)
+        spectra = analyse(self._windows.reshape(len(present), -1) * self._gains[:, None])
         spectra[~present] = 0
         with np.errstate(all="ignore"):
             found = self._filter.separate(spectra, present, [*map(self._class_of, self._wanted)])
         if np.isfinite(found.misfit).all() and np.isfinite(found.voices.sum()):
-            return found
+            references = self._gains[self._references, None]
+            return found._replace(voices=found.voices * (1 / references), error=found.error / references**2)
         # Nothing known gets here. But a head runs for days, and one NaN would otherwise stay in its shapes for ever.
         self._filter, talkers, self._talkers = WienerFilter(), self._talkers, {}
         self._rearrange(talkers)
@@ -157,7 +180,9 @@ class Separator:
         classes = _first(index, len(presence.audible))
         rows = [row for row in _first(low.shapes.references[index], len(low.mics)) if present[low.mics[row]]]
         heard, image = low.frame[rows], low.image(index)[rows]
-        heard_power, talker_power, rest_power = power_of(np.array([heard, image, heard - image])).sum(2)
+        heard_power, talker_power, rest_power = (
+            power_of(np.array([heard, image, heard - image])).sum(2) / self._gains[low.mics][rows] ** 2
+        )
         return Evidence(
             error_power=found.error[index],
             heard_power=heard_power,

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp import _spatial
+from micmesh.dsp.hearing import power_of
 from micmesh.dsp.spatial_twin import LANES
 from micmesh.dsp.units import Floats, Spectra
 
@@ -22,6 +23,7 @@ _FORGETTING = 0.97  # for each frame learned from, so that silence forgets nothi
 _STEP = np.array([1, 1, 2], np.float32)  # prior, rate, bound
 _LOADING = 2e-3  # keeps a shape from trusting a null that the talker will have swayed out of
 _ELSEWHERE = 0.6  # a talker's first guessed power at other mics, over that at its reference
+_ECHOES_ELSEWHERE = 0.8
 
 
 class Fit(NamedTuple):
@@ -29,13 +31,21 @@ class Fit(NamedTuple):
 
     classes: Indices
     power: Floats
-    precision: Floats  # packed
+    precision: Floats  # packed; the next fit overwrites it
     whitened: Spectra  # (mic, bin)
     explained: Floats  # how many mics' worth of the frame a class explains
     due: Floats  # and how many it would, if its power were right
     voices: Spectra  # the Wiener estimate at each class's reference
+    voiced: Floats  # its power
     error: Floats  # the power that the model expects it to be wrong by
     level: Floats  # the shape's diagonal at the reference
+
+    def only(self, rows: Indices) -> "Fit":
+        """Some of the classes, as they were in this fit."""
+        by_class = {
+            name: values[rows] for name, values in self._asdict().items() if name not in ("precision", "whitened")
+        }
+        return self._replace(**by_class)
 
 
 class Shapes:
@@ -62,17 +72,26 @@ class Shapes:
                 for new, old in zip(arrays, (self._shape, self._gradient, self._evidence), strict=True):
                     new[now][:, to] = old[before][:, source] * sign
         self._shape, self._gradient, self._evidence = arrays
+        self._precision = self._matrices(mics=len(mics))
         self.references = np.array([reference or 0 for reference in references], np.int32)
 
+    def start(self, index: int, direct: Spectra) -> None:
+        """Makes a talker's shape a direct path (mic, bin), plus echoes of power 1 that no two mics share."""
+        shape, mics, ones = self._shape[index], np.arange(len(direct)), np.ones(self._bins, np.float32)
+        shape[:] = self._precision[:] = 0
+        _spatial.gather(shape, self._evidence[index], self._precision, direct, ones, ones)
+        shape[:, mics * (mics + 2)] += np.maximum(self._anchors[index], _ECHOES_ELSEWHERE)[:, None]
+        shape /= shape[:, [self.references[index] * (self.references[index] + 2)]]
+
     def fit(self, frame: Spectra, doubt: Floats, classes: Indices, power: Floats) -> Fit:
-        precision, whitened = self._matrices(mics=len(frame), cleared=False), np.empty_like(frame)
+        precision, whitened = self._precision, np.empty_like(frame)
         voices, (explained, due, reach, level) = np.empty(power.shape, "c8"), np.empty((4, *power.shape), "f4")
         _spatial.fit(self._shape, classes, power, frame, doubt, precision, whitened, explained, due)
         _spatial.steer(self._shape, classes, self.references[classes], precision, whitened, voices, reach, level)
         explained, due = np.maximum(explained * power, 1e-9), np.maximum(due * power, 1e-9)
         voices *= power
         error = power * np.maximum(level - power * reach, 1e-5 * level)
-        return Fit(classes, power, precision, whitened, explained, due, voices, error, level)
+        return Fit(classes, power, precision, whitened, explained, due, voices, power_of(voices), error, level)
 
     def spread(self, index: int, spectra: Spectra) -> Spectra:
         """A class's shape times `spectra`. Of a whitened frame, and times its power, that is its image."""
@@ -92,10 +111,10 @@ class Shapes:
             self._shape[index], self._gradient[index], self._evidence[index], self._anchors[index], loading, _STEP
         )
 
-    def _matrices(self, *leading: int, mics: int, cleared: bool = True) -> Floats:
+    def _matrices(self, *leading: int, mics: int) -> Floats:
         """They start on a cache line, so that no vector straddles two."""
         shape = (*leading, self._bins // LANES, mics * mics, LANES)
-        spare = (np.zeros if cleared else np.empty)(prod(shape) + LANES, np.float32)
+        spare = np.zeros(prod(shape) + LANES, np.float32)
         start = -spare.ctypes.data // 4 % LANES
         return spare[start : start + prod(shape)].reshape(shape)
 

@@ -1,6 +1,7 @@
 """A signature is what one survey tells another of a talker: enough to know them again, and to rank the nodes."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -57,6 +58,14 @@ class Signature(NamedTuple):
         source = Source(Fingerprint.of(place), slot)
         source.voice, source.prominence, source.seat = self.voice, prominence, place
         return source
+
+
+@lru_cache(32)
+def paths_in(signature: bytes) -> Mapping[int, tuple[float, float]]:
+    """By node: the direct path's delay in samples, and its strength. Empty if the bytes are no signature."""
+    read = Signature.read(signature)
+    arrivals = read.signed[["node", "delay", "strength"]].tolist() if read else []
+    return {node: (delay / _STEPS_PER_SAMPLE, strength / 255) for node, delay, strength in arrivals}
 
 
 def _signed_bytes(values_db: NDArray[np.floating]) -> NDArray[np.int8]:

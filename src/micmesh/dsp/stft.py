@@ -5,22 +5,21 @@ from scipy.fft import irfft, rfft
 
 from micmesh.dsp.units import BLOCK, RATE_HZ, Samples, Spectra
 
-WINDOW_SLOTS = 2
-WINDOW = WINDOW_SLOTS * BLOCK
+WINDOW = 2 * BLOCK
 BIN_HZ = RATE_HZ / WINDOW
 BINS = 904  # to just over 7 kHz: speech has next to nothing above, and the resampler is not exact there
 
-_ANALYSIS = np.sin(np.pi * (np.arange(WINDOW) + 0.5) / WINDOW).astype(np.float32)
-_SYNTHESIS = _ANALYSIS
+_SINE = np.sin(np.pi * (np.arange(WINDOW) + 0.5) / WINDOW).astype(np.float32)
+_ANALYSIS, _SYNTHESIS = _SINE / BLOCK**0.5, _SINE * BLOCK**0.5
 FADE_OUT = (_ANALYSIS * _SYNTHESIS)[-BLOCK:]  # the share of a slot that comes from the window that ends with it
 
 
 def analyse(windows: Samples) -> Spectra:
     """(..., WINDOW) to (..., BINS), scaled so that white noise has its own power in each bin."""
-    return np.asarray(rfft(windows * _ANALYSIS)[..., :BINS] / BLOCK**0.5, np.complex64)
+    return np.asarray(rfft(windows * _ANALYSIS)[..., :BINS], np.complex64)
 
 
 def synthesise(spectra: Spectra) -> Samples:
-    """(..., bins) to (..., 2, BLOCK): what these spectra add to their window's last two slots."""
-    samples = irfft(spectra * BLOCK**0.5, WINDOW)[..., -2 * BLOCK :] * _SYNTHESIS
+    """(..., bins) to (..., 2, BLOCK): what these spectra add to their window's two slots."""
+    samples = irfft(spectra, WINDOW) * _SYNTHESIS
     return np.asarray(samples, np.float32).reshape(*spectra.shape[:-1], 2, BLOCK)

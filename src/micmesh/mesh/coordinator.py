@@ -2,7 +2,6 @@
 
 import math
 from collections import deque
-from collections.abc import Mapping
 
 from micmesh.dsp.units import SLOT_S
 from micmesh.mesh import grouping
@@ -39,7 +38,7 @@ _ENDED_REMEMBERED = 12
 
 class Coordinator:
     def __init__(
-        self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: Mapping[int, bytes], now_s: float
+        self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: dict[int, bytes], now_s: float
     ) -> None:
         self._link = link
         self._plans = plans
@@ -154,7 +153,9 @@ class Coordinator:
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
         before, self._groups = self._groups, {group.stream: group for group in groups}
-        self._ended.extend(before.keys() - self._groups.keys())
+        for stream in before.keys() - self._groups.keys():
+            self._ended.append(stream)
+            self._signatures.pop(stream, None)
         self._to_sign += self._groups.keys() - before.keys()
         self._ready &= {(group.stream, group.understudy) for group in groups}
         plan = Plan(self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended))
@@ -180,7 +181,8 @@ class Coordinator:
         self._sign_at_s = now_s + _SIGN_EVERY_S
         self._to_sign = self._to_sign or list(self._groups)
         if self._to_sign and (stream := self._to_sign.pop()) in self._survey.talkers:
-            self._link.send(Topic.SIGNATURES, Signature(stream, self._survey.signature(stream)))
+            self._signatures[stream] = self._survey.signature(stream)  # this node may be a head, and it needs them
+            self._link.send(Topic.SIGNATURES, Signature(stream, self._signatures[stream]))
 
     def _take_census(self, now_s: float) -> None:
         if now_s < self._census_at_s:

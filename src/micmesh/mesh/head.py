@@ -1,10 +1,12 @@
 """The head of a group: filters its members' signals and the other groups', guards the result, and emits frames."""
 
 import math
+from collections.abc import Mapping
 
 from micmesh.dsp import codec
 from micmesh.dsp.guard import Guard, Verdict
 from micmesh.dsp.separator import Channel, Estimate, Separator
+from micmesh.dsp.signature import paths_in
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.duties import Duties, duties_of
 from micmesh.mesh.following import PlanFollower
@@ -25,10 +27,13 @@ _READY_EVERY_SLOTS = 16
 class Head:
     """Lives for as long as its node heads or understudies a stream, and keeps what it learned through every plan."""
 
-    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, settings: NodeSettings) -> None:
+    def __init__(
+        self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: Mapping[int, bytes], settings: NodeSettings
+    ) -> None:
         self._link = link
         self._plans = plans
         self._time = time
+        self._signatures = signatures
         self._settings = settings
         self._gatherer = Gatherer(link)
         self._separator = Separator()
@@ -62,6 +67,7 @@ class Head:
             self._filter(slot, self._own.pop(slot))
             return now_s  # the frames go out before the filter learns from them
         self._separator.learn()
+        self._aim()
         return math.inf
 
     def resign(self) -> None:
@@ -112,6 +118,11 @@ class Head:
             channels = [(me, microphone) for microphone in range(microphones)] + self._signals
             talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
             self._separator.arrange(channels, talkers, wanted)
+            self._aim()
+
+    def _aim(self) -> None:
+        streams = [group.stream for group in self._plan.groups] if self._plan else []
+        self._separator.aim({stream: paths_in(self._signatures.get(stream, b"")) for stream in streams})
 
     def _deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate]) -> None:
         """An understudy's guard judges too, so that it knows the talker by the time that it matters."""

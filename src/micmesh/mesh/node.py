@@ -124,7 +124,7 @@ class Node:
         if not any(self._link.me in (group.head, group.understudy) for plan in plans for group in plan.groups):
             self._leave_head()
         elif not self._head:
-            self._head = Head(self._link, self._plans, self._time, self._settings)
+            self._head = Head(self._link, self._plans, self._time, self._signatures, self._settings)
 
     def _leave_head(self) -> None:
         if self._head:

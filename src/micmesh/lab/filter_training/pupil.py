@@ -4,31 +4,16 @@ Gradients reach back through one solve of the model and no further: not into ear
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
-from scipy.special import expit
 
-from micmesh.dsp import _spatial
-from micmesh.dsp.band import BIN_CUES, NOISE, STRANGER, Band
-from micmesh.dsp.hearing import Hearing, power_of
+from micmesh.dsp.band import BIN_CUES, Band
 from micmesh.dsp.perceptron import Perceptron
+from micmesh.dsp.presence import OPINION_SCALE, OPINIONS
 from micmesh.dsp.shapes import Fit
-from micmesh.dsp.units import Floats, Spectra
+from micmesh.dsp.units import Floats
 from micmesh.dsp.wiener import WienerFilter, nets_from
-
-_AUDIBLE = 10**-2.7  # of a talker's mean energy in its turns
-_STRANGER_SPREAD = 0.35  # a talker's power at the average mic, over that at its reference
-_LIKELIHOOD_WEIGHT = 0.1  # in a last round, where the voices' error is what counts
-_ONSET_WEIGHT = 5
-
-
-class Truth(NamedTuple):
-    """Of the known talkers in the filter's order, then of those that it has not been told about."""
-
-    voices: Spectra  # (talker, bin), at the references
-    usual_power: Floats  # (talker, bin), the mean over that talker's turns
-    energy_before: Floats  # (talker,), in the last frame
+from micmesh.lab.filter_training.losses import Truth, presence_targets, refiner_slope
 
 
 class _Tutored(Perceptron):
@@ -78,16 +63,19 @@ class Pupil(WienerFilter):
         """Adds the latest frame's losses to the gradient. Call it after every `separate`."""
         assert self.hearing is not None
         (low, *upper), hearing = self._watched, self.hearing
-        targets, weights = _presence_targets(truth, hearing, low)
-        for round_, (fit, trim) in enumerate(low.rounds):
-            judge, refiner = self._tutored[2 * round_ : 2 * round_ + 2]
-            slope = _slope(low, fit, trim if round_ else None, truth, hearing)
-            at_opinions = 0.3 * refiner.blame(slope).reshape(-1, *fit.power.shape).sum(2)
-            at_opinions[:2] = weights * (expit(judge.calls[0][-1][:2]) - targets)
-            judge.blame(at_opinions)
+        targets, weights = presence_targets(truth, hearing, low)
+        judge, first_refiner, second_refiner, upper_refiner = self._tutored
+        at_opinions = np.zeros((OPINIONS, targets.shape[1]), np.float32)
+        for refiner, (fit, trim) in zip((first_refiner, second_refiner), low.rounds, strict=False):
+            at_inputs = refiner.blame(
+                refiner_slope(low, fit, trim if refiner is second_refiner else None, truth, hearing)
+            )
+            at_opinions[:, fit.classes] += OPINION_SCALE * at_inputs.reshape(-1, *fit.power.shape).sum(2)
+        at_opinions[:2] = weights * (np.array([self.presence.audible, self.presence.activity]) - targets)
+        judge.blame(at_opinions)
         for band in upper:
             for fit, trim in band.rounds:
-                self._tutored[-1].blame(_slope(band, fit, trim, truth, hearing))
+                upper_refiner.blame(refiner_slope(band, fit, trim, truth, hearing))
         for band in self._watched:
             band.rounds.clear()
 
@@ -97,60 +85,3 @@ class Pupil(WienerFilter):
         for net in self._tutored:
             net.gradient[:] = 0
         return [*gradients]
-
-
-def _presence_targets(truth: Truth, hearing: Hearing, band: Band) -> tuple[Floats, Floats]:
-    """(audible or activity, class), and how much each counts."""
-    known, power = len(band.fit.classes) - 2, power_of(truth.voices)
-    least = _AUDIBLE * truth.usual_power.sum(1)
-    audible, floor = power.sum(1) > least, hearing.floor[band.bins]
-    loud = np.log1p(hearing.typical[band.bins] / floor)
-    activity = power[:, band.bins] / (power[:, band.bins].sum(0) + floor) @ loud / loud.sum()
-    targets = [
-        [*audible[:known], audible[known:].any(), 1],
-        [*activity[:known], activity[known:].sum(), 1 - activity.sum()],
-    ]
-    weights = np.ones((2, known + 2), np.float32)
-    weights[0, :known][(audible & (truth.energy_before < least))[:known]] = _ONSET_WEIGHT
-    weights[1] = 3
-    return np.array(targets, np.float32), weights
-
-
-def _slope(band: Band, fit: Fit, trim: Floats | None, truth: Truth, hearing: Hearing) -> Floats:
-    """The loss's slope at a refiner's two outputs. Without a `trim` it is not a last round: only the powers count."""
-    known, talkers = len(band.learned_frames) - 2, fit.classes[:STRANGER]
-    voices, floor = truth.voices[:, band.bins], hearing.floor[band.bins]
-    power = np.empty_like(fit.power)
-    power[:STRANGER] = power_of(voices[talkers]) / fit.level[:STRANGER]
-    power[STRANGER], power[NOISE] = _STRANGER_SPREAD * power_of(voices[known:]).sum(0), 0.7 * floor
-    power += 0.02 * floor + 1e-4 * hearing.typical[band.bins]
-    slope = np.zeros((2, *power.shape), np.float32)
-    slope[0] = np.maximum(1 - power / fit.power, -30) / len(floor)  # Itakura-Saito
-    if trim is not None:
-        slope *= _LIKELIHOOD_WEIGHT
-        slope += _error_slope(band, fit, trim, voices[talkers], truth.usual_power[talkers, band.bins].sum(1))
-    return slope.reshape(2, -1)
-
-
-def _error_slope(band: Band, fit: Fit, trim: Floats, voices: Spectra, usual: Floats) -> Floats:
-    """Each frame's error counts partly in dB, as the promise does, and partly as energy, as the gain does."""
-    estimates, trim = fit.voices[:STRANGER], trim[:STRANGER]
-    miss = trim * estimates - voices
-    error = power_of(miss).sum(1)
-    weight = 0.5 / (error + 0.001 * usual) + 0.5 / (0.03 * usual + 0.2 * error)
-    weight[power_of(voices).sum(1) < _AUDIBLE * usual] *= 0.3
-    miss *= 2 * weight[:, None]
-    slope = np.zeros((2, *fit.power.shape), np.float32)
-    slope[0, :STRANGER] = (miss.conj() * trim * estimates).real
-    slope[1, :STRANGER] = 0.2 * (miss.conj() * estimates).real - 1e-4 * (1 - trim)
-
-    # Voice j is v_j r_j^H Q x, and raising any v_i takes Q R_i Q from Q.
-    pull, whitened_pull = np.zeros((2, *fit.whitened.shape), np.complex64)
-    for row, index in enumerate(fit.classes[:STRANGER]):
-        at_reference = np.zeros_like(pull)
-        at_reference[band.shapes.references[index]] = miss[row] * trim[row] * fit.power[row]
-        pull += band.shapes.spread(index, at_reference)
-    _spatial.spread(fit.precision, pull, whitened_pull)
-    for row in range(len(fit.classes)):
-        slope[0, row] -= (whitened_pull.conj() * band.image(row)).real.sum(0)
-    return slope

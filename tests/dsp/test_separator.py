@@ -1,0 +1,244 @@
+"""The separator on small made-up rooms: talkers with pitched, bursty voices, heard through short random responses."""
+
+from collections.abc import Callable, Mapping
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+from scipy.signal import fftconvolve, lfilter
+
+from micmesh.dsp.separator import Channel, Estimate, Paths, Separator
+from micmesh.dsp.stft import analyse, synthesise
+from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples
+
+SLOTS = 200
+LATE = slice(130, SLOTS - 1)  # by now the shapes are learned, and everyone talks at once
+
+
+class Room(NamedTuple):
+    mics: Samples  # (mic, slot, sample); mic k is nearest to talker k modulo their number
+    voice: Samples  # (slot, sample): talker 0 at mic 0
+    paths: Paths
+
+
+def voice(random: np.random.Generator) -> Floats:
+    """Syllables: a gliding pulse train through a resonance, under an envelope."""
+    syllables: list[Floats] = []
+    while sum(map(len, syllables)) < SLOTS * BLOCK:
+        length = int(random.integers(2500, 6000))
+        pitch_hz = random.uniform(100, 220) * np.linspace(1, random.uniform(0.85, 1.15), length)
+        pulses = np.diff(np.floor(np.cumsum(pitch_hz / RATE_HZ)), prepend=0) + random.normal(0, 0.02, length)
+        pole = 0.95 * np.exp(2j * np.pi * random.uniform(300, 900) / RATE_HZ)
+        sound = lfilter([1, -1], np.poly([pole, pole.conjugate(), 0.9]).real, pulses) * np.hanning(length)
+        syllables.append(sound / sound.std() * random.uniform(0.3, 1))
+    return np.concatenate(syllables)[: SLOTS * BLOCK]
+
+
+@cache
+def room(talkers: int = 3, mics: int = 6, elsewhere: float = 0.4) -> Room:
+    """After a short hush, talkers take turns of 2 s, talker 0 first; from slot 110 on, the first three all talk."""
+    random, slot = np.random.default_rng(talkers), np.arange(SLOTS * BLOCK) // BLOCK
+    images, paths = np.zeros((talkers, mics, SLOTS * BLOCK)), {}
+    for talker in range(talkers):
+        dry = voice(random) * np.where(slot < 110, (slot - 8) // 34 == talker, talker < 3)
+        responses = random.normal(0, 0.02, (mics, 3000)) * np.exp(-np.arange(3000) / 700)
+        delays, direct = random.integers(0, 80, mics), np.where(np.arange(mics) % talkers == talker, 1, elsewhere)
+        responses[range(mics), delays] += direct
+        paths[100 + talker] = {mic: (float(delays[mic]), 0.6 * direct[mic] ** 0.5) for mic in range(mics)}
+        images[talker] = 0.02 * fftconvolve(dry[None], responses)[:, : SLOTS * BLOCK]
+    heard = images.sum(0) + random.normal(0, 3e-4, images.shape[1:])
+    return Room(heard.astype("f4").reshape(mics, SLOTS, BLOCK), images[0, 0].astype("f4").reshape(SLOTS, BLOCK), paths)
+
+
+def channels(count: int) -> list[Channel]:
+    return [(node, 0) for node in range(count)]
+
+
+def references(count: int) -> dict[int, Channel]:
+    return {100 + talker: (talker, 0) for talker in range(count)}
+
+
+Meddler = Callable[[Separator, int, dict[Channel, Samples]], Mapping[Channel, Samples] | None]
+
+
+def run(mics: Samples, talkers: int = 3, meddle: Meddler | None = None) -> list[Estimate]:
+    """Talker 0's estimates by slot. `meddle` may rearrange, change a slot's blocks, or return repairs."""
+    separator, estimates = Separator(), []
+    separator.arrange(channels(len(mics)), references(talkers), [100])
+    separator.aim(room(talkers, len(mics)).paths)
+    for slot in range(mics.shape[1]):
+        blocks = dict(zip(channels(len(mics)), mics[:, slot], strict=True))
+        repaired = meddle(separator, slot, blocks) if meddle else None
+        estimates.append(separator.push(blocks, repaired or {})[100])
+    return estimates[1:]
+
+
+def voices(estimates: list[Estimate]) -> Samples:
+    return np.array([estimate.voice for estimate in estimates])
+
+
+def gain_db(estimates: list[Estimate], scene: Room, slots: slice = LATE) -> float:
+    """Over the reference, with no rescaling and no realignment."""
+    before, after = (np.square(heard[slots] - scene.voice[slots]).sum() for heard in (scene.mics[0], voices(estimates)))
+    return float(10 * np.log10(before / after))
+
+
+@cache
+def undisturbed() -> list[Estimate]:
+    return run(room().mics)
+
+
+def test_the_transform_gives_back_a_tone_exactly_and_one_slot_later() -> None:
+    tone = np.sin(0.3 * np.arange(3 * BLOCK)).astype(np.float32)
+    first, second = synthesise(analyse(np.array([tone[: 2 * BLOCK], tone[BLOCK:]])))
+    np.testing.assert_allclose(first[1] + second[0], tone[BLOCK : 2 * BLOCK], atol=1e-3)
+
+
+def test_a_talker_among_three_is_much_cleaner_than_at_the_reference() -> None:
+    assert gain_db(undisturbed(), room()) > 12
+
+
+def test_the_predicted_error_is_near_the_true_one() -> None:
+    predicted = np.mean([estimate.error_rms**2 for estimate in undisturbed()[LATE]])
+    actual = np.mean(np.square(voices(undisturbed())[LATE] - room().voice[LATE]))
+    assert abs(10 * np.log10(predicted / actual)) < 8
+
+
+def test_it_dozes_while_others_talk_and_never_through_its_own_talker() -> None:
+    dozing = np.array([estimate.dozing for estimate in undisturbed()])
+    energy = np.square(room().voice[:-1]).sum(1)
+    assert dozing[55:105].mean() > 0.4
+    assert not dozing[energy > 0.01 * energy[LATE].mean()].any()
+    assert not voices(undisturbed())[dozing].any()
+
+
+@pytest.mark.parametrize("scale", [2**-12, 2**15])
+def test_the_level_makes_no_difference(scale: float) -> None:
+    scaled, plain = voices(run(room().mics * np.float32(scale))) / scale, voices(undisturbed())
+    assert np.square(scaled - plain).sum() < 1e-4 * np.square(plain).sum()
+
+
+def test_a_slot_depends_on_nothing_beyond_the_next() -> None:
+    changed = room().mics[:, :140].copy()
+    changed[:, 135:] *= -2
+    same = (voices(run(changed)) == voices(undisturbed())[:139]).all(1)
+    assert same[:134].all()
+    assert not same[134]
+
+
+def test_lost_blocks_are_left_out_and_cost_little() -> None:
+    def lose(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
+        if slot % 4 == 0:
+            del blocks[1 + slot // 4 % 5, 0]
+
+    assert gain_db(run(room().mics, meddle=lose), room()) > gain_db(undisturbed(), room()) - 4
+
+
+def test_a_repaired_block_serves_the_next_window_and_a_lost_one_is_not_named() -> None:
+    def lose(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> dict[Channel, Samples]:
+        if slot == 20:
+            del blocks[4, 0], blocks[5, 0]
+        return {(4, 0): room().mics[4, 20]} if slot == 21 else {}
+
+    assert run(room().mics[:, :23], meddle=lose)[20].channels == tuple(channels(5))
+
+
+def test_reordering_channels_and_talkers_keeps_all_that_was_learned() -> None:
+    def reorder(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
+        if slot == 128:
+            separator.arrange([(n, 0) for n in (0, 5, 2, 4, 1, 3)], dict(reversed(references(3).items())), [100])
+
+    soon = slice(128, 136)
+    assert gain_db(run(room().mics[:, :140], meddle=reorder), room(), soon) > gain_db(undisturbed(), room(), soon) - 1
+
+
+def test_channels_that_were_dropped_for_seconds_are_useful_at_once_when_they_return() -> None:
+    def drop(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
+        separator.arrange(channels(3 if 110 <= slot < 140 else 6), references(3), [100])
+
+    soon = slice(142, 150)
+    assert gain_db(run(room().mics[:, :152], meddle=drop), room(), soon) > gain_db(undisturbed(), room(), soon) - 3
+
+
+def test_talkers_who_are_discovered_late_do_not_spoil_the_first() -> None:
+    def discover(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
+        separator.arrange(channels(6), references(1 + (slot >= 66) + (slot >= 100)), [100])
+
+    assert gain_db(run(room().mics, meddle=discover), room()) > 9
+
+
+def test_talkers_whom_levels_cannot_tell_apart_are_known_by_their_direct_paths() -> None:
+    scene = room(elsewhere=1)
+    assert gain_db(run(scene.mics, meddle=lambda separator, slot, blocks: separator.aim(scene.paths)), scene) > 10
+
+
+@pytest.mark.parametrize("fault", ["dead", "loud", "clipping", "constant", "copy", "nan"])
+def test_one_broken_microphone_does_not_break_the_filter(fault: str) -> None:
+    mics = room().mics.copy()
+    broken = {
+        "dead": 0,
+        "loud": 100 * mics[4],
+        "clipping": (30 * mics[4]).clip(-0.1, 0.1),
+        "constant": 0.5,
+        "copy": mics[0],
+        "nan": np.nan,
+    }
+    mics[4] = broken[fault]
+    assert gain_db(run(mics), room()) > 9
+
+
+def test_a_reference_far_fainter_than_the_rest_still_gets_its_own_scale() -> None:
+    faint = Room(room().mics.copy(), room().voice / np.float32(50), {})
+    faint.mics[0] /= 50
+    assert gain_db(run(faint.mics), faint) > 9
+
+
+def test_it_separates_with_no_paths_too() -> None:
+    assert gain_db(run(room().mics, meddle=lambda separator, slot, blocks: separator.aim({})), room()) > 9
+
+
+def test_digital_silence_gives_silence_and_forgets_nothing() -> None:
+    mics = room().mics.copy()
+    mics[:, 112:126] = 0
+    estimates = run(mics)
+    assert not voices(estimates)[113:125].any()
+    assert gain_db(estimates, room()) > gain_db(undisturbed(), room()) - 2
+
+
+def test_after_a_gap_nothing_from_before_it_is_heard() -> None:
+    def gap(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
+        separator.skip(50 * (slot == 20))
+
+    first, second = run(room().mics[:, :22], meddle=gap)[19:]
+    assert first.reference is None
+    assert not first.voice.any()
+    assert np.square(second.voice - room().voice[20]).sum() < 0.1 * np.square(room().voice[20]).sum()
+
+
+def test_a_model_that_has_overflowed_heals() -> None:
+    def spoil(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
+        if slot == 5:
+            separator._filter.bands[0].shapes._shape[0] = np.inf
+
+    estimates = run(room().mics, meddle=spoil)
+    assert np.isfinite(voices(estimates)).all()
+    assert gain_db(estimates, room()) > 9
+
+
+@pytest.mark.parametrize(("talkers", "mics"), [(1, 1), (1, 4), (12, 12), (12, 24)])
+def test_a_talker_alone_comes_through_whatever_the_size(talkers: int, mics: int) -> None:
+    scene, alone = room(talkers, mics), slice(14, 40)
+    error = voices(run(scene.mics[:, :42], talkers))[alone] - scene.voice[alone]
+    assert np.square(error).sum() < 0.03 * np.square(scene.voice[alone]).sum()
+
+
+def test_a_stream_is_mature_only_once_its_own_talker_has_spoken() -> None:
+    mature = {}
+
+    def ask(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
+        mature[slot] = separator.is_mature(100), separator.is_mature(103), separator.is_mature(999)
+
+    run(room(4, 8).mics, 4, ask)
+    assert mature[20] == (False, False, False)
+    assert mature[SLOTS - 1] == (True, False, False)
