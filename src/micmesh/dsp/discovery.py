@@ -11,14 +11,15 @@ from numpy.typing import NDArray
 
 from micmesh.dsp.attribution import Attribution
 from micmesh.dsp.delays import RADIANS_PER_SAMPLE, chance, steering, strongest_delays
-from micmesh.dsp.fingerprint import REACH, Fingerprint, Place
+from micmesh.dsp.fingerprint import REACH, Fingerprint
+from micmesh.dsp.place import Place
 from micmesh.dsp.sketch import BINS
 from micmesh.dsp.units import Floats, Spectra
 
-SEEDS = 3
-GROWTH_ROUNDS = 3
-LEAST_PAIR = 5.2
-LEAST_GROWN = 8.0
+_SEEDS = 3
+_GROWTH_ROUNDS = 3
+_LEAST_PAIR = 5.2  # standard deviations: the best of 1,770 pairs reaches about 4.6 by chance
+_LEAST_GROWN = 8.0
 
 _ROWS = 12  # of the matrix of pairs at a time, so that they stay in the cache
 _LAGS = np.arange(0, 121, 1.5, dtype=np.float32)  # samples: two nodes that hear one talker well are within 2.5 m
@@ -33,16 +34,16 @@ def discover(phasors: Spectra, unexplained: Floats, known: Iterable[Place]) -> l
     for place in known:
         heights[_explained(place, lags)] = 0
     grown = []
-    for _ in range(SEEDS):
+    for _ in range(_SEEDS):
         node = int(np.sort(heights, axis=1)[:, -3:].sum(axis=1).argmax())
         partner = int(heights[node].argmax())
-        if heights[node, partner] < LEAST_PAIR:
+        if heights[node, partner] < _LEAST_PAIR:
             break
         seed = Place(*np.zeros((2, len(heights)), np.float32))
         seed.delays[partner], seed.strengths[[node, partner]] = lags[partner, node], 1
         place, certainty = _grow(seed, phasors, unexplained)
         heights[_explained(place, lags)] = heights[node, partner] = heights[partner, node] = 0
-        if certainty > LEAST_GROWN:
+        if certainty > _LEAST_GROWN:
             grown.append((certainty, Fingerprint.of(place)))
     return [_polish(each, phasors, unexplained) for _, each in sorted(grown, key=lambda pair: -pair[0])]
 
@@ -74,7 +75,7 @@ def _grow(seed: Place, phasors: Spectra, weights: Floats) -> tuple[Place, float]
     delays, strengths = seed
     weighted = (phasors * weights[:, :, None]).transpose(0, 2, 1)
     with_itself = weights @ (phasors[0] != 0).astype(np.float32)
-    for _ in range(GROWTH_ROUNDS):
+    for _ in range(_GROWTH_ROUNDS):
         template = steering(delays) * strengths
         beam = phasors @ template.conj()[:, :, None]
         with_others = (weighted @ beam.conj())[:, :, 0] - with_itself * template

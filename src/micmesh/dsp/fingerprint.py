@@ -1,7 +1,7 @@
-"""A fingerprint is how sound from one place reaches every node: a direct path, and the echoes that follow it.
+"""A fingerprint is how sound from one place reaches every node: the direct path, and the echoes that follow it.
 
-The direct path is a delay and a strength for each node. It says where the talker is and survives small movements.
-The echoes are learned bin by bin. They say nothing of place, but make the talker's bins far easier to pick out.
+The direct path says where the talker is, and can be followed as the talker sways. The echoes are learned bin by
+bin. They say nothing of place, but make the talker's bins far easier to pick out.
 """
 
 from functools import cached_property
@@ -9,21 +9,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.delays import SAMPLES_PER_M, chance, steering, strongest_delays
+from micmesh.dsp.delays import chance, steering, strongest_delays
+from micmesh.dsp.place import Place
 from micmesh.dsp.sketch import BINS
 from micmesh.dsp.units import Floats, Spectra
 
 REACH = 320  # samples: beyond 7 m, too little of the direct sound falls in the same block
-SWAY = 8  # samples: the most that a delay is followed in one step
-SIGNIFICANT = 4.0  # standard deviations: chance seldom reaches it anywhere within REACH
-PRIOR_BINS = 6.0  # the direct path counts as this many observations of each bin
-MEMORY_BINS = 5000.0
-FORGET_SHIFT = 8.0
-EARLY = 16
-MOST_EARLY = 0.1
-POW = 3
-CLEAR = 0.38
-SPAN = 0.7
+_SWAY = 8  # samples: the most that a delay is followed in one step, and about as far as the echoes still hold
+_SIGNIFICANT = 4.0  # standard deviations: chance seldom gives as much anywhere within REACH
+_PRIOR_BINS = np.float32(6)  # the direct path counts as this many observations of each bin
+_MEMORY_BINS = np.float32(5000)  # about three seconds of speech
+_LEAST_CERTAINTY = 6.0  # standard deviations
+_LEAST_AGREEMENT = 0.75
 
 
 class Evidence(NamedTuple):
@@ -33,109 +30,65 @@ class Evidence(NamedTuple):
     counts: Floats  # (bin, node)
 
 
-class Match(NamedTuple):
-    """How some evidence compares with a fingerprint."""
-
-    shifts: Floats  # (node): how far each delay seems to have moved
-    certainty: float  # in standard deviations, that sound came by the fingerprint's direct path
-    agreement: float  # the share of the evidence's strongest paths that are that one
-
-
-class Place(NamedTuple):
-    """A direct path. It has no coordinates, since nobody knows where the nodes are."""
-
-    delays: Floats  # (node), in samples; only their differences mean anything
-    strengths: Floats  # (node): its coherence, about 0.7 at arm's length, and 0 where it is lost in the echoes
-
-    @property
-    def clarity(self) -> float:
-        """1 or more for a talker near some nodes; about 0.7 for a wall that echoes one.
-
-        It is judged at the third node, as two that lie side by side cohere with any sound. Each node is measured
-        against the sum of the others, so with few nodes every path seems weaker.
-        """
-        nodes = np.count_nonzero(self.strengths)
-        strongest = np.argsort(self.strengths)[-3:]
-        third = self.strengths[strongest[0]]
-        early = self.strengths[self.delays < self.delays[strongest].min() - EARLY]
-        if early @ early > MOST_EARLY * (self.strengths @ self.strengths):
-            return 0.0
-        return float(third / (CLEAR * np.sqrt(np.clip(nodes / 14, 0.1, 1))))
-
-    def distance_m(self, other: "Place") -> float:
-        """Roughly how far apart two places are. A move makes some paths shorter by that much, and others longer."""
-        nodes = min(len(self.delays), len(other.delays))  # nodes join at the end
-        shared = np.flatnonzero(self.strengths[:nodes] * other.strengths[:nodes])
-        if len(shared) < 2:
-            return np.inf
-        weights = np.stack([self.strengths[shared], other.strengths[shared]]) ** POW
-        weights = (weights / weights.sum(axis=1, keepdims=True)).mean(axis=0)
-        changes = self.delays[shared] - other.delays[shared]
-        order = np.argsort(changes)
-        changes, shares = changes[order], np.cumsum(weights[order])
-        # The narrowest span that holds most of the weight, since some nodes will have taken an echo for the path.
-        ends = np.searchsorted(shares, np.append(0, shares[:-1]) + max(SPAN, 1 - len(shared) / 80))
-        whole = ends < len(changes)
-        return float(np.min(changes[ends[whole]] - changes[whole])) / SAMPLES_PER_M
-
-
 class Fingerprint:
     """Never changed in place: learning gives a new one."""
 
     def __init__(self, evidence: Evidence) -> None:
-        self.evidence = evidence
-        self.delays, heights = strongest_delays(evidence.sums, REACH)
-        deviations = chance(evidence.sums)
-        trust = np.clip(heights / deviations - (SIGNIFICANT - 1), 0, 1)
-        self.strengths: Floats = trust * heights / (evidence.counts.sum(axis=0) + 1)
-        self.place = Place(self.delays, self.strengths)
+        self._sums, self._counts = evidence
+        delays, heights = strongest_delays(self._sums, REACH)
+        trust = np.clip(heights / chance(self._sums) - (_SIGNIFICANT - 1), 0, 1)
+        self.place = Place(delays, trust * heights / (self._counts.sum(axis=0) + 1))
 
     @classmethod
     def of(cls, place: Place) -> "Fingerprint":
-        delays, strengths = place
-        counts = np.broadcast_to((strengths > 0).astype(np.float32), (BINS, len(delays)))
-        return cls(Evidence(steering(delays) * strengths.astype(np.float32), counts))
+        """With no echoes known yet."""
+        counts = np.broadcast_to((place.strengths > 0).astype(np.float32), (BINS, len(place.delays)))
+        return cls(Evidence(steering(place.delays) * place.strengths.astype(np.float32), counts))
 
     @cached_property
-    def _steering(self) -> Spectra:
-        return steering(self.delays)
+    def _direct(self) -> Spectra:
+        return steering(self.place.delays)
 
     @cached_property
     def template(self) -> Spectra:
         """The phasor (bin, node) to expect from this talker, shrunk toward 0 as far as it is in doubt."""
-        sums, counts = self.evidence
-        template: Spectra = (sums + np.float32(PRIOR_BINS) * self.strengths * self._steering) / (counts + PRIOR_BINS)
+        prior = _PRIOR_BINS * self.place.strengths * self._direct
+        template: Spectra = (self._sums + prior) / (self._counts + _PRIOR_BINS)
         return template
 
     def widened(self, nodes: int) -> "Fingerprint":
-        more = ((0, 0), (0, nodes - len(self.delays)))
-        return Fingerprint(Evidence(np.pad(self.evidence.sums, more), np.pad(self.evidence.counts, more)))
+        more = ((0, 0), (0, nodes - len(self.place.delays)))
+        return Fingerprint(Evidence(np.pad(self._sums, more), np.pad(self._counts, more)))
 
-    def match(self, evidence: Evidence) -> Match:
-        aligned = evidence.sums * self._steering.conj()
-        deviations = chance(aligned)
-        shifts, near = strongest_delays(aligned, SWAY)
+    def followed(self, evidence: Evidence) -> "Fingerprint | None":
+        """The fingerprint moved to where the evidence came from, or None if that is not within a sway of it.
+
+        A neighbour's sound shares some of the delays. What gives it away is that it has stronger paths elsewhere.
+        """
+        deviations = chance(evidence.sums)
+        shifts, near = strongest_delays(evidence.sums * self._direct.conj(), _SWAY)
+        heard_by = self.place.strengths * evidence.counts.any(axis=0)
+        certainty = heard_by @ np.maximum(near / deviations - 1.5, 0) / (np.linalg.norm(heard_by) + 1e-9)
+        if certainty < _LEAST_CERTAINTY:
+            return None
         _, anywhere = strongest_delays(evidence.sums, REACH)
-        shifts *= np.clip(near / deviations - 2.5, 0, 1) * (self.strengths > 0)
-        excess = np.maximum(near / deviations - 1.5, 0) * (deviations > 1e-3)
-        heard_by = self.strengths * (deviations > 1e-3)
-        certainty = heard_by @ excess / (np.linalg.norm(heard_by) + 1e-9)
-        clear = anywhere > SIGNIFICANT * deviations
-        agreement = np.sum(np.maximum(near[clear], 0) ** 4) / (np.sum(anywhere[clear] ** 4) + 1e-9)
-        return Match(shifts, float(certainty), float(agreement))
+        clear = anywhere > _SIGNIFICANT * deviations
+        if np.sum(np.maximum(near[clear], 0) ** 4) <= _LEAST_AGREEMENT * np.sum(anywhere[clear] ** 4):
+            return None
+        return self._shifted(shifts * np.clip(near / deviations - 2.5, 0, 1) * (heard_by > 0))
 
-    def shifted(self, shifts: Floats) -> "Fingerprint":
-        """The fingerprint after a small move. The longer the move, the less of the echoes still holds."""
-        weights = self.strengths**2 + 1e-9
+    def _shifted(self, shifts: Floats) -> "Fingerprint":
+        weights = self.place.strengths**2 + 1e-9
         shifts = shifts - np.average(shifts, weights=weights) * (shifts != 0)
-        kept = np.float32(np.exp(-np.average(shifts**2, weights=weights) / FORGET_SHIFT**2))
-        return Fingerprint(Evidence(self.evidence.sums * steering(shifts) * kept, self.evidence.counts * kept))
+        kept = np.float32(np.exp(-np.average(shifts**2, weights=weights) / _SWAY**2))
+        return Fingerprint(Evidence(self._sums * steering(shifts) * kept, self._counts * kept))
 
     def learned(self, evidence: Evidence) -> "Fingerprint":
-        kept = np.exp(-evidence.counts.sum(axis=0) / np.float32(MEMORY_BINS))
-        sums = self.evidence.sums * kept + evidence.sums
-        # Only differences of phase are observed, so each bin's common phase would wander if it were not pinned.
-        common = (sums * self._steering.conj()) @ self.strengths
-        pin = np.exp(-1j * np.angle(common)).astype(np.complex64)
-        origin = steering(-self.delays[[self.strengths.argmax()]])
-        return Fingerprint(Evidence(sums * (pin[:, None] * origin), self.evidence.counts * kept + evidence.counts))
+        """Each node forgets only as fast as it learns, so one that is away loses nothing."""
+        kept = np.exp(-evidence.counts.sum(axis=0) / _MEMORY_BINS)
+        sums = self._sums * kept + evidence.sums
+        # Only differences between nodes are observed, so what they have in common would wander if it were not pinned.
+        delays, strengths = self.place
+        common = np.exp(1j * np.angle((sums * self._direct.conj()) @ strengths)).astype(np.complex64)
+        pin = common.conj()[:, None] * steering(-delays[[strengths.argmax()]])
+        return Fingerprint(Evidence(sums * pin, self._counts * kept + evidence.counts))

@@ -52,7 +52,7 @@ class Health:
         self.floors_db = np.fmin.reduce(self._history[..., _LOWS])
         ranges_db = np.fmax.reduce(self._history[..., _HIGHS]) - self.floors_db
         self._judge_hearing(ranges_db.mean(axis=1), known)
-        self._judge_noise(ranges_db, known)
+        self._judge_noise()
         self._judge_clipping()
 
     def _judge_hearing(self, ranges_db: Floats, known: NDArray[np.bool_]) -> None:
@@ -60,11 +60,14 @@ class Health:
         unmoved = (ranges_db < _DEAF_RANGE_DB) & (quantile(ranges_db, 0.5) > _SPEECH_RANGE_DB)
         self._deaf = (self._deaf & ~(ranges_db > _DEAF_RANGE_DB + 3)) | (known & (silent | unmoved))
 
-    def _judge_noise(self, ranges_db: Floats, known: NDArray[np.bool_]) -> None:
+    def _judge_noise(self) -> None:
         """A high floor alone may be a high gain. It is noise only if it also leaves less room for speech."""
-        raised_db = self.floors_db - quantile(self.floors_db, 0.5)
-        cramped_db = quantile(ranges_db, 0.5) - ranges_db
-        drowned = ((raised_db > _NOISY_DB) & (cramped_db > _QUIET_DB)).any(axis=1)
+        lows_db, highs_db = self._history[..., _LOWS], self._history[..., _HIGHS]
+        unheard = 0 * lows_db  # NaN where sketches were lost: the room's quietest moment may have been among them
+        raised_db = self.floors_db - np.fmin.reduce(quantile(lows_db, 0.5, axis=1)[:, None] + unheard)
+        louder_db = np.fmax.reduce(highs_db) - np.fmax.reduce(quantile(highs_db, 0.5, axis=1)[:, None] + unheard)
+        known = np.isfinite(lows_db[..., 0]).sum(axis=0) >= 2 * _LEAST_REFRESHES  # so that speech has paused
+        drowned = ((raised_db > _NOISY_DB) & (raised_db - louder_db > _QUIET_DB)).any(axis=1)
         self._noisy = (self._noisy & ~(raised_db < _QUIET_DB).all(axis=1)) | (known & drowned)
 
     def _judge_clipping(self) -> None:
@@ -80,7 +83,7 @@ class Health:
 def _summarise(sketched: Sketched) -> Floats:
     """One refresh as a row for each node. Digital silence is a gap in the recording, and says nothing of the floor."""
     sounding_db = np.where(sketched.peaks_db[..., None] > SILENCE_DB, sketched.levels_db, np.nan)
-    lows_db = np.fmin.reduce(np.maximum(sounding_db[1:], sounding_db[:-1]))
+    lows_db = np.maximum(sounding_db[1:], sounding_db[:-1]).min(axis=0)
     totals_db = 10 * np.log10((10 ** (sketched.levels_db / 10)).sum(axis=2))
     loudest_db = np.fmax.reduce(totals_db)
     peaks_db = np.fmax.reduce(np.where(totals_db == loudest_db, sketched.peaks_db, np.nan))

@@ -4,15 +4,16 @@ import numpy as np
 from scipy.sparse.csgraph import shortest_path
 
 from micmesh.dsp.delays import power
+from micmesh.dsp.sketch import BINS
 from micmesh.dsp.units import Floats, Spectra
 
-_BINS = slice(0, 64, 2)  # the lowest, where coherence depends most on distance
+_BINS = slice(None, None, 6)  # a sixth of them is enough over a minute
 _KEPT = np.float32(0.99)  # at each refresh
 
 
 class Nearness:
     def __init__(self) -> None:
-        self._sums: Spectra = np.zeros((len(range(_BINS.stop)[_BINS]), 0, 0), np.complex64)
+        self._sums: Spectra = np.zeros((len(range(BINS)[_BINS]), 0, 0), np.complex64)
         self._counts: Floats = np.zeros((0, 0), np.float32)
 
     def widen(self, nodes: int) -> None:
@@ -37,7 +38,7 @@ def embed(coherence: Floats) -> Floats:
     """Places (node, 2) within -1 to 1, such that coherent nodes are near each other (Isomap)."""
     if len(coherence) < 3:
         return np.zeros((len(coherence), 2))
-    squares = shortest_path(1 / (coherence + 1e-3), directed=False) ** 2
+    squares = shortest_path((coherence + 1e-3) ** -2, directed=False) ** 2
     centred = squares - squares.mean(axis=0) - squares.mean(axis=1, keepdims=True) + squares.mean()
     values, vectors = np.linalg.eigh(-centred / 2)
     places = (vectors * np.sqrt(np.abs(values)))[:, :-3:-1]

@@ -11,9 +11,8 @@ import numpy as np
 from micmesh.dsp.health import quantile
 from micmesh.dsp.units import Floats
 
-USUAL_CELLS = 8000.0  # of one slot by one band: about a minute
-OWN_CELLS = 120.0  # about twenty seconds of speech
-COH = 0.3
+_USUAL_CELLS = 8000.0  # of one slot by one band: about a minute
+_LEVEL_WEIGHT, _COHERENCE_WEIGHT = 1.15, 0.3  # fitted to the true SNR in simulated rooms
 
 
 class Mean(NamedTuple):
@@ -45,7 +44,7 @@ class UsualLevels:
         """Learns from some levels (slot, node, band), and says how far above its usual each one is."""
         relative_db = levels_db - quantile(levels_db, 0.5, axis=1)[:, None]
         weights = np.ones(relative_db[:, 0].shape, np.float32)
-        self._usual = self._usual.widened(levels_db.shape[1]).updated(relative_db, weights, USUAL_CELLS)
+        self._usual = self._usual.widened(levels_db.shape[1]).updated(relative_db, weights, _USUAL_CELLS)
         return relative_db - self._usual.values_db[:, None]
 
 
@@ -53,5 +52,5 @@ def scores_db(prominence: Mean, strengths: Floats) -> Floats:
     """Levels say most. Coherence steadies them, and ranks alone while one talker is all that the room has heard."""
     coherent = np.clip(strengths, 0.05, 0.85) ** 2
     direct_to_diffuse_db = 10 * np.log10(coherent / (0.81 - coherent))  # two bits of phase cap coherence at 0.9
-    scores: Floats = 1.15 * prominence.values_db + COH * direct_to_diffuse_db
+    scores: Floats = _LEVEL_WEIGHT * prominence.values_db + _COHERENCE_WEIGHT * direct_to_diffuse_db
     return scores

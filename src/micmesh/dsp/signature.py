@@ -7,7 +7,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.fingerprint import Fingerprint, Place
+from micmesh.dsp.fingerprint import Fingerprint
+from micmesh.dsp.place import Place
 from micmesh.dsp.ranking import Mean
 from micmesh.dsp.source import Source
 from micmesh.dsp.voice import PITCHES, TILTS, Voice

@@ -100,7 +100,9 @@ class Survey:
             columns = [self._columns[node] for node in arrived]
             sketches[row, columns] = np.frombuffer(b"".join(arrived.values()), np.uint8).reshape(-1, SKETCH_BYTES)
             present[row, columns] = True
-        self._waiting = {slot: arrived for slot, arrived in self._waiting.items() if slot >= slots.stop}
+        self._waiting = {
+            slot: arrived for slot, arrived in self._waiting.items() if 0 <= slot - slots.stop < _HELD_SLOTS
+        }
         return unpack(sketches, present)
 
     def _let_go(self, slot: int) -> None:

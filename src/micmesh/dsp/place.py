@@ -1,0 +1,54 @@
+"""A place is the direct path from a source to every node. It has no coordinates: nobody knows where the nodes are."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from micmesh.dsp.delays import SAMPLES_PER_M
+from micmesh.dsp.units import Floats
+
+SAME_M = 0.25  # places nearer than this are one talker's
+
+_CLEAR_STRENGTH = 0.38
+_MANY_NODES = 14
+_EARLY = 16  # samples: more than clocks differ, and less than any echo lags
+_MOST_EARLY_SHARE = 0.1
+_SPANNED_SHARE = 0.7
+
+
+class Place(NamedTuple):
+    delays: Floats  # (node), in samples; only their differences mean anything
+    strengths: Floats  # (node): the path's coherence, about 0.6 at arm's length, and 0 where echoes hide it
+
+    @property
+    def clarity(self) -> float:
+        """1 or more for a talker near some nodes. Less for an echo, and 0 if the sound got somewhere else first.
+
+        It is judged at the third best node, since two that lie side by side cohere with any sound. Each node is
+        measured against the sum of the others, so with few nodes every path seems weaker.
+        """
+        strongest = np.argsort(self.strengths)[-3:]
+        early = self.strengths[self.delays < self.delays[strongest].min() - _EARLY]
+        early = np.sort(early)[:-1]  # one node may be much the nearest, or have a fast clock
+        if early @ early > _MOST_EARLY_SHARE * (self.strengths @ self.strengths):
+            return 0.0
+        expected = _CLEAR_STRENGTH * np.sqrt(np.clip(np.count_nonzero(self.strengths) / _MANY_NODES, 0.1, 1))
+        return float(self.strengths[strongest[0]] / expected)
+
+    def distance_m(self, other: "Place") -> float:
+        """Roughly how far apart two places are: a move makes some paths shorter, and others longer.
+
+        It is the narrowest span of those changes that holds most of the nodes near either place. The rest may have
+        taken an echo for the path, or restarted with another clock. Of a few nodes, though, none can be spared.
+        """
+        nodes = min(len(self.delays), len(other.delays))  # those that joined since are at the end
+        shared = np.flatnonzero(self.strengths[:nodes] * other.strengths[:nodes])
+        if len(shared) < 2:
+            return np.inf
+        changes = self.delays[shared] - other.delays[shared]
+        order = np.argsort(changes)
+        weights = np.stack([self.strengths[shared], other.strengths[shared]])[:, order] ** 3
+        changes, shares = changes[order], np.cumsum((weights / weights.sum(axis=1, keepdims=True)).mean(axis=0))
+        ends = np.searchsorted(shares, np.append(0, shares[:-1]) + max(_SPANNED_SHARE, 1 - len(shared) / 80))
+        whole = ends < len(changes)
+        return float(np.min(changes[ends[whole]] - changes[whole])) / SAMPLES_PER_M

@@ -1,0 +1,40 @@
+"""What a sketch keeps of a block, and what the pairs of sketches show."""
+
+import numpy as np
+import pytest
+
+from micmesh.dsp.discovery import pair_peaks
+from micmesh.dsp.sketch import BINS, SKETCH_BYTES, Sketched, sketch, unpack
+from micmesh.dsp.units import BLOCK, RATE_HZ, Floats
+
+NOISE = np.random.default_rng(0).standard_normal(9 * BLOCK) / 50
+
+
+def sketched(*signals: Floats) -> Sketched:
+    blocks = np.stack([signal[: 8 * BLOCK].reshape(8, BLOCK) for signal in signals], axis=1).astype(np.float32)
+    sketches = np.array([[list(sketch(block)) for block in slot] for slot in blocks], np.uint8)
+    return unpack(sketches, np.ones(sketches.shape[:2], bool))
+
+
+@pytest.mark.parametrize("level", [0, 1e-12, 1, 1e6])
+def test_any_block_gives_a_sketch_of_the_same_size(level: float) -> None:
+    assert len(sketch((NOISE[:BLOCK] * level).astype(np.float32))) == SKETCH_BYTES
+
+
+def test_gain_moves_the_levels_and_nothing_else() -> None:
+    both = sketched(NOISE, NOISE / 1024)
+    assert np.array_equal(both.phasors[..., 0], both.phasors[..., 1])
+    assert np.allclose(both.levels_db[:, 0] - both.levels_db[:, 1], 60.2, atol=0.8)
+
+
+@pytest.mark.parametrize("pitch_hz", [90, 140, 230])
+def test_the_pitch_of_a_buzz_is_kept(pitch_hz: int) -> None:
+    harmonics = np.arange(1, 12)
+    buzz = np.cos(2 * np.pi * pitch_hz / RATE_HZ * np.outer(np.arange(8 * BLOCK), harmonics)) @ (0.1 / harmonics)
+    assert np.allclose(sketched(buzz).pitches_hz, pitch_hz, rtol=0.03)
+
+
+def test_two_nodes_that_hear_one_sound_cohere_at_its_delay_and_a_stranger_does_not() -> None:
+    heights, lags = pair_peaks(sketched(NOISE[30:], NOISE, NOISE[::-1]).phasors, np.ones((BINS, 8), np.float32))
+    assert lags[1, 0] == -lags[0, 1] == 30
+    assert heights[0, 1] > 15 > 4.5 > heights[0, 2]
