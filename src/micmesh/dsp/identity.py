@@ -5,6 +5,7 @@ known talker puts two people in one stream. So a move is believed only if it is 
 walking, or if newcomers have become unlikely. And whoever speaks from a talker's seat gets that talker's id back.
 """
 
+import math
 from collections.abc import Collection, Iterable
 
 from micmesh.dsp.place import SAME_M, Place
@@ -19,74 +20,94 @@ _FASTEST_M_PER_S = 2.0
 
 # Doubt is in the units of `Voice.unlikeness`.
 _DOUBT_PER_M = 0.2
-_WALKING_CREDIT = 1.0
-_MOST_UNLIKE = 1.6
-_MOST_DOUBT = 3.0
-_RIVAL_VOICE = 0.4
-_CLEAR_MARGIN = 0.7
-_SILENT_MARGIN = 0.5
+_WALKING_CREDIT, _STIRRING_CREDIT = 2.0, 1.0
+_CREDIT_LASTS_S = 60.0
+_EARLY_NEWCOMER, _LATE_NEWCOMER, _WALKING_NEWCOMER = 0.8, 2.4, 3.0
+_CLEAR_MARGIN = 0.6
+_SUSPICIOUS = 1.6
 
 _FAMILIAR_HEARINGS = 25
 _FAMILIAR_S = 90.0
-_LONGEST_SILENT_WALK_M = 10.0
+_GONE_S = 100.0
+_PATIENCE = 5  # hearings of a candidate, before a doubt must be settled
 
 
 def stepper_to(place: Place, slot: int, sources: Iterable[Source]) -> Source | None:
-    """The source that was speaking a moment ago, a step away. One that is already under way has the first claim."""
+    """The source that is no more than a step from a place. One that is already under way has the first claim."""
     claims = []
     for source in sources:
-        walking, seated = source.trail.is_walking, source.seat is not None and not source.trail.is_stirring
-        if SLOT_S * (slot - source.last_heard_slot) < _MOMENT_S * (1 + walking) and not _disowns(source, place):
-            distance_m = source.place.distance_m(place)
-            if distance_m < (_STRIDE_M if walking else _NUDGE_M if seated else _STEP_M):
-                claims.append((not walking, distance_m, source))
+        walking = is_passing(source, slot)
+        if walking or (source.trail.is_leaving and _silence_s(source, slot) < _MOMENT_S):
+            reach_m = _STRIDE_M
+        elif _silence_s(source, slot) > _MOMENT_S:
+            reach_m = SAME_M
+        else:
+            reach_m = _NUDGE_M if source.is_seated else _STEP_M
+        if (distance_m := source.place.distance_m(place)) < reach_m and not _disowns(source, place):
+            claims.append((not walking, distance_m, source))
     return min(claims, key=lambda claim: claim[:2])[-1] if claims else None
 
 
-def suspects(candidate: Source, talkers: Collection[Source]) -> list[Source]:
-    """The talkers that a candidate may be, likeliest first: only one if there is little doubt."""
-    silent = [talker for talker in talkers if _left_off_before(talker, candidate)]
-    free = [talker for talker in silent if not _disowns(talker, candidate.place)]
-    return (
-        _seated(candidate, talkers, free)
-        or _heard_walking(candidate, free)
-        or (_walked_in_silence(candidate, free) if _are_familiar(talkers, candidate.born_slot) else [])
+def is_passing(source: Source, slot: int) -> bool:
+    return source.trail.is_walking and _silence_s(source, slot) < 2 * _MOMENT_S
+
+
+def is_passed(source: Source, slot: int, sources: Iterable[Source]) -> bool:
+    """Whether a walker is so near a silent talker's seat that speech from it is more likely the walker's."""
+    return _silence_s(source, slot) > _MOMENT_S and any(
+        each is not source and is_passing(each, slot) and each.place.distance_m(source.place) < _STEP_M
+        for each in sources
     )
 
 
-def _seated(candidate: Source, talkers: Collection[Source], silent: list[Source]) -> list[Source]:
+def identify(candidate: Source, talkers: Collection[Source]) -> Source | None:
+    """The talker that a candidate is; the candidate itself, if it is a newcomer; None, if it is too soon to say."""
+    slot, trail = candidate.last_heard_slot, candidate.trail
+    silent = [each for each in talkers if _left_off_before(each, candidate) and not _disowns(each, candidate.place)]
+    if trail.is_still and (owner := _seated(candidate, talkers, silent)):
+        return owner
+    doubts = {talker: doubt for talker in silent if (doubt := _doubt(talker, candidate)) < math.inf}
+    familiar = _are_familiar(talkers, slot)
+    odds = {
+        talker: doubt
+        for talker, doubt in doubts.items()
+        if trail.is_walking or _credit(talker, slot) or (familiar and _silence_s(talker, slot) < _GONE_S)
+    }
+    odds[candidate] = _WALKING_NEWCOMER if trail.is_walking else _LATE_NEWCOMER if familiar else _EARLY_NEWCOMER
+    likeliest, *others = sorted(odds, key=lambda source: odds[source])
+    if likeliest is candidate and any(is_passing(talker, slot) for talker in talkers):
+        return candidate if trail.has_settled and candidate.hearings > _PATIENCE else None  # or it is a walker's double
+    if candidate.hearings > _PATIENCE:
+        return likeliest
+    if others and odds[others[0]] < odds[likeliest] + _CLEAR_MARGIN:
+        return None
+    if likeliest is not candidate:
+        return likeliest
+    may_be_setting_off = min(doubts.values(), default=math.inf) < _SUSPICIOUS
+    return candidate if (trail.has_settled if may_be_setting_off else trail.is_still) else None
+
+
+def _seated(candidate: Source, talkers: Collection[Source], silent: list[Source]) -> Source | None:
     """Whoever is back in their seat, or has only shifted in it."""
-    if not candidate.trail.is_still:
-        return []
     owners = [talker for talker in talkers if talker.seat and talker.seat.distance_m(candidate.place) < SAME_M]
-    if not any(talker.trail.is_walking for talker in silent):
+    if not any(is_passing(talker, candidate.born_slot) for talker in silent):
         owners += [talker for talker in silent if talker.place.distance_m(candidate.place) < _NUDGE_M]
-    return owners[:1]
+    return owners[0] if owners else None
 
 
-def _heard_walking(candidate: Source, silent: list[Source]) -> list[Source]:
-    """If the candidate is at rest, it could be anyone new, so the voice must fit about as well as any."""
-    unlikeness = {talker: talker.voice.unlikeness(candidate.voice) for talker in silent}
-    most_unlike = min(_MOST_UNLIKE, min(unlikeness.values(), default=0) + _RIVAL_VOICE)
-    doubts = {
-        talker: unlikeness[talker]
-        + _DOUBT_PER_M * min(distance_m, 8)
-        - _WALKING_CREDIT * (talker.trail.is_walking or talker.trail.is_stirring)
-        for talker, distance_m in _within_reach(candidate, silent).items()
-        if (talker.trail.is_walking or candidate.trail.is_walking)
-        and (unlikeness[talker] < most_unlike or not candidate.trail.is_still)
-    }
-    return _likeliest(doubts, _CLEAR_MARGIN)
+def _doubt(talker: Source, candidate: Source) -> float:
+    distance_m = talker.place.distance_m(candidate.trail.places[0])
+    if distance_m > _STRIDE_M + _FASTEST_M_PER_S * abs(_silence_s(talker, candidate.born_slot)):
+        return math.inf
+    return talker.voice.unlikeness(candidate.voice) + _DOUBT_PER_M * distance_m - _credit(talker, candidate.born_slot)
 
 
-def _walked_in_silence(candidate: Source, silent: list[Source]) -> list[Source]:
-    doubts = {
-        talker: unlikeness + _DOUBT_PER_M * distance_m
-        for talker, distance_m in _within_reach(candidate, silent).items()
-        if (unlikeness := talker.voice.unlikeness(candidate.voice)) < _MOST_UNLIKE
-        and distance_m < _LONGEST_SILENT_WALK_M
-    }
-    return _likeliest(doubts, _SILENT_MARGIN)
+def _credit(talker: Source, slot: int) -> float:
+    """What it counts for that a talker was on the move when last heard."""
+    if talker.seat is None or talker.seat.distance_m(talker.place) < SAME_M:
+        return 0
+    credit = _WALKING_CREDIT if talker.trail.is_walking else _STIRRING_CREDIT if talker.trail.is_leaving else 0
+    return credit * max(1 - (_silence_s(talker, slot) / _CREDIT_LASTS_S) ** 2, 0)
 
 
 def _are_familiar(talkers: Collection[Source], slot: int) -> bool:
@@ -96,24 +117,13 @@ def _are_familiar(talkers: Collection[Source], slot: int) -> bool:
     )
 
 
-def _likeliest(doubts: dict[Source, float], margin: float) -> list[Source]:
-    most = min(min(doubts.values(), default=0) + margin, _MOST_DOUBT)
-    return sorted((talker for talker in doubts if doubts[talker] < most), key=lambda talker: doubts[talker])
-
-
-def _within_reach(candidate: Source, talkers: list[Source]) -> dict[Source, float]:
-    """Those who had time to get here, and how far they would have come."""
-    return {
-        talker: distance_m
-        for talker in talkers
-        if (distance_m := talker.place.distance_m(candidate.trail.places[0]))
-        < _STRIDE_M + _FASTEST_M_PER_S * SLOT_S * abs(candidate.born_slot - talker.last_heard_slot)
-    }
-
-
 def _left_off_before(talker: Source, candidate: Source) -> bool:
-    """Someone who is setting off still seems to be at the old place for a moment."""
-    return SLOT_S * (talker.last_heard_slot - candidate.born_slot) <= _MOMENT_S / 2 * talker.trail.is_stirring
+    """Someone on the move still seems to be at the old place for a moment."""
+    return -_silence_s(talker, candidate.born_slot) <= _MOMENT_S / 2 * talker.trail.is_stirring
+
+
+def _silence_s(source: Source, slot: int) -> float:
+    return SLOT_S * (slot - source.last_heard_slot)
 
 
 def _disowns(source: Source, place: Place) -> bool:

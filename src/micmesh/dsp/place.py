@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from micmesh.dsp.delays import SAMPLES_PER_M
 from micmesh.dsp.units import Floats
@@ -11,8 +12,11 @@ SAME_M = 0.25  # places nearer than this are one talker's
 
 _CLEAR_STRENGTH = 0.38
 _MANY_NODES = 14
+_STRONG_SHARE = 0.9
 _EARLY = 16  # samples: more than clocks differ, and less than any echo lags
 _MOST_EARLY_SHARE = 0.1
+_LEAST_SHARED = 0.4
+_FAR_M = 8.0  # for places that are heard by different nodes
 _SPANNED_SHARE = 0.7
 
 
@@ -21,19 +25,24 @@ class Place(NamedTuple):
     strengths: Floats  # (node): the path's coherence, about 0.6 at arm's length, and 0 where echoes hide it
 
     @property
+    def nearest(self) -> NDArray[np.intp]:
+        """The first three nodes that it reaches strongly. In a dry room many are as strong as can be measured."""
+        strong = np.flatnonzero(self.strengths >= _STRONG_SHARE * np.sort(self.strengths)[-3:][0])
+        return strong[np.argsort(self.delays[strong])[:3]]
+
+    @property
     def clarity(self) -> float:
         """1 or more for a talker near some nodes. Less for an echo, and 0 if the sound got somewhere else first.
 
         It is judged at the third best node, since two that lie side by side cohere with any sound. Each node is
         measured against the sum of the others, so with few nodes every path seems weaker.
         """
-        strongest = np.argsort(self.strengths)[-3:]
-        early = self.strengths[self.delays < self.delays[strongest].min() - _EARLY]
+        early = self.strengths[self.delays < self.delays[self.nearest].min() - _EARLY]
         early = np.sort(early)[:-1]  # one node may be much the nearest, or have a fast clock
         if early @ early > _MOST_EARLY_SHARE * (self.strengths @ self.strengths):
             return 0.0
         expected = _CLEAR_STRENGTH * np.sqrt(np.clip(np.count_nonzero(self.strengths) / _MANY_NODES, 0.1, 1))
-        return float(self.strengths[strongest[0]] / expected)
+        return float(np.sort(self.strengths)[-3:][0] / expected)
 
     def distance_m(self, other: "Place") -> float:
         """Roughly how far apart two places are: a move makes some paths shorter, and others longer.
@@ -43,11 +52,12 @@ class Place(NamedTuple):
         """
         nodes = min(len(self.delays), len(other.delays))  # those that joined since are at the end
         shared = np.flatnonzero(self.strengths[:nodes] * other.strengths[:nodes])
-        if len(shared) < 2:
-            return np.inf
+        weights = np.stack([each.strengths[shared] ** 3 / (np.sum(each.strengths**3) + 1e-9) for each in (self, other)])
+        if len(shared) < 2 or weights.sum(axis=1).min() < _LEAST_SHARED:
+            return _FAR_M
         changes = self.delays[shared] - other.delays[shared]
         order = np.argsort(changes)
-        weights = np.stack([self.strengths[shared], other.strengths[shared]])[:, order] ** 3
+        weights = weights[:, order]
         changes, shares = changes[order], np.cumsum((weights / weights.sum(axis=1, keepdims=True)).mean(axis=0))
         ends = np.searchsorted(shares, np.append(0, shares[:-1]) + max(_SPANNED_SHARE, 1 - len(shared) / 80))
         whole = ends < len(changes)

@@ -7,7 +7,7 @@ import numpy as np
 from micmesh.dsp.attribution import Part
 from micmesh.dsp.fingerprint import Evidence, Fingerprint
 from micmesh.dsp.place import SAME_M, Place
-from micmesh.dsp.ranking import Mean, scores_db
+from micmesh.dsp.ranking import Mean, lifts_its_nodes, scores_db
 from micmesh.dsp.sketch import Sketched
 from micmesh.dsp.trail import Trail
 from micmesh.dsp.units import Floats
@@ -15,6 +15,9 @@ from micmesh.dsp.voice import Voice
 
 _LEAST_PROOF = 1.8  # two clear hearings, or more that are less clear
 _LEAST_RISE_DB = 9.0
+_PROOF_KEPT = 0.7
+_OBVIOUS_CLARITY = 1.25
+_GHOST_HEARINGS = 6
 _SEAT_M = 0.15
 _SEATED_CELLS, _WALKING_CELLS = 120.0, 2.0  # how much speech the ranking remembers: twenty seconds, or a syllable
 MOVED_M = 0.1
@@ -40,6 +43,7 @@ class Source:
         self.born_slot = self.last_heard_slot = slot
         self.hearings = 0
         self._proof = 0.0
+        self._failures = 0  # hearings in a row at which it did not sound like a talker
         self._rise_db = 0.0
 
     @property
@@ -55,6 +59,15 @@ class Source:
         """Unlike an echo, speech is clear again and again. Unlike ventilation, it rises above the noise floor."""
         return self._proof > _LEAST_PROOF and self._rise_db > _LEAST_RISE_DB
 
+    @property
+    def is_seated(self) -> bool:
+        return self.seat is not None and not self.trail.is_stirring
+
+    @property
+    def is_ghost(self) -> bool:
+        """A talker may be drowned for a while. A ghost fails for most of its life."""
+        return self._failures > max(_GHOST_HEARINGS, self.hearings / 2)
+
     def widen(self, nodes: int) -> None:
         self.fingerprint, self.prominence = self.fingerprint.widened(nodes), self.prominence.widened(nodes)
 
@@ -69,12 +82,15 @@ class Source:
     def hear(self, fingerprint: Fingerprint, sound: Sound, part: Part) -> None:
         self.fingerprint, self.last_heard_slot = fingerprint, sound.slot
         self.hearings += 1
-        self._proof += 0 if part.is_echo else min(self.place.clarity, 1) ** 4
         self.trail.add(self.place, sound.slot + part.middle)
         if self.trail.has_settled and (self.seat is None or self.place.distance_m(self.seat) < _SEAT_M):
             self.seat = self.place
         memory = _WALKING_CELLS if self.trail.is_walking else _SEATED_CELLS
         self.prominence = self.prominence.updated(sound.prominence_db, part.shares**3, memory)
+        is_obvious = self.place.clarity > _OBVIOUS_CLARITY and part.leads.sum() > 2
+        is_sound = not part.is_echo and (is_obvious or lifts_its_nodes(self.prominence, self.place.strengths))
+        self._proof = self._proof + min(self.place.clarity, 1) ** 4 if is_sound else self._proof * _PROOF_KEPT
+        self._failures = 0 if is_sound and self.place.clarity else self._failures + 1
         self._listen_at(int(self.place.strengths.argmax()), sound, part)
 
     def _listen_at(self, node: int, sound: Sound, part: Part) -> None:

@@ -9,11 +9,11 @@ from itertools import combinations
 
 import numpy as np
 
-from micmesh.dsp.attribution import Attribution
+from micmesh.dsp.attribution import Attribution, Part
 from micmesh.dsp.discovery import discover
 from micmesh.dsp.fingerprint import Fingerprint
 from micmesh.dsp.health import quantile
-from micmesh.dsp.identity import stepper_to, suspects
+from micmesh.dsp.identity import identify, is_passed, stepper_to
 from micmesh.dsp.place import SAME_M
 from micmesh.dsp.ranking import UsualLevels
 from micmesh.dsp.sketch import BINS_PER_BAND, Sketched
@@ -24,7 +24,6 @@ _AUDIBLE_DB = 8.0  # above the floor, at a few nodes
 _SIGHTING_CLARITY, _STEP_CLARITY = 0.6, 0.8
 _DOUBLE_M = 0.12
 _CANDIDATE_SLOTS = 64  # how long one is kept unheard
-_PATIENCE = 5  # hearings of a candidate, before a doubt must be settled
 
 
 class Tracker:
@@ -48,15 +47,16 @@ class Tracker:
         sound = Sound(slot, sketched, bands_db - floors_db[:, 1:-1], self._usual.prominence_db(bands_db))
         loud_bands = quantile(sound.excess_db, 0.95, axis=1) > _AUDIBLE_DB
         audible = np.repeat(loud_bands.T, BINS_PER_BAND, axis=0).astype(np.float32)
-        heard = self._recognise(sketched.phasors, audible)
+        heard = self._recognise(sketched.phasors, audible, slot)
         sighted = _search(sketched.phasors, audible, list(heard.values()))
         self._credit(sound, Attribution(sketched.phasors, audible, [*heard.values(), *sighted]), list(heard))
         self._candidates = [candidate for candidate in self._candidates if not self._settle(candidate, slot)]
+        self.talkers = {each: source for each, source in self.talkers.items() if not source.is_ghost}
         self._drop_doubles(slot)
 
-    def _recognise(self, phasors: Spectra, audible: Floats) -> dict[Source, Fingerprint]:
+    def _recognise(self, phasors: Spectra, audible: Floats, slot: int) -> dict[Source, Fingerprint]:
         """The known sources that are sounding, each with its fingerprint moved to where it is now."""
-        sources = self._sources
+        sources = [source for source in self._sources if not is_passed(source, slot, self._sources)]
         attribution = Attribution(phasors, audible, [source.fingerprint for source in sources])
         return {
             sources[index]: followed
@@ -66,36 +66,31 @@ class Tracker:
 
     def _credit(self, sound: Sound, attribution: Attribution, known: list[Source]) -> None:
         """Gives each part of the sound to its source. Fingerprints after the known sources' are of new places."""
-        latest: dict[Source, float] = {}
+        latest: dict[Source, tuple[Fingerprint, Part]] = {}
         for index in attribution.sounding():
             fingerprint, part = attribution.fingerprints[index], attribution.part(index)
             if index < len(known):
-                source = known[index]
-                fingerprint = source.updated(fingerprint, attribution.evidence(index))
-            elif stepper := stepper_to(fingerprint.place, sound.slot, self._sources):
-                source = stepper
-                if part.middle < latest.get(source, 0) or fingerprint.place.clarity < _STEP_CLARITY:
-                    continue
-            elif part.is_echo:
-                continue
-            else:
-                source = Source(fingerprint, sound.slot)
-                self._candidates.append(source)
-            latest[source] = part.middle
+                latest[known[index]] = known[index].updated(fingerprint, attribution.evidence(index)), part
+            elif source := stepper_to(fingerprint.place, sound.slot, self._sources):
+                is_later = source not in latest or (not source.is_seated and part.middle > latest[source][1].middle)
+                if is_later and fingerprint.place.clarity > _STEP_CLARITY:
+                    latest[source] = fingerprint, part
+            elif not part.is_echo:
+                self._candidates.append(Source(fingerprint, sound.slot))
+                latest[self._candidates[-1]] = fingerprint, part
+        for source, (fingerprint, part) in latest.items():
             source.hear(fingerprint, sound, part)
 
     def _settle(self, candidate: Source, slot: int) -> bool:
         """Makes a talker of a candidate, old or new, or gives it up. False if it is better to hear more first."""
         if candidate.last_heard_slot < slot or not candidate.is_speech:
-            return slot - candidate.last_heard_slot >= _CANDIDATE_SLOTS
-        likeliest, overdue = suspects(candidate, self.talkers.values()), candidate.hearings > _PATIENCE
-        if len(likeliest) == 1 or (likeliest and overdue):
-            likeliest[0].move_to(candidate)
-        elif overdue or (candidate.trail.is_still and not likeliest):
+            return candidate.is_ghost or slot - candidate.last_heard_slot >= _CANDIDATE_SLOTS
+        talker = identify(candidate, self.talkers.values())
+        if talker is candidate:
             self.talkers[self._new_id()] = candidate
-        else:
-            return False
-        return True
+        elif talker:
+            talker.move_to(candidate)
+        return talker is not None
 
     def _drop_doubles(self, slot: int) -> None:
         """Of two talkers at rest in one place, the one with the later id goes."""

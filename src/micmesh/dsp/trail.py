@@ -11,6 +11,7 @@ _SWAY_M = 0.1
 _SWAY_M_PER_S = 0.16
 _MOST_AT_REST_M = 0.2
 _SHORTEST_LOOK_S = 0.25  # the two halves of one syllable show no movement
+_LEAVING_M = 0.25
 _WALKED_M = 0.35
 
 
@@ -33,6 +34,10 @@ class Trail:
     @property
     def is_stirring(self) -> bool:
         return self._strayed_m > _SWAY_M
+
+    @property
+    def is_leaving(self) -> bool:
+        return self._strayed_m > _LEAVING_M
 
     @property
     def is_still(self) -> bool:
