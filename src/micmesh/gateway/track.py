@@ -21,7 +21,7 @@ _FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
 _LATEST_ASK_AGE_S = 0.205
 _SLACK_S = 0.004
 _LIVE_AGE_S = 0.3
-_QUICK_ANSWER, _ASK_EVERY = 0.9, 1.8  # round trips
+_QUICK_ANSWER, _LAST_CALL, _ASK_EVERY = 0.9, 1.4, 1.8  # round trips
 _HEARING_S, _LISTEN_EVERY_S = 0.005, 0.003
 _USUAL_SHARE, _OVERDUE_S = 0.8, 0.005  # a frame is overdue so long after that share of frames would have come
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
@@ -138,8 +138,10 @@ class Track:
         ask_at_s = max(self._ask_at_s, captured_at + min(self._usual_age_s + _OVERDUE_S, _LATEST_ASK_AGE_S))
         if now_s < ask_at_s:
             return ask_at_s
-        if not self._senses.earshot.has_heard(now_s - _HEARING_S):  # every head's answer might be lost again
-            return now_s + _LISTEN_EVERY_S
+        # While the gateway is deaf every head's answer would be lost, so it asks blind only at the last call.
+        last_call_s = fall_back_at_s - _LAST_CALL * self._senses.air.round_trip_s
+        if now_s < last_call_s and not self._senses.earshot.has_heard(now_s - _HEARING_S):
+            return min(now_s + _LISTEN_EVERY_S, last_call_s)
         slot, group = self._next.slot, self._group_in_force()
         if group is not None and group.head is not None:
             self._senses.link.send(inbox_topic(group.head), FrameWanted(self.stream, slot))

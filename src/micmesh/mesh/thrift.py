@@ -31,7 +31,7 @@ RATIONS = (
 )
 
 _JUDGE_EVERY_S = 2 * SLOT_S
-_CLEAR_S, _CONGESTED_S, _JAMMED_S = 0.003, 0.02, 0.06  # of queue
+_CLEAR_S, _CONGESTED_S, _JAMMED_S = 0.001, 0.02, 0.06  # of queue
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
 _PROBATION_S = 1.5  # a queue this soon after loosening shows that the channel is still narrow
 _RETRY_AFTER_S = 15.0  # the looser level is then tried again, or as soon as the channel seems wider
@@ -58,7 +58,7 @@ class Thrift:
         self._delays_s: list[tuple[float, float]] = []  # of each signal: its turn, and how long after that it came
         self._transit_s = math.inf
         self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
-        self._usual_queue_s = _CLEAR_S  # what jitter and slow nodes make of no queue at all
+        self._usual_queue_s = 2 * _CLEAR_S  # what jitter and slow nodes make of no queue at all
         self._judged_at_s = self._changed_at_s = self._catch_up_until_s = now_s
         self._loosened = self._regretted = _NEVER
 
