@@ -78,7 +78,7 @@ def test_a_member_learns_from_its_groups_frames() -> None:
 
 def test_a_head_takes_a_fused_signal_for_another_channel_than_the_first_microphone() -> None:
     gatherer, coded = Gatherer(Link(0, bytes(16), Random(0))), codec.encode(noise(), 1e-3)
-    gatherer.tune([ME])
+    gatherer.tune({ME: 0})
     for slot, fused in (10, True), (11, False):
         gatherer.receive(Heard(ME, Signal(slot, coded, fused), 0), (slot + 1) * SLOT_S)
         assert [*gatherer.take(slot)] == [gatherer.channel_of(ME)] == [(ME, FUSED if fused else 0)]

@@ -1,6 +1,6 @@
 """A head goes ahead as soon as it can, asks only for what is lost, and never lets waiting or asking run away."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -31,9 +31,13 @@ class Air:
         self.slot, self._link = 0, BareLink(0)
         self._coming: list[tuple[float, int, Signal]] = []
         self.gatherer = Gatherer(self._link)
-        self.gatherer.tune(NODES)
+        self.take_turns(NODES)
         for _ in range(300):
             self.play()
+
+    def take_turns(self, order: Iterable[int]) -> None:
+        self._turns_s = {node: 0.001 * turn for turn, node in enumerate(order, 1)}
+        self.gatherer.tune(self._turns_s)
 
     def play(
         self, lost: Collection[int] = (), dead: Collection[int] = (), deaf_s: float = 0, vital: Collection[int] = ()
@@ -41,7 +45,7 @@ class Air:
         self.slot += 1
         end_s, outcome = (self.slot + 1) * SLOT_S, Outcome()
         for node in {*NODES} - {*lost, *dead}:
-            self._send(end_s + 0.001 * node, node, Signal(self.slot, b""))
+            self._send(end_s + self._turns_s[node], node, Signal(self.slot, b""))
         look_at_s: float | None = end_s
         while (now_s := look_at_s) is not None:
             for at_s, node, signal in sorted(self._coming, key=lambda each: each[0]):
@@ -108,6 +112,12 @@ def test_lasting_loss_cannot_make_a_head_ask_for_more_than_its_ration() -> None:
     air, random = Air(), Random(1)
     outcomes = [air.play(lost=random.sample(NODES, 7)) for _ in range(100)]
     assert sum(len(slots) for outcome in outcomes for _, slots in outcome.asks) < 2.4 * 100
+
+
+def test_a_new_order_of_turns_sets_off_no_asking() -> None:
+    air = Air(jitter_s=0)
+    air.take_turns(reversed(NODES))
+    assert not air.play().asks
 
 
 def test_a_radio_that_has_slowed_is_not_taken_for_a_lossy_one_for_long() -> None:

@@ -7,7 +7,7 @@ are counted from the end of the slot, except for `room_s` and those named `at_s`
 import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from micmesh.dsp import codec
 from micmesh.dsp.estimate import FUSED, Channel
@@ -20,7 +20,7 @@ _MAJOR_NODES = 9  # the references and the head's own group. The rest get one ea
 _FEW_NODES = 2  # nor are so few of any kind worth more than one
 _LOOK_SPREADS, _OVERDUE_SPREADS = 2.5, 6.0
 _LOOK_EVERY_S = 0.003
-_PROBES = 1  # all that is asked for while this node may be deaf
+_PROBES, _ASKS = 1, 12  # the most that are asked at once: while this node may be deaf, and otherwise
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
 _REPAIRS_SAVED, _REPAIRS_LOW = 32, 16
 
@@ -28,7 +28,7 @@ _REPAIRS_SAVED, _REPAIRS_LOW = 32, 16
 class Gatherer:
     def __init__(self, link: Link) -> None:
         self._link = link
-        self._nodes: frozenset[int] = frozenset()
+        self._turns_s: Mapping[int, float] = {}
         self._signals: defaultdict[int, dict[int, Signal]] = defaultdict(dict)  # by slot, then node
         self._taken: defaultdict[int, set[int]] = defaultdict(set)
         self._newest: dict[int, Signal] = {}
@@ -40,14 +40,16 @@ class Gatherer:
         self._asked_at_s: dict[int, float] = {}
         self._heard_at_s = self._repaired_at_s = self._last_ask_at_s = -math.inf
 
-    def tune(self, nodes: Collection[int]) -> None:
-        self._nodes = frozenset(nodes)
-        self._usual_s = {node: usual_s for node, usual_s in self._usual_s.items() if node in self._nodes}
-        self._link.listen(self, lazy=map(signal_topic, nodes))
+    def tune(self, turns_s: Mapping[int, float]) -> None:
+        """Listens to these nodes. One whose turn has moved is expected that much sooner or later."""
+        kept = self._usual_s.keys() & turns_s.keys()
+        self._usual_s = {node: self._usual_s[node] + turns_s[node] - self._turns_s[node] for node in kept}
+        self._turns_s = turns_s
+        self._link.listen(self, lazy=map(signal_topic, turns_s))
 
     def receive(self, heard: Heard, room_s: float) -> None:
         node, signal, self._heard_at_s = heard.sender, heard.message, room_s
-        if isinstance(signal, Signal) and node in self._nodes and 0 < room_s / SLOT_S - signal.slot < 4:
+        if isinstance(signal, Signal) and node in self._turns_s and 0 < room_s / SLOT_S - signal.slot < 4:
             self._signals[signal.slot][node] = signal
             if signal.slot >= self._newest.get(node, signal).slot:
                 self._newest[node] = signal
@@ -132,7 +134,7 @@ class Gatherer:
         """Losses come in spells, and whatever is sent to a deaf node only delays the others' frames."""
         deaf = self._heard_at_s < max(end_s, self._last_ask_at_s)
         answers_are_coming = room_s < self._repaired_at_s + again_s / 3  # so the rest are queued, not lost
-        for node in list(overdue)[: _PROBES if deaf else None]:
+        for node in list(overdue)[: _PROBES if deaf else _ASKS]:
             waited_s = room_s - self._asked_at_s.get(node, -math.inf)
             if waited_s >= again_s * (1 + answers_are_coming) and self._repairs >= 1:
                 self._link.send(inbox_topic(node), SignalsWanted(overdue[node]))

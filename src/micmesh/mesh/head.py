@@ -18,7 +18,7 @@ from micmesh.mesh.settings import NodeSettings
 from micmesh.mesh.station import Note
 from micmesh.mesh.thrift import RATIONS
 from micmesh.mesh.timekeeper import Timekeeper
-from micmesh.mesh.timetable import by_rank
+from micmesh.mesh.timetable import by_rank, signal_turns_s
 
 _STALE_S = 0.11  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
 _READY_EVERY_SLOTS = 16
@@ -71,13 +71,14 @@ class Head:
         return math.inf
 
     def resign(self) -> None:
-        self._gatherer.tune(())
+        self._gatherer.tune({})
 
     def _tune(self) -> None:
         """Listens for a coming plan's signals as soon as it is known."""
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
-            self._gatherer.tune({*self._duties.nodes, *duties_of(self._link.me, newest).nodes})
+            nodes, turns_s = {*self._duties.nodes, *duties_of(self._link.me, newest).nodes}, signal_turns_s(newest)
+            self._gatherer.tune({node: turns_s.get(node, 0.0) for node in nodes})
             self._tuned_epoch = newest.epoch
 
     def _wait(self, slot: int, room_s: float) -> float | None:
