@@ -62,18 +62,20 @@ def test_a_member_goes_plain_as_soon_as_it_hears_that_it_will_be_the_reference()
     assert Topic.FRAMES not in seat.topics
 
 
-def test_a_member_learns_from_its_groups_frames() -> None:
+@pytest.mark.parametrize(("rivals", "learns"), [(2, True), (0.3, False)])
+def test_a_member_learns_from_its_groups_frames_in_a_crowd(rivals: float, learns: bool) -> None:
     seat, (voice, *hiss), shares = Seat(1, 2, ME), noise(5, 300), []
     for slot in range(2, 300):
         said = slot - 2  # a frame comes about two slots after its block
         seat.member.receive(Heard(1, Frame(STREAM, said, 1, 1, (1,), (), codec.encode(voice[said], 1e-3)), 0))
-        seat.member.receive(Heard(1, Signal(slot - 1, codec.encode(hiss[3][slot - 1], 1e-3)), 0))
+        at_reference = voice[slot - 1] + rivals * hiss[3][slot - 1]
+        seat.member.receive(Heard(1, Signal(slot - 1, codec.encode(at_reference, 1e-3)), 0))
         sent = codec.decode(seat.send(slot, voice[slot] + np.array(hiss[:3])[:, slot]).coded)
         assert seat.member.fuser is not None
         seat.member.fuser.step(0)
         shares.append((sent[DELAY:] - voice[slot, :-DELAY]).var() / voice.var())
     assert np.mean(shares[:10]) > 0.95
-    assert np.mean(shares[-10:]) < 0.65
+    assert np.mean(shares[-10:]) < 0.65 if learns else np.mean(shares[-10:]) > 0.95
 
 
 def test_a_head_takes_a_fused_signal_for_another_channel_than_the_first_microphone() -> None:

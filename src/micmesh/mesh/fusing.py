@@ -20,6 +20,7 @@ from micmesh.mesh.plan import Group, Plan
 # A group's first nodes stay plain: the reference, and the node that is its fallback and its likely successor.
 PLAIN_NODES = 2
 _LAG_SLOTS = 3  # by the time that a block is cut, the frame of this many slots before has come
+_CROWDED_SHARE = 0.5  # of the reference's power; a talker who has more is best served by the plain microphone
 _ATTENTIVE_SLOTS = 16  # after the talker was last heard; then only frames are listened for
 
 
@@ -30,6 +31,7 @@ class Fuser:
         self._mics = mics
         self._fusion = Fusion(mics)
         self._stream: int | None = None
+        self._reference = link.me
         self._others: list[int] = []
         self._own: dict[int, Samples] = {}
         self._voice: dict[int, bytes] = {}
@@ -64,14 +66,16 @@ class Fuser:
             self._signals[message.slot][heard.sender] = message.coded
 
     def step(self, now_s: float) -> float:
-        """Only windows in which the talker speaks teach anything, so silence costs nothing and forgets nothing."""
+        """Learns only while the talker speaks among others, so silence costs nothing and forgets nothing."""
         slot = max(self._own, default=0) - _LAG_SLOTS
         if slot > self._voiced_slot and all(at in self._voice and at in self._own for at in (slot - 1, slot)):
             self._voiced_slot = slot
             if self._signals[slot - 1]:
                 window = np.hstack([self._blocks(slot - 1), self._blocks(slot)])
                 own, others, voice = window[: self._mics], window[self._mics : -1], window[-1]
-                self._fusion.learn(own, dict(zip(self._others, others, strict=True)), voice)
+                signals = dict(zip(self._others, others, strict=True))
+                if voice.var() < _CROWDED_SHARE * signals[self._reference].var():
+                    self._fusion.learn(own, signals, voice)
         return math.inf
 
     def rest(self) -> None:
@@ -82,7 +86,7 @@ class Fuser:
         """A filter that was learned for another talker is a fair start, and it changes too slowly to upset a head."""
         references = [other.reference for other in plan.groups if other.nodes]
         self._others = sorted({*references, *group.nodes} - {self._link.me})
-        self._stream = group.stream
+        self._stream, self._reference = group.stream, group.reference
 
     def _blocks(self, slot: int) -> Samples:
         """Own microphones, the others' signals, and the voice. A slot is in two windows, but is decoded once."""
