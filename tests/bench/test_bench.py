@@ -50,8 +50,10 @@ def test_a_contender_that_missed_a_room_gets_no_figure_beside_those_that_did_not
 
 
 def test_talkers_who_share_a_best_microphone_get_one_each() -> None:
-    given = Given(np.zeros((3, 1), np.float32), np.array([[9.0, 8, 0], [9, 1, 2]]))
+    scores_db = np.array([[9.0, 8, 0], [9, 1, 2]])
+    given = Given(np.zeros((3, 1), np.float32), scores_db, scores_db[::-1])
     assert given.best_nodes(4) == [1, 0, 2]
+    assert given.best_nodes(2, nearest=True) == [0, 1]
 
 
 def test_clustering_finds_blocks_of_coherence() -> None:

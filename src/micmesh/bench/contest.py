@@ -4,6 +4,7 @@ import multiprocessing
 import os
 from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from concurrent.futures.process import BrokenProcessPool
 from functools import partial
 from pathlib import Path
 
@@ -43,6 +44,8 @@ def contest(
         trials = [pool.submit(trial) for trial in (meshes + peers if virtual else peers)]
         try:
             yield from (trial.result() for trial in as_completed(trials))
+        except BrokenProcessPool:
+            raise InputError("a trial was killed, most likely for want of memory; try fewer --jobs") from None
         finally:
             pool.shutdown(cancel_futures=True)
     if not virtual:

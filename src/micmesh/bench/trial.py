@@ -11,6 +11,7 @@ from statistics import mean
 
 import msgspec
 import numpy as np
+from scipy.spatial.distance import cdist
 from threadpoolctl import threadpool_limits
 
 from micmesh.bench.peers.auxiva import auxiva
@@ -98,9 +99,9 @@ def try_peer(contender: str, stage: Stage, *, words: bool) -> Result:
     truth = Truth(Run(Path(), 0, scenario, True, {room.name: str(stage.scene)}, ()), room)
     scene = truth.scene
     assert scene is not None
-    mics = np.array([scene.mic(node, 0, scene.samples) for node in range(room.nodes)])
+    given = _given(scene)
     began_s = time.process_time()
-    made = PEERS[contender](Given(mics, np.nan_to_num(scene.mic_snr_db, nan=-100).clip(-100, 100)))
+    made = PEERS[contender](given)
     cores = (time.process_time() - began_s) / scenario.duration_s
 
     voices = _sorted_by_truth(made, scene) if made.unsorted else made.voices
@@ -115,6 +116,13 @@ def try_peer(contender: str, stage: Stage, *, words: bool) -> Result:
         kbps=made.mics * _RAW_KBPS,
         cores=cores,
     )
+
+
+def _given(scene: Scene) -> Given:
+    nearness_db = -20 * np.log10(cdist(scene.layout.seats_m, scene.layout.nodes_m))
+    nearness_db[:, [bad.node for bad in scene.room.bad_mics]] = -100
+    mics = np.array([scene.mic(node, 0, scene.samples) for node in range(scene.room.nodes)])
+    return Given(mics, np.nan_to_num(scene.mic_snr_db, nan=-100).clip(-100, 100), nearness_db)
 
 
 def _in_turn(scene: Scene, voices: Samples, talker: int, start: int, stop: int) -> Samples:

@@ -13,6 +13,7 @@ import sys
 from pathlib import Path
 
 import msgspec
+import psutil
 from msgspec.structs import replace
 
 from micmesh import scenario as scenarios
@@ -20,6 +21,8 @@ from micmesh.bench.contest import contest, stages_of
 from micmesh.bench.table import table
 from micmesh.bench.trial import CONTENDERS, Result
 from micmesh.errors import InputError
+
+_TRIAL_BYTES = 5 * 2**30  # AuxIVA on eight talkers for two minutes
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,7 +34,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seeds", nargs="+", type=int, metavar="N", help="run each scenario with each of these, not with its own")
     add("--real", action="store_true", help="run micmesh as real processes, one room at a time, not on virtual time")
     add("--no-words", action="store_true", help="leave out word error rates")
-    add("--jobs", type=int, default=min(8, os.cpu_count() or 1), help="trials at once; each takes up to 3 GB")
+    jobs = max(1, min(os.cpu_count() or 1, psutil.virtual_memory().available // _TRIAL_BYTES))
+    add("--jobs", type=int, default=jobs, help="trials at once (default: as many as cores and memory allow)")
 
 
 def run(arguments: argparse.Namespace) -> int:

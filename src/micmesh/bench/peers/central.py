@@ -23,7 +23,7 @@ _KEPT_A_FRAME = 0.97
 
 
 def central(given: Given, mics_a_talker: int = 2) -> Made:
-    nodes, stft = given.best_nodes(mics_a_talker * given.talkers), Stft(_WINDOW)
+    nodes, stft = given.best_nodes(mics_a_talker * given.talkers, nearest=True), Stft(_WINDOW)
     band = (stft.hz > 50) & (stft.hz < 7500)
     spectra = stft.analyse(given.mics[nodes])
     scale = spectra.std()

@@ -14,17 +14,19 @@ from micmesh.sound import RATE_HZ, Floats, Samples
 class Given:
     mics: Samples  # (node, sample): every node's first microphone
     snr_db: Floats  # (talker, node), from the truth
+    nearness_db: Floats  # (talker, node), from the truth too; very low for a faulty microphone
 
     @property
     def talkers(self) -> int:
         return len(self.snr_db)
 
-    def best_nodes(self, count: int) -> list[int]:
+    def best_nodes(self, count: int, *, nearest: bool = False) -> list[int]:
         """Up to `count` different nodes: every talker's best, in the order of talkers, then their next best."""
+        scores_db = self.nearness_db if nearest else self.snr_db
         chosen: list[int] = []
         while len(chosen) < min(count, len(self.mics)):
             free = np.setdiff1d(np.arange(len(self.mics)), chosen)
-            chosen += free[linear_sum_assignment(self.snr_db[:, free], maximize=True)[1]].tolist()
+            chosen += free[linear_sum_assignment(scores_db[:, free], maximize=True)[1]].tolist()
         return chosen[:count]
 
 

@@ -16,7 +16,7 @@ _STARTS, _ROUNDS = 10, 300
 _FRAMES_A_SOLVE = 8
 
 
-def textbook(given: Given, window: int = 2048, sharpness: float = 2, memory_s: float = 100, mu: float = 0.2) -> Made:
+def textbook(given: Given, window: int = 2048, sharpness: float = 2, memory_s: float = 100, mu: float = 0.3) -> Made:
     clusters, stft = cluster(_coherence(given), given.talkers), Stft(window)
     references = given.best_nodes(given.talkers)
     loudness = uniform_filter1d(abs(stft.analyse(given.mics[references])).astype(float) ** 2, 3, axis=1).clip(1e-20)
