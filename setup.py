@@ -4,4 +4,10 @@ from setuptools import Extension, setup
 
 FLAGS = ["-O3", "-fno-math-errno", "-fno-trapping-math", "-ffp-contract=fast", "-Wno-psabi"]
 
-setup(ext_modules=[Extension("micmesh.dsp._spatial", ["src/micmesh/dsp/_spatial.c"], extra_compile_args=FLAGS)])
+MODULES = ["_samples", "_spatial"]
+
+setup(
+    ext_modules=[
+        Extension(f"micmesh.dsp.{name}", [f"src/micmesh/dsp/{name}.c"], extra_compile_args=FLAGS) for name in MODULES
+    ]
+)
