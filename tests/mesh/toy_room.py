@@ -55,9 +55,11 @@ class ToyRoom:
         """Surveys a span of time, and returns the streams that there were after each refresh."""
         streams = []
         for slot in _slots(start_s, stop_s):
-            for node, block in enumerate(self.sound[:, slot * BLOCK : (slot + 1) * BLOCK].astype(np.float32)):
+            for node, sketched in enumerate(
+                sketch(self.sound[:, slot * BLOCK : (slot + 1) * BLOCK].astype(np.float32))
+            ):
                 if arrives(node, slot):
-                    survey.add(node, slot, sketch(block))
+                    survey.add(node, slot, sketched)
             if (slot + 1) % REFRESH_SLOTS == 0:
                 survey.refresh(slot + 1)
                 streams.append(set(survey.talkers))

@@ -7,6 +7,7 @@ overlap, so coding adds no delay and a lost block spoils no other.
 import math
 from bisect import bisect_right
 from collections.abc import Mapping
+from itertools import compress
 from typing import TypeVar
 
 import numpy as np
@@ -20,7 +21,7 @@ MAX_BYTES = 1200  # leaves room in a datagram for a frame's labels
 
 _RUMBLE_BINS = 100 * 2 * BLOCK // RATE_HZ + 1
 _COARSEST_STEP_PER_RMS = 0.65  # leaves an error of 3.5%, so that the block still sounds like itself
-_STEPS = [2.0 ** (index / 4 - 24) for index in range(128)]
+_STEPS: list[float] = [2.0 ** (index / 4 - 24) for index in range(128)]
 _MOST_BYTES_SAVED = BLOCK // 32  # by the next coarser step: a quarter of a bit on each coefficient
 
 _Key = TypeVar("_Key")
@@ -48,8 +49,6 @@ def encode(block: Samples, step: float, aim_bytes: int = MAX_BYTES) -> bytes:
 
 def decode(coded: bytes) -> Samples:
     """The block again; silence for no bytes. Raises ValueError if the bytes cannot have come from `encode`."""
-    if not coded:
-        return np.zeros(BLOCK, np.float32)
     if blocks := decode_each({0: coded}):
         return blocks[0]
     raise ValueError("not a coded block")
@@ -57,12 +56,14 @@ def decode(coded: bytes) -> Samples:
 
 def decode_each(codeds: Mapping[_Key, bytes]) -> dict[_Key, Samples]:
     """Many blocks, for little more than the cost of one. Any that cannot have come from `encode` is left out."""
-    spectra = np.empty((len(codeds), BLOCK), np.float32)
-    keys: list[_Key] = []
-    for key, coded in codeds.items():
-        if coded and coded[0] < len(_STEPS) and unpack(BOOK, coded[1:], step_of(coded), spectra[len(keys)]):
-            keys.append(key)
-    return dict(zip(keys, idct(spectra[: len(keys)], norm="ortho"), strict=True)) if keys else {}
+    if not codeds:
+        return {}
+    spectra = np.zeros((len(codeds), BLOCK), np.float32)
+    valid = [
+        not coded or (coded[0] < len(_STEPS) and unpack(BOOK, coded[1:], step_of(coded), spectrum))
+        for coded, spectrum in zip(codeds.values(), spectra, strict=True)
+    ]
+    return dict(compress(zip(codeds, idct(spectra, norm="ortho"), strict=True), valid))
 
 
 def step_of(coded: bytes) -> float:

@@ -41,24 +41,26 @@ class Sketched(NamedTuple):
     pitches_hz: Floats  # (slot, node); NaN if unvoiced
 
 
-def sketch(block: Samples) -> bytes:
-    spectrum = rfft(np.asarray(block, np.float32) * _WINDOW)
-    size = np.abs(spectrum)
-    phases = np.packbits(np.signbit(spectrum[FIRST_BIN : FIRST_BIN + BINS].view(np.float32)))
-    powers = np.add.reduceat(size * size, _BAND_EDGES)
-    powers[-1] = np.abs(block).max() ** 2
+def sketch(blocks: Samples) -> list[bytes]:
+    """One for each of the blocks (block, sample). Several cost hardly more than one."""
+    spectra = rfft(blocks * _WINDOW)
+    sizes = np.abs(spectra)
+    phases = np.packbits(np.signbit(spectra.view(np.float32)[:, 2 * FIRST_BIN : 2 * (FIRST_BIN + BINS)]), axis=1)
+    powers = np.add.reduceat(sizes * sizes, _BAND_EDGES, axis=1)
+    powers[:, -1] = np.abs(blocks).max(1) ** 2
     steps = (10 * np.log10(powers + 1e-30) - SILENCE_DB) / _LEVEL_STEP_DB + 0.5
     levels = np.fmin(np.fmax(steps, 0), 255).astype(np.uint8)
-    return b"".join([phases.tobytes(), levels.tobytes(), bytes([_period(size)])])
+    return [phases[i].tobytes() + levels[i].tobytes() + bytes([period]) for i, period in enumerate(_periods(sizes))]
 
 
-def _period(size: Floats) -> int:
-    """The pitch period in samples, or 0 if there is none, from the autocorrelation of a flattened spectrum."""
-    flattened = np.zeros(len(size), np.float32)
-    flattened[_PITCH_BINS] = size[_PITCH_BINS]
-    correlation = irfft(flattened)
-    period = _SHORTEST_PERIOD + int(correlation[_SHORTEST_PERIOD:_LONGEST_PERIOD].argmax())
-    return period if correlation[period] > 0.3 * correlation[0] else 0
+def _periods(sizes: Floats) -> list[int]:
+    """Each pitch period in samples, or 0 if there is none, from the autocorrelation of a flattened spectrum."""
+    flattened = np.zeros(sizes.shape, np.complex64)
+    flattened[:, _PITCH_BINS] = sizes[:, _PITCH_BINS]
+    correlations = irfft(flattened)
+    lags = correlations[:, _SHORTEST_PERIOD:_LONGEST_PERIOD].argmax(1).tolist()
+    periods = enumerate(_SHORTEST_PERIOD + lag for lag in lags)
+    return [period if correlations.item(i, period) > 0.3 * correlations.item(i, 0) else 0 for i, period in periods]
 
 
 def unpack(sketches: NDArray[np.uint8], present: NDArray[np.bool_]) -> Sketched:

@@ -11,6 +11,7 @@ from micmesh.sound import RATE_HZ, Samples, to_pcm16
 
 # Samples converted at a time. The clock's rate is steady over so few, and the result never depends on how it is read.
 _PAGE = 8192
+_READ_AHEAD = 16 * _PAGE  # opening the file costs more than converting a page
 
 
 class LabMicrophone:
@@ -22,23 +23,26 @@ class LabMicrophone:
         self._clock = clock
         self.first_sample = math.ceil(clock.local_s(0) * RATE_HZ)
         self.end_sample = math.ceil(clock.local_s(duration_s) * RATE_HZ)
+        self._sound: Samples = np.zeros((0, 0), np.float32)
+        self._sound_from = 0
         self._page_number = self.first_sample // _PAGE
         self._page = self._convert(self._page_number)
 
     def read(self, start: int, stop: int) -> Samples:
         """Samples [start, stop) as (microphone, sample)."""
-        pieces = [self._page[:, :0]]
+        pieces = []
         while start < stop:
             number, offset = divmod(start, _PAGE)
             if number != self._page_number:
                 self._page_number, self._page = number, self._convert(number)
             pieces.append(self._page[:, offset : offset + stop - start])
             start += pieces[-1].shape[1]
-        return np.concatenate(pieces, axis=1)
+        return pieces[0] if len(pieces) == 1 else np.concatenate([self._page[:, :0], *pieces], axis=1)
 
     def _convert(self, number: int) -> Samples:
         start, stop = (self._clock.true_s(page * _PAGE / RATE_HZ) * RATE_HZ for page in (number, number + 1))
-        first = math.floor(start) - REACH
-        sound = self._source.recorded(self._node, first, math.ceil(stop) + REACH)
-        pcm = to_pcm16(read_at(sound, start - first, (stop - start) / _PAGE, _PAGE))
+        first, last = math.floor(start) - REACH, math.ceil(stop) + REACH
+        if first < self._sound_from or last > self._sound_from + self._sound.shape[1]:
+            self._sound, self._sound_from = self._source.recorded(self._node, first, last + _READ_AHEAD), first
+        pcm = to_pcm16(read_at(self._sound, start - self._sound_from, (stop - start) / _PAGE, _PAGE))
         return np.divide(pcm, 32768, dtype=np.float32)

@@ -28,7 +28,10 @@ class PlanFollower:
 
     def at(self, slot: int) -> Plan | None:
         """The plan in force for a slot: the newest that has begun."""
-        return next((plan for plan in reversed(self._plans) if plan.from_slot <= slot), None)
+        for plan in reversed(self._plans):
+            if plan.from_slot <= slot:
+                return plan
+        return None
 
     def receive(self, heard: Heard) -> None:
         if isinstance(beat := heard.message, Heartbeat) and beat.plan.coordinator == heard.sender:

@@ -4,7 +4,6 @@ It learns when each node's signal usually comes, so it knows when to look and wh
 are counted from the end of the slot, except for `room_s` and those named `at_s`.
 """
 
-import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
@@ -100,13 +99,9 @@ class Gatherer:
 
     def take(self, slot: int) -> dict[Channel, Samples]:
         """The blocks of a slot that have come since they were last taken."""
-        blocks = {}
-        for node, signal in self._signals[slot].items():
-            if node not in self._taken[slot]:
-                self._taken[slot].add(node)
-                with contextlib.suppress(ValueError):
-                    blocks[node, FUSED if signal.fused else 0] = codec.decode(signal.coded)
-        return blocks
+        fresh = {node: signal for node, signal in self._signals[slot].items() if node not in self._taken[slot]}
+        self._taken[slot].update(fresh)
+        return codec.decode_each({(node, FUSED if signal.fused else 0): signal.coded for node, signal in fresh.items()})
 
     def move_on(self, slot: int, repairs: float) -> None:
         """Forgets all that a frame made with this slot does not need, and earns some repairs."""

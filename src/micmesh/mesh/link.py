@@ -9,8 +9,8 @@ the room time of sending, and one that is not of the present fails. Only the mes
 
 import struct
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from random import Random
+from typing import Protocol
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -31,11 +31,14 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Message).decode
 
 
-@dataclass(frozen=True, slots=True)
-class Heard:
+class Heard(msgspec.Struct, frozen=True):
     sender: int
     message: Message
     at_s: float
+
+
+class Role(Protocol):
+    def receive(self, heard: Heard) -> None: ...
 
 
 class Link:

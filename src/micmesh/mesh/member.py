@@ -11,13 +11,14 @@ from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.fusing import Fuser
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, Unrecorded, inbox_topic, signal_topic
-from micmesh.mesh.plan import GATEWAY_ID, Group
+from micmesh.mesh.plan import GATEWAY_ID, Plan
 from micmesh.mesh.tape import Tape
 from micmesh.mesh.thrift import RATIONS
 from micmesh.mesh.timetable import signal_turns_s
 
 _STEP_PER_FLOOR = 0.7
 _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
+_FLOOR_BATCH = 16
 _REPAIR_EVERY_S = 0.008
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
@@ -30,7 +31,7 @@ class Member:
         self._sent: dict[int, Signal] = {}
         self._asked: list[tuple[int, SignalsWanted]] = []
         self._repaired_at_s: dict[int, float] = {}  # by slot
-        self._floor = codec.NoiseFloor()
+        self._floor = codec.NoiseFloor(_FLOOR_BATCH)
         self.fuser: Fuser | None = None  # only on a node with several microphones
 
     @property
@@ -39,8 +40,8 @@ class Member:
         return signal_turns_s(plan).get(self._link.me, 0.0) if (plan := self._plans.newest) else 0.0
 
     def sends(self, slot: int) -> bool:
-        depth = RATIONS[self._plans.thrift].depth
-        return any(self._link.me in group.nodes[:depth] for group in self._groups(slot))
+        me, depth = self._link.me, RATIONS[self._plans.thrift].depth or math.inf
+        return any(plan.ranks.get(me, math.inf) < depth for plan in self._plans_for(slot))
 
     def hear(self, slot: int, block: Samples, room_s: float) -> None:
         self._floor.update(block[0])
@@ -88,14 +89,15 @@ class Member:
                 self._repaired_at_s[slot] = room_s
                 self._link.send(signal_topic(self._link.me), replace(self._sent[slot], repeated=True))
 
-    def _groups(self, slot: int) -> list[Group]:
+    def _plans_for(self, slot: int) -> list[Plan]:
         """A frame needs the block after its own, and a coming plan needs a first block to start from."""
-        return [group for plan in (self._plans.at(slot - 1), self._plans.newest) if plan for group in plan.groups]
+        return [plan for plan in (self._plans.at(slot - 1), self._plans.newest) if plan]
 
     def _live(self, slot: int, block: Samples) -> Signal:
         """Where another node heads this one's stream, a plain frame is this very signal, coding noise and all."""
         me = self._link.me
-        lends = any(group.nodes[:1] == (me,) and group.head != me for group in self._groups(slot))
+        groups = [group for plan in self._plans_for(slot) if plan.ranks.get(me) == 0 for group in plan.groups]
+        lends = any(group.nodes[:1] == (me,) and group.head != me for group in groups)
         if not (lends and RATIONS[self._plans.thrift].fine_references):
             return self._code(slot, block)
         step = _FINE_STEP_PER_FLOOR * self._floor.rms

@@ -10,9 +10,9 @@ from micmesh.mesh.election import Election
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.head import Head
 from micmesh.mesh.keeper import Keeper
-from micmesh.mesh.link import Heard, Link
+from micmesh.mesh.link import Heard, Link, Role
 from micmesh.mesh.member import Member
-from micmesh.mesh.messages import Signature, Topic, inbox_topic
+from micmesh.mesh.messages import Beacon, Signal, Signature, Topic, inbox_topic
 from micmesh.mesh.settings import NodeSettings
 from micmesh.mesh.sketching import Sketcher
 from micmesh.mesh.station import Arrival, Capture, Effect, Input, Note, Synced
@@ -35,6 +35,7 @@ class Node:
         self._signatures: dict[int, bytes] = {}
         self._coordinator: Coordinator | None = None
         self._head: Head | None = None
+        self._on_call: bool | None = None  # whether a question must wake it
         self._start_era()
         self.wake_at_s = -math.inf
 
@@ -71,15 +72,26 @@ class Node:
                 self._keeper.synced(happened)
 
     def _receive(self, heard: Heard) -> None:
-        if isinstance(signed := heard.message, Signature):
-            self._signatures.pop(signed.stream, None)
-            self._signatures[signed.stream] = signed.signature
-            if len(self._signatures) > _SIGNATURES_KEPT:
-                del self._signatures[next(iter(self._signatures))]
-        self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
-        for role in (self._coordinator, self._plans, self._time, self._keeper, self._member, self._head):
+        """Nearly all that a node hears is beacons and signals, so those go only to the roles that want them."""
+        message = heard.message
+        if isinstance(message, Beacon):
+            roles: Sequence[Role | None] = self._time, self._head
+        elif isinstance(message, Signal):
+            roles = self._coordinator, self._keeper, self._member, self._head
+        else:
+            roles = self._coordinator, self._plans, self._time, self._keeper, self._member, self._head
+            self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
+            if isinstance(message, Signature):
+                self._remember(message)
+        for role in roles:
             if role:
                 role.receive(heard)
+
+    def _remember(self, signed: Signature) -> None:
+        self._signatures.pop(signed.stream, None)
+        self._signatures[signed.stream] = signed.signature
+        if len(self._signatures) > _SIGNATURES_KEPT:
+            del self._signatures[next(iter(self._signatures))]
 
     def _hold_office(self, now_s: float) -> None:
         if self._election.leading and not self._coordinator:
@@ -100,10 +112,11 @@ class Node:
         if sketches and self._coordinator:  # the radio does not bring a station its own words
             self._coordinator.receive(Heard(self._link.me, sketches, now_s))
 
-        inbox = [inbox_topic(self._link.me)]
-        sending = self._member.sends(slot)
-        self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if sending or self._head else ())
-        if sending or self._head:
+        on_call = self._member.sends(slot) or self._head is not None
+        if on_call != self._on_call:
+            self._on_call, inbox = on_call, [inbox_topic(self._link.me)]
+            self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if on_call else ())
+        if on_call:
             wake_at_s = min(wake_at_s, self._tape.next_block_at_s(now_s, self._member.turn_s))
         for role in (self._head, self._member.fuser):
             if role:  # what is already said must not wait for a filter
@@ -120,8 +133,8 @@ class Node:
             self._link.emit(Note("block", {"slot": slot, "start_s": start_s, "stop_s": stop_s}))
 
     def _hold_headship(self, slot: int) -> None:
-        plans = [plan for plan in (self._plans.at(slot - 3), self._plans.newest) if plan]
-        if not any(self._link.me in (group.head, group.understudy) for plan in plans for group in plan.groups):
+        me, lately, newest = self._link.me, self._plans.at(slot - 3), self._plans.newest
+        if not ((lately and me in lately.filterers) or (newest and me in newest.filterers)):
             self._leave_head()
         elif not self._head:
             self._head = Head(self._link, self._plans, self._time, self._signatures, self._settings)

@@ -1,5 +1,6 @@
 """A plan says who does what in a room. Its coordinator is its only author, so a node has one group an epoch."""
 
+from functools import cached_property
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
@@ -33,13 +34,23 @@ class Group(Struct, array_like=True, frozen=True):
         return self.nodes[0]
 
 
-class Plan(Struct, array_like=True, frozen=True):
+class Plan(Struct, array_like=True, frozen=True, dict=True):
     epoch: Serial
     from_slot: Slot
     coordinator: NodeId
     groups: tuple[Group, ...] = ()
     ended: tuple[Serial, ...] = ()  # only this ends a stream: one that is merely absent may be news to the author
 
-    @property
+    @cached_property
     def senders(self) -> frozenset[int]:
         return frozenset(node for group in self.groups for node in group.nodes)
+
+    @cached_property
+    def ranks(self) -> dict[int, int]:
+        """Each sender's place in its group, from 0 for a reference."""
+        return {node: rank for group in self.groups for rank, node in enumerate(group.nodes)}
+
+    @cached_property
+    def filterers(self) -> frozenset[int]:
+        """Its heads and understudies."""
+        return frozenset(node for group in self.groups for node in (group.head, group.understudy) if node is not None)

@@ -6,8 +6,9 @@ Every time here is in seconds on the station's own clock.
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
 from typing import Protocol, TypeAlias
+
+from msgspec import Struct
 
 from micmesh.dsp.units import Samples
 
@@ -15,45 +16,39 @@ MAX_DATAGRAM_BYTES = 1400
 HEADER_BYTES = 28  # what IP and UDP add to each datagram
 
 
-@dataclass(frozen=True, slots=True)
-class Arrival:
+class Arrival(Struct, frozen=True):
     datagram: bytes
     at_s: float
 
 
-@dataclass(frozen=True, slots=True)
-class Capture:
+class Capture(Struct, frozen=True):
     """New audio, (microphone, sample). A node's clock is its sample clock: sample i is taken at i / RATE_HZ."""
 
     first_sample: int
     samples: Samples
 
 
-@dataclass(frozen=True, slots=True)
-class Synced:
+class Synced(Struct, frozen=True):
     """The end of the `Append` with this token. If not `ok`, any part of it may or may not be on the disk."""
 
     token: int
     ok: bool
 
 
-@dataclass(frozen=True, slots=True)
-class Send:
+class Send(Struct, frozen=True):
     topic: int
     datagram: bytes
     restamp: Callable[[float], bytes] | None = None  # the datagram to send instead, given the time as it leaves
 
 
-@dataclass(frozen=True, slots=True)
-class Tune:
+class Tune(Struct, frozen=True):
     """Replaces the subscriptions. An urgent topic wakes the station; a lazy one waits for its next step."""
 
     lazy: frozenset[int]
     urgent: frozenset[int]
 
 
-@dataclass(frozen=True, slots=True)
-class Append:
+class Append(Struct, frozen=True):
     """Adds to a file in the station's folder and syncs it, off the audio path."""
 
     file: str
@@ -61,13 +56,11 @@ class Append:
     token: int
 
 
-@dataclass(frozen=True, slots=True)
-class Remove:
+class Remove(Struct, frozen=True):
     file: str
 
 
-@dataclass(frozen=True, slots=True)
-class Note:
+class Note(Struct, frozen=True):
     """A line for the log. Nothing in the mesh ever reads it."""
 
     kind: str

@@ -3,6 +3,7 @@
 import math
 import statistics
 from collections import deque
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from micmesh.dsp.units import SLOT_S
@@ -54,7 +55,7 @@ class Thrift:
     def __init__(self, now_s: float) -> None:
         self.level = 0
         self.needed = 0  # by the channel itself
-        self._turns_s: dict[int, float] = {}
+        self._turns_s: Mapping[int, float] = {}
         self._delays_s: list[tuple[float, float]] = []  # of each signal: its turn, and how long after that it came
         self._transit_s = math.inf
         self._queues_s = deque([0.0], maxlen=3)  # the latest judgements

@@ -5,6 +5,8 @@ and echoes, which have only milliseconds left, would wait behind them. Sent in t
 the queue short. Frames and their echoes follow, and then the sketches, for which nothing waits.
 """
 
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
 from itertools import zip_longest
 
 from micmesh.mesh.plan import Plan
@@ -15,13 +17,15 @@ _SKETCHES_FROM_S, _SKETCHES_FOR_S = 0.038, 0.022
 _GOLDEN_RATIO = 0.618034  # its multiples spread evenly, however many of them there are
 
 
-def by_rank(plan: Plan, depth: int | None = None) -> list[int]:
+@lru_cache(maxsize=8)
+def by_rank(plan: Plan, depth: int | None = None) -> Sequence[int]:
     """Every group's reference, then every group's second node, and so on: those that most heads need come first."""
     ranks = zip_longest(*(group.nodes[:depth] for group in plan.groups))
     return [node for rank in ranks for node in rank if node is not None]
 
 
-def signal_turns_s(plan: Plan) -> dict[int, float]:
+@lru_cache(maxsize=8)
+def signal_turns_s(plan: Plan) -> Mapping[int, float]:
     """How long after a slot's end each sender sends its block."""
     return {node: turn * _TURN_S for turn, node in enumerate(by_rank(plan))}
 

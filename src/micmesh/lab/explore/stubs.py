@@ -157,6 +157,6 @@ def stubbed_sound(cast: Sequence[Speaker], true_s: Callable[[], float]) -> Itera
     with (
         patch.object(coordinator, "Survey", partial(_ScriptedSurvey, cast, true_s)),
         patch.object(node, "Head", _ScriptedHead),
-        patch.object(sketching, "sketch", lambda block: b""),
+        patch.object(sketching, "sketch", lambda blocks: [b""] * len(blocks)),
     ):
         yield

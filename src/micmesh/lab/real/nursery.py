@@ -20,6 +20,8 @@ from typing import Any, NamedTuple, NoReturn
 from micmesh.lab.orphans import die_with_parent
 
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+# Or glibc hands a head's working arrays back to the kernel after every frame, and faults them in again for the next.
+_KEEP_THE_HEAP = dict.fromkeys(("MALLOC_MMAP_THRESHOLD_", "MALLOC_TRIM_THRESHOLD_"), str(4 << 20))
 
 
 class Exit(NamedTuple):
@@ -35,8 +37,9 @@ class Nursery:
         ours, theirs = socket.socketpair()
         with theirs:
             command = [sys.executable, "-m", __name__, preload, str(theirs.fileno()), str(os.getpid())]
+            environment = os.environ | _ONE_THREAD | _KEEP_THE_HEAP
             self.process = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()], env=os.environ | _ONE_THREAD
+                command, stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()], env=environment
             )
         self._connection = Connection(ours.detach())
 

@@ -1,10 +1,11 @@
 """The UDP packets between stations and their room's relay. None of this is on the emulated air, or paid for.
 
-A packet is the run's mark, then a MessagePack array of as many items as fit. Times in it are true seconds.
+A packet is the run's mark, then a MessagePack array of items. Times in it are true seconds.
 """
 
+import select
 import socket
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeAlias, TypeVar
@@ -17,7 +18,6 @@ from micmesh.lab.inbox import Delivery
 
 _LOOPBACK_BYTES = 16_000
 _ETHERNET_BYTES = 1472
-_ARRAY_HEADER_BYTES = 3
 
 Address: TypeAlias = tuple[str, int]
 _Item = TypeVar("_Item")
@@ -65,23 +65,21 @@ class Port:
         self.socket.bind((contact.listen_host, number))
         self.socket.setblocking(False)
         self._mark = contact.mark
+        self._poller = select.poll()  # asking costs less than the exception from an empty socket
+        self._poller.register(self.socket, select.POLLIN)
 
-    def send(self, items: Iterable[object], address: Address) -> None:
+    def send(self, items: Sequence[object], address: Address) -> None:
         limit = _LOOPBACK_BYTES if address[0].startswith("127.") else _ETHERNET_BYTES
-        room = limit - len(self._mark) - _ARRAY_HEADER_BYTES
-        batch: list[bytes] = []
-        size = 0
-        for encoded in map(_encode, items):
-            if batch and size + len(encoded) > room:
-                self._send_packet(batch, address)
-                batch, size = [], 0
-            batch.append(encoded)
-            size += len(encoded)
-        if batch:
-            self._send_packet(batch, address)
+        packet = self._mark + _encode(items)
+        if len(packet) > limit and (half := len(items) // 2):
+            self.send(items[:half], address)
+            self.send(items[half:], address)
+        else:
+            with suppress(OSError):
+                self.socket.sendto(packet, address)
 
     def drain(self, decoder: msgspec.msgpack.Decoder[list[_Item]]) -> Iterator[tuple[list[_Item], Address]]:
-        while True:
+        while self._poller.poll(0):
             try:
                 packet, source = self.socket.recvfrom(_LOOPBACK_BYTES)
                 if packet.startswith(self._mark):
@@ -90,7 +88,3 @@ class Port:
                 return
             except msgspec.DecodeError:
                 continue
-
-    def _send_packet(self, batch: list[bytes], address: Address) -> None:
-        with suppress(OSError):
-            self.socket.sendto(b"".join([self._mark, b"\xdc", len(batch).to_bytes(2), *batch]), address)

@@ -8,8 +8,7 @@ beacons that queued need be known, and while every beacon queues the line simply
 """
 
 import math
-
-import numpy as np
+from dataclasses import dataclass
 
 _LEAST_BLUR_S = 20e-6
 _BLUR_GAIN = 0.05
@@ -27,12 +26,46 @@ _LONGEST_PATIENCE_S = 15.0  # for an edge that has sunk out of the window: a ful
 _MISSES = 200
 
 
+@dataclass(slots=True)
+class _Covariance:
+    """Of the lead, the drift and the trend. Written out, since numpy costs five times as much for a matrix so small."""
+
+    lead: float
+    drift: float
+    trend: float
+    lead_drift: float = 0.0
+    lead_trend: float = 0.0
+    drift_trend: float = 0.0
+
+    def advance(self, span_s: float) -> None:
+        """P becomes F P F', where F is [[1, span, span^2 / 2], [0, 1, span], [0, 0, 1]]."""
+        bend = span_s * span_s / 2
+        with_lead = self.lead + span_s * self.lead_drift + bend * self.lead_trend
+        with_drift = self.lead_drift + span_s * self.drift + bend * self.drift_trend
+        self.lead_trend += span_s * self.drift_trend + bend * self.trend
+        self.lead = with_lead + span_s * with_drift + bend * self.lead_trend
+        self.lead_drift = with_drift + span_s * self.lead_trend
+        self.drift += span_s * (2 * self.drift_trend + span_s * self.trend)
+        self.drift_trend += span_s * self.trend
+        self.trend += abs(span_s) * _WANDER
+
+    def narrow(self, curvature: float) -> None:
+        """Takes in a measurement of the lead."""
+        lead, drift, trend = self.lead, self.lead_drift, self.lead_trend
+        self.lead -= curvature * lead * lead
+        self.lead_drift -= curvature * lead * drift
+        self.lead_trend -= curvature * lead * trend
+        self.drift -= curvature * drift * drift
+        self.drift_trend -= curvature * drift * trend
+        self.trend -= curvature * trend * trend
+
+
 class Edge:
     def __init__(self, at_s: float, lead_s: float) -> None:
         self.moved_at_s = -math.inf  # when the edge last jumped, as it does when the radio's delay changes
         self._born_s = self._at_s = at_s
         self._lead_s, self._drift, self._trend = lead_s, 0.0, 0.0
-        self._covariance = np.diag([_SEARCH_DOUBT_S, _FIRST_DRIFT_DOUBT, _FIRST_TREND_DOUBT]) ** 2
+        self._covariance = _Covariance(_SEARCH_DOUBT_S**2, _FIRST_DRIFT_DOUBT**2, _FIRST_TREND_DOUBT**2)
         self._lead_doubt_s = _SEARCH_DOUBT_S
         self._blur_s = _LEAST_BLUR_S
         self._misses = self._near_misses = 0
@@ -47,7 +80,7 @@ class Edge:
 
     @property
     def drift_doubt(self) -> float:
-        return math.sqrt(self._covariance[1, 1])
+        return math.sqrt(self._covariance.drift)
 
     def is_sharp(self, now_s: float) -> bool:
         """Whether beacons keep landing on it, as they do not while they queue."""
@@ -56,7 +89,9 @@ class Edge:
     def loosen(self, at_s: float, lead_doubt_s: float, drift_doubt: float) -> None:
         """Allows for the edge, its drift and its trend having changed by about so much."""
         self.moved_at_s = self._born_s = at_s
-        self._covariance += np.diag([lead_doubt_s, min(drift_doubt, _FIRST_DRIFT_DOUBT), _FIRST_TREND_DOUBT]) ** 2
+        self._covariance.lead += lead_doubt_s**2
+        self._covariance.drift += min(drift_doubt, _FIRST_DRIFT_DOUBT) ** 2
+        self._covariance.trend += _FIRST_TREND_DOUBT**2
 
     def add(self, at_s: float, lead_s: float) -> None:
         under_s = self.lead_s(at_s) - lead_s
@@ -83,7 +118,7 @@ class Edge:
         self._near_misses += self.lead_s(at_s) - lead_s < _SEARCH_DOUBT_S / 2
         if self._misses > _MISSES and at_s - self._at_s > min(self._at_s - self._born_s, _LONGEST_PATIENCE_S):
             if self.drift_doubt > _PROVEN_DRIFT_DOUBT and self._near_misses > _MISSES / 10:
-                self._covariance[1, 1] = _FIRST_DRIFT_DOUBT**2  # the line has left the edge, not the edge the line
+                self._covariance.drift = _FIRST_DRIFT_DOUBT**2  # the line has left the edge, not the edge the line
             self._search_from(at_s, lead_s)
 
     def _learn_blur(self, overshoot: float) -> None:
@@ -96,20 +131,16 @@ class Edge:
     def _advance(self, at_s: float) -> None:
         span_s = at_s - self._at_s
         self._lead_s, self._drift, self._at_s = self.lead_s(at_s), self.drift(at_s), at_s
-        motion = np.array([[1, span_s, span_s**2 / 2], [0, 1, span_s], [0, 0, 1]])
-        self._covariance = motion @ self._covariance @ motion.T
-        self._covariance[2, 2] += abs(span_s) * _WANDER
-        self._lead_doubt_s = math.sqrt(self._covariance[0, 0])
+        self._covariance.advance(span_s)
+        self._lead_doubt_s = math.sqrt(self._covariance.lead)
         self._misses = self._near_misses = 0
 
     def _correct(self, slope: float, curvature: float) -> None:
         """Takes in the slope and curvature of a beacon's log-likelihood at the predicted edge."""
-        gains = self._covariance[0]
-        lead_gain, drift_gain, trend_gain = gains.tolist()
-        self._lead_s += lead_gain * slope
-        self._drift += drift_gain * slope
-        self._trend += trend_gain * slope
-        self._covariance = self._covariance - gains[:, None] * gains * curvature
+        self._lead_s += self._covariance.lead * slope
+        self._drift += self._covariance.lead_drift * slope
+        self._trend += self._covariance.lead_trend * slope
+        self._covariance.narrow(curvature)
 
     def _search_from(self, at_s: float, lead_s: float) -> None:
         self._advance(at_s)
@@ -117,5 +148,5 @@ class Edge:
             self._blur_s = _LEAST_BLUR_S
         self.moved_at_s = at_s
         self._lead_s, self._lead_doubt_s = lead_s, _SEARCH_DOUBT_S
-        self._covariance[0, :] = self._covariance[:, 0] = 0
-        self._covariance[0, 0] = _SEARCH_DOUBT_S**2
+        self._covariance.lead_drift = self._covariance.lead_trend = 0
+        self._covariance.lead = _SEARCH_DOUBT_S**2

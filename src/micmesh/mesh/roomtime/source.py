@@ -2,7 +2,8 @@
 
 import math
 from collections import deque
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.link import Link
@@ -16,7 +17,7 @@ _TRIPS_FOR_S = 4.0
 _DELAY_SLACK_S = 200e-6
 
 
-class Claim(NamedTuple):
+class Claim(Struct, frozen=True, order=True):
     """Who is a source. Of two with the same founding, the lesser prevails."""
 
     doubt_ppb: int
