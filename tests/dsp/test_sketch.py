@@ -12,13 +12,13 @@ NOISE = np.random.default_rng(0).standard_normal(9 * BLOCK) / 50
 
 def sketched(*signals: Floats) -> Sketched:
     blocks = np.stack([signal[: 8 * BLOCK].reshape(8, BLOCK) for signal in signals], axis=1).astype(np.float32)
-    sketches = np.array([[list(sketch(block)) for block in slot] for slot in blocks], np.uint8)
+    sketches = np.array([[*map(list, sketch(slot))] for slot in blocks], np.uint8)
     return unpack(sketches, np.ones(sketches.shape[:2], bool))
 
 
 @pytest.mark.parametrize("level", [0, 1e-12, 1, 1e6])
 def test_any_block_gives_a_sketch_of_the_same_size(level: float) -> None:
-    assert len(sketch((NOISE[:BLOCK] * level).astype(np.float32))) == SKETCH_BYTES
+    assert len(sketch((NOISE[None, :BLOCK] * level).astype(np.float32))[0]) == SKETCH_BYTES
 
 
 def test_gain_moves_the_levels_and_nothing_else() -> None:

@@ -55,9 +55,8 @@ class ToyRoom:
         """Surveys a span of time, and returns the streams that there were after each refresh."""
         streams = []
         for slot in _slots(start_s, stop_s):
-            for node, sketched in enumerate(
-                sketch(self.sound[:, slot * BLOCK : (slot + 1) * BLOCK].astype(np.float32))
-            ):
+            blocks = self.sound[:, slot * BLOCK : (slot + 1) * BLOCK].astype(np.float32)
+            for node, sketched in enumerate(sketch(blocks)):
                 if arrives(node, slot):
                     survey.add(node, slot, sketched)
             if (slot + 1) % REFRESH_SLOTS == 0:

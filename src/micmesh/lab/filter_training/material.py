@@ -69,8 +69,8 @@ def surveyed_paths(scene: Scene) -> Floats:
     for turn in range(1, len(paths)):
         for node in range(nodes):
             blocks = scene.mic(node, (turn - 1) * span, turn * span).reshape(-1, BLOCK)
-            for slot, block in enumerate(blocks, (turn - 1) * REFRESH_SLOTS):
-                survey.add(node, slot, sketch(block))
+            for slot, sketched in enumerate(sketch(blocks), (turn - 1) * REFRESH_SLOTS):
+                survey.add(node, slot, sketched)
         survey.refresh(turn * REFRESH_SLOTS)
         paths[turn] = paths[turn - 1]
         for stream in survey.talkers:
