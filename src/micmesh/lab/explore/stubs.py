@@ -17,7 +17,6 @@ from micmesh.mesh import coordinator, node, sketching
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Frame, FrameWanted, Ready, Topic, inbox_topic
-from micmesh.mesh.settings import NodeSettings
 from micmesh.mesh.station import Capture
 from micmesh.mesh.survey import Talker
 from micmesh.mesh.timekeeper import Timekeeper
@@ -107,7 +106,7 @@ class _ScriptedSurvey:
 class _ScriptedHead:
     """Emits when and what a real head would, but its audio is only a mark of who made it under which plan."""
 
-    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, settings: NodeSettings) -> None:
+    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, *_: object) -> None:
         self._link = link
         self._plans = plans
         self._time = time
