@@ -1,5 +1,11 @@
 """How the gateway chooses frames, in small rooms that also pass all of the explorer's checks."""
 
+import math
+from unittest.mock import patch
+
+from micmesh.lab.channel import Reception
+from micmesh.mesh.messages import Topic
+from micmesh.mesh.plan import GATEWAY_ID
 from tests.gateway.stories import blow, delay_s, frames_of, trial
 
 
@@ -43,3 +49,19 @@ def test_a_gateway_that_missed_a_reboot_of_every_node_takes_their_new_time() -> 
 def test_audio_recorded_under_a_room_time_that_was_given_up_is_not_lost() -> None:
     rebooted = trial(blow(1, "kill", "any", 0.5, count=99), blow(1.1, "pause", "gateway", 2.4))
     assert not any(frame.lost for frame in frames_of(rebooted, 1.8, 3))
+
+
+def test_a_frame_lost_in_a_long_spell_of_deafness_still_comes_whole() -> None:
+    """Asking for it and then having it echoed took two round trips, and there is time for one."""
+    played = trial(blow(5, "pause", "any", 0.01), loss=0)
+    channel, deaf_until_s = played.world.channel, [-math.inf]
+    transmit = channel.transmit
+
+    def deafen(sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
+        if topic == Topic.FRAMES and at_s > max(1, deaf_until_s[0] + 0.3):
+            deaf_until_s[0] = at_s + 0.045
+        return [it for it in transmit(sender, topic, size, at_s) if it[0] != GATEWAY_ID or at_s > deaf_until_s[0]]
+
+    with patch.object(channel, "transmit", deafen):
+        frames = frames_of(played, 1, 5)
+    assert sum(frame.degraded for frame in frames) < 0.04 * len(frames)

@@ -1,6 +1,12 @@
 """What a client got live is what is saved, whatever becomes of the gateway that gave it."""
 
+from unittest.mock import patch
+
+from micmesh.gateway.choices import Entry
+from micmesh.gateway.proxy import Proxy
 from micmesh.lab.explore.schedule import Blow
+from micmesh.mesh.messages import Choice
+from micmesh.scenario import Fault
 from tests.gateway.stories import blow, frames_of, trial
 
 
@@ -42,3 +48,22 @@ def test_a_second_gateway_deposes_the_first() -> None:
 
 def test_a_gateway_that_wakes_after_being_replaced_cannot_contradict_its_successor() -> None:
     frames_of(trial(Blow(1, "rival while frozen", "announcement", for_s=1.5)))
+
+
+def test_a_successor_adopts_a_frame_that_was_chosen_unseen() -> None:
+    played = trial(blow(3, "pause", "any", 0.01), loss=0)
+    world, settle = played.world, Proxy.settle
+    kill = Fault(do="kill", target="gateway", for_s=0.3)
+    unseen: list[Choice] = []
+
+    def die_before_announcing_it_in_full(proxy: Proxy, chosen: Entry | None) -> None:
+        settle(proxy, chosen)
+        if chosen and chosen.is_witnessed and not unseen and world.now_s > 1:
+            unseen.append(chosen.choice)
+            world.strike(kill)
+
+    world.at(1, lambda: world.strike(Fault(do="radio", loss=0.1, for_s=2)))
+    with patch.object(Proxy, "settle", die_before_announcing_it_in_full):
+        frames_of(played)
+    (choice,) = unseen
+    assert played.promises.live[str(choice.stream), choice.seq].digest == choice.digest.hex()

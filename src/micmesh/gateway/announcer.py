@@ -53,7 +53,7 @@ class Announcer:
         choice = entry.choice
         if not _is_urgent(entry, now_s):
             self._unechoed[entry] = now_s + _COMPANY_S
-        elif choice.coded or choice.degraded:
+        elif choice.coded or choice.degraded or not choice.digest:
             self._unechoed[entry] = now_s
         else:
             self._unechoed[entry] = min(now_s + _COMPANY_S, choice.captured_at + _SILENCE_AGE_S)
@@ -84,7 +84,7 @@ class Announcer:
                     entry.overheard = False
                 # The other keepers' echoes may well be enough, and about to come.
                 wait_s = self._air.patience_s / 2 if len(entry.missed_by) < 3 else 0.0
-                self._unechoed[entry] = min(due_s, at_s + wait_s)
+                self._unechoed[entry] = min(due_s, at_s + wait_s) if entry.choice.digest else math.inf
 
     def kept(self, keeper: int, kept: Kept, at_s: float) -> None:
         for entry in self._news(keeper, kept, int.from_bytes(kept.mask, "little")):
@@ -118,7 +118,7 @@ class Announcer:
 
     def _poll(self, now_s: float) -> None:
         """An echo is far more often lost than an announcement, and cheaper to ask for again."""
-        if not any(entry.ticket for entry in self._unechoed):
+        if not any(entry.ticket and len(entry.missed_by) < 3 for entry in self._unechoed):
             self._poll_at_s = math.inf
         elif self._earshot.had_lull(self._sent_at_s, now_s) or now_s - self._sent_at_s > 2 * self._air.patience_s:
             self._last_ticket += 1  # so that its answers can be told from those that were lost

@@ -8,12 +8,14 @@ import math
 from collections.abc import Callable
 from random import Random
 
+from micmesh.gateway.choices import WITNESSES
 from micmesh.gateway.senses import Senses
 from micmesh.mesh.keeper import MUSTER_EVERY_S, REPORT_EVERY_S
 from micmesh.mesh.messages import Kept, Muster, Topic
 
 KEEPERS = 4  # two make a quorum, so the death of any two delays nothing
 _MOST_FORMER = 64
+_QUIET_S = 1.1 * REPORT_EVERY_S
 _OVERDUE_S = 1.75 * REPORT_EVERY_S
 _SILENT_S = 3.5 * REPORT_EVERY_S  # less than a keeper's quarantine, so that no reboot goes unnoticed
 _REVIEW_EVERY_S = 0.1
@@ -59,7 +61,7 @@ class Crew:
             self._keepers.discard(node)
             self._retired_at_s.pop(node, None)
             del self._reported_at_s[node]
-        unfit, self._unfit = self._unfit & self._keepers, set()
+        unfit, self._unfit = self._unfit & self._keepers | self._spoiling_the_quorum(now_s), set()
         busy = self._keepers & self._busy() if now_s - self._changed_at_s > _SETTLED_S else set()
         if unfit or busy or len(self._keepers) < KEEPERS:
             self._recruit(unfit, busy, now_s)
@@ -90,6 +92,14 @@ class Crew:
             return set()
         return {node for node, at_s in self._reported_at_s.items() if now_s - at_s > patience_s}
 
+    def _spoiling_the_quorum(self, now_s: float) -> set[int]:
+        """If so many keepers have gone quiet that nothing can be published, there is no time to be sure of them."""
+        earshot, patience_s = self._senses.earshot, _QUIET_S + self._senses.air.patience_s
+        if min(earshot.hearing_for_s(now_s), now_s - self._changed_at_s) < patience_s:
+            return set()
+        quiet = {node for node in self._keepers if not earshot.reaches(node, now_s, patience_s)}
+        return quiet if len(self._keepers - quiet) < WITNESSES else set()
+
     def _busy(self) -> set[int]:
         plan = self._senses.plans.newest
         return {*plan.senders, plan.coordinator} if plan else set()
@@ -100,7 +110,7 @@ class Crew:
 
         def drawbacks(node: int) -> tuple[bool, bool, bool]:
             failed_lately = now_s - self._failed_at_s.get(node, -math.inf) < _SHUNNED_S
-            return now_s - earshot.heard_at_s[node] > _OVERDUE_S, failed_lately, node in all_busy
+            return not earshot.reaches(node, now_s, _QUIET_S), failed_lately, node in all_busy
 
         candidates = [node for node in earshot.heard_at_s if node not in self._keepers and earshot.reaches(node, now_s)]
         self._random.shuffle(candidates)

@@ -3,6 +3,7 @@
 Each node first lists what it holds, and only then is each choice fetched, from one of them: the audio crosses once.
 """
 
+import contextlib
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -10,7 +11,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from micmesh.gateway.checkpoint import Checkpoint
-from micmesh.gateway.choices import WITNESSES, Entry
+from micmesh.gateway.choices import WITNESSES, Entry, sealed
 from micmesh.gateway.senses import Senses
 from micmesh.mesh import records
 from micmesh.mesh.link import Heard
@@ -90,7 +91,9 @@ class Recollection:
         entries = []
         for frame, choice in sorted(self._retrieved.items()):
             holders = frozenset(node for node, ranks in holding.items() if frame in ranks)
-            entries.append(Entry(choice, overheard=True, adopted=True, recalled_from=holders))
+            with contextlib.suppress(ValueError):  # what cannot be decoded was never published
+                whole = choice if choice.digest else sealed(choice)
+                entries.append(Entry(whole, overheard=True, adopted=True, recalled_from=holders))
         return entries
 
     def _has_heard_enough(self, now_s: float) -> bool:

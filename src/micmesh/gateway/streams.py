@@ -50,7 +50,8 @@ class Streams:
                 self._review(plan, now_s, sound_ends_s)
             wake_at_s = min((track.step(now_s, sound_ends_s) for track in self.tracks.values()), default=wake_at_s)
         for stream in [stream for stream, track in self.tracks.items() if track.done]:
-            del self.tracks[stream], self._planned_at_s[stream]
+            self.tracks.pop(stream).close()
+            del self._planned_at_s[stream]
             self._ended.add(stream)
             self._saver.end(stream)
         return wake_at_s

@@ -9,6 +9,7 @@ from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.announcer import EMIT_BY_S, Announcer
 from micmesh.gateway.choices import Entry, Position, sealed
 from micmesh.gateway.fetcher import Fetcher
+from micmesh.gateway.proxy import Proxy
 from micmesh.gateway.senses import Senses
 from micmesh.mesh.messages import Choice, Frame, FrameWanted, inbox_topic
 from micmesh.mesh.plan import Group
@@ -38,6 +39,7 @@ class Track:
         self._senses = senses
         self._announcer = announcer
         self._fetcher = Fetcher(senses.link, senses.earshot, senses.air)
+        self._proxy = Proxy(announcer)
         self._pending: deque[Entry] = deque()
         self._next = position
         self._familiar = [position.reference]  # nodes that have served this stream, the latest first
@@ -52,9 +54,13 @@ class Track:
         return not self._pending and self._next.slot >= self.stop_slot
 
     def adopt(self, entry: Entry, now_s: float) -> None:
+        self._proxy.settle(entry)
         self._pending.append(entry)
         self._next = self._next.after(entry.choice)
         self._announcer.announce(entry, now_s)
+
+    def close(self) -> None:
+        self._proxy.settle(None)
 
     def regroup(self, group: Group) -> None:
         if group.nodes:
@@ -69,6 +75,7 @@ class Track:
             if now_s > _deadline_s(entry):
                 while self._pending:
                     self._announcer.withdraw(self._pending.pop())
+                self._proxy.settle(None)
                 self._next = self.published
             elif entry.is_witnessed:
                 if not entry.adopted:
@@ -102,10 +109,12 @@ class Track:
         earliest_s, latest_s = _FALL_BACK_AGES_S
         fall_back_at_s = captured_at + min(max(_FALLBACK_DUE_S - self._senses.air.patience_s, earliest_s), latest_s)
         last_chance = now_s >= fall_back_at_s
-        if age_s < latest_s + _SLACK_S and self._take_frame(captured_at, now_s, last_chance):
+        hopeful = self._proxy.is_hopeful and age_s < EMIT_BY_S
+        if (hopeful or age_s < latest_s + _SLACK_S) and self._take_frame(captured_at, now_s, last_chance):
             return now_s
-        if not last_chance:
-            self._dozing = slot, min(self._ask_again(captured_at, now_s, fall_back_at_s), fall_back_at_s)
+        if hopeful or not last_chance:  # if even the proxy has had no echo, a fallback would have none either
+            ask_at_s = self._ask_again(captured_at, now_s, captured_at + EMIT_BY_S if hopeful else fall_back_at_s)
+            self._dozing = slot, min(ask_at_s, now_s + _LISTEN_EVERY_S if last_chance else fall_back_at_s)
             return self._dozing[1]
         if self._next.seq == 0 and age_s < _LIVE_AGE_S and slot < self._grace_until_slot:
             self._next = self.published = replace(self._next, slot=slot + 1, reached_at=captured_at)
@@ -131,15 +140,16 @@ class Track:
         """The epoch rule: nothing takes a stream back."""
         return frame.epoch >= self._next.epoch
 
-    def _ask_again(self, captured_at: float, now_s: float, fall_back_at_s: float) -> float:
+    def _ask_again(self, captured_at: float, now_s: float, needed_by_s: float) -> float:
         """Asking hard gets through a spell of loss, but only adds to the trouble of a dead head or a full channel."""
-        if now_s + _QUICK_ANSWER * self._senses.air.round_trip_s > fall_back_at_s:  # it would only delay the fallback
+        if now_s + _QUICK_ANSWER * self._senses.air.round_trip_s > needed_by_s:  # it would only delay the fallback
             return math.inf
         ask_at_s = max(self._ask_at_s, captured_at + min(self._usual_age_s + _OVERDUE_S, _LATEST_ASK_AGE_S))
         if now_s < ask_at_s:
             return ask_at_s
+        self._send_proxy(captured_at, now_s)
         # While the gateway is deaf every head's answer would be lost, so it asks blind only at the last call.
-        last_call_s = fall_back_at_s - _LAST_CALL * self._senses.air.round_trip_s
+        last_call_s = needed_by_s - _LAST_CALL * self._senses.air.round_trip_s
         if now_s < last_call_s and not self._senses.earshot.has_heard(now_s - _HEARING_S):
             return min(now_s + _LISTEN_EVERY_S, last_call_s)
         slot, group = self._next.slot, self._group_in_force()
@@ -150,6 +160,11 @@ class Track:
             _ASK_EVERY * self._senses.air.round_trip_s if self._fallbacks_in_a_row < 3 else SLOT_S
         )
         return self._ask_at_s
+
+    def _send_proxy(self, captured_at: float, now_s: float) -> None:
+        plan = self._senses.plans.at(self._next.slot)
+        if plan and plan.epoch >= self._next.epoch and self._next.seq and self._fallbacks_in_a_row < 2:
+            self._proxy.send(self._choice(plan.epoch, 0, (), (), False, captured_at, now_s, b""), now_s)
 
     def _line_up_fallback(self, now_s: float) -> None:
         if group := self._group_in_force():

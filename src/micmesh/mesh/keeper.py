@@ -5,6 +5,7 @@ Named or not, it follows only the highest term that it has heard of, and tells a
 
 import bisect
 import math
+from collections import deque
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -66,6 +67,7 @@ class Keeper:
         self._enter(self._shelf.highest_term)
         self._muster: Muster | None = None
         self._overheard: dict[int, bytes] = {}
+        self._frames = deque[Frame](maxlen=64)
         self._booted_at_s = math.inf
         self._named_until_s = self._reports_until_s = -math.inf
         self._report_at_s = -math.inf
@@ -76,8 +78,8 @@ class Keeper:
     def receive(self, heard: Heard) -> None:
         message = heard.message
         if isinstance(message, Frame | Signal):
-            if message.coded and heard.at_s < self._named_until_s:
-                self._overhear(message.coded)
+            if heard.at_s < self._named_until_s:
+                self._overhear(message)
         elif heard.sender == GATEWAY_ID:
             if isinstance(message, Chosen):
                 self._keep(message, heard.at_s)
@@ -136,8 +138,10 @@ class Keeper:
             self._recalled_audio.clear()
         self._shelf.release(muster.release_before)
 
-    def _overhear(self, coded: bytes) -> None:
-        self._overheard[records.mark(coded)] = coded
+    def _overhear(self, sound: Frame | Signal) -> None:
+        if isinstance(sound, Frame):
+            self._frames.append(sound)
+        self._overheard[records.mark(sound.coded)] = sound.coded
         if len(self._overheard) > _OVERHEARD:
             del self._overheard[next(iter(self._overheard))]
 
@@ -147,9 +151,18 @@ class Keeper:
         self._held.reach(chosen.last_ticket)
         self._echo_owed = True
         for choice, mark in chosen.choices:
-            coded = self._overheard.get(mark, self._recalled_audio.get(mark)) if mark else choice.coded
-            if coded is not None and self._shelf.put(replace(choice, coded=coded)):
+            if (whole := self._complete(choice, mark)) and self._shelf.put(whole):
                 self._held.add(choice.ticket)
+
+    def _complete(self, choice: Choice, mark: int) -> Choice | None:
+        """Fills in what the gateway left out, if it was overheard."""
+        if choice.digest:
+            coded = self._overheard.get(mark, self._recalled_audio.get(mark)) if mark else choice.coded
+            return None if coded is None else replace(choice, coded=coded)
+        for it in self._frames:
+            if (it.stream, it.slot, it.epoch) == (choice.stream, choice.slot, choice.epoch):
+                return replace(choice, reference=it.reference, nodes=it.nodes, borrowed=it.borrowed, coded=it.coded)
+        return None
 
     def _answer(self, recall: Recall) -> None:
         if not self._follows(recall.term):

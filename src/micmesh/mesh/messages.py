@@ -219,6 +219,7 @@ class Muster(Wire, frozen=True, tag=30):
 class Chosen(Wire, frozen=True, tag=31):
     """Choices, each with 0, or with the `records.mark` of audio that is left out since the keepers overheard it.
 
+    A choice with no digest stands for whichever head's frame they overheard for its stream, slot and epoch.
     Every keeper answers, so one with no choices asks for lost echoes again.
     """
 
