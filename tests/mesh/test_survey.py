@@ -154,6 +154,13 @@ def test_when_rivals_meet_a_talker_keeps_the_older_of_two_streams(trio: ToyRoom)
     assert trio.feed(younger, 2.1, 2.6)[-1] == {1}
 
 
+def test_a_few_nodes_cut_off_from_the_room_start_no_streams(trio: ToyRoom) -> None:
+    whole, few = new_survey(), new_survey(100)
+    trio.feed(whole, 0, 2)
+    few.adopt(1, whole.signature(1), 31)
+    assert set().union(*trio.feed(few, 2, 8, lambda node, _: node in (8, 12, 13, 14, 18))) == {1}
+
+
 def test_the_longest_silent_talker_makes_room(trio: ToyRoom) -> None:
     first, second = new_survey(), new_survey(100)
     trio.feed(first, 0, 2)

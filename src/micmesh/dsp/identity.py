@@ -13,6 +13,7 @@ from micmesh.dsp.source import Source
 from micmesh.dsp.units import SLOT_S
 
 _NUDGE_M = 0.45  # no two mouths are closer
+SEATED_REACH = 0.25
 _STEP_M = 0.7  # between hearings, when just setting off
 _STRIDE_M = 1.1  # between hearings, when under way
 _MOMENT_S = 1.1
@@ -42,7 +43,7 @@ def stepper_to(place: Place, slot: int, sources: Iterable[Source]) -> Source | N
         elif _silence_s(source, slot) > _MOMENT_S:
             reach_m = SAME_M
         else:
-            reach_m = _NUDGE_M if source.is_seated else _STEP_M
+            reach_m = SEATED_REACH if source.is_seated else _STEP_M
         if (distance_m := source.place.distance_m(place)) < reach_m and not _disowns(source, place):
             claims.append((not walking, distance_m, source))
     return min(claims, key=lambda claim: claim[:2])[-1] if claims else None

@@ -12,6 +12,7 @@ from micmesh.dsp.health import quantile
 from micmesh.dsp.units import Floats
 
 _USUAL_CELLS = 8000.0  # of one slot by one band: about a minute
+_FEW_NODES = 12
 _LEAST_LIFT_DB, _LIFT_SLACK_DB = 0.8, 1.3
 _LEVEL_WEIGHT, _COHERENCE_WEIGHT = 1.15, 0.3  # fitted to the true SNR in simulated rooms
 
@@ -52,7 +53,8 @@ class UsualLevels:
 def lifts_its_nodes(prominence: Mean, strengths: Floats) -> bool:
     """Whether the nodes that cohere best with a source are also those that it makes louder, as for any talker."""
     lift_db = prominence.values_db[np.argsort(strengths)[-3:]].mean()
-    return bool(lift_db > max(_LEAST_LIFT_DB, np.sort(prominence.values_db)[-3:].mean() - _LIFT_SLACK_DB))
+    least_db = _LEAST_LIFT_DB if np.count_nonzero(strengths) > _FEW_NODES else 0  # of a few, one is the median
+    return bool(lift_db > max(least_db, np.sort(prominence.values_db)[-3:].mean() - _LIFT_SLACK_DB))
 
 
 def scores_db(prominence: Mean, strengths: Floats) -> Floats:

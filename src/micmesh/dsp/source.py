@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from micmesh.dsp.attribution import Part
-from micmesh.dsp.fingerprint import Evidence, Fingerprint
+from micmesh.dsp.fingerprint import Fingerprint
 from micmesh.dsp.place import SAME_M, Place
 from micmesh.dsp.ranking import Mean, lifts_its_nodes, scores_db
 from micmesh.dsp.sketch import Sketched
@@ -20,7 +20,6 @@ _OBVIOUS_CLARITY = 1.25
 _GHOST_HEARINGS = 6
 _SEAT_M = 0.15
 _SEATED_CELLS, _WALKING_CELLS = 120.0, 2.0  # how much speech the ranking remembers: twenty seconds, or a syllable
-MOVED_M = 0.1
 
 
 class Sound(NamedTuple):
@@ -70,14 +69,6 @@ class Source:
 
     def widen(self, nodes: int) -> None:
         self.fingerprint, self.prominence = self.fingerprint.widened(nodes), self.prominence.widened(nodes)
-
-    def updated(self, fingerprint: Fingerprint, evidence: Evidence) -> Fingerprint:
-        """Averaging would hide the start of a walk, and lag behind it."""
-        if self.hearings < 3 or self.trail.is_stirring:
-            fresh = Fingerprint(evidence)
-            if fresh.place.clarity > 0.9 and MOVED_M < fresh.place.distance_m(fingerprint.place) < 0.6:
-                return fresh
-        return fingerprint.learned(evidence)
 
     def hear(self, fingerprint: Fingerprint, sound: Sound, part: Part) -> None:
         self.fingerprint, self.last_heard_slot = fingerprint, sound.slot

@@ -22,6 +22,7 @@ from micmesh.dsp.units import Floats, Spectra
 
 _AUDIBLE_DB = 8.0  # above the floor, at a few nodes
 _SIGHTING_CLARITY, _STEP_CLARITY = 0.6, 0.8
+_FEW_NODES = 8
 _DOUBLE_M = 0.12
 _CANDIDATE_SLOTS = 64  # how long one is kept unheard
 
@@ -48,7 +49,7 @@ class Tracker:
         loud_bands = quantile(sound.excess_db, 0.95, axis=1) > _AUDIBLE_DB
         audible = np.repeat(loud_bands.T, BINS_PER_BAND, axis=0).astype(np.float32)
         heard = self._recognise(sketched.phasors, audible, slot)
-        sighted = _search(sketched.phasors, audible, list(heard.values()))
+        sighted = [] if _is_cut_off(sketched) else _search(sketched.phasors, audible, list(heard.values()))
         self._credit(sound, Attribution(sketched.phasors, audible, [*heard.values(), *sighted]), list(heard))
         self._candidates = [candidate for candidate in self._candidates if not self._settle(candidate, slot)]
         self.talkers = {each: source for each, source in self.talkers.items() if not source.is_ghost}
@@ -70,7 +71,7 @@ class Tracker:
         for index in attribution.sounding():
             fingerprint, part = attribution.fingerprints[index], attribution.part(index)
             if index < len(known):
-                latest[known[index]] = known[index].updated(fingerprint, attribution.evidence(index)), part
+                latest[known[index]] = fingerprint.learned(attribution.evidence(index)), part
             elif source := stepper_to(fingerprint.place, sound.slot, self._sources):
                 is_later = source not in latest or (not source.is_seated and part.middle > latest[source][1].middle)
                 if is_later and fingerprint.place.clarity > _STEP_CLARITY:
@@ -99,6 +100,12 @@ class Tracker:
             heard = slot in (earlier.last_heard_slot, later.last_heard_slot)
             if heard and earlier.place.distance_m(later.place) < _DOUBLE_M:
                 self.talkers.pop(double, None)
+
+
+def _is_cut_off(sketched: Sketched) -> bool:
+    """A few nodes that have lost the rest of the room would only find the known talkers again, under new ids."""
+    heard_from = np.isfinite(sketched.peaks_db).any(axis=0)
+    return bool(heard_from.sum() < min(_FEW_NODES, len(heard_from) / 2))
 
 
 def _search(phasors: Spectra, audible: Floats, heard: list[Fingerprint]) -> list[Fingerprint]:
