@@ -13,7 +13,6 @@ from micmesh.dsp.source import Source
 from micmesh.dsp.units import SLOT_S
 
 _NUDGE_M = 0.45  # no two mouths are closer
-SEATED_REACH = 0.25
 _STEP_M = 0.7  # between hearings, when just setting off
 _STRIDE_M = 1.1  # between hearings, when under way
 _MOMENT_S = 1.1
@@ -23,13 +22,13 @@ _FASTEST_M_PER_S = 2.0
 _DOUBT_PER_M = 0.2
 _WALKING_CREDIT, _STIRRING_CREDIT = 2.0, 1.0
 _CREDIT_LASTS_S = 60.0
-_EARLY_NEWCOMER, _LATE_NEWCOMER, _WALKING_NEWCOMER = 0.8, 2.4, 3.0
+_EARLY_NEWCOMER, _LATE_NEWCOMER, _WALKING_NEWCOMER = 0.8, 2.4, 3.0  # the doubt that it is nobody known
 _CLEAR_MARGIN = 0.6
-_SUSPICIOUS = 1.6
+_SUSPICIOUS = 1.6  # a known talker this likely is worth one more hearing, to see if the candidate moves
 
 _FAMILIAR_HEARINGS = 25
 _FAMILIAR_S = 90.0
-_GONE_S = 100.0
+_GONE_S = 100.0  # a stream silent this long may be one that its talker has left behind
 _PATIENCE = 5  # hearings of a candidate, before a doubt must be settled
 
 
@@ -40,10 +39,10 @@ def stepper_to(place: Place, slot: int, sources: Iterable[Source]) -> Source | N
         walking = is_passing(source, slot)
         if walking or (source.trail.is_leaving and _silence_s(source, slot) < _MOMENT_S):
             reach_m = _STRIDE_M
-        elif _silence_s(source, slot) > _MOMENT_S:
+        elif source.is_seated or _silence_s(source, slot) > _MOMENT_S:
             reach_m = SAME_M
         else:
-            reach_m = SEATED_REACH if source.is_seated else _STEP_M
+            reach_m = _STEP_M
         if (distance_m := source.place.distance_m(place)) < reach_m and not _disowns(source, place):
             claims.append((not walking, distance_m, source))
     return min(claims, key=lambda claim: claim[:2])[-1] if claims else None

@@ -10,14 +10,13 @@ from numpy.typing import NDArray
 from micmesh.dsp.fingerprint import Fingerprint
 from micmesh.dsp.place import Place
 from micmesh.dsp.ranking import Mean
-from micmesh.dsp.source import Source
+from micmesh.dsp.source import BEYOND_DOUBT, Source
 from micmesh.dsp.voice import PITCHES, TILTS, Voice
 
 _MOST_NODES = 120
 _VOICE = np.dtype([("pitches", "u1", PITCHES), ("tilts", "i1", TILTS), ("slots", "<u2")])
 _NODE = np.dtype([("node", "<u2"), ("delay", "<i2"), ("strength", "u1"), ("prominence", "i1")])
 _STEPS_PER_SAMPLE, _STEPS_PER_DB = 16, 4
-_HEARSAY_HEARINGS = 20
 _HEARSAY_CELLS = 40.0  # what another survey's levels weigh against this one's own
 
 
@@ -59,7 +58,7 @@ class Signature(NamedTuple):
         prominence.weights[columns] = _HEARSAY_CELLS
         source = Source(Fingerprint.of(place), slot)
         source.voice, source.prominence, source.seat = self.voice, prominence, place
-        source.hearings = _HEARSAY_HEARINGS
+        source.proof = BEYOND_DOUBT
         return source
 
 

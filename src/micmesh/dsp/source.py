@@ -14,10 +14,11 @@ from micmesh.dsp.units import Floats
 from micmesh.dsp.voice import Voice
 
 _LEAST_PROOF = 1.8  # two clear hearings, or more that are less clear
+BEYOND_DOUBT = 8.0
 _LEAST_RISE_DB = 9.0
-_PROOF_KEPT = 0.7
+_PROOF_KEPT = 0.7  # at a hearing that fails
 _OBVIOUS_CLARITY = 1.25
-_GHOST_HEARINGS = 6
+_GHOST_HEARINGS = 8
 _SEAT_M = 0.15
 _SEATED_CELLS, _WALKING_CELLS = 120.0, 2.0  # how much speech the ranking remembers: twenty seconds, or a syllable
 
@@ -41,7 +42,7 @@ class Source:
         self.disowned: Place | None = None  # where it was once thought to have gone, perhaps wrongly
         self.born_slot = self.last_heard_slot = slot
         self.hearings = 0
-        self._proof = 0.0
+        self.proof = 0.0  # hearings at which it sounded like a talker, each counting as far as it was clear
         self._failures = 0  # hearings in a row at which it did not sound like a talker
         self._rise_db = 0.0
 
@@ -56,7 +57,7 @@ class Source:
     @property
     def is_speech(self) -> bool:
         """Unlike an echo, speech is clear again and again. Unlike ventilation, it rises above the noise floor."""
-        return self._proof > _LEAST_PROOF and self._rise_db > _LEAST_RISE_DB
+        return self.proof > _LEAST_PROOF and self._rise_db > _LEAST_RISE_DB
 
     @property
     def is_seated(self) -> bool:
@@ -64,8 +65,7 @@ class Source:
 
     @property
     def is_ghost(self) -> bool:
-        """A talker may be drowned for a while. A ghost fails for most of its life."""
-        return self._failures > max(_GHOST_HEARINGS, self.hearings / 2)
+        return self._failures > _GHOST_HEARINGS
 
     def widen(self, nodes: int) -> None:
         self.fingerprint, self.prominence = self.fingerprint.widened(nodes), self.prominence.widened(nodes)
@@ -78,11 +78,17 @@ class Source:
             self.seat = self.place
         memory = _WALKING_CELLS if self.trail.is_walking else _SEATED_CELLS
         self.prominence = self.prominence.updated(sound.prominence_db, part.shares**3, memory)
-        is_obvious = self.place.clarity > _OBVIOUS_CLARITY and part.leads.sum() > 2
-        is_sound = not part.is_echo and (is_obvious or lifts_its_nodes(self.prominence, self.place.strengths))
-        self._proof = self._proof + min(self.place.clarity, 1) ** 4 if is_sound else self._proof * _PROOF_KEPT
-        self._failures = 0 if is_sound and self.place.clarity else self._failures + 1
+        self._weigh(part)
         self._listen_at(int(self.place.strengths.argmax()), sound, part)
+
+    def _weigh(self, part: Part) -> None:
+        """The first talker to be heard lifts no node above its usual level, having set that level, but is obvious."""
+        clarity = self.place.clarity
+        is_obvious = clarity > _OBVIOUS_CLARITY and part.leads.sum() > 2
+        if clarity and not part.is_echo and (is_obvious or lifts_its_nodes(self.prominence, self.place.strengths)):
+            self.proof, self._failures = self.proof + min(clarity, 1) ** 4, 0
+        elif self.proof < BEYOND_DOUBT:
+            self.proof, self._failures = self.proof * _PROOF_KEPT, self._failures + 1
 
     def _listen_at(self, node: int, sound: Sound, part: Part) -> None:
         arrived = np.isfinite(sound.excess_db[:, node]).all(axis=1)

@@ -105,7 +105,7 @@ class Tracker:
 def _is_cut_off(sketched: Sketched) -> bool:
     """A few nodes that have lost the rest of the room would only find the known talkers again, under new ids."""
     heard_from = np.isfinite(sketched.peaks_db).any(axis=0)
-    return bool(heard_from.sum() < min(_FEW_NODES, len(heard_from) / 2))
+    return bool(heard_from.sum() < min(_FEW_NODES, heard_from.size / 2))
 
 
 def _search(phasors: Spectra, audible: Floats, heard: list[Fingerprint]) -> list[Fingerprint]:

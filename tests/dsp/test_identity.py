@@ -1,0 +1,75 @@
+"""Who a source is, on made-up places along a grid of nodes."""
+
+import numpy as np
+import pytest
+
+from micmesh.dsp.attribution import Part
+from micmesh.dsp.delays import SAMPLES_PER_M
+from micmesh.dsp.fingerprint import Fingerprint
+from micmesh.dsp.identity import identify, stepper_to
+from micmesh.dsp.place import SAME_M, Place
+from micmesh.dsp.sketch import BANDS, BINS, LEVELS, Sketched
+from micmesh.dsp.source import Sound, Source
+
+NODES_M = np.array([(x, y) for x in range(8) for y in range(4)], np.float32)
+
+
+def place(x_m: float, y_m: float = 1.4) -> Place:
+    distances_m = np.hypot(np.linalg.norm(NODES_M - (x_m, y_m), axis=1), 0.45).astype(np.float32)
+    return Place(distances_m * SAMPLES_PER_M, 0.7 / np.sqrt(1 + distances_m**2 / 2))
+
+
+def speak(source: Source, x_m: float, hearings: int, pitch_hz: float = 120, is_echo: bool = False) -> Source:
+    cells = np.ones((8, len(NODES_M), BANDS), np.float32)
+    levels_db = np.zeros((8, len(NODES_M), LEVELS), np.float32)
+    sketched = Sketched(np.ones((BINS, 8, 0), np.complex64), levels_db, cells[..., 0], pitch_hz * cells[..., 0])
+    for _ in range(hearings):
+        sound = Sound(source.last_heard_slot + 8, sketched, 20 * cells, 10 * place(x_m).strengths[:, None] * cells)
+        source.hear(Fingerprint.of(place(x_m)), sound, Part(cells[:, 0], np.ones(8, bool), 4, is_echo))
+    return source
+
+
+def talker(x_m: float, hearings: int, pitch_hz: float = 120, slot: int = 0) -> Source:
+    return speak(Source(Fingerprint.of(place(x_m)), slot), x_m, hearings, pitch_hz)
+
+
+@pytest.mark.parametrize("apart_m", [0.1, 0.9, 3])
+def test_the_distance_between_places_is_about_right_despite_a_wrong_clock(apart_m: float) -> None:
+    moved = place(2 + apart_m)
+    moved.delays[20] += 48
+    assert 0.7 * apart_m < place(2).distance_m(moved) < 2 * apart_m
+
+
+def test_two_talkers_who_share_only_a_few_distant_nodes_are_not_in_one_place() -> None:
+    here, there = place(0), place(7)
+    here.strengths[NODES_M[:, 0] > 4] = there.strengths[NODES_M[:, 0] < 4] = 0
+    there.delays[NODES_M[:, 0] == 4] = here.delays[NODES_M[:, 0] == 4]
+    assert here.distance_m(there) > 10 * SAME_M
+
+
+def test_a_young_source_that_keeps_failing_is_a_ghost_but_a_talker_long_known_never_is() -> None:
+    assert speak(talker(2, 2), 2, 10, is_echo=True).is_ghost
+    assert not speak(talker(2, 12), 2, 100, is_echo=True).is_ghost
+
+
+def test_someone_passing_a_seated_talker_does_not_carry_the_stream_away() -> None:
+    seated = talker(2, 10)
+    assert stepper_to(place(2.05), 88, [seated]) is seated
+    assert stepper_to(place(2.3), 88, [seated]) is None
+
+
+def test_a_new_place_is_a_newcomer_early_on_and_a_known_voice_once_the_room_is_familiar() -> None:
+    low, high = talker(1, 200), talker(6, 200, pitch_hz=220)
+    early, late = talker(4, 3, 220, slot=300), talker(4, 3, 220, slot=1800)
+    assert identify(early, [talker(1, 10), talker(6, 10, 220)]) is early
+    assert identify(late, [low, high]) is high
+
+
+def test_a_talker_who_was_wrongly_moved_gets_the_seat_back_for_good() -> None:
+    moved = talker(2, 200)
+    moved.move_to(talker(4, 3, slot=1700))
+    back = talker(2, 3, slot=1800)
+    assert identify(back, [moved]) is moved
+    moved.move_to(back)
+    other = talker(4, 3, slot=1900)
+    assert identify(other, [moved]) is other
