@@ -12,6 +12,7 @@ import sys
 from pathlib import Path
 
 from micmesh import scenario as scenarios
+from micmesh.commands.stations import add_caution, settings_from
 from micmesh.errors import InputError
 from micmesh.lab import run_folder
 from micmesh.lab.job import Job
@@ -20,7 +21,6 @@ from micmesh.lab.real.placement import Machine, Placement, on_one_machine, on_se
 from micmesh.lab.rooms import render
 from micmesh.lab.run_folder import Manifest
 from micmesh.lab.virtual.run import run_virtual
-from micmesh.mesh.settings import NodeSettings
 from micmesh.scenario import Scenario
 
 DEFAULT_PORT = 8700
@@ -33,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
     add("--port", type=int, help="of the live API and the page (default: any that is free)")
     add("--virtual", action="store_true", help="run on virtual time: the same bytes for the same seed")
-    add("--caution", type=float, default=1.0, help="trades gain for the 1 dB promise: 1 keeps it, 0 is no guard")
+    add_caution(parser)
     add("--disks", type=Path, metavar="DIR", help="where nodes and the archive keep their data (default: RUN/disks)")
     add = parser.add_argument_group("several machines, numbered from 0").add_argument
     add("--machines", metavar="HOST[:PORT],...", help="all of them, in the same order on each")
@@ -45,9 +45,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     scenario = scenarios.load(arguments.scenario)
-    if not 0 <= arguments.caution < 1000:
-        raise InputError("--caution must be 0 or more; 1 keeps the promise")
-    settings = NodeSettings(caution=arguments.caution)
+    settings = settings_from(arguments)
     placement = _placement(scenario, arguments)
     if placement is None or earlier_part(arguments.out, placement) is None:
         run_folder.require_unused(arguments.out)

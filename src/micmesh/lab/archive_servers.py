@@ -23,11 +23,20 @@ class ServerAddress:
         return f"nats://{self.host}:{self.client_port}"
 
 
-def server_command(index: int, addresses: Sequence[ServerAddress], folder: Path, token: str | None = None) -> list[str]:
-    """Writes one server's settings and returns its command line. `folder` is its whole disk: empty it to wipe it."""
+def server_command(
+    index: int,
+    addresses: Sequence[ServerAddress],
+    folder: Path,
+    token: str | None = None,
+    tls: tuple[Path, Path] | None = None,
+) -> list[str]:
+    """Writes one server's settings and returns its command line. `folder` is its whole disk: empty it to wipe it.
+
+    `tls` is a certificate and its key, for clients and for the other servers alike.
+    """
     me = addresses[index]
     if token is None and not is_loopback(me.host):
-        raise InputError(f"an archive server on {me.host} needs a token; only loopback may do without")
+        raise InputError(f"an archive server on {me.host} needs a token; set MICMESH_ARCHIVE_TOKEN")
     login = f"route:{quote(token, safe='')}@" if token else ""
     interface = me.host if is_loopback(me.host) else "0.0.0.0"  # a machine's own name may resolve to its loopback
     cluster: dict[str, object] = {
@@ -45,6 +54,8 @@ def server_command(index: int, addresses: Sequence[ServerAddress], folder: Path,
     if token:
         settings["authorization"] = {"token": token}
         cluster["authorization"] = {"user": "route", "password": token}
+    if tls:
+        settings["tls"] = cluster["tls"] = {"cert_file": str(tls[0].resolve()), "key_file": str(tls[1].resolve())}
     folder.mkdir(parents=True, exist_ok=True)
     path = folder / "server.conf"
     path.touch(mode=0o600)

@@ -1,12 +1,12 @@
 """A node's microphones in the lab: the room's sound, sampled on the node's own clock by a 16-bit converter."""
 
 import math
+from typing import Protocol
 
 import numpy as np
 
 from micmesh.dsp.resample import REACH, read_at
 from micmesh.lab.clocks import Clock
-from micmesh.recording import Recording
 from micmesh.sound import RATE_HZ, Samples, to_pcm16
 
 # Samples converted at a time. The clock's rate is steady over so few, and the result never depends on how it is read.
@@ -14,10 +14,15 @@ _PAGE = 8192
 _READ_AHEAD = 16 * _PAGE  # opening the file costs more than converting a page
 
 
+class Sound(Protocol):
+    def recorded(self, node: int, start: int, stop: int) -> Samples:
+        """Samples [start, stop) of the room's true clock, as (microphone, sample)."""
+
+
 class LabMicrophone:
     """Sample i is taken when the clock reads i / RATE_HZ. The room sounds from `first_sample` up to `end_sample`."""
 
-    def __init__(self, source: Recording, node: int, clock: Clock, duration_s: float) -> None:
+    def __init__(self, source: Sound, node: int, clock: Clock, duration_s: float) -> None:
         self._source = source
         self._node = node
         self._clock = clock

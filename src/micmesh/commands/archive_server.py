@@ -1,0 +1,49 @@
+"""Runs one of the archive's three servers: NATS JetStream, set to sync every write.
+
+Start it on three machines, changing only N. Off loopback they need a token, in MICMESH_ARCHIVE_TOKEN. Each listens
+for clients on its PORT (default 4222), and for the other two on PORT + 2000.
+
+examples:
+  MICMESH_ARCHIVE_TOKEN=... micmesh archive-server 0 --servers alder,birch,cedar --disk /var/lib/micmesh
+  micmesh archive-server 2 --servers 127.0.0.1:4222,127.0.0.1:4223,127.0.0.1:4224 --disk archive
+"""
+
+import argparse
+import os
+from pathlib import Path
+
+from micmesh.archive.jetstream import REPLICAS
+from micmesh.errors import InputError
+from micmesh.gateway.access import Access
+from micmesh.lab.archive_servers import ServerAddress, server_command
+
+_DEFAULT_PORT = 4222
+_TO_ROUTE_PORT = 2000
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("index", type=int, choices=range(REPLICAS), metavar="N", help="which of the servers this is: 0, 1 or 2")
+    add("--servers", required=True, metavar="HOST[:PORT],...", help="all three, in the same order on each")
+    add("--disk", type=Path, required=True, metavar="DIR", help="where it keeps its data, in a folder archive-N")
+    add("--tls-cert", type=Path, metavar="PEM", help="speak TLS, with this certificate; clients then use tls://")
+    add("--tls-key", type=Path, metavar="PEM", help="its key, if that is a file of its own")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    addresses = [_address(server) for server in arguments.servers.split(",")]
+    if not len(addresses) == len(set(addresses)) == REPLICAS:
+        raise InputError(f"--servers must name {REPLICAS} different servers")
+    cert, key = arguments.tls_cert, arguments.tls_key
+    Access(tls_cert=cert, tls_key=key).tls()  # refuses a bad certificate in our own words
+    folder, token = arguments.disk / f"archive-{arguments.index}", os.environ.get("MICMESH_ARCHIVE_TOKEN") or None
+    words = server_command(arguments.index, addresses, folder, token, (cert, key or cert) if cert else None)
+    os.execv(words[0], words)
+
+
+def _address(server: str) -> ServerAddress:
+    host, _, written = server.partition(":")
+    port = written or str(_DEFAULT_PORT)
+    if not (host and port.isdecimal() and 0 < int(port) < 2**16 - _TO_ROUTE_PORT):
+        raise InputError(f"write each of --servers as HOST or HOST:PORT, not {server!r}")
+    return ServerAddress(host, int(port), int(port) + _TO_ROUTE_PORT)

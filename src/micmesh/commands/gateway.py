@@ -1,0 +1,71 @@
+"""Runs a room's gateway: it hears the nodes by UDP multicast, serves the live API, and saves to the archive.
+
+It keeps nothing on disk. If a second one is started for the room, that takes over and the first exits. The archive's
+token goes in MICMESH_ARCHIVE_TOKEN, and the clients' in MICMESH_TOKEN. docs/operating.md is the guide.
+
+example:
+  micmesh gateway aspen --key aspen.key --interface wlan0 --host 0.0.0.0 \\
+      --archive nats://alder:4222,nats://birch:4222,nats://cedar:4222
+"""
+
+import argparse
+import logging
+import os
+import re
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import uvloop
+
+from micmesh.archive.shelf import Servers
+from micmesh.commands import stations
+from micmesh.commands.connecting import access_from, add_server_arguments
+from micmesh.devices.disk import FolderDisk
+from micmesh.devices.keys import read_key
+from micmesh.devices.multicast import MulticastRadio
+from micmesh.devices.protocols import Devices
+from micmesh.errors import InputError
+from micmesh.gateway.process import serve
+from micmesh.logs import log_as_json
+
+_log = logging.getLogger(__name__)
+
+
+class _UnixClock:
+    def now_s(self) -> float:
+        return time.time()
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("room", metavar="ROOM", help="its name, in the API and in the archive")
+    parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
+    stations.add_radio_arguments(parser)
+    add_server_arguments(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    room, urls, token = arguments.room, arguments.archive.split(","), os.environ.get("MICMESH_ARCHIVE_TOKEN")
+    if not re.fullmatch(r"[A-Za-z0-9][\w-]{0,63}", room, re.ASCII):
+        raise InputError(f"a room's name is letters, digits, - and _, not {room!r}")
+    if not all(re.fullmatch(r"(nats|tls)://[^/]+", url) for url in urls):
+        raise InputError("write --archive as nats://HOST:PORT,nats://HOST:PORT,nats://HOST:PORT")
+    key, access, clock = read_key(arguments.key), access_from(arguments), _UnixClock()
+    radio = MulticastRadio(key, lambda unix_ns: unix_ns / 1e9, arguments.interface, arguments.radio_port)
+    log_as_json(stations.log_level(arguments))
+    uvloop.run(_try_archive(urls, token))
+    with tempfile.TemporaryDirectory() as unused:
+        devices = Devices(clock, radio, FolderDisk(Path(unused)), stations.log_note)
+    uvloop.run(serve(room, key, devices, access, archive_urls=urls, archive_token=token))
+    return 0
+
+
+async def _try_archive(urls: Sequence[str], token: str | None) -> None:
+    """A refusal will not mend itself. Silence may: after a power cut, the servers start when the gateways do."""
+    try:
+        await Servers(urls, token).rooms()
+    except InputError as error:
+        if "authorization" in str(error).lower():
+            raise InputError("the archive refuses the token; set MICMESH_ARCHIVE_TOKEN to the servers' own") from None
+        _log.warning("waiting for the archive", extra={"problem": str(error)})

@@ -1,0 +1,91 @@
+"""Turns your own recordings of one room into one file a talker, on the same code that the nodes run.
+
+FOLDER holds one file from each device: any common format and rate, mono or not, at any gain, started up to 10 s
+apart. The more devices, and the nearer to the talkers, the better. DIR gets talker-1.wav, talker-2.wav, ..., all in
+step from the moment that the first device started, and separation.json, which says how the devices' clocks differed.
+
+example:
+  micmesh separate recordings --out talkers
+"""
+
+import argparse
+import json
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NoReturn
+
+import numpy as np
+import soundfile
+from tqdm import tqdm
+
+from micmesh.commands.stations import add_caution, settings_from
+from micmesh.dsp.units import RATE_HZ, SLOT_S
+from micmesh.errors import InputError
+from micmesh.lab.run_folder import require_unused
+from micmesh.offline.alignment import Alignment, align
+from micmesh.offline.performance import Programme, Voice, perform
+from micmesh.offline.takes import load, sound_files
+
+_PEAK = 0.9
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("folder", type=Path, metavar="FOLDER", help="the recordings")
+    parser.add_argument("--out", type=Path, metavar="DIR", help="a new or empty folder (default: FOLDER/talkers)")
+    add_caution(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    files, settings = sound_files(arguments.folder), settings_from(arguments)
+    out = arguments.out or arguments.folder / "talkers"
+    require_unused(out)
+    with tempfile.TemporaryDirectory(prefix="micmesh-") as scratch:
+        with _bar("reading") as bar:
+            takes = []
+            for file in files:
+                takes.append(load(file, Path(scratch)))
+                bar.update(1 / len(files))
+        with _bar("aligning") as bar:
+            alignment = align(takes, bar.update)
+        programme = Programme(takes, alignment)
+        out.mkdir(parents=True, exist_ok=True)
+        with _bar("separating") as bar:
+            voices = perform(programme, settings, Path(scratch), bar.update)
+        if not voices:
+            raise InputError(
+                f"no talker was found in {arguments.folder}; it takes some seconds of speech near a device"
+            )
+        _write(out, voices, programme, alignment)
+    return 0
+
+
+def _bar(stage: str) -> "tqdm[NoReturn]":
+    # A little over 1, since shares that add up to a hair more than the total would be warned of.
+    return tqdm(
+        desc=f"{stage:10}", total=1 + 1e-9, bar_format="{l_bar}{bar}| {elapsed}, {remaining} left", disable=None
+    )
+
+
+def _write(out: Path, voices: Sequence[Voice], programme: Programme, alignment: Alignment) -> None:
+    talkers = []
+    for number, voice in enumerate(voices, 1):
+        name, gain = f"talker-{number}.wav", _PEAK / max(int(voice.samples.max()), -int(voice.samples.min()), 1)
+        with soundfile.SoundFile(out / name, "w", RATE_HZ, 1, "PCM_16") as file:
+            for piece in np.array_split(voice.samples, len(voice.samples) // 2**20 + 1):
+                file.write(piece * gain)
+        nearest, sound_s = (
+            programme.takes[voice.references.most_common(1)[0][0]].name,
+            voice.references.total() * SLOT_S,
+        )
+        talkers.append({"file": name, "nearest": nearest, "sound_s": round(sound_s, 1)})
+        print(f"{out / name}: {sound_s:.0f} s of sound, nearest to {nearest}")
+    devices = [
+        {
+            "file": take.name,
+            "started_s": round((alignment.common(index, 0) - programme.begins) / RATE_HZ, 4),
+            "drift_ppm": round(alignment.drift_ppm(index), 2),
+        }
+        for index, take in enumerate(programme.takes)
+    ]
+    (out / "separation.json").write_text(json.dumps({"talkers": talkers, "devices": devices}, indent=2) + "\n")

@@ -1,0 +1,39 @@
+"""What the commands that run nodes and gateways share: the radio's options, the nodes' settings, and the log."""
+
+import argparse
+import logging
+from pathlib import Path
+
+from micmesh.devices.multicast import DEFAULT_PORT
+from micmesh.errors import InputError
+from micmesh.mesh.settings import NodeSettings
+from micmesh.mesh.station import Note
+
+_log = logging.getLogger("micmesh.station")
+
+
+def add_radio_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--key", type=Path, required=True, metavar="FILE", help="the room's key, from `micmesh key`")
+    add("--interface", metavar="NAME", help="of the room's network (default: the one with the default route)")
+    add("--radio-port", type=int, default=DEFAULT_PORT, metavar="N", help="UDP, the same for all (%(default)s)")
+    add("--verbose", action="store_true", help="also log room time, every second")
+
+
+def add_caution(parser: argparse.ArgumentParser, default: float = 1.0) -> None:
+    meaning = "trades gain for the 1 dB promise: 1 keeps it, 0 is no guard (default: %(default)g)"
+    parser.add_argument("--caution", type=float, default=default, help=meaning)
+
+
+def settings_from(arguments: argparse.Namespace) -> NodeSettings:
+    if not 0 <= arguments.caution < 1000:
+        raise InputError("--caution must be 0 or more; 1 keeps the promise")
+    return NodeSettings(caution=arguments.caution)
+
+
+def log_level(arguments: argparse.Namespace) -> int:
+    return logging.DEBUG if arguments.verbose else logging.INFO
+
+
+def log_note(note: Note) -> None:
+    _log.log(logging.DEBUG if note.kind == "clock" else logging.INFO, note.kind, extra=note.fields)

@@ -1,0 +1,115 @@
+"""The radio outside the lab: UDP multicast on one network segment, a group for each topic. It needs Linux.
+
+Each subscription has a socket of its own. So the kernel's limit of 20 groups a socket never bites, and a topic turns
+from lazy to urgent, with nothing lost, by adding its socket to the set that wakes the station.
+"""
+
+import hashlib
+import ipaddress
+import select
+import socket
+import struct
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+
+from micmesh.errors import InputError
+from micmesh.mesh.station import MAX_DATAGRAM_BYTES, Arrival, Send, Tune
+
+DEFAULT_PORT = 8690
+
+_FIRST_GROUP = ipaddress.IPv4Address("239.128.0.0")
+_TOPICS = 2**12
+_ROOM_BLOCKS = 2**11  # with the topic, the 23 bits of a group that a network card can filter on
+_SO_TIMESTAMPNS = 35
+_TIMESPEC = struct.Struct("@ll")
+_MEMBERSHIP = struct.Struct("@4s4xi")  # group and interface
+_BUFFER_BYTES = 2**19
+_MOST_AT_ONCE = 512  # from one socket, so that a flood cannot keep the station from its work
+
+
+class MulticastRadio:
+    def __init__(self, key: bytes, local_s: Callable[[int], float], interface: str | None, port: int) -> None:
+        """`local_s` says what the station's clock read at a recent Unix time, given in nanoseconds.
+
+        The key picks the room's groups. Rooms that draw the same ones only cost each other some wake-ups.
+        """
+        if not hasattr(select, "epoll"):
+            raise InputError("nodes and gateways run only on Linux")
+        if not 0 < port < 2**16:
+            raise InputError(f"there is no port {port}; choose one from 1 to 65535")
+        self._local_s = local_s
+        self._port = port
+        self._interface = _index_of(interface)
+        self._first_group = _FIRST_GROUP + int.from_bytes(hashlib.sha256(key).digest()) % _ROOM_BLOCKS * _TOPICS
+        self._ears: dict[int, socket.socket] = {}  # by topic
+        self._by_fileno: dict[int, socket.socket] = {}
+        self._urgent = frozenset[int]()
+        self._bell, self._waiting = select.epoll(), select.epoll()
+        self._join(0).close()  # so that a wrong interface or port is found now
+        self._mouth = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._mouth.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, _MEMBERSHIP.pack(b"", self._interface))
+
+    def fileno(self) -> int:
+        return self._bell.fileno()
+
+    def receive(self) -> list[Arrival]:
+        stamped = sorted(each for fileno, _ in self._waiting.poll(0) for each in _drain(self._by_fileno[fileno]))
+        return [Arrival(datagram, self._local_s(unix_ns)) for unix_ns, datagram in stamped]
+
+    def send(self, send: Send) -> None:
+        with suppress(OSError):  # a full queue or a link that is down: to the mesh, just loss
+            self._mouth.sendto(send.datagram, (self._group(send.topic), self._port))
+
+    def tune(self, tune: Tune) -> None:
+        for topic in self._urgent - tune.urgent:
+            self._bell.unregister(self._ears[topic])
+        for topic in self._ears.keys() - tune.lazy - tune.urgent:
+            with self._ears.pop(topic) as ear:
+                self._waiting.unregister(ear)
+                del self._by_fileno[ear.fileno()]
+        for topic in (tune.lazy | tune.urgent) - self._ears.keys():
+            ear = self._join(topic)
+            self._ears[topic] = self._by_fileno[ear.fileno()] = ear
+            self._waiting.register(ear, select.EPOLLIN)
+        for topic in tune.urgent - self._urgent:
+            self._bell.register(self._ears[topic], select.EPOLLIN)
+        self._urgent = tune.urgent
+
+    def rest(self, until_s: float) -> float:
+        return until_s
+
+    def _group(self, topic: int) -> str:
+        return str(self._first_group + topic)
+
+    def _join(self, topic: int) -> socket.socket:
+        ear = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        for option, value in ((socket.SO_REUSEADDR, 1), (_SO_TIMESTAMPNS, 1), (socket.SO_RCVBUF, _BUFFER_BYTES)):
+            ear.setsockopt(socket.SOL_SOCKET, option, value)
+        membership = _MEMBERSHIP.pack(socket.inet_aton(self._group(topic)), self._interface)
+        try:
+            ear.bind((self._group(topic), self._port))
+            ear.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
+        except OSError as error:
+            ear.close()
+            raise InputError(
+                f"cannot listen for multicast on UDP port {self._port} ({error.strerror}); "
+                "name the room's network with --interface, or choose another --radio-port"
+            ) from None
+        return ear
+
+
+def _drain(ear: socket.socket) -> Iterator[tuple[int, bytes]]:
+    """Each waiting datagram, after the Unix nanosecond at which the kernel took it in."""
+    with suppress(BlockingIOError):
+        for _ in range(_MOST_AT_ONCE):
+            datagram, ((_, _, stamp),), _, _ = ear.recvmsg(MAX_DATAGRAM_BYTES, socket.CMSG_SPACE(_TIMESPEC.size))
+            seconds, nanoseconds = _TIMESPEC.unpack(stamp)
+            yield seconds * 10**9 + nanoseconds, datagram
+
+
+def _index_of(interface: str | None) -> int:
+    try:
+        return socket.if_nametoindex(interface) if interface else 0
+    except OSError:
+        names = ", ".join(name for _, name in socket.if_nameindex())
+        raise InputError(f"there is no network interface {interface!r}; this machine has {names}") from None

@@ -1,0 +1,143 @@
+"""Real sound as a node's microphone and clock: 16 kHz 16-bit PCM, from a sound card or a pipe."""
+
+import logging
+import os
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import TypeAlias
+
+import numpy as np
+
+from micmesh.devices.sample_clock import SampleClock
+from micmesh.dsp.units import RATE_HZ
+from micmesh.errors import InputError
+from micmesh.mesh.station import Capture
+
+Source: TypeAlias = Callable[[], bytes]  # waits for the next interleaved samples; no bytes means the end
+
+_CARD_SAMPLES = 128  # at a time: 8 ms
+_MOST_SETTLING_S = 8
+_STEADY_S = 0.03  # gained or lost in a second
+_HELD_DELIVERIES = 2048
+_STALL_S = 5.0
+_log = logging.getLogger(__name__)
+
+
+class SoundEndedError(Exception):
+    pass
+
+
+def pipe(fileno: int) -> Source:
+    if os.isatty(fileno):
+        raise InputError("standard input is a terminal; pipe 16 kHz 16-bit PCM into it")
+    return partial(os.read, fileno, 2**16)
+
+
+def sound_card(device: str | None, channels: int) -> Source:
+    instead = "or pipe PCM into `micmesh node --stdin`"
+    try:
+        import sounddevice  # only here, since importing it fails on a machine without PortAudio
+    except OSError:
+        raise InputError(f"a sound card needs PortAudio; install it (Debian: libportaudio2), {instead}") from None
+    cards = [f"{card['index']} ({card['name']})" for card in sounddevice.query_devices() if card["max_input_channels"]]
+    if not cards:
+        raise InputError(f"this machine has no sound card that records; plug one in, {instead}")
+    try:
+        chosen = int(device) if device and device.isdecimal() else device
+        stream = sounddevice.RawInputStream(RATE_HZ, _CARD_SAMPLES, chosen, channels, "int16")
+        stream.start()
+    except (sounddevice.PortAudioError, ValueError) as error:
+        problem = str(error).partition("\n")[0]
+        raise InputError(f"cannot record at 16 kHz ({problem}); choose a --device from {', '.join(cards)}") from None
+
+    def read() -> bytes:
+        try:
+            return bytes(stream.read(_CARD_SAMPLES)[0])
+        except sounddevice.PortAudioError:  # unplugged
+            return b""
+
+    return read
+
+
+def _host_s() -> float:
+    return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)  # the one clock that NTP never bends
+
+
+class LiveSound:
+    """A thread notes when each piece of sound comes. All else happens when the node reads."""
+
+    def __init__(self, source: Source, channels: int) -> None:
+        self._channels = channels
+        self._deliveries = deque[tuple[float, bytes]]()
+        self._ended = False
+        self._heard_s = _host_s()
+        self._clock = SampleClock(self._heard_s)
+        threading.Thread(target=self._listen, args=(source,), name="sound", daemon=True).start()
+
+    def settle(self) -> None:
+        """Waits until the clock has found the sound's pace, and refuses sound that does not come at 16 kHz."""
+        while not (self._deliveries or self._ended):
+            time.sleep(0.05)
+        leads_s = [self._best_lead_s(), self._best_lead_s()]  # the first may be a pipe's backlog
+        while not self._ended and len(leads_s) < _MOST_SETTLING_S:
+            leads_s.append(self._best_lead_s())
+            if abs(leads_s[-1] - leads_s[-2]) < _STEADY_S:
+                _log.info("sound settled", extra={"drift_ppm": round(self._clock.drift_ppm(_host_s()))})
+                return
+        raise InputError(
+            f"the sound {'ended at once' if self._ended else 'comes too fast or too slowly'}; it must be live, or "
+            f"paced as by `ffmpeg -re`, and be 16 kHz 16-bit PCM of {self._channels} channel(s)"
+        )
+
+    def now_s(self) -> float:
+        return self._clock.local_s(_host_s())
+
+    def local_s(self, unix_ns: int) -> float:
+        """What the clock read at a recent Unix time. A stall between these two readings only looks like delay."""
+        age_s = max(time.time_ns() - unix_ns, 0) / 1e9
+        return self._clock.local_s(_host_s() - age_s)
+
+    def read(self, now_s: float) -> Capture | None:
+        if not self._deliveries:
+            if self._ended or _host_s() > self._heard_s + _STALL_S:
+                raise SoundEndedError
+            return None
+        slips, pieces, stop = self._clock.slips, list[bytes](), 0
+        while self._deliveries:
+            self._heard_s, pcm = self._deliveries.popleft()
+            count = len(pcm) // (2 * self._channels)
+            if (first := self._clock.deliver(count, self._heard_s)) != stop:
+                pieces.clear()
+            pieces.append(pcm)
+            stop = first + count
+        if self._clock.slips > slips:
+            _log.warning("the sound slipped against its clock; samples were dropped on the way here")
+        whole = np.frombuffer(b"".join(pieces), "<i2").reshape(-1, self._channels).T
+        return Capture(stop - whole.shape[1], np.divide(whole, 32768, dtype=np.float32, order="C"))
+
+    def _best_lead_s(self) -> float:
+        """Feeds the clock for a second, and returns how far ahead of the host the sound came at best."""
+        time.sleep(1)
+        best_s = -np.inf
+        for _ in range(len(self._deliveries)):
+            self._heard_s, pcm = self._deliveries.popleft()
+            count = len(pcm) // (2 * self._channels)
+            self._clock.deliver(count, self._heard_s)
+            best_s = max(best_s, self._clock.delivered / RATE_HZ - self._heard_s)
+        return best_s
+
+    def _listen(self, source: Source) -> None:
+        rest = b""
+        try:
+            while piece := source():
+                at_s, rest = _host_s(), rest + piece
+                if whole := len(rest) - len(rest) % (2 * self._channels):
+                    self._deliveries.append((at_s, rest[:whole]))
+                    rest = rest[whole:]
+                while len(self._deliveries) > _HELD_DELIVERIES:
+                    time.sleep(0.1)
+        finally:
+            self._ended = True

@@ -1,0 +1,1 @@
+"""Someone's own recordings, put in step and played through the mesh on virtual time."""
