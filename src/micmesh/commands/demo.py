@@ -1,4 +1,9 @@
-"""One simulated room as real processes, with a live page, then a report. It sizes itself to this machine."""
+"""One simulated room as real processes, with a live page, then a report. It sizes itself to this machine.
+
+examples:
+  micmesh demo
+  micmesh demo --speech LibriSpeech/test-clean --seconds 120
+"""
 
 import argparse
 import itertools

@@ -28,6 +28,7 @@ from micmesh.offline.performance import Programme, Voice, perform
 from micmesh.offline.takes import load, sound_files
 
 _PEAK = 0.9
+_BAR = "{l_bar}{bar}| {remaining} to go"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -53,18 +54,14 @@ def run(arguments: argparse.Namespace) -> int:
         with _bar("separating") as bar:
             voices = perform(programme, settings, Path(scratch), bar.update)
         if not voices:
-            raise InputError(
-                f"no talker was found in {arguments.folder}; it takes some seconds of speech near a device"
-            )
+            raise InputError(f"no talker was found in {arguments.folder}; it takes some seconds of clear speech")
         _write(out, voices, programme, alignment)
     return 0
 
 
 def _bar(stage: str) -> "tqdm[NoReturn]":
     # A little over 1, since shares that add up to a hair more than the total would be warned of.
-    return tqdm(
-        desc=f"{stage:10}", total=1 + 1e-9, bar_format="{l_bar}{bar}| {elapsed}, {remaining} left", disable=None
-    )
+    return tqdm(desc=f"{stage:10}", total=1 + 1e-9, bar_format=_BAR, disable=None)
 
 
 def _write(out: Path, voices: Sequence[Voice], programme: Programme, alignment: Alignment) -> None:
@@ -74,10 +71,8 @@ def _write(out: Path, voices: Sequence[Voice], programme: Programme, alignment: 
         with soundfile.SoundFile(out / name, "w", RATE_HZ, 1, "PCM_16") as file:
             for piece in np.array_split(voice.samples, len(voice.samples) // 2**20 + 1):
                 file.write(piece * gain)
-        nearest, sound_s = (
-            programme.takes[voice.references.most_common(1)[0][0]].name,
-            voice.references.total() * SLOT_S,
-        )
+        nearest = programme.takes[voice.references.most_common(1)[0][0]].name
+        sound_s = voice.references.total() * SLOT_S
         talkers.append({"file": name, "nearest": nearest, "sound_s": round(sound_s, 1)})
         print(f"{out / name}: {sound_s:.0f} s of sound, nearest to {nearest}")
     devices = [

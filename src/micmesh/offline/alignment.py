@@ -117,7 +117,7 @@ def _onsets(take: Take) -> Floats:
     bands = np.add.reduceat(power, _LOUDNESS_BANDS[:-1], axis=1).T
     levels = np.log(bands + 0.1 * np.median(bands, axis=1, keepdims=True) + 1e-10)
     onsets: Floats = levels - uniform_filter1d(levels, 40)
-    return onsets / (np.linalg.norm(onsets) + 1e-10)
+    return onsets / (float(np.linalg.norm(onsets)) + 1e-10)
 
 
 def _stft(sound: Samples, window: int) -> Spectra:

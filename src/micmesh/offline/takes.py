@@ -1,5 +1,6 @@
 """One device's file, of any common format, as 16 kHz samples at a standard level. They stay on disk."""
 
+import re
 import shutil
 import subprocess
 from dataclasses import dataclass
@@ -10,31 +11,12 @@ import soundfile
 import soxr
 
 from micmesh.dsp.resample import REACH, read_at
-from micmesh.dsp.units import BLOCK, RATE_HZ, Samples
+from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples
 from micmesh.errors import InputError
 
 SHORTEST_S = 10
 MOST_TAKES = 250
-_SUFFIXES = frozenset(
-    [
-        ".wav",
-        ".flac",
-        ".ogg",
-        ".oga",
-        ".opus",
-        ".mp3",
-        ".aif",
-        ".aiff",
-        ".caf",
-        ".w64",
-        ".m4a",
-        ".aac",
-        ".mp4",
-        ".mov",
-        ".webm",
-        ".wma",
-    ]
-)
+_SUFFIXES = re.compile(r"\.(wav|w64|flac|og[ga]|opus|mp[34]|aiff?|caf|m4a|aac|mov|webm|wma)", re.IGNORECASE)
 _MOST_MICROPHONES = 4
 _USUAL_RMS = 0.01
 _OWN_SHARE = 1e-3  # of the loudest channel's power, that a channel must add to those before it to be a microphone
@@ -61,7 +43,7 @@ class Take:
 def sound_files(folder: Path) -> list[Path]:
     if not folder.is_dir():
         raise InputError(f"{folder} is not a folder; give one that holds a sound file from each device")
-    files = sorted(file for file in folder.glob("[!.]*") if file.suffix.lower() in _SUFFIXES)
+    files = sorted(file for file in folder.glob("[!.]*") if _SUFFIXES.fullmatch(file.suffix))
     if not 2 <= len(files) <= MOST_TAKES:
         raise InputError(f"{folder} holds {len(files)} sound files; give 2 to {MOST_TAKES}, one from each device")
     return files
@@ -108,7 +90,7 @@ def _through_ffmpeg(file: Path, scratch: Path, problem: str) -> Path:
     return decoded
 
 
-def _microphones(samples: np.ndarray) -> list[int]:
+def _microphones(samples: Floats) -> list[int]:
     """Many a stereo file is one microphone twice, or one and silence."""
     added = np.diag(np.linalg.qr(samples, mode="r")) ** 2
-    return np.flatnonzero(added > _OWN_SHARE * added.max()).tolist()[:_MOST_MICROPHONES]  # type: ignore[no-any-return]
+    return np.flatnonzero(added > _OWN_SHARE * added.max()).tolist()[:_MOST_MICROPHONES]

@@ -1,0 +1,69 @@
+"""Network namespaces as test hosts. None has a name, so each vanishes with its last process."""
+
+import ctypes
+import os
+import shutil
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cache
+
+_CLONE_NEWNET = 0x40000000
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+@contextmanager
+def _new_namespace() -> Iterator[str]:
+    """Moves this thread, and so what it starts, to a fresh network. Gives a path to the one that it left."""
+    home = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+    try:
+        if _libc.unshare(_CLONE_NEWNET):
+            raise OSError(os.strerror(ctypes.get_errno()))
+        _ip("link set lo up")
+        yield f"/proc/{os.getpid()}/fd/{home}"
+    finally:
+        _libc.setns(home, _CLONE_NEWNET)
+        os.close(home)
+
+
+@cache
+def why_no_namespaces() -> str | None:
+    if not shutil.which("ip"):
+        return "iproute2 is not installed"
+    try:
+        with switch(), host(1):
+            return None
+    except (OSError, subprocess.CalledProcessError) as error:
+        return f"network namespaces need root, veth and bridges: {error}"
+
+
+@contextmanager
+def loopback() -> Iterator[None]:
+    """A loopback interface of the test's own if that can be had, or else the machine's."""
+    if why_no_namespaces():
+        yield
+    else:
+        with _new_namespace():
+            yield
+
+
+@contextmanager
+def switch() -> Iterator[None]:
+    """A network that reaches nothing else, with this thread on it as 10.77.0.254."""
+    with _new_namespace():
+        _ip("link add switch type bridge", "address add 10.77.0.254/24 dev switch", "link set switch up")
+        yield
+
+
+@contextmanager
+def host(number: int) -> Iterator[None]:
+    """What is started inside this runs on a new host of the `switch`, 10.77.0.NUMBER on its eth0."""
+    with _new_namespace() as outside:
+        _ip(f"link add eth0 type veth peer name port{number} netns {outside}")
+        _ip(f"address add 10.77.0.{number}/24 dev eth0", "link set eth0 up")
+        yield
+    _ip(f"link set port{number} master switch up")
+
+
+def _ip(*commands: str) -> None:
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True, capture_output=True)

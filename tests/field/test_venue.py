@@ -1,0 +1,75 @@
+"""Nodes, a gateway and archive servers, each started by its own command, with no lab process."""
+
+import asyncio
+import os
+import socket
+from collections import defaultdict
+from contextlib import aclosing
+from pathlib import Path
+
+import pytest
+
+from micmesh.cli import main
+from micmesh.client import Client
+from micmesh.errors import InputError
+from micmesh.events import Frame, Saved
+from micmesh.lab.rooms import render
+from micmesh.scenario import parse
+from micmesh.scene import Scene
+from tests.field.hosts import why_no_namespaces
+from tests.field.venue import TOKEN, Venue
+
+ROOM = {"nodes": 5, "talkers": 1, "size_m": [6, 5, 3], "rt60_s": 0.3}
+
+
+def free_ports(count: int) -> list[int]:
+    """Below those that the system hands out, and free 2000 higher too."""
+
+    def is_free(port: int) -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) != 0
+
+    first = 20_000 + os.getpid() % 150 * 10
+    return [port for port in range(first, first + 10) if is_free(port) and is_free(port + 2000)][:count]
+
+
+async def listen_until_saved(venue: Venue, wanted: int) -> dict[str, list[Frame]]:
+    """Until so many frames that several nodes filtered have been saved."""
+    streams, client = defaultdict[str, list[Frame]](list), Client(venue.url, TOKEN)
+    while '"listening"' not in venue.log("gateway"):
+        assert venue.processes["gateway"].poll() is None, venue.log("gateway")
+        await asyncio.sleep(0.2)
+    async with aclosing(client.events("aspen", from_start=True)) as events:
+        async for event in events:
+            if isinstance(event, Frame):
+                streams[event.stream].append(event)
+            elif isinstance(event, Saved):
+                frame = streams[event.stream][event.seq]
+                assert event.digest == frame.digest and len(set(event.on)) == 2
+                wanted -= bool(frame.audio) and len(frame.nodes) > 1
+                if not wanted:
+                    break
+    return streams
+
+
+@pytest.mark.parametrize("separate_hosts", [False, True], ids=["on loopback", "as separate hosts"])
+def test_piped_sound_becomes_saved_frames(
+    separate_hosts: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    if separate_hosts and (reason := why_no_namespaces()):
+        pytest.skip(reason)
+    scenario = parse({"duration_s": 20, "room": [ROOM]})
+    with Venue(tmp_path, separate_hosts=separate_hosts, ports=free_ports(4)) as venue:
+        venue.start(scenario, Scene.load(render(scenario)["aspen"]), "--caution", "0")
+        for frames in asyncio.run(listen_until_saved(venue, 10)).values():
+            assert [frame.seq for frame in frames] == list(range(len(frames)))
+            assert all(frame.is_intact() for frame in frames)
+
+        with pytest.raises(InputError, match="token"):
+            asyncio.run(Client(venue.url, "a guess").status("aspen"))
+        second_gateway = ["gateway", "aspen", "--key", str(tmp_path / "key"), "--interface", "lo"]
+        assert main([*second_gateway, "--archive", venue.archive]) == 2
+        assert "refuses the token" in capsys.readouterr().err
+        monkeypatch.setenv("MICMESH_ARCHIVE_TOKEN", "for the archive")
+        assert main(["archive", "verify", venue.archive, "aspen"]) == 0
+        assert [name for name, process in venue.processes.items() if process.poll() is not None] == []
