@@ -17,7 +17,7 @@ from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_top
 _BUDGET_S = 0.096  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
 _MAJOR_NODES = 9  # the references and the head's own group. The rest get one early repair or none.
 _FEW_NODES = 2  # nor are so few of any kind worth more than one
-_LOOK_SPREADS, _OVERDUE_SPREADS = 2.5, 6.0
+_LOOK_SPREADS, _OVERDUE_SPREADS = 1.0, 6.0
 _LOOK_EVERY_S = 0.003
 _PROBES, _ASKS = 1, 12  # the most that are asked at once: while this node may be deaf, and otherwise
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
@@ -75,7 +75,10 @@ class Gatherer:
         give_up_s = overdue_s + max(_BUDGET_S - 3 * transit_s - overdue_s, 0) * min(
             self._repairs / _REPAIRS_LOW + 0.5, 1
         )
-        if since_s > overdue_s + again_s + 2 * _LOOK_EVERY_S:
+        last_s = max(self._usual_s[node] for node in missing)
+        if len(missing) <= _FEW_NODES and missing.keys().isdisjoint(nodes[:_MAJOR_NODES]):
+            give_up_s = all_in_s + _LOOK_SPREADS * self._spread_s - 1e-4
+        elif since_s > overdue_s + again_s + 2 * _LOOK_EVERY_S:
             missing = {node: slots for node, slots in missing.items() if node in nodes[:_MAJOR_NODES]}
             if len(missing) <= _FEW_NODES and missing.keys().isdisjoint(vital):
                 give_up_s = since_s
@@ -86,7 +89,6 @@ class Gatherer:
             self._lacking = {(node, slot) for node in missing if node in nodes[:_MAJOR_NODES]}
             return None
         self._ask(overdue, end_s, room_s, again_s)
-        last_s = max(self._usual_s[node] for node in missing)
         return end_s + min(max(since_s + _LOOK_EVERY_S, last_s + _LOOK_SPREADS * self._spread_s), give_up_s + 1e-4)
 
     def channel_of(self, node: int) -> Channel:
