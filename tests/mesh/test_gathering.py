@@ -72,16 +72,24 @@ def test_without_loss_a_head_seldom_asks_or_wakes_or_waits_for_nothing(delay_s: 
     air = Air(delay_s, jitter_s)
     outcomes = [air.play() for _ in range(200)]
     assert sum(len(outcome.asks) for outcome in outcomes) < 30
-    assert sum(outcome.got == {*NODES} for outcome in outcomes) > 185
+    assert sum(outcome.got >= {*NODES[:9]} for outcome in outcomes) > 190
+    assert sum(len(outcome.got) for outcome in outcomes) > 14.3 * 200
     assert sum(outcome.looks for outcome in outcomes) < 3.2 * 200
     assert sorted(outcome.waited_s for outcome in outcomes)[100] < 0.017 + delay_s + 3 * jitter_s
 
 
 def test_only_the_lost_are_asked_for() -> None:
     air = Air()
-    outcome = air.play(lost=[3, 14])
+    outcome = air.play(lost=[3, 8])
     assert outcome.got == {*NODES}
-    assert {*outcome.asks} == {(3, (air.slot,)), (14, (air.slot,))}
+    assert {*outcome.asks} == {(3, (air.slot,)), (8, (air.slot,))}
+
+
+def test_a_minor_node_is_not_waited_for_but_is_fetched_for_the_next_window() -> None:
+    air = Air()
+    assert air.play(lost=[10]).waited_s < 0.025
+    air.play()
+    assert (10, 0) in air.gatherer.take(air.slot - 1)
 
 
 def test_a_spell_of_deafness_is_waited_out_and_the_most_needed_are_then_asked_for() -> None:
@@ -97,7 +105,7 @@ def test_a_block_that_came_too_late_for_one_window_is_fetched_for_the_next() -> 
     assert [*air.gatherer.take(air.slot - 1)] == [(1, 0)]
 
 
-def test_a_minor_node_gets_less_time_than_a_reference_and_neither_gets_the_frames() -> None:
+def test_the_streams_own_reference_is_waited_for_longest_but_not_past_the_frames_deadline() -> None:
     assert Air().play(dead=[2]).waited_s + 0.015 < Air().play(dead=[2], vital=[2]).waited_s < 0.08
 
 
@@ -124,4 +132,4 @@ def test_a_radio_that_has_slowed_is_not_taken_for_a_lossy_one_for_long() -> None
     air = Air()
     air.delay_s = 0.025
     outcomes = [air.play() for _ in range(40)][20:]
-    assert all(outcome.got == {*NODES} and not outcome.asks for outcome in outcomes)
+    assert all(len(outcome.got) >= 13 and not outcome.asks for outcome in outcomes)

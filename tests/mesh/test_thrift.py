@@ -1,4 +1,4 @@
-"""Thrift follows the channel's queue, and nothing else."""
+"""Thrift follows the channel's queue and its repairs, and nothing else."""
 
 from random import Random
 
@@ -23,7 +23,7 @@ class Room:
         self._delay_s, self._jitter_s, self._loss = delay_s, jitter_s, loss
         self.slot, self._free_at_s = 0, 0.0
 
-    def play(self, span_s: float, kbps: int) -> list[tuple[int, float]]:
+    def play(self, span_s: float, kbps: int, repairs: int = 0) -> list[tuple[int, float]]:
         """For each slot, the level and the queue at its start."""
         history = []
         for _ in range(round(span_s / SLOT_S)):
@@ -36,6 +36,8 @@ class Room:
                     at_s += self._delay_s + self._jitter_s * self._random.expovariate(1)
                     self.thrift.note(Heard(node, Signal(self.slot, b""), at_s), at_s)
             self._queue(end_s + 0.025, 3500 + 2500 * ration.frames + 900 * ration.sketches, kbps)
+            for _ in range(repairs):
+                self.thrift.note(Heard(0, Signal(self.slot, b"", repeated=True), end_s + 0.04), end_s + 0.04)
             self.thrift.judge(end_s + SLOT_S)
         return history
 
@@ -69,6 +71,13 @@ def test_full_rates_are_back_within_three_seconds(kbps: int) -> None:
     room.play(2, 4000)
     assert room.play(10, kbps)[-1][0] > 0
     assert room.play(3, 4000)[-1][0] == 0
+
+
+def test_many_repairs_call_for_one_level_while_they_last() -> None:
+    room = Room()
+    assert room.play(10, 4000, repairs=4)[-1][0] == 0
+    assert room.play(10, 4000, repairs=10)[-1][0] == 1
+    assert room.play(3, 4000, repairs=2)[-1][0] == 0
 
 
 def test_a_gateway_that_is_behind_gets_the_air_only_while_it_asks() -> None:

@@ -1,95 +1,79 @@
 """Gathers the signals that a head's filter needs for each slot: waits as briefly as it can, and asks for the lost.
 
-It learns when each node's signal usually comes, so it knows when to look and what is overdue on any radio. Here, times
-are counted from the end of the slot, except for `room_s` and those named `at_s`.
+Times are counted from the end of the slot, except for `room_s` and those named `at_s`.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence, Set
 
 from micmesh.dsp import codec
 from micmesh.dsp.estimate import FUSED, Channel
 from micmesh.dsp.units import SLOT_S, Samples
+from micmesh.mesh.arrivals import Arrivals
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_topic
 
 _BUDGET_S = 0.096  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
-_MAJOR_NODES = 9  # the references and the head's own group. The rest get one early repair or none.
-_FEW_NODES = 2  # nor are so few of any kind worth more than one
-_LOOK_SPREADS, _OVERDUE_SPREADS = 1.0, 6.0
+_MAJOR_NODES = 9  # the references and the head's own group; each of the rest is worth under 0.1 dB
+_FEW_NODES = 2
 _LOOK_EVERY_S = 0.003
 _PROBES, _ASKS = 1, 12  # the most that are asked at once: while this node may be deaf, and otherwise
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
-_REPAIRS_SAVED, _REPAIRS_LOW = 32, 16
+_REPAIRS_SAVED = 32
 
 
 class Gatherer:
     def __init__(self, link: Link) -> None:
         self._link = link
-        self._turns_s: Mapping[int, float] = {}
+        self._arrivals = Arrivals()
         self._signals: defaultdict[int, dict[int, Signal]] = defaultdict(dict)  # by slot, then node
         self._taken: defaultdict[int, set[int]] = defaultdict(set)
         self._newest: dict[int, Signal] = {}
         self._lacking: set[tuple[int, int]] = set()  # (node, slot) that the last window went without
-        self._usual_s: dict[int, float] = {}
-        self._spread_s = 0.002
-        self._queued_s = 0.0  # how much later than usual the last signal was
         self._repairs = float(_REPAIRS_SAVED)
         self._asked_at_s: dict[int, float] = {}
         self._heard_at_s = self._repaired_at_s = self._last_ask_at_s = -math.inf
 
     def tune(self, turns_s: Mapping[int, float]) -> None:
-        """Listens to these nodes. One whose turn has moved is expected that much sooner or later."""
-        kept = self._usual_s.keys() & turns_s.keys()
-        self._usual_s = {node: self._usual_s[node] + turns_s[node] - self._turns_s[node] for node in kept}
-        self._turns_s = turns_s
+        """Listens to these nodes, each with its turn."""
+        self._arrivals.expect(turns_s)
         self._link.listen(self, lazy=map(signal_topic, turns_s))
 
     def receive(self, heard: Heard, room_s: float) -> None:
         node, signal, self._heard_at_s = heard.sender, heard.message, room_s
-        if isinstance(signal, Signal) and node in self._turns_s and 0 < room_s / SLOT_S - signal.slot < 4:
+        if isinstance(signal, Signal) and node in self._arrivals.turns_s and 0 < room_s / SLOT_S - signal.slot < 4:
             self._signals[signal.slot][node] = signal
             if signal.slot >= self._newest.get(node, signal).slot:
                 self._newest[node] = signal
             if signal.repeated:
                 self._repaired_at_s = room_s
             else:
-                self._time(node, room_s - (signal.slot + 1) * SLOT_S)
+                self._arrivals.note(node, room_s - (signal.slot + 1) * SLOT_S)
 
     def wait(self, slot: int, nodes: Sequence[int], vital: Collection[int], room_s: float) -> float | None:
         """The room time at which to look again, or None if the filter should go ahead with what there is.
 
         `nodes` come most needed first. There is no frame at all without the `vital` ones.
         """
-        end_s = (slot + 1) * SLOT_S
-        since_s = room_s - end_s
         missing = {node: slots for node in nodes if (slots := self._missing(node, slot))}
         if not missing:
             return None
-        transit_s, all_in_s = max(min(self._usual_s.values()), _LOOK_EVERY_S), max(self._usual_s.values())
-        margin_s = max(_OVERDUE_SPREADS * self._spread_s, _LOOK_EVERY_S) + self._queued_s
-        again_s = 2 * (transit_s + self._queued_s)
-        overdue_s = min(all_in_s + margin_s, _BUDGET_S - transit_s)
-        # Where loss is heavy the repairs run low, and the frame will need the time for its own.
-        give_up_s = overdue_s + max(_BUDGET_S - 3 * transit_s - overdue_s, 0) * min(
-            self._repairs / _REPAIRS_LOW + 0.5, 1
-        )
-        last_s = max(self._usual_s[node] for node in missing)
-        if len(missing) <= _FEW_NODES and missing.keys().isdisjoint(nodes[:_MAJOR_NODES]):
-            give_up_s = all_in_s + _LOOK_SPREADS * self._spread_s - 1e-4
-        elif since_s > overdue_s + again_s + 2 * _LOOK_EVERY_S:
-            missing = {node: slots for node, slots in missing.items() if node in nodes[:_MAJOR_NODES]}
-            if len(missing) <= _FEW_NODES and missing.keys().isdisjoint(vital):
-                give_up_s = since_s
+        arrivals, end_s, major = self._arrivals, (slot + 1) * SLOT_S, nodes[:_MAJOR_NODES]
+        since_s = room_s - end_s
+        give_up_s = self._give_up_s(missing.keys(), major, vital)
+        usual_s, due_s = arrivals.usual_s, since_s - arrivals.margin_s
+        overdue = {node: slots for node, slots in missing.items() if slots[0] < slot or usual_s[node] < due_s}
+        if since_s > self._one_repair_s():
+            overdue = {node: slots for node, slots in overdue.items() if node in major}
+        self._ask(overdue, end_s, room_s)  # even if it goes ahead now, since the next window needs them too
 
-        overdue = {n: slots for n, slots in missing.items() if slots[0] < slot or since_s > self._usual_s[n] + margin_s}
-        in_vain = overdue == missing and self._repairs < 1 and room_s > self._last_ask_at_s + again_s
-        if since_s >= give_up_s or in_vain:
-            self._lacking = {(node, slot) for node in missing if node in nodes[:_MAJOR_NODES]}
+        spent = self._repairs < 1 and room_s > self._last_ask_at_s + arrivals.round_trip_s
+        if since_s >= give_up_s or (spent and all(usual_s[node] < due_s for node in missing)):
+            self._lacking = {(node, slot) for node in missing if node in major}
             return None
-        self._ask(overdue, end_s, room_s, again_s)
-        return end_s + min(max(since_s + _LOOK_EVERY_S, last_s + _LOOK_SPREADS * self._spread_s), give_up_s + 1e-4)
+        likely_s = max(usual_s[node] for node in missing) + arrivals.spread_s
+        return end_s + min(max(since_s + max(_LOOK_EVERY_S, arrivals.spread_s), likely_s), give_up_s) + 1e-4
 
     def channel_of(self, node: int) -> Channel:
         """A node's fused signal and its first microphone sound different, so to a filter they are two channels."""
@@ -112,23 +96,31 @@ class Gatherer:
                 del by_slot[old]
         self._repairs = min(self._repairs + repairs, _REPAIRS_SAVED)
 
-    def _time(self, node: int, since_s: float) -> None:
-        error_s = since_s - self._usual_s.setdefault(node, since_s)
-        self._queued_s = max(error_s - 2 * self._spread_s, 0)
-        limit_s = 4 * self._spread_s + _LOOK_EVERY_S  # one stall must not make the next slots late
-        error_s = min(error_s, limit_s)
-        self._usual_s[node] += error_s / 8
-        self._spread_s += (min(abs(error_s), limit_s) - self._spread_s) / 128
+    def _give_up_s(self, missing: Set[int], major: Collection[int], vital: Collection[int]) -> float:
+        """Waiting uses up the time that the frame has for its own losses, so it must be worth it."""
+        arrivals = self._arrivals
+        if len(missing) <= _FEW_NODES and missing.isdisjoint(major):
+            return arrivals.all_in_s + arrivals.spread_s
+        least_s = min(arrivals.all_in_s + arrivals.margin_s, _BUDGET_S - arrivals.transit_s)
+        patience = min(0.5 + self._repairs / _REPAIRS_SAVED * 2, 1)  # repairs run low where loss is heavy
+        most_s = least_s + patience * max(_BUDGET_S - 3 * arrivals.transit_s - least_s, 0)
+        much_is_missing = len(missing & {*major}) > _FEW_NODES or not missing.isdisjoint(vital)
+        return most_s if much_is_missing else min(most_s, self._one_repair_s())
+
+    def _one_repair_s(self) -> float:
+        arrivals = self._arrivals
+        return arrivals.all_in_s + arrivals.margin_s + arrivals.round_trip_s + 2 * _LOOK_EVERY_S
 
     def _missing(self, node: int, slot: int) -> tuple[int, ...]:
         """A window spans two slots, so a block that came too late for the last is still worth having."""
-        if node not in self._usual_s or self._newest[node].slot < slot - _ABSENT_SLOTS:
+        if node not in self._arrivals.usual_s or self._newest[node].slot < slot - _ABSENT_SLOTS:
             return ()
         needed = (slot - 1, slot) if (node, slot - 1) in self._lacking else (slot,)
         return tuple(each for each in needed if node not in self._signals[each])
 
-    def _ask(self, overdue: dict[int, tuple[int, ...]], end_s: float, room_s: float, again_s: float) -> None:
+    def _ask(self, overdue: dict[int, tuple[int, ...]], end_s: float, room_s: float) -> None:
         """Losses come in spells, and whatever is sent to a deaf node only delays the others' frames."""
+        again_s = self._arrivals.round_trip_s
         deaf = self._heard_at_s < max(end_s, self._last_ask_at_s)
         answers_are_coming = room_s < self._repaired_at_s + again_s / 3  # so the rest are queued, not lost
         for node in list(overdue)[: _PROBES if deaf else _ASKS]:

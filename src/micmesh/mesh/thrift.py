@@ -37,6 +37,8 @@ _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer 
 _PROBATION_S = 1.5  # a queue this soon after loosening shows that the channel is still narrow
 _RETRY_AFTER_S = 15.0  # the looser level is then tried again, or as soon as the channel seems wider
 _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
+_REPAIRS_A_SECOND = (55, 110)  # above the second, loss is heavy until they fall below the first
+_REPAIRS_MEMORY_S = 1.5
 _CATCH_UP_THRIFT = 3
 _CATCH_UP_LAPSES_S = 0.8
 
@@ -50,7 +52,10 @@ _NEVER = _Loosening(-math.inf, math.inf)
 
 
 class Thrift:
-    """The coordinator's judge of the channel. Loss is no sign of congestion on a radio, so it goes by the queue."""
+    """The coordinator's judge of the channel. Loss is no sign of congestion on a radio, so it goes by the queue.
+
+    Heavy loss calls for one level all the same: fewer signals leave the air and the time for repairs.
+    """
 
     def __init__(self, now_s: float) -> None:
         self.level = 0
@@ -58,6 +63,7 @@ class Thrift:
         self._turns_s: Mapping[int, float] = {}
         self._delays_s: list[tuple[float, float]] = []  # of each signal: its turn, and how long after that it came
         self._transit_s = math.inf
+        self._repairs_a_second, self._lossy = 0.0, False
         self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
         self._usual_queue_s = 2 * _CLEAR_S  # what jitter and slow nodes make of no queue at all
         self._judged_at_s = self._changed_at_s = self._catch_up_until_s = now_s
@@ -70,7 +76,9 @@ class Thrift:
         message = heard.message
         if isinstance(message, Muster):
             self._catch_up_until_s = heard.at_s + _CATCH_UP_LAPSES_S * message.wants_air
-        elif isinstance(message, Signal) and not message.repeated and heard.sender in self._turns_s:
+        elif isinstance(message, Signal) and message.repeated:
+            self._repairs_a_second += 1 / _REPAIRS_MEMORY_S
+        elif isinstance(message, Signal) and heard.sender in self._turns_s:
             turn_s = self._turns_s[heard.sender]
             self._delays_s.append((turn_s, room_s - (message.slot + 1) * SLOT_S - turn_s))
 
@@ -81,9 +89,11 @@ class Thrift:
             self._queues_s.append(self._queue_s(now_s - self._judged_at_s) if self._delays_s else 0.0)
             if now_s - self._changed_at_s > _SETTLE_S:
                 self._adjust(now_s)
+        self._repairs_a_second *= math.exp((self._judged_at_s - now_s) / _REPAIRS_MEMORY_S)
+        self._lossy = self._repairs_a_second > _REPAIRS_A_SECOND[not self._lossy]
         self._judged_at_s, self._delays_s = now_s, []
         # While the gateway is behind, every frame is late however good it is, so its fetching gets the air.
-        self.level = max(self.needed, _CATCH_UP_THRIFT * (now_s < self._catch_up_until_s))
+        self.level = max(self.needed, int(self._lossy), _CATCH_UP_THRIFT * (now_s < self._catch_up_until_s))
 
     def _queue_s(self, span_s: float) -> float:
         """The later turns meet the longest queue. Jitter and slow nodes hardly move their lower quartile."""
@@ -99,9 +109,9 @@ class Thrift:
             needed = min(needed + 3, MAX_THRIFT - 1)
         elif min(queues_s) > _CONGESTED_S and queues_s[-1] > 0.7 * queues_s[0]:
             needed = min(needed + 1, MAX_THRIFT)
-        elif not needed:
+        elif not self.level:
             self._usual_queue_s += (min(queues_s[-1], _CONGESTED_S / 2) - self._usual_queue_s) / 64
-        elif self._seems_wider(queue_s := statistics.median(queues_s), now_s):
+        elif needed and self._seems_wider(queue_s := statistics.median(queues_s), now_s):
             needed, self._loosened, self._regretted = needed - 1, _Loosening(now_s, queue_s), _NEVER
         if needed > self.needed and now_s < self._loosened.at_s + _PROBATION_S:
             needed, self._regretted, self._loosened = self.needed + 1, self._loosened, _NEVER
