@@ -104,6 +104,6 @@ def test_sketches_wait_for_their_turn_even_if_the_node_is_awake_for_its_signal()
     link = BareLink(ME)
     sketcher = Sketcher(link, PlanFollower(link), TrueTime(BareLink(ME), Random(0)))
     turn_s, _ = sketcher.step(10.0)
-    assert turn_s % SLOT_S > SLOT_S / 2
+    assert turn_s % SLOT_S > SLOT_S / 4
     assert sketcher.step(turn_s - turn_s % SLOT_S + 0.002) == (turn_s, None)
     assert isinstance(sketcher.step(turn_s)[1], Sketches)

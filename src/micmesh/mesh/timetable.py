@@ -2,7 +2,8 @@
 
 The channel is one queue. Signals sent all at once would fill it for a third of the slot, and the last slot's repairs
 and echoes, which have only milliseconds left, would wait behind them. Sent in turn, they take no longer and leave
-the queue short. Frames and their echoes follow, and then the sketches, for which nothing waits.
+the queue short. The sketches follow while the heads are filtering, and the rest of the slot is left to the frames,
+their echoes and the beacons.
 """
 
 from collections.abc import Mapping, Sequence
@@ -13,7 +14,7 @@ from micmesh.mesh.plan import Plan
 
 BATCH_SLOTS = 4  # a node sends its sketches once in this many slots
 _TURN_S = 0.00075  # just under a signal's time on a channel of 4 Mbps
-_SKETCHES_FROM_S, _SKETCHES_FOR_S = 0.038, 0.022
+_SKETCHES_FROM_S, _SKETCHES_FOR_S = 0.018, 0.014
 _GOLDEN_RATIO = 0.618034  # its multiples spread evenly, however many of them there are
 
 
