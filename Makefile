@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install lint test demo
+.PHONY: install lint test demo audit
 
 install: .venv/installed
 
@@ -21,3 +21,6 @@ test: lint
 
 demo: install
 	$(BIN)/micmesh demo
+
+audit: install
+	$(BIN)/python -m audit --speech $(or $(SPEECH),$(error name a folder of speech: make audit SPEECH=DIR)) $(if $(SEED),--seed $(SEED))

@@ -1,0 +1,84 @@
+"""Renders new rooms, runs micmesh on them through new faults, listens, and holds the record against the promises."""
+
+import argparse
+import asyncio
+import json
+import secrets
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import asdict
+from itertools import repeat
+from pathlib import Path
+from statistics import mean
+
+from threadpoolctl import threadpool_limits
+
+from audit import system
+from audit.record import Record
+from audit.rooms import Room, draw_room, render
+from audit.schedule import Table, draw_faults, write_scenario
+from audit.truth import Truth
+from audit.verdict import Verdict, judge
+
+
+def main() -> int:
+    options = _parse_arguments()
+    out: Path = (options.out or Path(f"runs/audit-{options.seed}")).resolve()
+    rooms = [draw_room(options.seed, index) for index in range(options.rooms)]
+    names = [room.name for room in rooms]
+    print(f"Seed {options.seed}, in {out}", *rooms, sep="\n", flush=True)
+    with ProcessPoolExecutor(len(rooms), initializer=threadpool_limits, initargs=(1,)) as pool:
+        if not (out / "scenario.toml").exists():
+            folders = [out / name for name in names]
+            list(pool.map(render, rooms, repeat(options.speech), repeat(options.seconds), folders))
+            faults = [] if options.calm else draw_faults(names, options.seconds, options.seed)
+            settings: Table = {"seed": options.seed, "duration_s": options.seconds}
+            write_scenario(out / "scenario.toml", settings, [_room_table(room, out) for room in rooms], faults)
+        if not (out / "run").exists():
+            if options.virtual:
+                system.run_on_virtual_time(out)
+            else:
+                asyncio.run(system.run_and_listen(out, names, options.seconds))
+        verdicts = dict(zip(names, pool.map(_judge_room, repeat(out), names), strict=True))
+    (out / "verdict.json").write_text(json.dumps({name: asdict(v) for name, v in verdicts.items()}, indent=1))
+    _print(verdicts)
+    return int(any(verdict.breaches for verdict in verdicts.values()))
+
+
+def _parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("python -m audit", description=__doc__)
+    parser.add_argument("--speech", type=Path, required=True, help="speech in LibriSpeech layout")
+    parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6), help="of rooms and faults (default: new)")
+    parser.add_argument("--out", type=Path, help="default: runs/audit-SEED; a run found there is only judged again")
+    parser.add_argument("--rooms", type=int, default=5, help="each takes about 2 cores and 0.7 GB of disk")
+    parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--calm", action="store_true", help="no faults")
+    parser.add_argument("--virtual", action="store_true", help="on virtual time, so without the audit's own clients")
+    return parser.parse_args()
+
+
+def _room_table(room: Room, out: Path) -> Table:
+    return {"name": room.name, "nodes": room.nodes, "recording": str(out / room.name / "mics")}
+
+
+def _judge_room(out: Path, room: str) -> Verdict:
+    if not (out / room / "export").exists():
+        system.export_archive(out / "run", room, out / room / "export")
+    return judge(Record.load(out / "run", room, out / room), Truth.load(out / room))
+
+
+def _print(verdicts: dict[str, Verdict]) -> None:
+    for room, verdict in verdicts.items():
+        print(f"\n{room}:", ", ".join(f"{name} {count}" for name, count in verdict.counts.items()))
+        print(f"  gain_db {verdict.gains_db}, or counting late frames {verdict.gains_however_late_db}")
+        for promise, count in Counter(breach.promise for breach in verdict.breaches).items():
+            first = next(breach.detail for breach in verdict.breaches if breach.promise == promise)
+            print(f"  BROKEN {promise} x{count}: {first}")
+    broken = Counter(breach.promise for verdict in verdicts.values() for breach in verdict.breaches)
+    gains_db = [gain for verdict in verdicts.values() for gain in verdict.gains_db]
+    print(f"\nMean gain {mean(gains_db):.1f} dB." if gains_db else "", f"Broken: {dict(broken) or 'nothing'}.")
+
+
+if __name__ == "__main__":
+    sys.exit(main())

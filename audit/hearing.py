@@ -1,0 +1,106 @@
+"""The promises that need the truth: time, lateness, single microphones, lost frames and the 1 dB promise."""
+
+import math
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+
+from audit.placing import Placed
+from audit.record import Breach, Json, Record
+from audit.truth import RATE_HZ, Truth, decibels, energy
+
+DEADLINE_S = 0.25
+_SOUND_M_S = 343
+# The documents give no tolerances, so these are the audit's own.
+_SEAM_S = 0.001  # the largest jump that still counts as continuous
+_STAMP_S = 0.010  # how wrong `captured_at` may be
+_DELIVERY_S = 0.100  # from `emitted_at` to the first of the clients, on a busy machine
+_MATCH_DB = 10  # a node's signal against that node's recording
+_BOOT_S = 5  # until a restarted node is expected to record
+
+
+def check_continuity(stream: list[Placed], truth: Truth) -> Iterator[Breach]:
+    for before, after in pairwise(placed for placed in stream if placed.sure):
+        between = (after.frame.seq - before.frame.seq) * before.frame.samples
+        jump_s = (after.start - before.start - between) / RATE_HZ
+        apart_m = np.linalg.norm(truth.places_m[after.frame.reference] - truth.places_m[before.frame.reference])
+        if abs(jump_s) > _SEAM_S + apart_m / _SOUND_M_S + 2e-4 * between / RATE_HZ:
+            yield Breach("continuous", f"{_at(after)} jumps by {jump_s * 1e3:.1f} ms since seq {before.frame.seq}")
+
+
+def check_times(stream: list[Placed], record: Record, first_got_at: dict[str, float]) -> Iterator[Breach]:
+    for placed in stream:
+        frame, true_at = placed.frame, record.started_at + placed.start / RATE_HZ
+        emitted_s, got_s = frame.emitted_at - true_at, first_got_at[str(frame)] - true_at
+        ages = f"{_at(placed)}: emitted at age {emitted_s * 1e3:.1f} ms, first got at {got_s * 1e3:.1f} ms"
+        if placed.sure and abs(frame.captured_at - true_at) > _STAMP_S:
+            yield Breach("captured_at", f"{_at(placed)} is stamped {(frame.captured_at - true_at) * 1e3:+.1f} ms off")
+        if emitted_s > got_s + 0.001:
+            yield Breach("emitted_at", ages)
+        if not frame.degraded and emitted_s > DEADLINE_S:
+            yield Breach("late_unmarked", ages)
+        elif not frame.degraded and got_s > max(DEADLINE_S, emitted_s + _DELIVERY_S):
+            stopped = any(
+                _stops_gateway(fault) and abs(fault["at"] - frame.emitted_at) < 0.1 for fault in record.faults
+            )
+            yield Breach("late_as_gateway_stopped" if stopped else "late_on_arrival", ages)
+
+
+def check_single_microphones(stream: list[Placed], truth: Truth) -> Iterator[Breach]:
+    for placed in stream:
+        frame = placed.frame
+        if len(frame.contributors) == 1 and (frame.degraded or any(frame.pcm)) and _in_the_run(placed, truth):
+            recorded = placed.sample(truth.mics[frame.reference])
+            if (match_db := decibels(energy(recorded) / energy(placed.sound - recorded))) < _MATCH_DB:
+                promise = "degraded_is_a_mic" if frame.degraded else "one_node_is_its_mic"
+                yield Breach(promise, f"{_at(placed)} matches node {frame.reference} by {match_db:.1f} dB")
+
+
+def check_lost(stream: list[Placed], record: Record, truth: Truth) -> Iterator[Breach]:
+    for placed in stream:
+        if placed.frame.lost and _in_the_run(placed, truth):
+            since = record.started_at + placed.start / RATE_HZ - _BOOT_S
+            excused = {
+                node
+                for fault in record.faults
+                if fault["do"] in ("kill", "pause")
+                and fault["at"] < placed.frame.emitted_at
+                and (fault["until"] or math.inf) > since
+                for node in fault["nodes"]
+            }
+            if witnesses := set(range(len(truth.mics))) - excused:
+                yield Breach("lost", f"{_at(placed)} is lost, though {len(witnesses)} nodes lived through it")
+
+
+def margins_db(stream: list[Placed], talker: int, truth: Truth) -> Iterator[tuple[Placed, float]]:
+    """For each frame that the 1 dB promise covers, its SNR over that of its best contributing microphone."""
+    turns = truth.in_turn[talker]
+    mean_power = [float(np.mean(image[turns] ** 2)) for image in truth.images[talker]]
+    for placed in stream:
+        frame = placed.frame
+        if frame.degraded or not _in_the_run(placed, truth) or not turns[placed.span].all():
+            continue
+        image = placed.sample(truth.images[talker, frame.reference])
+        if energy(image) / len(image) >= mean_power[frame.reference] / 100:
+            best_db = max(truth.mic_snr_db(talker, node, placed.span) for node in frame.contributors)
+            yield placed, decibels(energy(image) / energy(placed.sound - image)) - best_db
+
+
+def check_never_worse(margins: list[tuple[Placed, float]]) -> Iterator[Breach]:
+    for placed, margin_db in margins:
+        if margin_db < -1:
+            made = f"{len(placed.frame.contributors)} nodes" + ("" if any(placed.frame.pcm) else ", muted")
+            yield Breach("never_worse", f"{_at(placed)} ({made}) is {-margin_db:.1f} dB below its best microphone")
+
+
+def _stops_gateway(fault: Json) -> bool:
+    return fault["target"] == "gateway" and fault["do"] in ("kill", "pause")
+
+
+def _in_the_run(placed: Placed, truth: Truth) -> bool:
+    return placed.start >= 0 and placed.span.stop <= truth.mics.shape[1]
+
+
+def _at(placed: Placed) -> str:
+    return f"{placed.frame} at {placed.start / RATE_HZ:.2f} s"

@@ -1,0 +1,101 @@
+"""Finds from its audio when each frame of a stream was really captured, and whose voice the stream is."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import signal
+
+from audit.record import Frame
+from audit.truth import RATE_HZ, Sound, Truth, energy, in_band
+
+_SEARCH = 2400  # samples to either side of the time that a frame claims
+_TAPS = np.arange(-15, 17)
+_PHASES = 512
+_LAGS = _TAPS - np.arange(_PHASES)[:, None] / _PHASES
+_KERNELS = (np.sinc(_LAGS) * np.i0(7 * np.sqrt(1 - (_LAGS / 16) ** 2)) / np.i0(7)).astype(np.float32)
+
+
+@dataclass
+class Placed:
+    frame: Frame
+    sound: Sound  # in band, filtered along with its neighbours
+    start: float  # the true sample of its first sample
+    step: float  # true samples for each of its samples
+    sure: bool  # found by its own audio, not by its neighbours'
+
+    @property
+    def span(self) -> slice:
+        return slice(max(0, round(self.start)), max(0, round(self.start) + len(self.sound)))
+
+    def sample(self, source: Sound) -> Sound:
+        """`source` at this frame's instants, after moving them by up to two samples to where it fits best."""
+        times = self.start + self.step * np.arange(len(self.sound))
+        best = found = _interpolate(source, times)
+        shift = 0.0
+        for _ in range(3 if any(self.frame.pcm) else 0):
+            slope = (_interpolate(source, times + shift + 0.125) - found) * 8
+            scale = max(float(self.sound @ found) / energy(found), 0.1)
+            shift = float(np.clip(shift + (self.sound / scale - found) @ slope / energy(slope), -2, 2))
+            found = _interpolate(source, times + shift)
+            best = min(best, found, key=lambda candidate: energy(self.sound - candidate))
+        return best
+
+
+def place(frames: list[Frame], truth: Truth, started_at: float) -> list[Placed]:
+    whole = np.frombuffer(b"".join(frame.pcm for frame in frames), "<i2").astype(np.float32) / 32768
+    firsts = np.cumsum([0] + [frame.samples for frame in frames[:-1]])
+    sounds = np.split(in_band(whole), firsts[1:])
+    claimed = np.array([(frame.captured_at - started_at) * RATE_HZ for frame in frames])
+    found = np.array(
+        [
+            _find(sound, truth.mics[frame.reference], round(near)) if any(frame.pcm) else np.nan
+            for frame, sound, near in zip(frames, sounds, claimed, strict=True)
+        ]
+    )
+    sure = ~np.isnan(found)
+    starts, drift = claimed, 0.0
+    if sure.sum() > 1:
+        leads = (found - firsts)[sure]
+        starts = firsts + np.interp(firsts, firsts[sure], leads)
+        apart = min(30, len(leads) - 1)
+        drift = float(np.median((leads[apart:] - leads[:-apart]) / (firsts[sure][apart:] - firsts[sure][:-apart])))
+    step = 1 + float(np.clip(drift, -3e-4, 3e-4))
+    return [Placed(f, s, float(at), step, bool(ok)) for f, s, at, ok in zip(frames, sounds, starts, sure, strict=True)]
+
+
+def talker_of(stream: list[Placed], truth: Truth) -> int | None:
+    """The talker whose image explains most of the stream's energy, if that is a third or more."""
+    products, powers = np.zeros(len(truth.images)), np.full(len(truth.images), 1e-20)
+    for placed in stream:
+        images = truth.images[:, placed.frame.reference, placed.span]
+        if any(placed.frame.pcm) and images.shape[1] == len(placed.sound):
+            products += images @ placed.sound
+            powers += np.sum(images**2, axis=1)
+    explained = products**2 / powers / sum(energy(placed.sound) for placed in stream)
+    return int(explained.argmax()) if explained.max() >= 1 / 3 else None
+
+
+def _find(sound: Sound, mic: Sound, near: int) -> float:
+    """Where `sound` lies in `mic`, or NaN unless one place fits well, and far better than any other."""
+    first = max(0, near - _SEARCH)
+    window = mic[first : max(0, near + _SEARCH + len(sound))].astype(np.float64)
+    if len(window) < len(sound) + 3:
+        return np.nan
+    running = np.concatenate([[0], np.cumsum(window**2)])
+    power = np.maximum(running[len(sound) :] - running[: -len(sound)], 1e-20)
+    fit = signal.correlate(window, sound, "valid", "fft") / np.sqrt(power * energy(sound))
+    peaks = signal.find_peaks(fit)[0]
+    if len(peaks) < 2:
+        return np.nan
+    second, best = peaks[np.argsort(fit[peaks])[-2:]]
+    if fit[best] < 0.8 or 1 - fit[best] > (1 - fit[second]) / 3:
+        return np.nan
+    left, middle, right = fit[best - 1 : best + 2]
+    return float(first + best + (left - right) / (2 * (left - 2 * middle + right)))
+
+
+def _interpolate(source: Sound, times: NDArray[np.float64]) -> Sound:
+    whole, phase = np.divmod(np.round(times * _PHASES).astype(np.int64), _PHASES)
+    values: Sound = np.einsum("st,st->s", np.asarray(source).take(whole[:, None] + _TAPS, mode="clip"), _KERNELS[phase])
+    return values

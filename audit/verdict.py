@@ -1,0 +1,73 @@
+"""Holds one room's record against every promise, and measures enough to show that the checks had work to do."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from audit import hearing
+from audit.gain import gain_db
+from audit.ledger import check_ledger
+from audit.placing import Placed, place, talker_of
+from audit.record import Breach, Record
+from audit.truth import RATE_HZ, Truth
+
+
+@dataclass(frozen=True)
+class Verdict:
+    breaches: list[Breach]
+    counts: dict[str, int]
+    gains_db: list[float]  # a talker each
+    gains_however_late_db: list[float]
+
+
+def judge(record: Record, truth: Truth) -> Verdict:
+    first_got_at: dict[str, float] = {}
+    for reading in record.live:
+        for frame in reading.frames:
+            first_got_at[str(frame)] = min(frame.received_at, first_got_at.get(str(frame), math.inf))
+
+    steady = record.live[0]
+    breaches = list(check_ledger(record))
+    streams_of: dict[int | None, list[list[Placed]]] = {talker: [] for talker in (None, *range(len(truth.images)))}
+    snr_checked = 0
+    for frames in steady.streams().values():
+        stream = place(frames, truth, record.started_at)
+        talker = talker_of(stream, truth)
+        streams_of[talker].append(stream)
+        margins = [] if talker is None else list(hearing.margins_db(stream, talker, truth))
+        snr_checked += len(margins)
+        breaches += hearing.check_continuity(stream, truth)
+        breaches += hearing.check_times(stream, record, first_got_at)
+        breaches += hearing.check_single_microphones(stream, truth)
+        breaches += hearing.check_lost(stream, record, truth)
+        breaches += hearing.check_never_worse(margins)
+    if not snr_checked:
+        breaches.append(Breach("some_sound", "no talker got a frame that was not degraded"))
+
+    def is_on_time(placed: Placed) -> bool:
+        return placed.frame.received_at - record.started_at - placed.start / RATE_HZ <= hearing.DEADLINE_S
+
+    def gains(late_too: bool) -> list[float]:
+        each = (
+            gain_db(talker, [[p for p in stream if late_too or is_on_time(p)] for stream in streams], truth)
+            for talker, streams in streams_of.items()
+            if talker is not None
+        )
+        return [round(gain, 1) for gain in each if gain is not None]
+
+    everything = [placed for streams in streams_of.values() for stream in streams for placed in stream]
+    counts = {
+        "faults": len(record.faults),
+        "connections": sum(len(reading.of("connected")) for reading in record.live),
+        "talkers": len(truth.images),
+        "streams": len(steady.streams()),
+        "ghosts": len(streams_of[None]),
+        "frames": len(everything),
+        "placed": sum(placed.sure for placed in everything),
+        "late": int(np.sum([not is_on_time(placed) for placed in everything])),
+        "degraded": sum(frame.degraded for frame in steady.frames),
+        "lost": sum(frame.lost for frame in steady.frames),
+        "snr_checked": snr_checked,
+    }
+    return Verdict(breaches, counts, gains(late_too=False), gains(late_too=True))

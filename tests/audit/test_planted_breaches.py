@@ -1,0 +1,116 @@
+"""The audit passes an honest record, and names each breach that is planted in it."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy import signal
+
+from audit.record import Frame, Reading, Record
+from audit.truth import RATE_HZ, Sound, Truth, in_band
+from audit.verdict import judge
+
+FRAMES, SAMPLES, FIRST = 24, 1024, 4000
+PLAIN = 12  # the frame that is degraded
+
+_random = np.random.default_rng(0)
+_voice, _hiss = (signal.lfilter([1], [1, -0.8], _random.normal(size=(n, 2 * RATE_HZ))) for n in (1, 3))
+IMAGES = in_band(0.03 * np.stack([np.roll(_voice[0], 9 * node) / (1 + node) for node in range(3)]))
+MICS = IMAGES + in_band(0.003 * _hiss)
+TRUTH = Truth(MICS, IMAGES[None], np.ones((1, 2 * RATE_HZ), bool), np.eye(3))
+
+
+def cut(sound: Sound, seq: int, shift: int = 0) -> bytes:
+    start = FIRST + seq * SAMPLES + shift
+    return np.round(sound[start : start + SAMPLES] * 32768).astype("<i2").tobytes()
+
+
+def honest_frame(seq: int) -> Frame:
+    at = (FIRST + seq * SAMPLES) / RATE_HZ
+    nodes, audio = ((0,), cut(MICS[0], seq)) if seq == PLAIN else ((0, 1), cut(IMAGES[0], seq))
+    return Frame("7", seq, 5, nodes, 0, seq == PLAIN, SAMPLES, "", at, at + 0.2, at + 0.201, audio=audio)
+
+
+def record_with(changes: dict[int, dict[str, Any]]) -> Record:
+    """A record in which every witness agrees about the frames, with `changes` made to some."""
+    frames = [replace(honest_frame(seq), **changes.get(seq, {})) for seq in range(FRAMES)]
+    frames = [replace(frame, digest=frame.true_digest()) for frame in frames]
+    names = [{"stream": "7", "seq": frame.seq, "digest": frame.digest} for frame in frames]
+
+    def reading(name: str) -> Reading:
+        saved = [{"type": "saved", "on": [1, 2], "received_at": 9.0} | label for label in names]
+        groups = [{"type": "groups", "epoch": epoch, "groups": {"7": [0, 1]}} for epoch in (4, 5)]
+        return Reading(name, list(frames), [*saved, *groups, {"type": "end", "stream": "7", "seq": FRAMES - 1}])
+
+    syncs = [{"node": node, "at": 8.0} | label for label in names for node in (1, 2)]
+    return Record(0.0, [reading("steady"), reading("restless")], Reading("archive", list(frames)), [], syncs, [])
+
+
+def broken(record: Record) -> set[str]:
+    return {breach.promise for breach in judge(record, TRUTH).breaches}
+
+
+def test_an_honest_record_passes() -> None:
+    verdict = judge(record_with({}), TRUTH)
+    assert not verdict.breaches
+    assert verdict.counts["snr_checked"] == FRAMES - 1
+
+
+_AT = honest_frame(6).captured_at
+_SKIPPED = {seq: {"audio": cut(IMAGES[0], seq, shift=40)} for seq in range(PLAIN + 1, FRAMES)}
+BAD_FRAMES: list[tuple[str, dict[int, dict[str, Any]]]] = [
+    ("labels", {6: {"nodes": (1, 2)}}),
+    ("labels", {PLAIN: {"borrowed": (2,)}}),
+    ("epochs", {6: {"epoch": 4}}),
+    ("continuous", _SKIPPED),
+    ("captured_at", {6: {"captured_at": _AT + 0.05}}),
+    ("emitted_at", {6: {"emitted_at": _AT + 0.22}}),
+    ("late_unmarked", {6: {"emitted_at": _AT + 0.252, "received_at": _AT + 0.253}}),
+    ("late_on_arrival", {6: {"received_at": _AT + 2}}),
+    ("degraded_is_a_mic", {PLAIN: {"audio": cut(MICS[1], PLAIN)}}),
+    ("degraded_is_a_mic", {PLAIN: {"audio": b""}}),
+    ("one_node_is_its_mic", {6: {"nodes": (0,), "audio": cut(MICS[0] / 2, 6)}}),
+    ("lost", {PLAIN: {"nodes": (), "lost": True, "audio": b""}}),
+    ("never_worse", {6: {"audio": cut(IMAGES[0] + 1.25 * (MICS[0] - IMAGES[0]), 6)}}),
+    ("never_worse", {6: {"audio": b""}}),
+    ("some_sound", {seq: {"audio": b""} for seq in range(FRAMES)}),
+]
+
+
+@pytest.mark.parametrize(("promise", "changes"), BAD_FRAMES)
+def test_a_bad_frame_is_caught(promise: str, changes: dict[int, dict[str, Any]]) -> None:
+    assert promise in broken(record_with(changes))
+
+
+def _silence(reading: Reading) -> None:
+    reading.frames[6] = replace(reading.frames[6], audio=b"")
+
+
+BAD_WITNESSES: list[tuple[str, Callable[[Record], object]]] = [
+    ("order", lambda record: record.live[1].frames.pop(0)),
+    ("order", lambda record: record.live[1].frames.pop(6)),
+    ("order", lambda record: record.live[1].frames.insert(6, record.live[1].frames[6])),
+    ("epochs", lambda record: record.live[1].events.append({"type": "groups", "epoch": 4, "groups": {}})),
+    ("one_group", lambda record: record.plans.append({"epoch": 5, "groups": {"8": [1]}})),
+    ("digest", lambda record: _silence(record.live[1])),
+    ("same_content", lambda record: _silence(record.archive)),
+    ("archived", lambda record: record.archive.frames.pop()),
+    ("saved_kept", lambda record: record.archive.frames.pop()),
+    ("two_disks", lambda record: record.syncs.pop()),
+    ("two_disks", lambda record: record.syncs[3].update(at=9.5)),
+    ("two_disks", lambda record: record.live[1].events[3].update(on=[1, 1])),
+    ("saved_once", lambda record: record.live[1].events.append(record.live[1].events[3] | {"on": [2, 1]})),
+    ("complete", lambda record: record.live[1].events.pop(3)),
+    ("complete", lambda record: record.live[1].events.pop(-2)),
+    ("complete", lambda record: record.live[1].events.pop()),
+    ("complete", lambda record: record.live[1].frames.pop()),
+]
+
+
+@pytest.mark.parametrize(("promise", "plant"), BAD_WITNESSES)
+def test_witnesses_that_disagree_are_caught(promise: str, plant: Callable[[Record], object]) -> None:
+    record = record_with({})
+    plant(record)
+    assert promise in broken(record)
