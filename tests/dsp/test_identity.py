@@ -65,6 +65,13 @@ def test_a_new_place_is_a_newcomer_early_on_and_a_known_voice_once_the_room_is_f
     assert identify(late, [low, high]) is high
 
 
+def test_a_seat_that_was_left_long_ago_does_not_pass_its_stream_to_the_next_sitter() -> None:
+    moved = talker(2, 10)
+    moved.move_to(talker(6, 3, slot=100))
+    sitter = talker(2, 3, pitch_hz=220, slot=speak(moved, 6, 130).last_heard_slot)
+    assert identify(sitter, [moved]) is sitter
+
+
 def test_a_talker_who_was_wrongly_moved_gets_the_seat_back_for_good() -> None:
     moved = talker(2, 200)
     moved.move_to(talker(4, 3, slot=1700))

@@ -87,6 +87,13 @@ def test_broken_microphones_are_named_and_not_ranked() -> None:
     assert [survey.faulty.isdisjoint(talker.ranking) for talker in survey.talkers.values()] == [True]
 
 
+def test_a_room_of_digital_silence_has_no_broken_microphones() -> None:
+    room, survey = ToyRoom(3), new_survey()
+    room.sound[:] = 0
+    room.feed(survey, 0, 3)
+    assert not survey.faulty
+
+
 def test_a_pure_vowel_is_not_taken_for_clipping() -> None:
     room = ToyRoom(6)
     times_s = np.arange(5 * RATE_HZ) / RATE_HZ

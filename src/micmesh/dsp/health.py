@@ -13,7 +13,8 @@ from micmesh.dsp.units import Floats
 _REFRESHES = 20  # how many are remembered
 _LEAST_REFRESHES = 3  # before a node is judged
 _SPEECH_RANGE_DB = 16.0  # from the quietest to the loudest; steady noise ranges over about 7
-_DEAF_RANGE_DB = 8.0
+_DEAF_RANGE_DB, _HEARING_RANGE_DB = 8.0, 11.0
+_NO_SIGNAL_DB = SILENCE_DB + 15
 _NOISY_DB, _QUIET_DB = 12.0, 8.0  # a floor this far above the room's is a fault; this near it, mended
 _CEILING_DB = 1.6
 _CLIPPED_REFRESHES = 5
@@ -56,9 +57,10 @@ class Health:
         self._judge_clipping()
 
     def _judge_hearing(self, ranges_db: Floats, known: NDArray[np.bool_]) -> None:
-        silent = np.fmax.reduce(self._history[-_LEAST_REFRESHES:, :, _LOUDEST]) < SILENCE_DB + 15
+        lately_db = np.fmax.reduce(self._history[-_LEAST_REFRESHES:, :, _LOUDEST])
+        silent = (lately_db < _NO_SIGNAL_DB) & (quantile(lately_db, 0.5) > _NO_SIGNAL_DB)
         unmoved = (ranges_db < _DEAF_RANGE_DB) & (quantile(ranges_db, 0.5) > _SPEECH_RANGE_DB)
-        self._deaf = (self._deaf & ~(ranges_db > _DEAF_RANGE_DB + 3)) | (known & (silent | unmoved))
+        self._deaf = (self._deaf & ~(ranges_db > _HEARING_RANGE_DB)) | (known & (silent | unmoved))
 
     def _judge_noise(self) -> None:
         """A high floor alone may be a high gain. It is noise only if it also leaves less room for speech."""

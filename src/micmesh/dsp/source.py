@@ -20,6 +20,7 @@ _PROOF_KEPT = 0.7  # at a hearing that fails
 _OBVIOUS_CLARITY = 1.25
 _GHOST_HEARINGS = 8
 _SEAT_M = 0.15
+_NEW_SEAT_HEARINGS = 120  # a minute of speech
 _SEATED_CELLS, _WALKING_CELLS = 120.0, 2.0  # how much speech the ranking remembers: twenty seconds, or a syllable
 
 
@@ -38,12 +39,13 @@ class Source:
         self.voice = Voice()
         self.prominence = Mean.empty(len(fingerprint.place.delays))
         self.trail = Trail()
-        self.seat: Place | None = None  # where it first came to rest
+        self.seat: Place | None = None  # where it first came to rest, or has since stayed for long
         self.disowned: Place | None = None  # where it was once thought to have gone, perhaps wrongly
         self.born_slot = self.last_heard_slot = slot
         self.hearings = 0
         self.proof = 0.0  # hearings at which it sounded like a talker, each counting as far as it was clear
         self._failures = 0  # hearings in a row at which it did not sound like a talker
+        self._rests_away = 0  # hearings since it was last in its seat
         self._rise_db = 0.0
 
     @property
@@ -74,8 +76,10 @@ class Source:
         self.fingerprint, self.last_heard_slot = fingerprint, sound.slot
         self.hearings += 1
         self.trail.add(self.place, sound.slot + part.middle)
-        if self.trail.has_settled and (self.seat is None or self.place.distance_m(self.seat) < _SEAT_M):
-            self.seat = self.place
+        if self.trail.has_settled:
+            self._rests_away += 1
+            if not self.seat or self.place.distance_m(self.seat) < _SEAT_M or self._rests_away > _NEW_SEAT_HEARINGS:
+                self.seat, self._rests_away = self.place, 0
         memory = _WALKING_CELLS if self.trail.is_walking else _SEATED_CELLS
         self.prominence = self.prominence.updated(sound.prominence_db, part.shares**3, memory)
         self._weigh(part)
