@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from micmesh.dsp.attribution import Part
-from micmesh.dsp.delays import SAMPLES_PER_M
-from micmesh.dsp.fingerprint import Fingerprint
-from micmesh.dsp.identity import identify, stepper_to
-from micmesh.dsp.place import SAME_M, Place
+from micmesh.dsp.finding.attribution import Part
+from micmesh.dsp.finding.delays import SAMPLES_PER_M
+from micmesh.dsp.finding.fingerprint import Fingerprint
+from micmesh.dsp.finding.identity import identify, stepper_to
+from micmesh.dsp.finding.place import SAME_M, Place
+from micmesh.dsp.finding.source import Sound, Source
 from micmesh.dsp.sketch import BANDS, BINS, LEVELS, Sketched
-from micmesh.dsp.source import Sound, Source
 
 NODES_M = np.array([(x, y) for x in range(8) for y in range(4)], np.float32)
 

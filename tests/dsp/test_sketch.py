@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from micmesh.dsp.discovery import pair_peaks
+from micmesh.dsp.finding.discovery import pair_peaks
 from micmesh.dsp.sketch import BINS, SKETCH_BYTES, Sketched, sketch, unpack
 from micmesh.dsp.units import BLOCK, RATE_HZ, Floats
 

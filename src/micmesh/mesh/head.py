@@ -4,9 +4,9 @@ import math
 from collections.abc import Mapping
 
 from micmesh.dsp import codec
+from micmesh.dsp.finding.signature import paths_in
 from micmesh.dsp.guard import Guard, Verdict
 from micmesh.dsp.separator import Channel, Estimate, Separator
-from micmesh.dsp.signature import paths_in
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.duties import Duties, duties_of
 from micmesh.mesh.following import PlanFollower

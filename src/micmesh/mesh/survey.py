@@ -5,12 +5,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.health import Health
-from micmesh.dsp.nearness import Nearness, embed
-from micmesh.dsp.signature import Signature, sign
+from micmesh.dsp.finding.health import Health
+from micmesh.dsp.finding.nearness import Nearness, embed
+from micmesh.dsp.finding.signature import Signature, sign
+from micmesh.dsp.finding.source import Source
+from micmesh.dsp.finding.tracker import Tracker
 from micmesh.dsp.sketch import SKETCH_BYTES, Sketched, unpack
-from micmesh.dsp.source import Source
-from micmesh.dsp.tracker import Tracker
 from micmesh.dsp.units import SLOT_S, Floats
 
 REFRESH_SLOTS = 8

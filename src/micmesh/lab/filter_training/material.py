@@ -10,9 +10,9 @@ from numpy.random import Generator
 from numpy.typing import NDArray
 
 from micmesh.dsp import codec
-from micmesh.dsp.delays import SAMPLES_PER_M
+from micmesh.dsp.finding.delays import SAMPLES_PER_M
+from micmesh.dsp.finding.signature import paths_in
 from micmesh.dsp.hearing import power_of
-from micmesh.dsp.signature import paths_in
 from micmesh.dsp.sketch import sketch
 from micmesh.dsp.stft import WINDOW, analyse
 from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples

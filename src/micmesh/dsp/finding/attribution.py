@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.delays import power
-from micmesh.dsp.fingerprint import Evidence, Fingerprint
+from micmesh.dsp.finding.delays import power
+from micmesh.dsp.finding.fingerprint import Evidence, Fingerprint
 from micmesh.dsp.sketch import BANDS, BINS, BINS_PER_BAND
 from micmesh.dsp.units import Floats, Spectra
 

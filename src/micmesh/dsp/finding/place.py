@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.delays import SAMPLES_PER_M
+from micmesh.dsp.finding.delays import SAMPLES_PER_M
 from micmesh.dsp.units import Floats
 
 SAME_M = 0.25  # places nearer than this are one talker's

@@ -3,7 +3,7 @@
 import numpy as np
 from scipy.sparse.csgraph import shortest_path
 
-from micmesh.dsp.delays import power
+from micmesh.dsp.finding.delays import power
 from micmesh.dsp.sketch import BINS
 from micmesh.dsp.units import Floats, Spectra
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.health import quantile
+from micmesh.dsp.finding.health import quantile
 from micmesh.dsp.units import Floats
 
 _USUAL_CELLS = 8000.0  # of one slot by one band: about a minute

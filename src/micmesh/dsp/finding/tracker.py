@@ -9,15 +9,15 @@ from itertools import combinations
 
 import numpy as np
 
-from micmesh.dsp.attribution import Attribution, Part
-from micmesh.dsp.discovery import discover
-from micmesh.dsp.fingerprint import Fingerprint
-from micmesh.dsp.health import quantile
-from micmesh.dsp.identity import identify, is_passed, stepper_to
-from micmesh.dsp.place import SAME_M
-from micmesh.dsp.ranking import UsualLevels
+from micmesh.dsp.finding.attribution import Attribution, Part
+from micmesh.dsp.finding.discovery import discover
+from micmesh.dsp.finding.fingerprint import Fingerprint
+from micmesh.dsp.finding.health import quantile
+from micmesh.dsp.finding.identity import identify, is_passed, stepper_to
+from micmesh.dsp.finding.place import SAME_M
+from micmesh.dsp.finding.ranking import UsualLevels
+from micmesh.dsp.finding.source import Sound, Source
 from micmesh.dsp.sketch import BINS_PER_BAND, Sketched
-from micmesh.dsp.source import Sound, Source
 from micmesh.dsp.units import Floats, Spectra
 
 _AUDIBLE_DB = 8.0  # above the floor, at a few nodes

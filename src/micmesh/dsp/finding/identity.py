@@ -8,8 +8,8 @@ walking, or if newcomers have become unlikely. And whoever speaks from a talker'
 import math
 from collections.abc import Collection, Iterable
 
-from micmesh.dsp.place import SAME_M, Place
-from micmesh.dsp.source import Source
+from micmesh.dsp.finding.place import SAME_M, Place
+from micmesh.dsp.finding.source import Source
 from micmesh.dsp.units import SLOT_S
 
 _NUDGE_M = 0.45  # no two mouths are closer

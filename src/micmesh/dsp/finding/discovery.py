@@ -9,10 +9,10 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.attribution import Attribution
-from micmesh.dsp.delays import RADIANS_PER_SAMPLE, chance, steering, strongest_delays
-from micmesh.dsp.fingerprint import REACH, Fingerprint
-from micmesh.dsp.place import Place
+from micmesh.dsp.finding.attribution import Attribution
+from micmesh.dsp.finding.delays import RADIANS_PER_SAMPLE, chance, steering, strongest_delays
+from micmesh.dsp.finding.fingerprint import REACH, Fingerprint
+from micmesh.dsp.finding.place import Place
 from micmesh.dsp.sketch import BINS
 from micmesh.dsp.units import Floats, Spectra
 

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.delays import chance, steering, strongest_delays
-from micmesh.dsp.place import Place
+from micmesh.dsp.finding.delays import chance, steering, strongest_delays
+from micmesh.dsp.finding.place import Place
 from micmesh.dsp.sketch import BINS
 from micmesh.dsp.units import Floats, Spectra
 

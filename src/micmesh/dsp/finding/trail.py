@@ -3,7 +3,7 @@
 from collections import deque
 from itertools import pairwise
 
-from micmesh.dsp.place import Place
+from micmesh.dsp.finding.place import Place
 from micmesh.dsp.units import SLOT_S
 
 _HEARINGS = 4

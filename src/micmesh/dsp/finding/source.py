@@ -4,14 +4,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.attribution import Part
-from micmesh.dsp.fingerprint import Fingerprint
-from micmesh.dsp.place import SAME_M, Place
-from micmesh.dsp.ranking import Mean, lifts_its_nodes, scores_db
+from micmesh.dsp.finding.attribution import Part
+from micmesh.dsp.finding.fingerprint import Fingerprint
+from micmesh.dsp.finding.place import SAME_M, Place
+from micmesh.dsp.finding.ranking import Mean, lifts_its_nodes, scores_db
+from micmesh.dsp.finding.trail import Trail
+from micmesh.dsp.finding.voice import Voice
 from micmesh.dsp.sketch import Sketched
-from micmesh.dsp.trail import Trail
 from micmesh.dsp.units import Floats
-from micmesh.dsp.voice import Voice
 
 _LEAST_PROOF = 1.8  # two clear hearings, or more that are less clear
 BEYOND_DOUBT = 8.0

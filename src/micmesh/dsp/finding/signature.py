@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.fingerprint import Fingerprint
-from micmesh.dsp.place import Place
-from micmesh.dsp.ranking import Mean
-from micmesh.dsp.source import BEYOND_DOUBT, Source
-from micmesh.dsp.voice import PITCHES, TILTS, Voice
+from micmesh.dsp.finding.fingerprint import Fingerprint
+from micmesh.dsp.finding.place import Place
+from micmesh.dsp.finding.ranking import Mean
+from micmesh.dsp.finding.source import BEYOND_DOUBT, Source
+from micmesh.dsp.finding.voice import PITCHES, TILTS, Voice
 
 _MOST_NODES = 120
 _VOICE = np.dtype([("pitches", "u1", PITCHES), ("tilts", "i1", TILTS), ("slots", "<u2")])
