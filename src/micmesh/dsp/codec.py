@@ -11,10 +11,10 @@ from itertools import compress
 from typing import TypeVar
 
 import numpy as np
-from scipy.fft import dct, idct
 
 from micmesh.dsp._samples import pack, unpack
 from micmesh.dsp.codebook import BOOK
+from micmesh.dsp.fourier import dct, idct
 from micmesh.dsp.units import BLOCK, RATE_HZ, Samples
 
 MAX_BYTES = 1200  # leaves room in a datagram for a frame's labels
@@ -32,7 +32,7 @@ def encode(block: Samples, step: float, aim_bytes: int = MAX_BYTES) -> bytes:
 
     A hiss needs up to 400 bytes to stay recognisable, and gets them whatever the aim.
     """
-    spectrum = np.asarray(dct(block, norm="ortho"), np.float32)
+    spectrum = dct(np.asarray(block, np.float32))
     heard = spectrum[_RUMBLE_BINS:]
     coarsest = _index_below(_COARSEST_STEP_PER_RMS * math.sqrt(heard.dot(heard) / BLOCK))
     index = _index_below(step)
@@ -63,7 +63,7 @@ def decode_each(codeds: Mapping[_Key, bytes]) -> dict[_Key, Samples]:
         not coded or (coded[0] < len(_STEPS) and unpack(BOOK, coded[1:], step_of(coded), spectrum))
         for coded, spectrum in zip(codeds.values(), spectra, strict=True)
     ]
-    return dict(compress(zip(codeds, idct(spectra, norm="ortho"), strict=True), valid))
+    return dict(compress(zip(codeds, idct(spectra), strict=True), valid))
 
 
 def step_of(coded: bytes) -> float:
@@ -94,7 +94,7 @@ class NoiseFloor:
         self._waiting.append(block)
         if len(self._waiting) < self._batch and self._rms < math.inf:
             return
-        heard = dct(np.array(self._waiting), norm="ortho")[:, _RUMBLE_BINS:]
+        heard = dct(np.array(self._waiting))[:, _RUMBLE_BINS:]
         self._waiting.clear()
         for energy in np.vecdot(heard, heard).tolist():
             if (rms := math.sqrt(energy / BLOCK)) > self._LEAST:

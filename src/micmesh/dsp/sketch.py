@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.fft import irfft, rfft
 
+from micmesh.dsp.fourier import irfft, rfft
 from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples, Spectra
 
 FIRST_BIN = 16  # 250 Hz. Lower down, neighbouring nodes cohere whoever talks.

@@ -6,10 +6,10 @@ No blind filter is never worse than its best microphone, so the 1 dB promise is 
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.fft import idct
 
 from micmesh.dsp.codec import NoiseFloor
 from micmesh.dsp.estimate import Estimate
+from micmesh.dsp.fourier import idct
 from micmesh.dsp.guard.features import BAND_WIDTHS, Observer
 from micmesh.dsp.guard.policy import DEPTHS, PLAIN, SILENCE, choose, trained_policy
 from micmesh.dsp.units import BLOCK, Samples
@@ -54,5 +54,5 @@ class Guard:
             return Verdict(None)
         if option == PLAIN:
             return Verdict(reference, min(step, plain_step))
-        removed = idct(DEPTHS[option] * np.repeat(opinion.gains[0], BAND_WIDTHS) * look.removed, norm="ortho")
+        removed = idct(DEPTHS[option] * np.repeat(opinion.gains[0], BAND_WIDTHS) * look.removed)
         return Verdict((reference - removed).astype(np.float32), step, filtered=True)

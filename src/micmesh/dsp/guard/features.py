@@ -3,9 +3,9 @@
 from typing import NamedTuple
 
 import numpy as np
-from scipy.fft import dct
 
 from micmesh.dsp.estimate import Estimate, Evidence
+from micmesh.dsp.fourier import dct
 from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples
 
 _EDGES_HZ = np.array([0, 160, 240, 330, 440, 580, 760, 1000, 1400, 2000, 3000, 4500, RATE_HZ // 2])
@@ -48,7 +48,7 @@ class Observer:
         assert estimate.reference is not None
         assert estimate.evidence is not None
         evidence, blocks = estimate.evidence, np.array([estimate.reference, estimate.voice])
-        heard, voice = dct(blocks, norm="ortho")
+        heard, voice = dct(blocks)
         removed = heard - voice
         error = np.append(evidence.error_power, np.zeros(BLOCK - len(evidence.error_power)))
         products = np.array([heard * heard, voice * voice, removed * removed, error])
