@@ -1,4 +1,4 @@
-"""Thrift follows the channel's queue and its repairs, and nothing else."""
+"""Thrift follows the channel's queue and heavy loss, and nothing else."""
 
 from random import Random
 
@@ -53,7 +53,7 @@ def test_each_level_allows_no_more_than_the_last() -> None:
 
 
 @pytest.mark.parametrize("radio", [(0.003, 0.002, 0.25), (0.01, 0.008, 0.02), (0.04, 0, 0)])
-def test_loss_delay_and_jitter_are_not_congestion(radio: tuple[float, float, float]) -> None:
+def test_loss_alone_or_delay_or_jitter_is_not_congestion(radio: tuple[float, float, float]) -> None:
     assert not any(level for level, _ in Room(*radio).play(30, 4000))
 
 

@@ -37,8 +37,8 @@ _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer 
 _PROBATION_S = 1.5  # a queue this soon after loosening shows that the channel is still narrow
 _RETRY_AFTER_S = 15.0  # the looser level is then tried again, or as soon as the channel seems wider
 _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
-_REPAIRS_A_SECOND = (55, 110)  # above the second, loss is heavy until they fall below the first
-_REPAIRS_MEMORY_S = 1.5
+_STRAYS_A_SECOND = (60, 120)  # signals missed or repeated: loss is heavy from the second rate down to the first
+_STRAYS_MEMORY_S = 1.5
 _CATCH_UP_THRIFT = 3
 _CATCH_UP_LAPSES_S = 0.8
 
@@ -63,7 +63,8 @@ class Thrift:
         self._turns_s: Mapping[int, float] = {}
         self._delays_s: list[tuple[float, float]] = []  # of each signal: its turn, and how long after that it came
         self._transit_s = math.inf
-        self._repairs_a_second, self._lossy = 0.0, False
+        self._strays_a_second, self._lossy = 0.0, False
+        self._slots: dict[int, int] = {}  # of each sender's last signal
         self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
         self._usual_queue_s = 2 * _CLEAR_S  # what jitter and slow nodes make of no queue at all
         self._judged_at_s = self._changed_at_s = self._catch_up_until_s = now_s
@@ -77,9 +78,11 @@ class Thrift:
         if isinstance(message, Muster):
             self._catch_up_until_s = heard.at_s + _CATCH_UP_LAPSES_S * message.wants_air
         elif isinstance(message, Signal) and message.repeated:
-            self._repairs_a_second += 1 / _REPAIRS_MEMORY_S
+            self._strays_a_second += 1 / _STRAYS_MEMORY_S
         elif isinstance(message, Signal) and heard.sender in self._turns_s:
-            turn_s = self._turns_s[heard.sender]
+            missed = message.slot - self._slots.get(heard.sender, message.slot) - 1
+            self._strays_a_second += (0 < missed < 4) * missed / _STRAYS_MEMORY_S  # a longer gap is an absence
+            self._slots[heard.sender], turn_s = message.slot, self._turns_s[heard.sender]
             self._delays_s.append((turn_s, room_s - (message.slot + 1) * SLOT_S - turn_s))
 
     def judge(self, now_s: float) -> None:
@@ -89,8 +92,8 @@ class Thrift:
             self._queues_s.append(self._queue_s(now_s - self._judged_at_s) if self._delays_s else 0.0)
             if now_s - self._changed_at_s > _SETTLE_S:
                 self._adjust(now_s)
-        self._repairs_a_second *= math.exp((self._judged_at_s - now_s) / _REPAIRS_MEMORY_S)
-        self._lossy = self._repairs_a_second > _REPAIRS_A_SECOND[not self._lossy]
+        self._strays_a_second *= math.exp((self._judged_at_s - now_s) / _STRAYS_MEMORY_S)
+        self._lossy = self._strays_a_second > _STRAYS_A_SECOND[not self._lossy]
         self._judged_at_s, self._delays_s = now_s, []
         # While the gateway is behind, every frame is late however good it is, so its fetching gets the air.
         self.level = max(self.needed, int(self._lossy), _CATCH_UP_THRIFT * (now_s < self._catch_up_until_s))
