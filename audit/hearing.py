@@ -50,11 +50,10 @@ def check_times(stream: list[Placed], record: Record, first_got_at: dict[str, fl
 def check_single_microphones(stream: list[Placed], truth: Truth) -> Iterator[Breach]:
     for placed in stream:
         frame = placed.frame
-        if len(frame.contributors) == 1 and (frame.degraded or any(frame.pcm)) and _in_the_run(placed, truth):
-            recorded = placed.sample(truth.mics[frame.reference])
-            if (match_db := decibels(energy(recorded) / energy(placed.sound - recorded))) < _MATCH_DB:
-                promise = "degraded_is_a_mic" if frame.degraded else "one_node_is_its_mic"
-                yield Breach(promise, f"{_at(placed)} matches node {frame.reference} by {match_db:.1f} dB")
+        plain = len(frame.contributors) == 1 and (frame.degraded or any(frame.pcm))
+        if plain and _in_the_run(placed, truth) and (match_db := placed.match_db(truth)) < _MATCH_DB:
+            promise = "degraded_is_a_mic" if frame.degraded else "one_node_is_its_mic"
+            yield Breach(promise, f"{_at(placed)} matches node {frame.reference} by {match_db:.1f} dB")
 
 
 def check_lost(stream: list[Placed], record: Record, truth: Truth) -> Iterator[Breach]:

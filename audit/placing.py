@@ -7,10 +7,12 @@ from numpy.typing import NDArray
 from scipy import signal
 
 from audit.record import Frame
-from audit.truth import RATE_HZ, Sound, Truth, energy, in_band
+from audit.truth import RATE_HZ, Sound, Truth, decibels, energy, in_band
 
 _SEARCH = 2400  # samples to either side of the time that a frame claims
 _TAPS = np.arange(-15, 17)
+_MARGIN = 20
+_SHIFTS = np.linspace(-2, 2, 33)
 _PHASES = 512
 _LAGS = _TAPS - np.arange(_PHASES)[:, None] / _PHASES
 _KERNELS = (np.sinc(_LAGS) * np.i0(7 * np.sqrt(1 - (_LAGS / 16) ** 2)) / np.i0(7)).astype(np.float32)
@@ -29,17 +31,29 @@ class Placed:
         return slice(max(0, round(self.start)), max(0, round(self.start) + len(self.sound)))
 
     def sample(self, source: Sound) -> Sound:
-        """`source` at this frame's instants, after moving them by up to two samples to where it fits best."""
-        times = self.start + self.step * np.arange(len(self.sound))
-        best = found = _interpolate(source, times)
-        shift = 0.0
-        for _ in range(3 if any(self.frame.pcm) else 0):
-            slope = (_interpolate(source, times + shift + 0.125) - found) * 8
-            scale = max(float(self.sound @ found) / energy(found), 0.1)
-            shift = float(np.clip(shift + (self.sound / scale - found) @ slope / energy(slope), -2, 2))
-            found = _interpolate(source, times + shift)
-            best = min(best, found, key=lambda candidate: energy(self.sound - candidate))
-        return best
+        """`source` at this frame's instants, between its own samples."""
+        return _interpolate(source, self._instants(source))
+
+    def match_db(self, truth: Truth) -> float:
+        """How well the frame is its reference's recording. Filtered alone, so that no neighbour rings into it."""
+        node = self.frame.reference
+        recorded = _interpolate(truth.recordings[node], self._instants(truth.mics[node]))
+        error = np.frombuffer(self.frame.pcm, "<i2") / 32768 - recorded
+        return decibels(energy(in_band(recorded)) / energy(in_band(error)))
+
+    def _instants(self, source: Sound) -> NDArray[np.float64]:
+        """The true times of this frame's samples, moved by up to two samples to where they fit `source` best."""
+        times = self.start + self.step * np.arange(len(self.sound), dtype=np.float64)
+        if not any(self.frame.pcm):
+            return times
+        around = _interpolate(source, self.start + self.step * np.arange(-_MARGIN, len(self.sound) + _MARGIN))
+        power = np.correlate(around**2, np.ones_like(self.sound)) + 1e-20
+        fit = _interpolate(np.correlate(around, self.sound) / np.sqrt(power), _MARGIN + _SHIFTS)
+        times += _SHIFTS[fit.argmax()]
+        found = _interpolate(source, times)
+        slope = (_interpolate(source, times + 1 / 16) - _interpolate(source, times - 1 / 16)) * 8
+        scale = max(float(self.sound @ found) / energy(found), 0.1)
+        return times + float(np.clip((self.sound / scale - found) @ slope / energy(slope), -1 / 16, 1 / 16))
 
 
 def place(frames: list[Frame], truth: Truth, started_at: float) -> list[Placed]:

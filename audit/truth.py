@@ -29,7 +29,8 @@ def decibels(ratio: float) -> float:
 
 @dataclass(frozen=True)
 class Truth:
-    mics: Sound  # [node, sample], in band
+    recordings: Sound  # [node, sample]
+    mics: Sound  # the same, in band
     images: Sound  # [talker, node, sample], in band: each talker alone
     in_turn: NDArray[np.bool_]  # [talker, sample]
     places_m: NDArray[np.float64]  # [node, xyz]
@@ -37,9 +38,10 @@ class Truth:
     @classmethod
     def load(cls, folder: Path) -> "Truth":
         places_m = np.load(folder / "places.npy")
-        recorded = (soundfile.read(folder / "mics" / f"{n}.wav", dtype="float32")[0] for n in range(len(places_m)))
+        recorded = [soundfile.read(folder / "mics" / f"{n}.wav", dtype="float32")[0] for n in range(len(places_m))]
         mics = np.stack([in_band(sound) for sound in recorded])
-        return cls(mics, np.load(folder / "images.npy", mmap_mode="r"), np.load(folder / "turns.npy"), places_m)
+        images = np.load(folder / "images.npy", mmap_mode="r")
+        return cls(np.stack(recorded), mics, images, np.load(folder / "turns.npy"), places_m)
 
     def mic_snr_db(self, talker: int, node: int, span: slice) -> float:
         image = self.images[talker, node, span]

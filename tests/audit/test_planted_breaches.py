@@ -19,7 +19,7 @@ _random = np.random.default_rng(0)
 _voice, _hiss = (signal.lfilter([1], [1, -0.8], _random.normal(size=(n, 2 * RATE_HZ))) for n in (1, 3))
 IMAGES = in_band(0.03 * np.stack([np.roll(_voice[0], 9 * node) / (1 + node) for node in range(3)]))
 MICS = IMAGES + in_band(0.003 * _hiss)
-TRUTH = Truth(MICS, IMAGES[None], np.ones((1, 2 * RATE_HZ), bool), np.eye(3))
+TRUTH = Truth(MICS, MICS, IMAGES[None], np.ones((1, 2 * RATE_HZ), bool), np.eye(3))
 
 
 def cut(sound: Sound, seq: int, shift: int = 0) -> bytes:
