@@ -28,17 +28,17 @@ def play(
 def test_it_follows_the_card_far_more_closely_than_deliveries_do(ppm: float) -> None:
     clock, errors_s = play(ppm, 40)
     assert np.ptp(errors_s[len(errors_s) // 2 :]) < 20e-6
-    assert clock.drift_ppm(541) == pytest.approx(ppm, abs=1)
+    assert clock.drift_ppm == pytest.approx(ppm, abs=1)
 
 
 def test_sound_that_is_only_held_up_moves_nothing() -> None:
     clock, errors_s = play(50, 30, stalled=range(2000, 2250))
     assert np.ptp(errors_s[1500:]) < 50e-6
-    assert clock.slips == play(50, 10)[0].slips
+    assert clock.slips == 0
 
 
 def test_dropped_samples_leave_a_gap_in_the_numbering_and_no_step_in_the_clock() -> None:
     clock, errors_s = play(50, 30, dropped=range(2000, 2010))
     assert errors_s[2001] == pytest.approx(0.08, abs=1e-3)
     assert abs(errors_s[2400:]).max() < 3e-4
-    assert clock.local_s(531) == pytest.approx(play(50, 30)[0].local_s(531), abs=3e-3)
+    assert clock.local_s(531) == pytest.approx(play(50, 30)[0].local_s(531), abs=3e-4)

@@ -1,67 +1,94 @@
 """A node's clock is its sample clock, but a host can read only its own. This maps the one onto the other.
 
-Audio is handed over late by a varying amount and never early, just as beacons are. So the same fit serves: a line
-along the quickest deliveries, which the clock follows by slewing.
+Sound is handed over late by a varying amount, and never early. So each quarter second's quickest delivery is kept, a
+line is fitted near the top of those, and the clock slews towards that line. The fit is a quantile regression, which
+shrugs off both a busy spell and one lucky delivery.
 """
 
 import math
+from collections import deque
+
+import numpy as np
 
 from micmesh.dsp.units import RATE_HZ
 from micmesh.mesh.roomtime.clock import RoomClock
-from micmesh.mesh.roomtime.edge import Edge
 
-_STEER_EVERY_S = 0.5
-_SLEW_OVER_S = 1.0
-_SLIP_S = 0.002  # a larger error is not drift: the card has dropped samples, or made some up
-_OVERDUE_S = 0.005
-_PATIENCE_S = 1.0
+_SPELL_S = 0.25
+_FITTED_SPELLS = 360
+_LEAST_SPELLS = 6
+_QUANTILE = 0.9
+_ROUNDS = 4  # of reweighting, each time from the last line
+_NEAR_S = 3e-6
+_SLEW_OVER_S = 10.0
+_SLIP_S = 0.003  # a lasting error above this is not drift: the card has dropped samples, or made some up
+_SLIP_SPELLS = 6
 
 
 class SampleClock:
-    """Does no I/O: every host time is given to it."""
+    """Does no I/O: every host time is given to it. A delivery's lead is its last sample's time less the host's."""
 
     def __init__(self, host_s: float) -> None:
         self.slips = 0
-        self._edge = Edge(host_s, -host_s)
-        self._clock = RoomClock(host_s, 0.0)
-        self.delivered = 0
-        self._skipped = 0  # sample numbers given to no sample, so that a slip does not move the clock
-        self._steered_s = host_s
-        self._overdue_since_s = math.inf
-        self._best_overdue_s = math.inf
+        self._clock = RoomClock(host_s, host_s)
+        self._next_sample: int | None = None
+        self._spell_ends_s = host_s + _SPELL_S
+        self._quickest = (host_s, -math.inf)  # when, and its lead
+        self._spells = deque[tuple[float, float]](maxlen=_FITTED_SPELLS)
+        self._strays_s: list[float] = []  # how far each of the last spells was off the line, if far
+        self._line_at_s, self._lead_s, self._drift = host_s, 0.0, 0.0
+
+    @property
+    def drift_ppm(self) -> float:
+        return 1e6 * self._drift
 
     def local_s(self, host_s: float) -> float:
         return self._clock.room_s(host_s)
 
-    def drift_ppm(self, host_s: float) -> float:
-        return 1e6 * self._edge.drift(host_s)
-
     def deliver(self, samples: int, host_s: float) -> int:
         """Takes note that so many more samples have come, and returns the number of the first."""
-        self.delivered += samples
-        lead_s = self.delivered / RATE_HZ - host_s
-        self._edge.add(host_s, lead_s)
-        self._watch_for_loss(host_s, self._edge.lead_s(host_s) - lead_s)
-        if host_s >= self._steered_s + _STEER_EVERY_S:
-            self._steer(host_s)
-        return self.delivered + self._skipped - samples
+        first = round(host_s * RATE_HZ) - samples if self._next_sample is None else self._next_sample
+        if host_s >= self._spell_ends_s:
+            first += self._end_spell(host_s)
+        self._next_sample = first + samples
+        if (lead_s := self._next_sample / RATE_HZ - host_s) > self._quickest[1]:
+            self._quickest = host_s, lead_s
+        return first
 
-    def _watch_for_loss(self, host_s: float, overdue_s: float) -> None:
-        """Samples that were merely held up catch up. If they stay behind, some were dropped."""
-        self._best_overdue_s = min(self._best_overdue_s, overdue_s)
-        if overdue_s < _OVERDUE_S:
-            self._overdue_since_s, self._best_overdue_s = math.inf, math.inf
-        elif self._overdue_since_s == math.inf:
-            self._overdue_since_s = host_s
-        elif host_s > self._overdue_since_s + _PATIENCE_S:
-            self._edge = Edge(host_s, self._edge.lead_s(host_s) - self._best_overdue_s)
-            self._overdue_since_s, self._best_overdue_s = math.inf, math.inf
+    def _end_spell(self, host_s: float) -> int:
+        """Returns how many sample numbers to skip: a slip moves the numbering, and leaves the clock alone."""
+        (at_s, lead_s), self._quickest = self._quickest, (host_s, -math.inf)
+        self._spell_ends_s = host_s + _SPELL_S
+        if lead_s == -math.inf:
+            return 0
+        stray_s = lead_s - self._line(at_s)
+        if not self._spells:
+            self._spells.append((at_s, 0.0))
+            return -round(stray_s * RATE_HZ)
+        if abs(stray_s) < _SLIP_S:
+            self._strays_s.clear()
+            self._spells.append((at_s, lead_s))
+            self._steer(host_s)
+            return 0
+        self._strays_s.append(stray_s)
+        if len(self._strays_s) < _SLIP_SPELLS:
+            return 0  # samples that were merely held up catch up
+        slip_s, self._strays_s = max(self._strays_s), []
+        self.slips += 1
+        return -round(slip_s * RATE_HZ)
+
+    def _line(self, host_s: float) -> float:
+        return self._lead_s + self._drift * (host_s - self._line_at_s)
 
     def _steer(self, host_s: float) -> None:
-        self._steered_s = host_s
-        error_s = host_s + self._edge.lead_s(host_s) + self._skipped / RATE_HZ - self.local_s(host_s)
-        if abs(error_s) > _SLIP_S:
-            self._skipped -= round(error_s * RATE_HZ)
-            self.slips += 1
-            error_s = 0.0
-        self._clock.steer(host_s, self._edge.drift(host_s), error_s / _SLEW_OVER_S)
+        if len(self._spells) < _LEAST_SPELLS:
+            return
+        times_s, leads_s = np.array(self._spells).T
+        terms = np.stack([np.ones(len(times_s)), times_s - host_s])
+        line = np.array([self._line(host_s), self._drift])
+        for _ in range(_ROUNDS):
+            above_s = leads_s - line @ terms
+            weighted = terms * np.where(above_s > 0, _QUANTILE, 1 - _QUANTILE) / np.maximum(abs(above_s), _NEAR_S)
+            line = np.linalg.solve(weighted @ terms.T, weighted @ leads_s)
+        self._line_at_s, (self._lead_s, self._drift) = host_s, line.tolist()
+        error_s = host_s + self._lead_s - self.local_s(host_s)
+        self._clock.steer(host_s, self._drift, error_s / min(_SLEW_OVER_S, float(host_s - times_s[0]) / 4))

@@ -1,11 +1,12 @@
 """Real sound as a node's microphone and clock: 16 kHz 16-bit PCM, from a sound card or a pipe."""
 
 import logging
+import math
 import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import TypeAlias
 
@@ -19,7 +20,7 @@ from micmesh.mesh.station import Capture
 Source: TypeAlias = Callable[[], bytes]  # waits for the next interleaved samples; no bytes means the end
 
 _CARD_SAMPLES = 128  # at a time: 8 ms
-_MOST_SETTLING_S = 8
+_LEAST_SETTLING_S, _MOST_SETTLING_S = 4, 9
 _STEADY_S = 0.03  # gained or lost in a second
 _HELD_DELIVERIES = 2048
 _STALL_S = 5.0
@@ -81,11 +82,17 @@ class LiveSound:
         """Waits until the clock has found the sound's pace, and refuses sound that does not come at 16 kHz."""
         while not (self._deliveries or self._ended):
             time.sleep(0.05)
-        leads_s = [self._best_lead_s(), self._best_lead_s()]  # the first may be a pipe's backlog
+        samples, leads_s = 0, list[float]()
         while not self._ended and len(leads_s) < _MOST_SETTLING_S:
-            leads_s.append(self._best_lead_s())
-            if abs(leads_s[-1] - leads_s[-2]) < _STEADY_S:
-                _log.info("sound settled", extra={"drift_ppm": round(self._clock.drift_ppm(_host_s()))})
+            time.sleep(1)
+            leads_s.append(-math.inf)
+            for count, _, _ in self._delivered():
+                samples += count
+                leads_s[-1] = max(leads_s[-1], samples / RATE_HZ - self._heard_s)
+            if len(leads_s) == 1:  # that second may have held a pipe's backlog
+                self._clock = SampleClock(self._heard_s)
+            elif len(leads_s) >= _LEAST_SETTLING_S and abs(leads_s[-1] - leads_s[-2]) < _STEADY_S:
+                _log.info("sound settled", extra={"drift_ppm": round(self._clock.drift_ppm)})
                 return
         raise InputError(
             f"the sound {'ended at once' if self._ended else 'comes too fast or too slowly'}; it must be live, or "
@@ -106,10 +113,8 @@ class LiveSound:
                 raise SoundEndedError
             return None
         slips, pieces, stop = self._clock.slips, list[bytes](), 0
-        while self._deliveries:
-            self._heard_s, pcm = self._deliveries.popleft()
-            count = len(pcm) // (2 * self._channels)
-            if (first := self._clock.deliver(count, self._heard_s)) != stop:
+        for count, first, pcm in self._delivered():
+            if first != stop:
                 pieces.clear()
             pieces.append(pcm)
             stop = first + count
@@ -118,16 +123,12 @@ class LiveSound:
         whole = np.frombuffer(b"".join(pieces), "<i2").reshape(-1, self._channels).T
         return Capture(stop - whole.shape[1], np.divide(whole, 32768, dtype=np.float32, order="C"))
 
-    def _best_lead_s(self) -> float:
-        """Feeds the clock for a second, and returns how far ahead of the host the sound came at best."""
-        time.sleep(1)
-        best_s = -np.inf
+    def _delivered(self) -> Iterator[tuple[int, int, bytes]]:
+        """Each piece that has come: how many samples, the number of the first, and the samples."""
         for _ in range(len(self._deliveries)):
             self._heard_s, pcm = self._deliveries.popleft()
             count = len(pcm) // (2 * self._channels)
-            self._clock.deliver(count, self._heard_s)
-            best_s = max(best_s, self._clock.delivered / RATE_HZ - self._heard_s)
-        return best_s
+            yield count, self._clock.deliver(count, self._heard_s), pcm
 
     def _listen(self, source: Source) -> None:
         rest = b""
