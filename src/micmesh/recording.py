@@ -33,6 +33,8 @@ def _channels_of(file: Path) -> int:
         raise InputError(f"recording: {file} is at {info.samplerate} Hz; resample it to {RATE_HZ}")
     if info.frames == 0:
         raise InputError(f"recording: {file} is empty")
+    if not info.subtype.startswith("PCM") and not all(np.isfinite(x).all() for x in soundfile.blocks(file, 2**18)):
+        raise InputError(f"recording: {file} is corrupt: some of its samples are not numbers")
     return int(info.channels)
 
 

@@ -52,12 +52,19 @@ def test_the_microphone_hears_a_tone_on_its_own_clock_within_60_db(
     assert 20 * np.log10(error.std() / expected.std()) < -60
 
 
-def test_the_microphone_gives_the_same_16_bit_samples_however_it_is_read(tmp_path: Path) -> None:
+def test_the_microphone_gives_the_same_clipped_samples_however_it_is_read(tmp_path: Path) -> None:
     soundfile.write(tmp_path / "0.wav", np.random.default_rng(0).uniform(-1, 1, (30_000, 2)), RATE_HZ)
     microphone = LabMicrophone(Recording(tmp_path), 0, Clock(Scenario(), Room(), 0), duration_s=2)
     start = microphone.first_sample
     whole = microphone.read(start, start + 20_000)
     blocks = [microphone.read(first, first + 1000) for first in range(start, start + 20_000, 1000)]
     np.testing.assert_array_equal(np.concatenate(blocks, axis=1), whole)
-    np.testing.assert_array_equal(whole * 32768, np.rint(whole * 32768).clip(-32768, 32767))
+    assert abs(whole).max() == 1
     assert whole.shape == (2, 20_000)
+
+
+def test_a_recording_quieter_than_one_16_bit_step_is_still_heard(tmp_path: Path) -> None:
+    soundfile.write(tmp_path / "0.wav", 1e-5 * np.sin(np.arange(30_000) / 9), RATE_HZ, "FLOAT")
+    microphone = LabMicrophone(Recording(tmp_path), 0, Clock(Scenario(), Room(), 0), duration_s=2)
+    heard = microphone.read(microphone.first_sample + 100, microphone.first_sample + 9000)
+    assert heard.max() == pytest.approx(1e-5, rel=0.01)

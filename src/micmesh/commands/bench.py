@@ -28,7 +28,7 @@ _TRIAL_BYTES = 5 * 2**30  # AuxIVA on eight talkers for two minutes
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("inputs", nargs="+", type=Path, metavar="FILE", help="a SCENARIO.toml to run, or earlier results as .json")
-    add("--out", type=Path, required=True, metavar="FILE.json", help="written afresh as each result comes")
+    add("--out", type=Path, required=True, metavar="FILE.json", help="a new file, rewritten as each result comes")
     add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
     add("--only", nargs="+", choices=CONTENDERS, default=CONTENDERS, metavar="NAME", help=", ".join(CONTENDERS))
     add("--seeds", nargs="+", type=int, metavar="N", help="run each scenario with each of these, not with its own")
@@ -41,6 +41,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     if arguments.jobs < 1 or min(arguments.seeds or [0]) < 0:
         raise InputError("--jobs must be 1 or more, and --seeds 0 or more")
+    if arguments.out.exists() and not any(
+        path.suffix == ".json" and path.resolve() == arguments.out.resolve() for path in arguments.inputs
+    ):
+        raise InputError(f"{arguments.out} exists; choose another --out or, to add to it, give it as a FILE too")
     results = [result for path in arguments.inputs if path.suffix == ".json" for result in _read(path)]
     loaded = [(path.stem, scenarios.load(path)) for path in arguments.inputs if path.suffix != ".json"]
     results = _write(results, arguments.out)

@@ -52,6 +52,7 @@ def run(arguments: argparse.Namespace) -> int:
     if not all(re.fullmatch(r"(nats|tls)://[^/]+", url) for url in urls):
         raise InputError("write --archive as nats://HOST:PORT,nats://HOST:PORT,nats://HOST:PORT")
     key, access, clock = read_key(arguments.key), access_from(arguments), _UnixClock()
+    access.tls()  # so that a bad certificate is refused before anything starts
     radio = MulticastRadio(key, lambda unix_ns: unix_ns / 1e9, arguments.interface, arguments.radio_port)
     log_as_json(stations.log_level(arguments))
     uvloop.run(_try_archive(urls, token))

@@ -34,7 +34,7 @@ _BAR = "{l_bar}{bar}| {remaining} to go"
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("folder", type=Path, metavar="FOLDER", help="the recordings")
     parser.add_argument("--out", type=Path, metavar="DIR", help="a new or empty folder (default: FOLDER/talkers)")
-    add_caution(parser)
+    add_caution(parser, default=0)  # nobody is promised anything frame by frame here, and the guard costs dear
 
 
 def run(arguments: argparse.Namespace) -> int:

@@ -33,6 +33,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     folder: Path = arguments.folder
+    if not (arguments.fit or range(*arguments.seeds)):
+        raise InputError("there is nothing to do; give --seeds FROM TO, or --fit, or both")
     folder.mkdir(parents=True, exist_ok=True)
     seeds = [seed for seed in range(*arguments.seeds) if not (folder / f"{seed}.npz").exists()]
     with ProcessPoolExecutor(job_limit(), multiprocessing.get_context("spawn")) as pool:

@@ -76,10 +76,11 @@ class LiveSound:
         self._ended = False
         self._heard_s = _host_s()
         self._clock = SampleClock(self._heard_s)
-        threading.Thread(target=self._listen, args=(source,), name="sound", daemon=True).start()
+        self._listener = threading.Thread(target=self._listen, args=(source,), name="sound", daemon=True)
 
     def settle(self) -> None:
-        """Waits until the clock has found the sound's pace, and refuses sound that does not come at 16 kHz."""
+        """Starts listening, waits until the clock has found the sound's pace, and refuses any but 16 kHz."""
+        self._listener.start()
         while not (self._deliveries or self._ended):
             time.sleep(0.05)
         samples, leads_s = 0, list[float]()

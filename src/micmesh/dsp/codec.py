@@ -78,7 +78,7 @@ class NoiseFloor:
     """The rms of a microphone's quietest recent blocks, rumble aside: detail far below it is not worth sending."""
 
     _RISE = 10 ** (0.1 * BLOCK / RATE_HZ / 20)  # 0.1 dB a second: slow enough to outlast minutes of talk
-    _LEAST = 2.0**-17  # anything quieter than a 16-bit converter is a muted input, not a room
+    _LEAST = 2.0**-21  # anything quieter than the best of converters is a muted input, not a room
 
     def __init__(self, batch: int = 1) -> None:
         """Once it has a floor, it measures `batch` blocks at a time, which costs little more than one."""

@@ -1,4 +1,4 @@
-"""A node's microphones in the lab: the room's sound, sampled on the node's own clock by a 16-bit converter."""
+"""A node's microphones in the lab: the room's sound, sampled on the node's own clock."""
 
 import math
 from typing import Protocol
@@ -7,7 +7,7 @@ import numpy as np
 
 from micmesh.dsp.resample import REACH, read_at
 from micmesh.lab.clocks import Clock
-from micmesh.sound import RATE_HZ, Samples, to_pcm16
+from micmesh.sound import RATE_HZ, Samples
 
 # Samples converted at a time. The clock's rate is steady over so few, and the result never depends on how it is read.
 _PAGE = 8192
@@ -49,5 +49,5 @@ class LabMicrophone:
         first, last = math.floor(start) - REACH, math.ceil(stop) + REACH
         if first < self._sound_from or last > self._sound_from + self._sound.shape[1]:
             self._sound, self._sound_from = self._source.recorded(self._node, first, last + _READ_AHEAD), first
-        pcm = to_pcm16(read_at(self._sound, start - self._sound_from, (stop - start) / _PAGE, _PAGE))
-        return np.divide(pcm, 32768, dtype=np.float32)
+        # Not rounded: the files have been already, and to round a quiet recording again would add to its noise.
+        return read_at(self._sound, start - self._sound_from, (stop - start) / _PAGE, _PAGE).clip(-1, 1)

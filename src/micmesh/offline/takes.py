@@ -35,7 +35,8 @@ class Take:
 
     def read(self, start: float, step: float, count: int) -> Samples:
         """(microphone, sample) at positions start + step * i, and silence outside the file."""
-        first, stop = max(int(start) - REACH, 0), max(int(start + step * count) + REACH + 1, 0)
+        first = min(max(int(start) - REACH, 0), len(self) - 1)
+        stop = max(int(start + step * count) + REACH + 1, 1)
         span = np.asarray(self.samples[first:stop])[:, self.microphones].T * np.float32(self.gain)
         return read_at(span, start - first, step, count)
 

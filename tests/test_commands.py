@@ -1,0 +1,99 @@
+"""What a new user meets: help with an example, and for bad input one line, a non-zero exit and nothing overwritten."""
+
+import shlex
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import soundfile
+
+from micmesh.cli import COMMANDS, main
+
+NODE = "node 1 --key room.key --disk disk --interface lo"
+GATEWAY = "gateway aspen --key room.key --interface lo --archive"
+REFUSALS = {
+    "key precious": "exists",
+    "bench room.toml --out precious": "exists",
+    "run room.toml --out precious": "not an empty folder",
+    "run nan.toml --out new": "1.wav is corrupt",
+    "separate unrelated --out corrupt": "not an empty folder",
+    "separate nowhere": "not a folder",
+    "separate .": "holds 0 sound files",
+    "separate corrupt": "cannot read corrupt/1.wav",
+    "separate empty": "cannot read empty/1.wav",
+    "separate nan": "1.wav is corrupt",
+    "separate silent": "1.wav is silent",
+    "separate short": "10 s are needed",
+    "separate unrelated": "does not match",
+    NODE: "needs PortAudio",
+    f"{NODE} --key precious": "not a room's key",
+    f"{NODE} --stdin --interface wlan99": "no network interface",
+    f"{NODE} --stdin --disk precious": "choose another --disk",
+    f"{NODE} --stdin": "sound ended at once",
+    f"{GATEWAY} alder": "write --archive as",
+    f"{GATEWAY} nats://127.0.0.1:1 --host 0.0.0.0": "needs a token",
+    f"{GATEWAY} nats://127.0.0.1:1 --tls-cert precious": "for TLS",
+    "archive-server 0 --servers alder,birch --disk new": "3 different servers",
+    "archive-server 0 --servers alder,birch,cedar --disk new": "needs a token",
+}
+
+
+class NoPortAudio:
+    def find_spec(self, name: str, *_: object) -> None:
+        if name == "sounddevice":
+            raise OSError("PortAudio library not found")
+
+
+@pytest.fixture(scope="module")
+def desk(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    desk = tmp_path_factory.mktemp("desk")
+    noises = np.random.default_rng(0).normal(0, 0.1, (2, 180_000))
+    noise = noises[1]
+    for name, second in {"unrelated": noise, "nan": noise * np.nan, "silent": noise * 0, "short": noise[:99]}.items():
+        (desk / name).mkdir()
+        soundfile.write(desk / name / "0.wav", noises[0], 16_000)
+        soundfile.write(desk / name / "1.wav", second, 16_000, "FLOAT")
+    for name, content in {"corrupt": b"RIFF" + bytes(999), "empty": b""}.items():
+        (desk / name).mkdir()
+        soundfile.write(desk / name / "0.wav", noise, 16_000)
+        (desk / name / "1.wav").write_bytes(content)
+    for name, text in {"precious": "keep me", "room.toml": "", "nan.toml": "[[room]]\nrecording = 'nan'"}.items():
+        (desk / name).write_text(text)
+    main(["key", str(desk / "room.key")])
+    return desk
+
+
+def contents(folder: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_help_has_an_example(command: str, capsys: pytest.CaptureFixture[str]) -> None:
+    with pytest.raises(SystemExit):
+        main([command, "--help"])
+    assert f"micmesh {command} " in capsys.readouterr().out.partition("\n\n")[2]
+
+
+@pytest.mark.parametrize("words", REFUSALS)
+def test_bad_input_gets_one_line_and_loses_nothing(
+    words: str, desk: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    monkeypatch.chdir(desk)
+    monkeypatch.setattr(sys, "meta_path", [NoPortAudio(), *sys.meta_path])
+    monkeypatch.setattr("micmesh.commands.node.log_as_json", lambda level: None)
+    for name in ("MICMESH_TOKEN", "MICMESH_ARCHIVE_TOKEN"):
+        monkeypatch.delenv(name, raising=False)
+    before = contents(desk)
+    with (desk / "precious").open() as stdin:
+        monkeypatch.setattr(sys, "stdin", stdin)
+        assert main(shlex.split(words)) == 2
+    (line,) = capsys.readouterr().err.splitlines()
+    assert REFUSALS[words] in line
+    assert contents(desk) == before
+
+
+def test_a_key_is_random_and_private(desk: Path, tmp_path: Path) -> None:
+    assert main(["key", str(tmp_path / "key")]) == 0
+    assert (tmp_path / "key").read_text() != (desk / "room.key").read_text()
+    assert (tmp_path / "key").stat().st_mode & 0o077 == 0
