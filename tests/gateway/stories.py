@@ -27,5 +27,11 @@ def frames_of(played: Trial, start_s: float = -9, stop_s: float = 99) -> list[Fr
     return frames
 
 
+def keepers(played: Trial) -> list[int]:
+    """The four nodes that have written the most."""
+    sizes = {node: sum(map(len, disk.files.values())) for node, disk in played.world.disks.items()}
+    return sorted(sizes, key=lambda node: -sizes[node])[:4]
+
+
 def delay_s(frame: Frame) -> float:
     return frame.emitted_at - frame.captured_at

@@ -3,6 +3,8 @@
 import math
 from unittest.mock import patch
 
+import pytest
+
 from micmesh.lab.channel import Reception
 from micmesh.mesh.messages import Topic
 from micmesh.mesh.plan import GATEWAY_ID
@@ -65,3 +67,13 @@ def test_a_frame_lost_in_a_long_spell_of_deafness_still_comes_whole() -> None:
     with patch.object(channel, "transmit", deafen):
         frames = frames_of(played, 1, 5)
     assert sum(frame.degraded for frame in frames) < 0.04 * len(frames)
+
+
+@pytest.mark.parametrize("jitter_ms", [30, 60])
+def test_a_node_whose_time_is_unproven_does_not_become_its_source(jitter_ms: float) -> None:
+    """Its degraded frames, and those of every node that then took its time, were from the wrong moment."""
+    reboots = [blow(1, "kill", node, 0.1) for node in range(5)]
+    played = trial(
+        blow(1, "radio", "any", 1, jitter_ms=jitter_ms, delay_ms=20), *reboots, blow(5, "pause", "any", 0.01)
+    )
+    frames_of(played)

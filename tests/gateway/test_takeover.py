@@ -7,7 +7,7 @@ from micmesh.gateway.proxy import Proxy
 from micmesh.lab.explore.schedule import Blow
 from micmesh.mesh.messages import Choice
 from micmesh.scenario import Fault
-from tests.gateway.stories import blow, frames_of, trial
+from tests.gateway.stories import blow, frames_of, keepers, trial
 
 
 def test_a_successor_adopts_what_was_published_while_the_archive_was_away() -> None:
@@ -30,12 +30,27 @@ def test_a_successor_waits_for_keepers_that_are_cut_off() -> None:
     played = trial(blow(1, "kill", "gateway", 0.3, "announcement"), blow(4, "pause", "gateway", 0.01), nodes=8)
 
     def cut_off_the_keepers() -> None:
-        for node in [node for node, disk in played.world.disks.items() if disk.files]:
-            fault = blow(1.2, "partition", node, 2).what
-            assert not isinstance(fault, str)
-            played.world.strike(fault)
+        for node in keepers(played):
+            played.world.strike(Fault(do="partition", target=node, for_s=2))
 
     played.world.at(1.2, cut_off_the_keepers)
+    frames_of(played)
+    assert played.promises.counts["adopted"]
+
+
+def test_a_keeper_that_has_rebooted_does_not_count_as_heard() -> None:
+    """Of the two keepers that hold the last frames, one comes back empty and answers, and the other is frozen."""
+    played = trial(blow(1.18, "kill", "gateway", 0.1), blow(4, "pause", "gateway", 0.01), nodes=8, loss=0)
+    world = played.world
+
+    def begin() -> None:
+        wiped, frozen, *unaware = keepers(played)
+        for node in unaware:
+            world.strike(Fault(do="partition", target=node, for_s=0.2))
+        world.at(1.19, lambda: world.strike(Fault(do="kill", target=wiped, disk="empty", for_s=0.05)))
+        world.at(1.19, lambda: world.strike(Fault(do="pause", target=frozen, for_s=1.8)))
+
+    world.at(1, begin)
     frames_of(played)
     assert played.promises.counts["adopted"]
 

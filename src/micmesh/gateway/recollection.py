@@ -35,6 +35,7 @@ class _Holdings:
     ranks: dict[_Frame, tuple[int, int]] = field(default_factory=dict)
     after: _Frame | None = None  # where its list has got to
     listed: bool = False
+    has_kept: bool = False
     unanswered: int = 0
 
 
@@ -58,6 +59,7 @@ class Recollection:
             holdings = self._holdings.setdefault(heard.sender, _Holdings())
             holdings.ranks.update({(stream, seq): (term, ticket) for stream, seq, term, ticket in message.versions})
             holdings.after = max(holdings.ranks, default=None)
+            holdings.has_kept = message.has_kept
             holdings.listed |= not message.more
             holdings.unanswered = 0
         elif isinstance(message, Retrieved) and heard.sender in self._holdings:
@@ -97,12 +99,13 @@ class Recollection:
         return entries
 
     def _has_heard_enough(self, now_s: float) -> bool:
-        """Each published choice has `WITNESSES` among the last keepers, so fewer than that may stay unheard."""
+        """Each published choice has `WITNESSES` among the last keepers, so fewer than that may be unheard or rebooted."""
         waited_s = now_s - self._answering_since_s
         if waited_s < _LEAST_S or not all(it.listed for it in self._holdings.values()):
             return False
-        unheard = {*self._muster.keepers, *self._muster.former} - self._holdings.keys() if self._muster else set()
-        return len(unheard) < WITNESSES or waited_s > GIVE_UP_ON_KEEPERS_S
+        named = {*self._muster.keepers, *self._muster.former} if self._muster else set()
+        doubtful = named - {node for node, it in self._holdings.items() if it.has_kept}
+        return named <= self._holdings.keys() or len(doubtful) < WITNESSES or waited_s > GIVE_UP_ON_KEEPERS_S
 
     def _wanted(self) -> dict[int, list[_Frame]]:
         """By node, the frames of which it has a higher version than any that has come."""

@@ -27,7 +27,7 @@ _HEARING_S, _LISTEN_EVERY_S = 0.005, 0.003
 _USUAL_SHARE, _OVERDUE_S = 0.8, 0.005  # a frame is overdue so long after that share of frames would have come
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
-_BREAK_S = 0.25
+_BREAK_S, _MOST_SHIFT_S = 0.25, 0.0005
 
 
 class Track:
@@ -96,8 +96,10 @@ class Track:
                 break
             captured_at = self._senses.time.local_s(self._next.slot * SLOT_S)
             # A slot is finished only with the next, and room time breaks only if every node has started afresh.
-            broken = abs(captured_at - self._next.reached_at - SLOT_S) > _BREAK_S
-            if broken or captured_at + 2.25 * SLOT_S > sound_ends_s:
+            shift_s = captured_at - self._next.reached_at - SLOT_S
+            if now_s - captured_at > 1:  # a clock that was just set is a poor guide to the past
+                captured_at += min(max(shift_s, -_MOST_SHIFT_S), _MOST_SHIFT_S) - shift_s
+            if abs(shift_s) > _BREAK_S or captured_at + 2.25 * SLOT_S > sound_ends_s:
                 self.stop_slot = self._next.slot
             else:
                 wake_at_s = self._choose(captured_at, now_s)

@@ -71,7 +71,7 @@ class Keeper:
         self._booted_at_s = math.inf
         self._named_until_s = self._reports_until_s = -math.inf
         self._report_at_s = -math.inf
-        self._echo_owed = False
+        self._echo_owed = self._has_kept = False
         self._wish: tuple[bool, bool, tuple[int, ...]] | None = None
         self._listen(named=False)
 
@@ -130,6 +130,7 @@ class Keeper:
         self._muster, self._recalled = muster, None
         named = self._link.me in muster.keepers and at_s - self._booted_at_s > _QUARANTINE_S
         self._named_until_s = at_s + _LAPSE_S if named else -math.inf
+        self._has_kept |= named
         # A former keeper vouches for its copies only while it has never stopped: after a reboot its disk may be any.
         vouches = self._link.me in muster.former and at_s < self._reports_until_s
         self._reports_until_s = at_s + _LAPSE_S if named or vouches else -math.inf
@@ -175,7 +176,8 @@ class Keeper:
             self._recalled_audio = {records.mark(choice.coded): choice.coded for choice in self._recalled}
         start = bisect.bisect(self._recalled, recall.after, key=_frame) if recall.after else 0
         versions = tuple((*_frame(choice), *choice.rank) for choice in self._recalled[start : start + _PAGE])
-        self._link.send(_TO_GATEWAY, Recalled(self._term, self._muster, versions, start + _PAGE < len(self._recalled)))
+        more = start + _PAGE < len(self._recalled)
+        self._link.send(_TO_GATEWAY, Recalled(self._term, self._muster, versions, more, self._has_kept))
 
     def _retrieve(self, wanted: ChoicesWanted) -> None:
         held = self._recalled or []

@@ -261,6 +261,7 @@ class Recalled(Wire, frozen=True, tag=35):
     muster: Muster | None
     versions: tuple[tuple[Serial, Slot, Serial, Serial], ...]  # stream, seq, term, ticket
     more: bool
+    has_kept: bool = False  # it has been a keeper since it booted; if not, it may have lost what it once held
 
 
 class ChoicesWanted(Wire, frozen=True, tag=36):

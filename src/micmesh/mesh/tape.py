@@ -1,8 +1,10 @@
 """A node's own audio, cut into blocks on room time and kept for a while in case someone missed it."""
 
 import math
+from bisect import bisect_left
 from collections import OrderedDict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,9 +14,19 @@ from micmesh.mesh.station import Capture
 from micmesh.mesh.timekeeper import Timekeeper
 
 KEPT_SLOTS = round(120 / SLOT_S)
-_TRIAL_SLOTS = round(5 / SLOT_S)  # room time that was only just founded may yet give way to an older count
+_WHOLE = 2e-3
 _RETRY_S = 0.002
 _UNCUT_SAMPLES = 15 * RATE_HZ  # audio that waits for room time to be known, or for a paused node to wake
+
+
+class _Cut(NamedTuple):
+    start: float  # in this node's own samples
+    stop: float
+    halves: bytes  # the first microphone's block, as 16-bit floats
+
+
+def _joined(cuts: list[_Cut]) -> Samples:
+    return np.frombuffer(b"".join(cut.halves for cut in cuts), np.float16).astype(np.float32)
 
 
 class Tape:
@@ -22,7 +34,8 @@ class Tape:
         self._time = time
         self._uncut: Samples = np.zeros((1, 0), np.float32)
         self._uncut_from = 0
-        self._kept: OrderedDict[int, bytes] = OrderedDict()
+        self._kept: OrderedDict[int, _Cut] = OrderedDict()
+        self._earlier: list[_Cut] = []
         self._next_slot: int | None = None
 
     def record(self, capture: Capture) -> None:
@@ -41,15 +54,15 @@ class Tape:
         start = self._sample_at(slot)
         while (stop := self._sample_at(slot + 1)) + REACH <= self._uncut_to:
             block = read_at(self._uncut, start - self._uncut_from, (stop - start) / BLOCK, BLOCK)
-            self._keep(slot, block[0])
+            self._keep(slot, _Cut(start, stop, block[0].astype(np.float16).tobytes()))
             yield slot, block
             slot, start = slot + 1, stop
         self._next_slot = slot
-        if len(self._kept) > _TRIAL_SLOTS:
-            self._let_go(int(start) - BLOCK)
+        self._let_go(int(start) - BLOCK)
 
     def start_over(self) -> None:
-        """Room time has had to step, so whatever is still held as it was recorded is cut again."""
+        """Room time has had to step. What was cut before can now be found only by this node's own samples."""
+        self._earlier = [*self._earlier, *self._kept.values()][-KEPT_SLOTS:]
         self._kept.clear()
         self._next_slot = None
 
@@ -62,8 +75,17 @@ class Tape:
 
     def replay(self, slot: int) -> Samples | None:
         """What the first microphone recorded in a past slot."""
-        kept = self._kept.get(slot)
-        return None if kept is None else np.frombuffer(kept, np.float16).astype(np.float32)
+        if kept := self._kept.get(slot):
+            return _joined([kept])
+        start, stop = self._sample_at(slot), self._sample_at(slot + 1)
+        first = bisect_left(self._earlier, start - REACH, key=lambda cut: cut.stop)
+        cuts = [cut for cut in self._earlier[first : first + 3] if cut.start < stop + REACH]
+        if not cuts or start < cuts[0].start or stop > cuts[-1].stop:
+            return None
+        step = (cuts[-1].stop - cuts[0].start) / (len(cuts) * BLOCK)
+        if abs(step - 1) > _WHOLE:  # there is a gap between them
+            return None
+        return read_at(_joined(cuts), (start - cuts[0].start) / step, (stop - start) / BLOCK / step, BLOCK)
 
     @property
     def _uncut_to(self) -> int:
@@ -72,10 +94,11 @@ class Tape:
     def _sample_at(self, slot: int) -> float:
         return self._time.local_s(slot * SLOT_S) * RATE_HZ
 
-    def _keep(self, slot: int, block: Samples) -> None:
-        self._kept[slot] = block.astype(np.float16).tobytes()
+    def _keep(self, slot: int, cut: _Cut) -> None:
+        self._kept[slot] = cut
         if len(self._kept) > KEPT_SLOTS:
             self._kept.popitem(last=False)
+            self._earlier.clear()
 
     def _let_go(self, before_sample: int) -> None:
         if (count := min(before_sample, self._uncut_to) - self._uncut_from) > 0:

@@ -23,6 +23,7 @@ _SILENCE_S = 3 * SLOT_S  # after which a source may be dead
 _STAND_IN_AFTER_S = 0.8
 _STEER_EVERY_S = 0.2
 _STRANDED_S = 3.0
+_UNPROVEN_WAITS_S = 1.2
 _IDLE_S = 0.3
 _UNLOCKED_STEP_S = 0.04
 _STALE_S = 1.5
@@ -117,6 +118,8 @@ class Timekeeper:
             self._start_following(answer.beacon, claim, heard.at_s)
         elif self._source and delay_s < _TOO_CLOSE_S and claim.founding < held.claim.founding:
             self._found(self._stepped_s, self.room_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
+        if self._follower and not self.locked and self._follower.claim.founding == claim.founding:
+            self._follower.make_do_with(answer.beacon, heard.at_s)
         if self._follower and self._follower.claim == claim:
             self._follower.take_answer(asked_s, answer.arrived_s)
 
@@ -156,6 +159,8 @@ class Timekeeper:
 
     def _follow(self, now_s: float, follower: Follower) -> float:
         patience_s = _STAND_IN_AFTER_S + self._reluctance_s + min(follower.edge.drift_doubt / 2e-6, 2)
+        if not self.locked and follower.claim.station != GATEWAY_ID:  # its time is unproven, and a node's may not be
+            patience_s += _UNPROVEN_WAITS_S
         standing_in = self._link.me != GATEWAY_ID and now_s - max(follower.heard_at_s, self._awake_since_s) > patience_s
         if not self.locked:
             clock = RoomClock(now_s, follower.room_s(now_s), follower.edge.drift(now_s))

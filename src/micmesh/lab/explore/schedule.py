@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from random import Random
 from typing import Any, Literal, TypeAlias
 
+from msgspec.structs import replace
+
 from micmesh.lab.explore.stubs import Speaker
 from micmesh.scenario import Fault
 
@@ -49,7 +51,24 @@ def draw(seed: int) -> Schedule:
     for _ in range(random.randint(1, 2)):
         arrives_s = random.uniform(-3, 4)
         cast.append(Speaker(arrives_s, arrives_s + random.uniform(3, 15), random.uniform(2, 8)))
-    return Schedule(seed, tuple(blows), random.randint(5, 9), random.choice((0.02, 0.02, 0.08)), tuple(cast))
+    nodes, loss = random.randint(5, 9), random.choice((0.02, 0.02, 0.08))
+    if random.random() < 0.3:
+        blows += _gauntlet(random, FIRST_BLOW_S + random.uniform(0, 5))
+    return Schedule(seed, tuple(blows), nodes, loss, tuple(cast))
+
+
+def _gauntlet(random: Random, at_s: float) -> list[Blow]:
+    """The gateway dies when few keepers have heard its last choices, and those few are then hard to reach."""
+    faults = [
+        Fault(at_s=at_s, do="radio", loss=random.uniform(0.2, 0.5), for_s=0.6),
+        Fault(at_s=at_s + 0.5, do="kill", target="gateway", for_s=random.uniform(0.05, 0.5)),
+    ]
+    for do in ("kill", random.choice(("pause", "partition")), "partition"):
+        hit = Fault(
+            at_s=at_s + random.uniform(0.3, 0.8), do=do, target="keepers", for_s=2 * random.random() ** 2 + 0.05
+        )
+        faults.append(replace(hit, disk="empty", one_way=random.random() < 0.5))
+    return [Blow(fault.at_s, fault) for fault in faults]
 
 
 def _blow(random: Random, at_s: float) -> Blow:

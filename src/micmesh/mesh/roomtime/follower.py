@@ -55,6 +55,11 @@ class Follower:
             self._quickest = at_s, lead_s
         self.edge.add(at_s, lead_s)
 
+    def make_do_with(self, answer: Beacon, at_s: float) -> None:
+        """With no source to hear, answers are all that there is, and the first may have queued."""
+        if self._born_s == math.inf:
+            self.edge.add(at_s, answer.room_s - at_s)
+
     def take_answer(self, asked_s: float, arrived_room_s: float) -> None:
         self._questions.append((asked_s, arrived_room_s))
 
