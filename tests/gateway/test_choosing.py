@@ -3,8 +3,6 @@
 import math
 from unittest.mock import patch
 
-import pytest
-
 from micmesh.lab.channel import Reception
 from micmesh.mesh.messages import Topic
 from micmesh.mesh.plan import GATEWAY_ID
@@ -69,11 +67,7 @@ def test_a_frame_lost_in_a_long_spell_of_deafness_still_comes_whole() -> None:
     assert sum(frame.degraded for frame in frames) < 0.04 * len(frames)
 
 
-@pytest.mark.parametrize("jitter_ms", [30, 60])
-def test_a_node_whose_time_is_unproven_does_not_become_its_source(jitter_ms: float) -> None:
-    """Its degraded frames, and those of every node that then took its time, were from the wrong moment."""
-    reboots = [blow(1, "kill", node, 0.1) for node in range(5)]
-    played = trial(
-        blow(1, "radio", "any", 1, jitter_ms=jitter_ms, delay_ms=20), *reboots, blow(5, "pause", "any", 0.01)
-    )
-    frames_of(played)
+def test_nodes_that_reboot_under_a_long_delay_do_not_pass_it_on_as_room_time() -> None:
+    """One of them stood in for the dead source with its first, late, answer, and every frame was then misplaced."""
+    reboots = [blow(1, "kill", node, 0.1) for node in range(6)]
+    frames_of(trial(blow(1, "radio", "any", 0.4, delay_ms=60), *reboots, blow(6, "pause", "any", 0.01)))

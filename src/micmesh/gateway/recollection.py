@@ -99,7 +99,7 @@ class Recollection:
         return entries
 
     def _has_heard_enough(self, now_s: float) -> bool:
-        """Each published choice has `WITNESSES` among the last keepers, so fewer than that may be unheard or rebooted."""
+        """Each published choice has `WITNESSES` among the last keepers, so fewer may be unheard or rebooted."""
         waited_s = now_s - self._answering_since_s
         if waited_s < _LEAST_S or not all(it.listed for it in self._holdings.values()):
             return False
