@@ -22,7 +22,7 @@ _FASTEST_M_PER_S = 2.0
 _DOUBT_PER_M = 0.2
 _WALKING_CREDIT, _STIRRING_CREDIT = 2.0, 1.0
 _CREDIT_LASTS_S = 60.0
-_EARLY_NEWCOMER, _LATE_NEWCOMER, _WALKING_NEWCOMER = 0.8, 2.4, 3.0  # the doubt that it is nobody known
+_EARLY_NEWCOMER, _LATE_NEWCOMER, _WALKING_NEWCOMER = 0.8, 1.5, 3.0  # the doubt that it is nobody known
 _CLEAR_MARGIN = 0.6
 _SUSPICIOUS = 1.6  # a known talker this likely is worth one more hearing, to see if the candidate moves
 
