@@ -8,10 +8,12 @@ import pytest
 from micmesh.dsp.estimate import Estimate, Evidence
 from micmesh.dsp.guard import Guard
 from micmesh.dsp.guard.features import Observer
-from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose
+from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose, error_costs
 from micmesh.dsp.rumble import without_rumble
 from micmesh.dsp.stft import BINS
 from micmesh.dsp.units import BLOCK, RATE_HZ
+
+ONE = np.ones(1)
 
 
 def estimate_at(level: float, seed: int) -> Estimate:
@@ -33,12 +35,12 @@ def test_features_do_not_depend_on_the_level() -> None:
 @pytest.mark.parametrize(("risk", "caution", "option"), [(1e-9, 1, 0), (1e-2, 1, PLAIN), (1e-2, 1e-4, 0)])
 def test_gain_is_given_up_as_risk_and_caution_rise(risk: float, caution: float, option: int) -> None:
     opinion = Opinion(np.ones((1, 12)), np.array([[0.02, 0.05, 0.15, 0.5, 0.5]]), np.array([[risk, risk, risk, 1, 0]]))
-    assert choose(opinion, np.ones(1), np.array([True]), caution) == [option]
+    assert choose(error_costs(opinion, ONE, np.array([True])), opinion.risks, ONE, caution) == [option]
 
 
 def test_one_node_alone_is_never_filtered() -> None:
     opinion = Opinion(np.ones((1, 12)), np.array([[0, 0, 0, 0.4, 0.6]]), np.zeros((1, 5)))
-    assert choose(opinion, np.ones(1), np.array([False]), 1) == [SILENCE]
+    assert choose(error_costs(opinion, ONE, np.array([False])), opinion.risks, ONE, 1) == [SILENCE]
     alone = replace(estimate_at(0.1, 0), channels=((1, 0), (1, 1)))
     assert not any(Guard(caution).judge(alone).filtered for caution in (0, 1))
 

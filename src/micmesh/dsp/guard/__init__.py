@@ -11,11 +11,12 @@ from micmesh.dsp.codec import NoiseFloor
 from micmesh.dsp.estimate import Estimate
 from micmesh.dsp.fourier import idct
 from micmesh.dsp.guard.features import BAND_WIDTHS, Observer
-from micmesh.dsp.guard.policy import DEPTHS, PLAIN, SILENCE, choose, trained_policy
+from micmesh.dsp.guard.policy import DEPTHS, PLAIN, SILENCE, WORRY_RATE, choose, error_costs, trained_policy, trouble
 from micmesh.dsp.units import BLOCK, Samples
 
 _STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
 _STEP_PER_FLOOR = 0.6
+_FIRST_WORRY = 10.0
 _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest block so far may be loud
 
 
@@ -32,6 +33,7 @@ class Guard:
         self._observer = Observer()
         self._floor = NoiseFloor()
         self._blocks = 0
+        self._worry = np.full(1, _FIRST_WORRY)
 
     def judge(self, estimate: Estimate) -> Verdict:
         reference = estimate.reference
@@ -48,7 +50,9 @@ class Guard:
 
         look = self._observer.look(estimate)
         opinion = trained_policy().consider(look.features[None])
-        option = int(choose(opinion, np.array([look.heard / look.level]), np.array([estimate.joint]), self._caution)[0])
+        costs = error_costs(opinion, np.array([look.heard / look.level]), np.array([estimate.joint]))
+        self._worry += WORRY_RATE * (trouble(costs, opinion.risks) - self._worry)
+        option = int(choose(costs, opinion.risks, self._worry, self._caution)[0])
         step = _STEP_PER_ERROR * float(np.sqrt(opinion.errors[0, option] * look.heard / BLOCK))
         if option == SILENCE:
             return Verdict(None)

@@ -24,7 +24,10 @@ SILENCE, PLAIN = len(DEPTHS), len(DEPTHS) + 1  # the plain reference, last, is t
 OPTIONS = PLAIN + 1
 MARGINS_DB = np.array([-0.8, 0.5, 2.0, 4.0])  # misses are rare, so the jury also learns from near misses
 
-_PRICE = 1e4  # of a broken promise, in frames of usual error
+WORRY_RATE = 0.04  # a frame
+
+_PRICE = 1.5e3  # of a broken promise
+_TROUBLE_PRICE = 1e4
 _USUAL_ERROR = 0.02  # of a filtered frame, over the talker's mean power
 _LOUDEST = 5.0  # beyond this, it is likelier that the mean is wrong than that so much is at stake
 
@@ -70,8 +73,21 @@ def gains_from(outputs: Floats) -> Floats:
     return gains
 
 
-def choose(opinion: Opinion, loudness: Floats, joint: NDArray[np.bool_], caution: float) -> NDArray[np.intp]:
-    """An option for each frame. `loudness` is the reference's energy over the talker's mean."""
-    costs = opinion.errors * np.minimum(loudness, _LOUDEST)[:, None] / _USUAL_ERROR + caution * _PRICE * opinion.risks
+def error_costs(opinion: Opinion, loudness: Floats, joint: NDArray[np.bool_]) -> Floats:
+    """(frame, option), in frames of usual error. `loudness` is the reference's energy over the talker's mean."""
+    costs = opinion.errors * np.minimum(loudness, _LOUDEST)[:, None] / _USUAL_ERROR
     costs[~joint, :SILENCE] = np.inf  # a frame that names one node must be that node's signal, or silence
-    return np.asarray(costs.argmin(1))
+    return costs
+
+
+def trouble(costs: Floats, risks: Floats) -> Floats:
+    """How bad each frame's best option is."""
+    return np.asarray(np.minimum((costs + _TROUBLE_PRICE * risks).min(1), 100))
+
+
+def choose(costs: Floats, risks: Floats, worry: Floats, caution: float) -> NDArray[np.intp]:
+    """An option for each frame. `worry` is the running mean of `trouble`.
+
+    Gain is a ratio, so where errors are already large, one more costs little, and is not worth a risk.
+    """
+    return np.asarray((np.log1p(costs / (0.3 + worry[:, None])) + caution * _PRICE * risks).argmin(1))

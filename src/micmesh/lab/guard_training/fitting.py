@@ -6,11 +6,24 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.signal import lfilter
 from scipy.special import expit
 
 from micmesh.dsp.guard.features import BANDS
 from micmesh.dsp.guard.net import Layer, activations
-from micmesh.dsp.guard.policy import DEPTHS, MARGINS_DB, OPTIONS, PLAIN, Opinion, Policy, choose, gains_from
+from micmesh.dsp.guard.policy import (
+    DEPTHS,
+    MARGINS_DB,
+    OPTIONS,
+    PLAIN,
+    WORRY_RATE,
+    Opinion,
+    Policy,
+    choose,
+    error_costs,
+    gains_from,
+    trouble,
+)
 from micmesh.dsp.units import Floats
 from micmesh.lab.guard_training.descent import Rows, fit
 from micmesh.lab.guard_training.marking import Lesson, Mask
@@ -109,7 +122,9 @@ def _checked(lesson: Lesson) -> Mask:
 
 def _outcome(lesson: Lesson, opinion: Opinion, caution: float) -> _Outcome:
     errors = _errors(lesson, opinion.gains)
-    options = choose(opinion, lesson.heard / lesson.level, lesson.joint, caution)
+    costs = error_costs(opinion, lesson.heard / lesson.level, lesson.joint)
+    worry = np.asarray(lfilter([WORRY_RATE], [1, WORRY_RATE - 1], trouble(costs, opinion.risks)))
+    options = choose(costs, opinion.risks, worry, caution)
     chosen = np.arange(len(options)), options
     missed = np.pad(_margins_db(lesson, errors) < -1, ((0, 0), (0, 1)))[chosen]
     return _Outcome(options, errors[chosen], missed & _checked(lesson))
