@@ -26,7 +26,7 @@ MARGINS_DB = np.array([-0.8, 0.5, 2.0, 4.0])  # misses are rare, so the jury als
 
 WORRY_RATE = 0.04  # a frame
 
-_PRICE = 1.5e3  # of a broken promise
+_PRICE = 2e3  # of a broken promise
 _TROUBLE_PRICE = 1e4
 _USUAL_ERROR = 0.02  # of a filtered frame, over the talker's mean power
 _LOUDEST = 5.0  # beyond this, it is likelier that the mean is wrong than that so much is at stake
