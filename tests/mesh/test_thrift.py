@@ -35,7 +35,7 @@ class Room:
                 if self._random.random() > self._loss:
                     at_s += self._delay_s + self._jitter_s * self._random.expovariate(1)
                     self.thrift.note(Heard(node, Signal(self.slot, b""), at_s), at_s)
-            self._queue(end_s + 0.025, 3500 + 2500 * ration.frames + 900 * ration.sketches, kbps)
+            self._queue(end_s + 0.025, 3500 + 2500 * ration.frames + 3600 * ration.sketches, kbps)
             for _ in range(repairs):
                 self.thrift.note(Heard(0, Signal(self.slot, b"", repeated=True), end_s + 0.04), end_s + 0.04)
             self.thrift.judge(end_s + SLOT_S)
@@ -71,6 +71,12 @@ def test_full_rates_are_back_within_three_seconds(kbps: int) -> None:
     room.play(2, 4000)
     assert room.play(10, kbps)[-1][0] > 0
     assert room.play(3, 4000)[-1][0] == 0
+
+
+def test_a_channel_with_no_room_for_repairs_is_given_some() -> None:
+    levels = [level for level, _ in Room().play(40, 2600)[50:]]
+    assert levels.count(0) < 0.2 * len(levels)
+    assert RATIONS[max(levels)].sketches
 
 
 def test_many_repairs_call_for_one_level_while_they_last() -> None:

@@ -20,7 +20,7 @@ class Sketcher:
         self._link = link
         self._plans = plans
         self._time = time
-        self._blocks: list[Samples | None] = []
+        self._blocks: list[Samples] = []
         self._next_slot = 0
         lag, into_slot_s = sketch_turn(link.me)
         self._turn_s = lag * SLOT_S + into_slot_s
@@ -28,10 +28,8 @@ class Sketcher:
         self._sent_bytes = link.sent_bytes
 
     def hear(self, slot: int, block: Samples) -> None:
-        """Under thrift all nodes leave out the same slots, so that those which are left can still be compared."""
         earlier = self._blocks[1 - 2 * BATCH_SLOTS :] if slot == self._next_slot else []
-        wanted = slot % BATCH_SLOTS < RATIONS[self._plans.thrift].sketches
-        self._blocks, self._next_slot = [*earlier, block[0] if wanted else None], slot + 1
+        self._blocks, self._next_slot = [*earlier, block[0]], slot + 1
 
     def step(self, now_s: float) -> tuple[float, Sketches | None]:
         """When its next turn is, and what it sent: it sends even with nothing sketched, to show that it is alive."""
@@ -42,11 +40,10 @@ class Sketcher:
 
     def _send(self, now_s: float, span_s: float) -> Sketches:
         plan = self._plans.newest
-        wanted = [block for block in self._blocks if block is not None]
-        sketches = iter(sketch(np.array(wanted)) if wanted else ())
+        wanted = self._blocks and RATIONS[self._plans.thrift].sketches
         message = Sketches(
             first_slot=self._next_slot - len(self._blocks),
-            sketches=tuple(b"" if block is None else next(sketches) for block in self._blocks),
+            sketches=tuple(sketch(np.array(self._blocks))) if wanted else (),
             follows=plan.coordinator if plan else None,
             drift_ppm=round(1e6 * (1 / (self._time.room_s(now_s + 1) - self._time.room_s(now_s)) - 1)),
             sent_kbps=round((self._link.sent_bytes - self._sent_bytes) * 8e-3 / span_s),

@@ -16,30 +16,31 @@ from micmesh.mesh.timetable import signal_turns_s
 class Ration(NamedTuple):
     signal_bytes: int
     depth: int | None  # how many nodes of each group send
-    sketches: int  # of the four in a batch
     repairs: float  # signals that a head may ask for in a slot, on average
     fine_references: bool = False  # a reference that another node filters sends all the detail of a plain frame
+    sketches: bool = True  # without them no talker is found or followed; half of them would find none either
     frames: bool = True  # without them, all that the gateway has is the references' signals
 
 
 RATIONS = (
-    Ration(320, None, 4, 2.0, fine_references=True),
-    Ration(280, 2, 4, 1.0, fine_references=True),
-    Ration(240, 2, 2, 0.5),
-    Ration(200, 2, 0, 0.5),
-    Ration(200, 1, 0, 0.25),
-    Ration(200, 1, 0, 0.0, frames=False),
+    Ration(320, None, 2.0, fine_references=True),
+    Ration(280, 2, 1.0, fine_references=True),
+    Ration(200, 2, 0.5),
+    Ration(200, 1, 0.25),
+    Ration(200, 1, 0.25, sketches=False),
+    Ration(200, 1, 0.0, sketches=False, frames=False),
 )
 
 _JUDGE_EVERY_S = 2 * SLOT_S
-_CLEAR_S, _CONGESTED_S, _JAMMED_S = 0.001, 0.02, 0.06  # of queue
+_CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.001, 0.006, 0.02, 0.06  # of queue
+_BUSY_THRIFT = 3  # the most that a channel is spared when it only has no room for repairs
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
-_PROBATION_S = 1.5  # a queue this soon after loosening shows that the channel is still narrow
-_RETRY_AFTER_S = 15.0  # the looser level is then tried again, or as soon as the channel seems wider
+_PROBATION_S = 5.0  # a queue this soon after loosening shows that the channel is still narrow
+_RETRY_AFTER_S = 20.0  # the looser level is then tried again, or as soon as the channel seems wider
 _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
 _STRAYS_A_SECOND = (60, 120)  # signals missed or repeated: loss is heavy from the second rate down to the first
 _STRAYS_MEMORY_S = 1.5
-_CATCH_UP_THRIFT = 3
+_CATCH_UP_THRIFT = 4
 _CATCH_UP_LAPSES_S = 0.8
 
 
@@ -66,6 +67,7 @@ class Thrift:
         self._strays_a_second, self._lossy = 0.0, False
         self._slots: dict[int, int] = {}  # of each sender's last signal
         self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
+        self._mean_queue_s = 0.0  # over the last second or two at this level
         self._usual_queue_s = 2 * _CLEAR_S  # what jitter and slow nodes make of no queue at all
         self._judged_at_s = self._changed_at_s = self._catch_up_until_s = now_s
         self._loosened = self._regretted = _NEVER
@@ -108,20 +110,22 @@ class Thrift:
     def _adjust(self, now_s: float) -> None:
         """Giving up the frames is the last resort, so no jump goes that far."""
         needed, queues_s = self.needed, self._queues_s
+        self._mean_queue_s += (min(queues_s[-1], 2 * _CONGESTED_S) - self._mean_queue_s) / 12
+        congested = min(queues_s) > _CONGESTED_S and queues_s[-1] > 0.7 * queues_s[0]
         if queues_s[-1] > _JAMMED_S and needed < MAX_THRIFT - 1:
             needed = min(needed + 3, MAX_THRIFT - 1)
-        elif min(queues_s) > _CONGESTED_S and queues_s[-1] > 0.7 * queues_s[0]:
+        elif congested or (self._mean_queue_s > _BUSY_S and needed < _BUSY_THRIFT):
             needed = min(needed + 1, MAX_THRIFT)
         elif not self.level:
-            self._usual_queue_s += (min(queues_s[-1], _CONGESTED_S / 2) - self._usual_queue_s) / 64
+            self._usual_queue_s += (min(queues_s[-1], _BUSY_S / 2) - self._usual_queue_s) / 64
         elif needed and self._seems_wider(queue_s := statistics.median(queues_s), now_s):
             needed, self._loosened, self._regretted = needed - 1, _Loosening(now_s, queue_s), _NEVER
         if needed > self.needed and now_s < self._loosened.at_s + _PROBATION_S:
             needed, self._regretted, self._loosened = self.needed + 1, self._loosened, _NEVER
         if needed != self.needed:
-            self.needed, self._changed_at_s = needed, now_s
+            self.needed, self._changed_at_s, self._mean_queue_s = needed, now_s, 0.0
 
     def _seems_wider(self, queue_s: float, now_s: float) -> bool:
         if now_s > self._changed_at_s + _RETRY_AFTER_S:
-            return queue_s < _CONGESTED_S / 2
+            return queue_s < _BUSY_S
         return queue_s < min(self._usual_queue_s + _CLEAR_S, self._regretted.queue_s * 0.6)
