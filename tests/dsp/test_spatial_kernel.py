@@ -23,12 +23,13 @@ def arguments(name: str, mics: int) -> list[Any]:
     def positive(*shape: int) -> Any:
         return random.uniform(0.1, 1, shape).astype(np.float32)
 
-    shapes, frame, powers = matrices(CLASSES + 2), spectra(mics, BINS), positive(3, CLASSES, BINS)
+    shapes, frame = matrices(CLASSES + 2), spectra(mics, BINS)
+    results = matrices(), frame.copy(), spectra(CLASSES, BINS), positive(5, CLASSES, BINS)
     classes = np.array([3, 0, 4], np.int32)
     references = random.integers(mics, size=CLASSES, dtype=np.int32)
     return {
-        "fit": [shapes, classes, powers[0], frame, positive(mics), matrices(), frame.copy(), powers[1], powers[2]],
-        "steer": [shapes, classes, references, matrices(), frame, spectra(CLASSES, BINS), powers[0], powers[1]],
+        "fit": [shapes, classes, references, positive(CLASSES, BINS), frame, positive(mics), *results],
+        "smooth": [positive(3, 2, 1, 16), positive(2 * mics - 1), positive(3, 2, 1, 16)],
         "spread": [matrices(), frame, frame.copy()],
         "gather": [matrices(), matrices(), matrices(), frame, positive(BINS), positive(BINS)],
         "reshape": [matrices(), matrices() - matrices(), matrices(), positive(mics), positive(mics), positive(3)],
@@ -36,7 +37,7 @@ def arguments(name: str, mics: int) -> list[Any]:
 
 
 @pytest.mark.parametrize("mics", [1, 2, 7, 24])
-@pytest.mark.parametrize("name", ["fit", "steer", "spread", "gather", "reshape"])
+@pytest.mark.parametrize("name", ["fit", "smooth", "spread", "gather", "reshape"])
 def test_native_loop_matches_its_twin(name: str, mics: int) -> None:
     native, twin = arguments(name, mics), arguments(name, mics)
     getattr(_spatial, name)(*native)

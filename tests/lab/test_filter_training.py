@@ -4,8 +4,9 @@ from pathlib import Path
 
 import numpy as np
 
-from micmesh.dsp.band import STRANGER
-from micmesh.dsp.hearing import power_of
+from micmesh.dsp.bearings import Bearings
+from micmesh.dsp.hearing import hear, power_of
+from micmesh.dsp.shapes import STRANGER
 from micmesh.dsp.stft import BINS, analyse
 from micmesh.dsp.units import BLOCK, Floats
 from micmesh.dsp.wiener import WienerFilter, nets_from
@@ -30,18 +31,22 @@ def test_the_slope_of_the_voices_error_is_what_a_small_change_of_powers_shows() 
         frame = random.normal(size=(4, 2 * BINS)).astype(np.float32).view(np.complex64)
         wiener.separate(frame, np.ones(4, bool), [0, 1])
     band, classes = wiener.bands[0], np.arange(4, dtype=np.int32)
+    band.guess(hear(frame, np.ones(4, bool), Bearings(*np.zeros((2, 4, 4))), None), classes)
     band.shapes.start(0, band.frame)
     truth, usual, doubt = band.frame[1::2], np.full(2, 100, np.float32), np.zeros(4, np.float32)
     power, trim, change = random.uniform(0.5, 1, (3, 4, band.frame.shape[1])).astype(np.float32)
+    trims = np.array([trim - 0.8, np.zeros_like(trim)])
     change *= 0.02 * np.array([[1], [-1], [0.5], [0]], np.float32)
 
     def loss(power: Floats) -> float:
-        error = power_of((band.shapes.fit(band.frame, doubt, classes, power).voices * trim)[:STRANGER] - truth).sum(1)
+        error = power_of(
+            (band.shapes.fit(band.frame, doubt, classes, power).voices * (1 + trims[0]))[:STRANGER] - truth
+        ).sum(1)
         return float(np.sum(0.5 * np.log(error + 0.001 * usual) + 2.5 * np.log(0.03 * usual + 0.2 * error)))
 
     measured = (loss(power * np.exp(change)) - loss(power * np.exp(-change))) / 2
     band.fit = band.shapes.fit(band.frame, doubt, classes, power)
-    assert np.isclose(np.sum(error_slope(band, band.fit, trim, truth, usual)[0] * change), measured, rtol=0.03)
+    assert np.isclose(np.sum(error_slope(band, band.fit, trims, truth, usual)[0] * change), measured, rtol=0.03)
 
 
 def error_db(weights: Floats, material: Material) -> float:

@@ -106,55 +106,47 @@ INLINE void write_conjugate_bins(const Complex *from, float *interleaved) {
 #define SHAPE(c) (MATRIX(arrays[0]) + (size_t)(((uint32_t *)arrays[1])[c] % n.stored) * n.tiles * m * m)
 
 PER_CPU static void fit(Sizes n, void **arrays, Complex *work) {
-    const Real *power = arrays[2];
-    const float *doubt = arrays[4];
-    Real *explained = arrays[7], *due = arrays[8];
-    const int m = n.mics;
-    Complex *x = work, *u = x + m, *upper = u + m;
+    const uint32_t *references = arrays[2];
+    const Real *powers = arrays[3], zero = {0}, tiny = zero + 1e-9f;
+    const float *doubt = arrays[5];
+    const int m = n.mics, each = n.classes * n.tiles;
+    Real *explained = arrays[9], *due = explained + each, *voiced = due + each, *error = voiced + each;
+    Real *level = error + each;
+    Complex *x = work, *u = x + m, *column = u + m, *upper = column + m;
     Real *mix = (Real *)(upper + m * m);
     EACH(t, n.tiles) {
-        Real *precision = MATRIX(arrays[5]);
-        EACH(k, m * m) mix[k] = (Real){0};
+        Real *precision = MATRIX(arrays[6]);
+        EACH(k, m * m) mix[k] = zero;
         EACH(c, n.classes) {
-            const Real *shape = SHAPE(c), weight = power[c * n.tiles + t];
-            EACH(k, m * m) mix[k] += weight * shape[k];
+            const Real *shape = SHAPE(c), power = powers[c * n.tiles + t];
+            EACH(k, m * m) mix[k] += power * shape[k];
         }
-        EACH(i, m) mix[i * i + 2 * i] *= 1 + doubt[i], read_bins(BINS(arrays[3], i), x + i);
+        EACH(i, m) mix[i * i + 2 * i] *= 1 + doubt[i], read_bins(BINS(arrays[4], i), x + i);
         invert(mix, m, precision, upper);
         apply_conjugated(precision, x, m, u);
-        EACH(i, m) write_conjugate_bins(u + i, BINS(arrays[6], i));
+        EACH(i, m) write_conjugate_bins(u + i, BINS(arrays[7], i));
         outer(u, m, mix);
         EACH(c, n.classes) {
-            const Real *shape = SHAPE(c);
-            Real seen = {0}, expected = {0};
+            const int at = c * n.tiles + t, reference = references[c] % m;
+            const Real *shape = SHAPE(c), power = powers[at];
+            Real seen = zero, expected = zero, reach = zero;
+            read_row(shape, reference, m, column); /* a row of R is the conjugate of its column */
             EACH(i, m) {
                 const int k = i * i, d = k + 2 * i;
-                const Complex *row = (const Complex *)(shape + k);
+                const Complex *row = (const Complex *)(shape + k), *q = (const Complex *)(precision + k);
+                const Complex left = dot(q, column, i);
                 seen += 2 * dot(row, (const Complex *)(mix + k), i).re + shape[d] * mix[d];
-                expected += 2 * dot(row, (const Complex *)(precision + k), i).re + shape[d] * precision[d];
+                expected += 2 * dot(row, q, i).re + shape[d] * precision[d];
+                reach += column[i].re * (2 * left.re + precision[d] * column[i].re);
+                reach += column[i].im * (precision[d] * column[i].im - 2 * left.im);
             }
-            explained[c * n.tiles + t] = seen, due[c * n.tiles + t] = expected;
-        }
-    }
-}
-
-PER_CPU static void steer(Sizes n, void **arrays, Complex *work) {
-    const int32_t *references = arrays[2];
-    Real *reach = arrays[6], *level = arrays[7];
-    const int m = n.mics;
-    Complex *u = work, *column = u + m, *product = column + m;
-    EACH(t, n.tiles) {
-        EACH(i, m) read_bins(BINS(arrays[4], i), u + i);
-        EACH(c, n.classes) {
-            const int reference = (uint32_t)references[c] % m;
-            read_row(SHAPE(c), reference, m, column);
-            EACH(i, m) column[i].im = -column[i].im;
-            const Complex voice = dot(column, u, m);
-            write_conjugate_bins(&voice, BINS(arrays[5], c));
-            apply_conjugated(MATRIX(arrays[3]), column, m, product);
-            EACH(i, m) product[i].im = -product[i].im;
-            reach[c * n.tiles + t] = dot(column, product, m).re;
-            level[c * n.tiles + t] = column[reference].re;
+            Complex voice = dot(u, column, m);
+            voice.re *= power, voice.im *= power;
+            write_conjugate_bins(&voice, BINS(arrays[8], c));
+            explained[at] = power * seen, due[at] = power * expected, level[at] = column[reference].re;
+            voiced[at] = dot(&voice, &voice, 1).re, error[at] = power * (level[at] - power * reach);
+            const Real least = 1e-5f * power * level[at];
+            raise_to(explained + at, &tiny), raise_to(due + at, &tiny), raise_to(error + at, &least);
         }
     }
 }
@@ -228,6 +220,22 @@ PER_CPU static void reshape(Sizes n, void **arrays, Complex *work) {
     }
 }
 
+PER_CPU static void smooth(Sizes n, void **arrays, Complex *work) {
+    const float *taps = arrays[1];
+    const int bins = n.tiles * LANES, reach = n.classes / 2;
+    float *padded = (float *)work;
+    EACH(row, n.stored) {
+        const float *values = (const float *)arrays[0] + row * bins;
+        memcpy(padded + reach, values, bins * sizeof(float));
+        EACH(k, reach) padded[k] = values[0], padded[reach + bins + k] = values[bins - 1];
+        EACH(t, n.tiles) {
+            Real sum = {0};
+            EACH(k, n.classes) sum += taps[k] * *(Real *)(padded + t * LANES + k);
+            ((Real *)arrays[2])[row * n.tiles + t] = sum;
+        }
+    }
+}
+
 /* How many 4-byte items an argument must hold, by its letter in a function's signature. */
 static Py_ssize_t items(char kind, Sizes n) {
     const Py_ssize_t bins = (Py_ssize_t)n.tiles * LANES;
@@ -237,6 +245,7 @@ static Py_ssize_t items(char kind, Sizes n) {
     case 'X': return 2 * n.mics * bins;
     case 'V': return 2 * n.classes * bins;
     case 'P': return n.classes * bins;
+    case 'F': return 5 * n.classes * bins;
     case 'f': return bins;
     case 'c': return n.classes;
     case 'm': return n.mics;
@@ -247,8 +256,8 @@ static Py_ssize_t items(char kind, Sizes n) {
 /* Checks the arrays against the signature, then runs the loop without the interpreter's lock.
  * The sizes come from the first array, (class, tile, packed, lane) or (tile, packed, lane), and the second. */
 static PyObject *call(void (*loop)(Sizes, void **, Complex *), const char *signature, PyObject *arguments) {
-    Py_buffer views[9];
-    void *arrays[9];
+    Py_buffer views[10];
+    void *arrays[10];
     const int count = (int)strlen(signature);
     int held = 0, fits = PyTuple_Size(arguments) == count;
     while (fits && held < count) {
@@ -261,7 +270,8 @@ static PyObject *call(void (*loop)(Sizes, void **, Complex *), const char *signa
         n = (Sizes){(int)views[0].shape[0], (int)(views[1].len / 4), (int)last[-2], (int)sqrt((double)last[-1])};
     }
     EACH(i, held) arrays[i] = views[i].buf, fits &= views[i].len == 4 * items(signature[i], n);
-    char *work = fits && n.stored && n.mics ? malloc(sizeof(Complex) * (4 * n.mics * n.mics + 1)) : NULL;
+    const size_t room = 4 * n.mics * (n.mics + 1) + n.tiles + n.classes; /* enough for any of the loops */
+    char *work = fits && n.stored && n.mics && n.tiles ? malloc(sizeof(Complex) * room) : NULL;
     if (work) {
         Py_BEGIN_ALLOW_THREADS
         loop(n, arrays, (Complex *)(work + -(uintptr_t)work % sizeof(Real)));
@@ -275,14 +285,14 @@ static PyObject *call(void (*loop)(Sizes, void **, Complex *), const char *signa
 
 #define WRAP(name, signature) \
     static PyObject *call_##name(PyObject *module, PyObject *arguments) { return call(name, signature, arguments); }
-WRAP(fit, "ScPXmHXPP")
-WRAP(steer, "SccHXVPP")
+WRAP(fit, "SccPXmHXVF")
 WRAP(spread, "HXX")
 WRAP(gather, "HHHXff")
 WRAP(reshape, "HHHmm3")
+WRAP(smooth, "ScS")
 
 #define METHOD(name) {#name, call_##name, METH_VARARGS, NULL}
-static PyMethodDef methods[] = {METHOD(fit), METHOD(steer), METHOD(spread), METHOD(gather), METHOD(reshape), {0}};
+static PyMethodDef methods[] = {METHOD(fit), METHOD(spread), METHOD(gather), METHOD(reshape), METHOD(smooth), {0}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_spatial", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__spatial(void) { return PyModuleDef_Init(&definition); }

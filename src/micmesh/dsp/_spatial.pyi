@@ -1,5 +1,5 @@
 from micmesh.dsp.spatial_twin import fit as fit
 from micmesh.dsp.spatial_twin import gather as gather
 from micmesh.dsp.spatial_twin import reshape as reshape
+from micmesh.dsp.spatial_twin import smooth as smooth
 from micmesh.dsp.spatial_twin import spread as spread
-from micmesh.dsp.spatial_twin import steer as steer

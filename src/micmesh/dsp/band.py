@@ -6,45 +6,56 @@ solved, and a small net turns what the fit shows into better powers, in place of
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.bearings import Bearings
-from micmesh.dsp.hearing import Hearing, neighbourly, power_of, smooth
+from micmesh.dsp.cues import View, bin_cues
+from micmesh.dsp.hearing import Hearing, power_of, smooth
 from micmesh.dsp.perceptron import Perceptron
-from micmesh.dsp.shapes import Fit, Former, Indices, Shapes, carry_over
+from micmesh.dsp.shapes import NOISE, STRANGER, Fit, Former, Indices, Shapes, carry_over
 from micmesh.dsp.units import Floats, Spectra
 
-STRANGER, NOISE = -2, -1
-BIN_CUES = 31  # what the net is told of a class in a bin, besides the opinion of that class as a whole
+TRIM_SCALE = 0.2
 
-_COHERENCE_PER_STRENGTH = 1.1  # the survey sees only coarse phases, so it understates a path
+_COHERENCE_PER_STRENGTH = 1.35  # the survey sees only coarse phases, so it understates a path
 _MEMORY = 0.8  # how much of the first guess is the last frame's power
 _DOUBT, _DOUBT_IF_MISSING = 1e-4, 1e6
 _YOUNG_FRAMES = 60  # until then, a shape is updated twice as often
 
 
+class Span(NamedTuple):
+    bins: range
+    most_mics: int
+    frames_per_update: int  # of a shape
+    loading: float  # keeps a shape from trusting a null that the talker will have swayed out of
+
+
 class Band:
-    def __init__(self, bins: range, most_mics: int, frames_per_update: int) -> None:
+    def __init__(self, span: Span) -> None:
+        bins, self._most_mics, self._frames_per_update, loading = span
         self.bins = slice(bins.start, bins.stop)
-        self.shapes = Shapes(len(bins))
+        self.shapes = Shapes(len(bins), loading)
         self.mics: list[int] = []
         self.learned_frames: Floats = np.zeros(0, np.float32)
         self.fit: Fit
-        self._most_mics = most_mics
-        self._frames_per_update = frames_per_update
         self._pitch = np.log(np.array(bins, np.float32) / 128)
         self._pending: Floats = np.zeros(0, np.float32)
         self._past: Floats = np.zeros((0, 3, len(bins)), np.float32)  # last frame's power; its echo; its long mean
-        self.rested = True
+        self.rested = True  # whether the last frame went unrefined
 
     def rearrange(self, classes: Former, mics: Former, references: Sequence[int]) -> None:
-        """Takes every reference, then the first mics for which there is room."""
+        """Takes every reference, then the first mics for which there is room. Mics that stay keep their rows."""
         former_rows = {mic: row for row, mic in enumerate(self.mics)}
         by_need = list(dict.fromkeys([*references, *range(len(mics))]))
-        self.mics = sorted(by_need[: max(self._most_mics, len({*references}) + 1)])
-        rows = [None if (before := mics[mic]) is None else former_rows.get(before) for mic in self.mics]
+        chosen = by_need[: max(self._most_mics, len({*references}) + 1)]
+        was_in = {mic: None if (before := mics[mic]) is None else former_rows.get(before) for mic in chosen}
+        staying = {row: mic for mic, row in was_in.items() if row is not None and row < len(chosen)}
+        moving = (mic for mic in chosen if mic not in staying.values())
+        self.mics = [staying[row] if row in staying else next(moving) for row in range(len(chosen))]
+        rows = [was_in[mic] for mic in self.mics]
         self.shapes.rearrange(classes, rows, [*map(self.mics.index, references), None, None])
         self._past, self._pending = carry_over(self._past, classes), carry_over(self._pending, classes)
         self.learned_frames = carry_over(self.learned_frames, classes)
@@ -60,45 +71,66 @@ class Band:
 
     def guess(self, hearing: Hearing, classes: Indices) -> None:
         """Starts on a frame. `classes` are those that may be sounding, in order, and end with stranger and noise."""
-        self._hearing = hearing
         self.frame = hearing.spectra[self.mics, self.bins]
-        self._doubt = np.where(hearing.present[self.mics], _DOUBT, _DOUBT_IF_MISSING).astype(np.float32)
-        self._typical = typical = 0.5 * neighbourly(hearing.typical[self.bins])
-        references = self.shapes.references[classes]
-        self._at_reference = self.frame[references]
-        self._heard = hearing.power[self.mics, self.bins][references]
-        loudness = 0.5 * neighbourly(self._heard)
+        self._present = hearing.present[self.mics]
+        self._doubt = np.where(self._present, _DOUBT, _DOUBT_IF_MISSING).astype(np.float32)
+        typical, references = smooth(hearing.typical[self.bins], 3), self.shapes.references[classes]
+        heard = hearing.power[np.take(self.mics, references), self.bins]
+        loudness = smooth(heard, 3)
         loudness[STRANGER:] = 0.3 * typical
         share = np.square(loudness / typical)
-        self._share = share / share.sum(0)
-        power = (1 - _MEMORY) * loudness * self._share + _MEMORY * self._past[classes, 0]
+        share /= share.sum(0)
+        self._view = View(
+            hearing=hearing,
+            bins=self.bins,
+            typical=typical,
+            pitch=self._pitch,
+            mics=max(int(self._present.sum()), 1),
+            rested=self.rested,
+            at_reference=self.frame[references],
+            heard=heard,
+            share=share,
+            past=self._past[classes],
+            learned_frames=self.learned_frames[classes],
+        )
+        power = (1 - _MEMORY) * loudness * share + _MEMORY * self._view.past[:, 0]
         power[NOISE] = 0.5 * hearing.floor[self.bins]
         self._solve(classes, power)
 
     def narrow(self, rows: Indices) -> None:
         """Goes on with only some of the fit's classes."""
-        self._at_reference, self._heard, self._share = self._at_reference[rows], self._heard[rows], self._share[rows]
-        self.fit = self.fit.only(rows)
+        self._view, self.fit = self._view.only(rows), self.fit.only(rows)
 
     def refine(self, net: Perceptron, opinions: Floats) -> Floats:
-        """Solves the frame again with better powers. Returns a last gain for each voice, (class, bin)."""
+        """Solves the frame again with better powers. Returns two last gains (class, bin), for `voices`."""
         fit = self.fit
-        correction = neighbourly(fit.explained) / neighbourly(fit.due)
-        cues = self._cues(correction, opinions)
-        boost, trim = net(cues.reshape(len(cues), -1)).reshape(2, *fit.power.shape)
+        correction = smooth(fit.explained, 3) / smooth(fit.due, 3)
+        cues = bin_cues(fit, self._view, correction, opinions[:, fit.classes])
+        outputs = net(cues.reshape(len(cues), -1)).reshape(-1, *fit.power.shape)
         correction[NOISE] = 1
-        self._solve(fit.classes, fit.power * correction * np.exp(boost.clip(-20, 20)))
-        return np.asarray((1 + 0.2 * trim).clip(0, 1.5))
+        self._solve(fit.classes, fit.power * correction * np.exp(np.minimum(outputs[0], 20)))
+        return TRIM_SCALE * outputs[1:]
 
-    def finish(self) -> None:
-        """Remembers the frame's powers for the next."""
+    def voices(self, trims: Floats) -> Spectra:
+        """Each Wiener estimate, trimmed, with a little of what it left out of its reference put back."""
+        more, restored = trims.clip(-1, 1)
+        voices = self.fit.voices
+        return np.asarray(voices + more * voices + restored * self.left_out(), np.complex64)
+
+    def left_out(self) -> Spectra:
+        """Each reference less its Wiener estimate; nothing where the reference is missing."""
+        there = self._present[self.shapes.references[self.fit.classes], None]
+        return np.asarray((self._view.at_reference - self.fit.voices) * there, np.complex64)
+
+    def remember(self, refined: bool) -> None:
+        """Keeps the frame's powers for the next."""
         fit, (last, echo, usual) = self.fit, self._past.swapaxes(0, 1)
         echo *= 0.5
         echo += 0.5 * last
         last[:] = 0
-        last[fit.classes] = _posterior(fit)
+        last[fit.classes] = fit.posterior()
         usual[fit.classes] += 0.03 * (last[fit.classes] - usual[fit.classes])
-        self.rested = False
+        self.rested = not refined
 
     def rest(self) -> None:
         """Lets a frame go by."""
@@ -110,6 +142,13 @@ class Band:
         power = self.fit.power[self.fit.classes == index].sum(0)
         return np.asarray(self.shapes.spread(index, self.fit.whitened) * power, np.complex64)
 
+    def activity(self) -> Floats:
+        """Each class's share of what stands out from the noise."""
+        loud = np.log1p(self._view.typical / self._view.hearing.floor[self.bins])
+        activity = np.zeros_like(self.learned_frames)
+        activity[self.fit.classes] = self.fit.explained @ (loud / (loud.sum() * self.fit.explained.sum(0)))
+        return activity
+
     def learn(self, learning: NDArray[np.bool_]) -> None:
         """Learns the chosen classes from the frame, and updates the shapes that have waited longest."""
         for row in np.flatnonzero(learning[self.fit.classes]):
@@ -119,50 +158,9 @@ class Band:
         overdue = self._pending * (1 + (self.learned_frames < _YOUNG_FRAMES)) / self._frames_per_update
         for index in np.argsort(-overdue)[:2]:
             if overdue[index] >= 1:
-                self.shapes.update(index, self._doubt < 1)
+                self.shapes.update(index, self._present)
                 self._pending[index] = 0
 
     def _solve(self, classes: Indices, power: Floats) -> None:
-        power = np.minimum(np.maximum(power, 1e-6 * self._typical), 1e3 * self._typical)
+        power = np.minimum(np.maximum(power, 1e-6 * self._view.typical), 1e3 * self._view.typical)
         self.fit = self.shapes.fit(self.frame, self._doubt, classes, power)
-
-    def _cues(self, correction: Floats, opinions: Floats) -> Floats:
-        """(cue, class, bin): logarithms of ratios, but for the first and the last few."""
-        fit, hearing, typical = self.fit, self._hearing, self._typical
-        mics = max(int((self._doubt < 1).sum()), 1)
-        cues = np.empty((BIN_CUES + len(opinions), *fit.power.shape), np.float32)
-        posterior = _posterior(fit)
-        powers = cues[1:15]
-        powers[0], powers[1], powers[2] = fit.power, fit.voiced, fit.error
-        powers[3], powers[4] = self._heard, power_of(self._at_reference - fit.voices)
-        powers[5:8] = self._past[fit.classes].swapaxes(0, 1)
-        powers[8, :, 1:], powers[8, :, 0] = posterior[:, :-1], posterior[:, 0]
-        powers[9, :, :-1], powers[9, :, -1] = posterior[:, 1:], posterior[:, -1]
-        powers[10], powers[11] = smooth(posterior, 9), hearing.floor[self.bins]
-        powers[12], powers[13] = hearing.typical_before[self.bins], hearing.typical[self.bins]
-        powers /= typical
-        cues[15], cues[16] = fit.explained / fit.due, correction
-        cues[17] = smooth(fit.explained, 33) / (smooth(fit.due, 33) + 1e-9)
-        cues[18], cues[19] = fit.due / mics, fit.explained.sum(0) / mics
-        cues[20], cues[21], cues[22] = fit.level, self._share, fit.power.sum(0) / typical
-        ratios = cues[1:23]
-        ratios += 1e-6
-        np.log(ratios, out=ratios)
-        ratios *= _SCALES
-        cues[0], cues[23], cues[24], cues[25] = 1, self._pitch, self.rested, mics / 12 - 1
-        cues[26] = np.log1p(np.minimum(self.learned_frames[fit.classes, None], 200)) / 2 - 1.5
-        scores = 0.3 * hearing.matches.scores[fit.classes, self.bins]
-        cues[27], cues[28], cues[29] = scores, smooth(scores + 1, 5) - 1, scores.max(0)
-        cues[30] = 0.5 * hearing.matches.clarity[fit.classes, None]
-        cues[BIN_CUES:] = opinions[:, fit.classes, None]
-        return cues
-
-
-_SCALES = np.array([0.2] * 12 + [0.5] * 2 + [1.0] * 3 + [0.3, 1, 1, 0.3, 1], np.float32)[:, None, None]
-
-
-def _posterior(fit: Fit) -> Floats:
-    """Each class's power, given the frame. Those with no reference have it from all mics alike."""
-    power = (fit.voiced + fit.error) / fit.level
-    power[STRANGER:] = fit.power[STRANGER:] * np.minimum(fit.explained[STRANGER:] / fit.due[STRANGER:], 10)
-    return power

@@ -17,14 +17,14 @@ class Evidence:
     """
 
     error_power: Floats  # (bin,), expected of the voice
-    # (channel,), summed over the lowest band, for the channels that were there; the reference, if it was, comes first.
+    # (channel,), summed over the low band, for the channels that were there; the reference, if it was, comes first.
     heard_power: Floats
     talker_power: Floats  # the talker's part of it
     rest_power: Floats  # and what is left when that part is taken out
     audible: Floats  # (class,), the chance that it can be heard at all
     activity: Floats  # (class,), the share of the spectrum in which it is the loudest
     learned_frames: Floats  # (class,)
-    misfit: Floats  # (band,), 1 if the sound is as the model expects, and 0 if that band did not run
+    misfit: Floats  # at low, middle and high frequencies: 1 if the sound is as the model expects; 0 if not fitted
     missing_channels: int
     slots_since_change: int  # of the channels or talkers
     slots_at_reference: int  # since this talker's reference last moved
@@ -37,7 +37,7 @@ class Estimate:
     channels: tuple[Channel, ...]  # all that shaped `voice`
     error_rms: float  # how far the model expects `voice` to be from the truth
     dozing: bool  # no wanted talker sounds, so only the sentinel ran and `voice` is silence
-    evidence: Evidence | None  # None if no channel had a whole window, so that nothing could be filtered
+    evidence: Evidence | None  # None if under two channels had a whole window, so that nothing could be filtered
 
     @property
     def joint(self) -> bool:

@@ -1,12 +1,14 @@
 """A frame as the microphones heard it, and the room's noise floor beneath it."""
 
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.ndimage import uniform_filter1d
 
+from micmesh.dsp import _spatial
 from micmesh.dsp.bearings import Bearings, Matches
+from micmesh.dsp.spatial_twin import LANES
 from micmesh.dsp.units import Floats, Spectra
 
 _FLOOR_RISE = 1.013  # a frame: about 1 dB a second
@@ -41,13 +43,16 @@ def power_of(spectra: Spectra) -> Floats:
 
 
 def smooth(values: Floats, bins: int) -> Floats:
-    means: Floats = uniform_filter1d(values, bins, output=np.empty_like(values), mode="nearest")
-    return np.abs(means)  # a running sum can round to just below zero
+    """The mean over an odd number of bins, the outer two counting half. Rows must be whole tiles."""
+    smoothed = np.empty(values.shape, np.float32)
+    _spatial.smooth(
+        np.ascontiguousarray(values).reshape(-1, values.shape[-1] // LANES, 1, LANES), _taps(bins), smoothed
+    )
+    return smoothed
 
 
-def neighbourly(values: Floats) -> Floats:
-    """Each bin plus half of each neighbour."""
-    total = values.copy()
-    total[..., 1:] += 0.5 * values[..., :-1]
-    total[..., :-1] += 0.5 * values[..., 1:]
-    return total
+@cache
+def _taps(bins: int) -> Floats:
+    taps = np.ones(bins, np.float32)
+    taps[[0, -1]] = 0.5
+    return np.asarray(taps / taps.sum())

@@ -9,11 +9,11 @@ from collections.abc import Sequence
 import numpy as np
 from scipy.special import expit
 
-from micmesh.dsp.band import NOISE, STRANGER, Band
+from micmesh.dsp.band import Band
 from micmesh.dsp.bearings import MATCHED_BINS
 from micmesh.dsp.hearing import Hearing
 from micmesh.dsp.perceptron import Perceptron
-from micmesh.dsp.shapes import Former, carry_over
+from micmesh.dsp.shapes import NOISE, STRANGER, Former, carry_over
 from micmesh.dsp.units import Floats
 
 CLASS_CUES = 69

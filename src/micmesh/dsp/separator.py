@@ -46,6 +46,7 @@ class Separator:
         self._windows = np.zeros((0, 2, BLOCK), np.float32)
         self._arrived = np.zeros((0, 2), bool)
         self._last_heard: dict[int, Samples | None] = {}  # by stream, at its reference
+        self._unheard_slots = np.zeros(0, int)
         self._tails: dict[int, _Half] = {}
         self._slot = self._changed_at = 0
         self._referenced_at: dict[int, int] = {}
@@ -87,7 +88,7 @@ class Separator:
         energy = np.einsum("chs,chs->ch", self._windows, self._windows)
         present = np.asarray((self._arrived & (energy > 0) & (energy < np.inf)).all(1))
 
-        found = self._separate(energy.sum(1), present) if self._wanted and present.any() else None
+        found = self._separate(energy.sum(1), present) if self._wanted and present.sum() > 1 else None
         used = frozenset(channel for channel, there in zip(self._channels, present, strict=True) if there)
         tails, self._tails = self._tails, {}
         estimates = {}
@@ -108,7 +109,7 @@ class Separator:
         """The work that can wait until the frame is sent. The next `push` does it if nobody has."""
         self._filter.learn()
         lingering = {channel: at for channel, at in self._dropped_at.items() if self._slot < at + _LINGERING_SLOTS}
-        if lingering != self._dropped_at:
+        if lingering != self._dropped_at or (self._unheard_slots > _LINGERING_SLOTS).any():
             self._dropped_at = lingering
             self._rearrange(self._talkers)
 
@@ -130,11 +131,16 @@ class Separator:
         moved = [rows.get(channel, -1) for channel in self._channels]
         self._windows = np.pad(self._windows, ((0, 1), (0, 0), (0, 0)))[moved]
         self._arrived = np.pad(self._arrived, ((0, 1), (0, 0)))[moved]
-        self._leveller.rearrange([rows.get(channel) for channel in self._channels])
+        # What was learned of a mic that nothing checks any more drifts without bound, so it is forgotten.
+        self._unheard_slots = np.append(self._unheard_slots, 0)[moved]
+        stale = self._unheard_slots > _LINGERING_SLOTS
+        self._unheard_slots[stale] = 0
+        mics = [None if forget else rows.get(channel) for channel, forget in zip(self._channels, stale, strict=True)]
+        self._leveller.rearrange(mics)
         if not talkers:
             self._filter = WienerFilter()
             return
-        mics = [rows.get(channel) if classes else None for channel in self._channels]
+        mics = mics if classes else [None] * len(mics)
         self._references = [self._channels.index(channel) for channel in talkers.values()]
         self._filter.rearrange([classes.get(stream) for stream in talkers], mics, self._references)
         self._aim()
@@ -148,6 +154,7 @@ class Separator:
             self._filter.aim(paths[..., 0], paths[..., 1])
 
     def _separate(self, energy: Floats, present: NDArray[np.bool_]) -> Separation | None:
+        self._unheard_slots = np.where(present, 0, self._unheard_slots + 1)
         self._gains = self._leveller.gains(energy, present)
         spectra = analyse(self._windows.reshape(len(present), -1) * self._gains[:, None])
         spectra[~present] = 0

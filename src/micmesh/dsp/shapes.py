@@ -12,18 +12,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp import _spatial
-from micmesh.dsp.hearing import power_of
 from micmesh.dsp.spatial_twin import LANES
 from micmesh.dsp.units import Floats, Spectra
 
 Indices: TypeAlias = NDArray[np.int32]
 Former: TypeAlias = Sequence[int | None]  # for each thing, its index before a rearrangement, or None if it is new
 
+STRANGER, NOISE = -2, -1  # the last two classes; talkers come before them
+
 _FORGETTING = 0.97  # for each frame learned from, so that silence forgets nothing
 _STEP = np.array([1, 1, 2], np.float32)  # prior, rate, bound
-_LOADING = 2e-3  # keeps a shape from trusting a null that the talker will have swayed out of
 _ELSEWHERE = 0.6  # a talker's first guessed power at other mics, over that at its reference
-_ECHOES_ELSEWHERE = 0.8
+_ECHOES_ELSEWHERE = 0.8  # the same for the echoes alone
 
 
 class Fit(NamedTuple):
@@ -33,12 +33,18 @@ class Fit(NamedTuple):
     power: Floats
     precision: Floats  # packed; the next fit overwrites it
     whitened: Spectra  # (mic, bin)
+    voices: Spectra  # the Wiener estimate at each class's reference
     explained: Floats  # how many mics' worth of the frame a class explains
     due: Floats  # and how many it would, if its power were right
-    voices: Spectra  # the Wiener estimate at each class's reference
-    voiced: Floats  # its power
+    voiced: Floats  # the estimate's power
     error: Floats  # the power that the model expects it to be wrong by
     level: Floats  # the shape's diagonal at the reference
+
+    def posterior(self) -> Floats:
+        """Each class's power, given the frame. Those with no reference have it from all mics alike."""
+        power = (self.voiced + self.error) / self.level
+        power[STRANGER:] = self.power[STRANGER:] * np.minimum(self.explained[STRANGER:] / self.due[STRANGER:], 10)
+        return power
 
     def only(self, rows: Indices) -> "Fit":
         """Some of the classes, as they were in this fit."""
@@ -51,29 +57,36 @@ class Fit(NamedTuple):
 class Shapes:
     """The shapes of all classes over one band."""
 
-    def __init__(self, bins: int) -> None:
+    def __init__(self, bins: int, loading: float) -> None:
+        self._loading = np.float32(loading)
         self._bins = bins
         self._shape, self._gradient, self._evidence = (self._matrices(0, mics=0) for _ in range(3))
         self._keep = np.full(bins, _FORGETTING, np.float32)
 
     def rearrange(self, classes: Former, mics: Former, references: Sequence[int | None]) -> None:
         """A class with no reference starts out equally loud at every mic, and is estimated at the first."""
-        to, source, sign = _moved_entries([(now, before) for now, before in enumerate(mics) if before is not None])
-        diagonal = np.arange(len(mics)) * (np.arange(len(mics)) + 2)
-        arrays = [self._matrices(len(classes), mics=len(mics)) for _ in range(3)]
+        former = self._shape, self._gradient, self._evidence
+        source, sign = _sources(mics)
+        if list(classes) == [*range(len(self._shape))] and len(source) == self._shape.shape[2]:
+            moved = np.flatnonzero((source != np.arange(len(source))) | (sign[:, 0] != 1))
+            for array in former:  # the usual case, one mic in place of another, touches little
+                array[:, :, moved] = array[:, :, source[moved]] * sign[moved]
+        else:
+            self._shape, self._gradient, self._evidence = (self._matrices(len(classes), mics=len(mics)) for _ in former)
+            self._precision = self._matrices(mics=len(mics))
+            for new, old in zip((self._shape, self._gradient, self._evidence), former, strict=True):
+                for now, before in enumerate(classes):
+                    if before is not None:
+                        np.multiply(old[before].take(source, 1), sign, out=new[now])
+
+        self.references = np.array([reference or 0 for reference in references], np.int32)
         self._anchors = np.full((len(classes), len(mics)), 1 / len(mics), np.float32)
         for now, (before, reference) in enumerate(zip(classes, references, strict=True)):
-            levels = np.ones(len(mics))
+            fresh = np.flatnonzero([before is None or mic is None for mic in mics])
             if reference is not None:
                 self._anchors[now] = np.arange(len(mics)) == reference
-                levels = np.maximum(self._anchors[now], _ELSEWHERE)
-            arrays[0][now][:, diagonal] = levels[:, None]
-            if before is not None:
-                for new, old in zip(arrays, (self._shape, self._gradient, self._evidence), strict=True):
-                    new[now][:, to] = old[before][:, source] * sign
-        self._shape, self._gradient, self._evidence = arrays
-        self._precision = self._matrices(mics=len(mics))
-        self.references = np.array([reference or 0 for reference in references], np.int32)
+            levels = np.maximum(self._anchors[now], 1 if reference is None else _ELSEWHERE)
+            self._shape[now][:, fresh * (fresh + 2)] = levels[fresh, None]
 
     def start(self, index: int, direct: Spectra) -> None:
         """Makes a talker's shape a direct path (mic, bin), plus echoes of power 1 that no two mics share."""
@@ -84,14 +97,10 @@ class Shapes:
         shape /= shape[:, [self.references[index] * (self.references[index] + 2)]]
 
     def fit(self, frame: Spectra, doubt: Floats, classes: Indices, power: Floats) -> Fit:
-        precision, whitened = self._precision, np.empty_like(frame)
-        voices, (explained, due, reach, level) = np.empty(power.shape, "c8"), np.empty((4, *power.shape), "f4")
-        _spatial.fit(self._shape, classes, power, frame, doubt, precision, whitened, explained, due)
-        _spatial.steer(self._shape, classes, self.references[classes], precision, whitened, voices, reach, level)
-        explained, due = np.maximum(explained * power, 1e-9), np.maximum(due * power, 1e-9)
-        voices *= power
-        error = power * np.maximum(level - power * reach, 1e-5 * level)
-        return Fit(classes, power, precision, whitened, explained, due, voices, power_of(voices), error, level)
+        results = self._precision, np.empty_like(frame), np.empty(power.shape, np.complex64)
+        figures = np.empty((5, *power.shape), np.float32)
+        _spatial.fit(self._shape, classes, self.references[classes], power, frame, doubt, *results, figures)
+        return Fit(classes, power, *results, *figures)
 
     def spread(self, index: int, spectra: Spectra) -> Spectra:
         """A class's shape times `spectra`. Of a whitened frame, and times its power, that is its image."""
@@ -106,7 +115,7 @@ class Shapes:
 
     def update(self, index: int, present: NDArray[np.bool_]) -> None:
         """Moves one shape toward the frames gathered since its last update."""
-        loading = present * np.float32(_LOADING)  # with no frames to check it, a missing mic's would grow for ever
+        loading = present * self._loading  # with no frames to check it, a missing mic's would grow for ever
         _spatial.reshape(
             self._shape[index], self._gradient[index], self._evidence[index], self._anchors[index], loading, _STEP
         )
@@ -125,13 +134,12 @@ def carry_over(values: Floats, former: Former) -> Floats:
     return padded[[-1 if before is None else before for before in former]]
 
 
-def _moved_entries(kept: Sequence[tuple[int, int]]) -> tuple[NDArray[np.intp], NDArray[np.intp], Floats]:
-    """Where packed entries go to and come from when mics move (now, before), and which of them change sign."""
-    to, source, sign = [], [], []
-    for row, (i, old_i) in enumerate(kept):
-        for j, old_j in kept[: row + 1]:
-            for part in range(1 + (j < i)):
-                to.append(i * i + 2 * j + part)
-                source.append(max(old_i, old_j) ** 2 + 2 * min(old_i, old_j) + part)
-                sign.append(-1 if part and old_j > old_i else 1)
-    return np.array(to, np.intp), np.array(source, np.intp), np.array(sign, np.float32)[:, None]
+def _sources(mics: Former) -> tuple[NDArray[np.intp], Floats]:
+    """For each packed entry, the one that it was before the mics moved, and a sign; that is 0 if it is new."""
+    before = np.array([-1 if mic is None else mic for mic in mics])
+    entry = np.arange(len(mics) ** 2)
+    row = np.sqrt(entry).astype(np.intp)
+    column, imaginary = np.divmod(entry - row * row, 2)
+    high, low = np.maximum(before[row], before[column]), np.minimum(before[row], before[column])
+    sign = np.where(imaginary & (before[column] > before[row]), -1, 1) * (low >= 0)
+    return (high * high + 2 * low + imaginary) * (low >= 0), sign.astype(np.float32)[:, None]

@@ -11,6 +11,7 @@ from math import isqrt
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.ndimage import correlate1d
 
 from micmesh.dsp.units import Floats, Spectra
 
@@ -43,43 +44,31 @@ def pack(full: NDArray[np.complexfloating]) -> Floats:
 def fit(
     shapes: Floats,
     classes: NDArray[np.int32],
+    references: NDArray[np.int32],
     power: Floats,
     frame: Spectra,
     doubt: Floats,
     precision: Floats,
     whitened: Spectra,
-    explained: Floats,
-    due: Floats,
+    voices: Spectra,
+    figures: Floats,
 ) -> None:
-    """Q and u; then u^H R u for each class, and tr(Q R), which it equals on average if the powers are right.
+    """Solves the model with only the listed `classes` of `shapes`. `shapes.Fit` says what the results mean.
 
-    Only the listed `classes` of `shapes` take part.
     `doubt` is each mic's own noise as a share of its power. A huge one takes that mic out of the frame.
     """
-    full = unpack(shapes[classes])
+    full, rows = unpack(shapes[classes]), np.arange(len(classes))
     inverse = np.linalg.inv(np.einsum("cf,cfmn->fmn", power, full) * (1 + np.diag(doubt)))
+    columns = full[rows, :, :, references]
+    explained, due, voiced, error, level = figures
     precision[:] = pack(inverse)
     whitened[:] = np.einsum("fmn,nf->mf", inverse, frame)
-    explained[:] = np.einsum("mf,cfmn,nf->cf", whitened.conj(), full, whitened).real
-    due[:] = np.einsum("fmn,cfnm->cf", inverse, full).real
-
-
-def steer(
-    shapes: Floats,
-    classes: NDArray[np.int32],
-    references: NDArray[np.int32],
-    precision: Floats,
-    whitened: Spectra,
-    voices: Spectra,
-    reach: Floats,
-    level: Floats,
-) -> None:
-    """With r the reference's column of each class's shape: r^H u, r^H Q r, and the reference's own entry of r."""
-    rows = np.arange(len(classes))
-    columns = unpack(shapes)[classes, :, :, references]
-    voices[:] = np.einsum("cfm,mf->cf", columns.conj(), whitened)
-    reach[:] = np.einsum("cfm,fmn,cfn->cf", columns.conj(), unpack(precision), columns).real
-    level[:] = columns[rows, :, references].real
+    voices[:] = power * np.einsum("cfm,mf->cf", columns.conj(), whitened)
+    explained[:] = np.maximum(power * np.einsum("mf,cfmn,nf->cf", whitened.conj(), full, whitened).real, 1e-9)
+    due[:] = np.maximum(power * np.einsum("fmn,cfnm->cf", inverse, full).real, 1e-9)
+    voiced[:], level[:] = abs(voices) ** 2, columns[rows, :, references].real
+    reach = np.einsum("cfm,fmn,cfn->cf", columns.conj(), inverse, columns).real
+    error[:] = power * np.maximum(level - power * reach, 1e-5 * level)
 
 
 def spread(shape: Floats, whitened: Spectra, images: Spectra) -> None:
@@ -117,3 +106,8 @@ def reshape(
     shape[:] = pack(full / level[:, None, None])
     evidence *= level.reshape(-1, 1, LANES)
     gradient[:] = 0
+
+
+def smooth(values: Floats, taps: Floats, smoothed: Floats) -> None:
+    """Filters each row of (row, tile, 1, lane) across its bins, the first and last of which go on for ever."""
+    smoothed[:] = correlate1d(values.reshape(len(values), -1), taps, mode="nearest").reshape(values.shape)

@@ -7,7 +7,7 @@ from micmesh.dsp.units import BLOCK, RATE_HZ, Samples, Spectra
 
 WINDOW = 2 * BLOCK
 BIN_HZ = RATE_HZ / WINDOW
-BINS = 904  # to just over 7 kHz: speech has next to nothing above, and the resampler is not exact there
+BINS = 944  # to 7.4 kHz: a hiss does not stop at the 7 kHz to which sound is judged, nor does the judging filter
 
 _SINE = np.sin(np.pi * (np.arange(WINDOW) + 0.5) / WINDOW).astype(np.float32)
 _ANALYSIS, _SYNTHESIS = _SINE / BLOCK**0.5, _SINE * BLOCK**0.5

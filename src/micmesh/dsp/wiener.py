@@ -1,7 +1,7 @@
-"""One frame through the whole filter: who is sounding, then each wanted voice, band by band.
+"""One frame through the whole filter: who is sounding, then each wanted voice, in a low band and a high one.
 
-Most of speech's energy, and so of any error, is in the lowest band. It gets the most mics and two rounds of
-refinement, and runs on every frame, as the sentinel. The others run only while a wanted talker sounds, or to learn.
+The low band holds most of speech's energy and is least upset by a talker's sway, so it gets the most mics. Its first
+fit is also the sentinel, and is all that runs while no wanted talker sounds, but for short spells of learning.
 """
 
 from collections.abc import Callable, Sequence
@@ -12,36 +12,42 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.band import BIN_CUES, NOISE, STRANGER, Band
+from micmesh.dsp.band import Band, Span
 from micmesh.dsp.bearings import Bearings
+from micmesh.dsp.cues import BIN_CUES
 from micmesh.dsp.hearing import Hearing, hear
 from micmesh.dsp.perceptron import Perceptron
 from micmesh.dsp.presence import CLASS_CUES, OPINIONS, Presence
-from micmesh.dsp.shapes import Former
+from micmesh.dsp.shapes import NOISE, STRANGER, Former
 from micmesh.dsp.stft import BINS
 from micmesh.dsp.units import Floats, Spectra
 
 WEIGHTS_FILE = "wiener.npz"
-BANDS = (range(8, 200), 24, 4), (range(200, 456), 16, 6), (range(456, BINS), 11, 8)  # bins, mics, frames an update
+LOW = Span(range(8, 200), most_mics=24, frames_per_update=6, loading=7e-4)  # 62 Hz to 1.6 kHz
+HIGH = Span(range(200, 936), most_mics=13, frames_per_update=8, loading=2e-3)
 
+_MISFIT_EDGES = [0, 200, 456]  # in bins
 _WAKING_CHANCE = 0.03  # of a wanted talker being audible; a muted onset costs far more than a wasted frame
 _LINGERING_FRAMES = 3
 _SOUNDING_CHANCE = 0.05  # below it, another talker is left out of the rest of the frame
-_LEARNING_ACTIVITY, _LEARNING_SHARE = 0.08, 0.3  # the least for a class to learn: outright, and of the most active
-_SCHOOLED_FRAMES = 50  # from then on, a dozing filter's upper bands learn a talker only in short spells
-_LOW_SPELLS, _UPPER_SPELLS = (6, 12), (4, 24)  # frames, in every so many
-_NOISE_EVERY = 2
+_LEARNING_ACTIVITY, _LEARNING_SHARE = 0.06, 0.2  # the least for a class to learn: outright, and of the most active
+_SCHOOLED_FRAMES = 50  # from then on, a dozing filter's band learns a talker only in short spells
+_LOW_SPELLS, _HIGH_SPELLS = (6, 12), (4, 24)  # frames, in every so many
+_NOISE_EVERY = 2  # frames
 
 
 class Nets(NamedTuple):
+    """A first round aims at the true powers; a second at whatever powers give the least error in the voices."""
+
     judge: Perceptron
-    first_refiner: Perceptron
-    second_refiner: Perceptron
-    upper_refiner: Perceptron
+    first_low: Perceptron
+    second_low: Perceptron
+    first_high: Perceptron
+    second_high: Perceptron
 
 
-_JUDGE, _REFINER = (CLASS_CUES, 96, OPINIONS), (BIN_CUES + OPINIONS, 32, 2)
-NET_SIZES = _JUDGE, _REFINER, _REFINER, _REFINER
+_JUDGE, _REFINER = (CLASS_CUES, 96, OPINIONS), (BIN_CUES + OPINIONS, 32, 3)
+NET_SIZES = _JUDGE, *[_REFINER] * 4
 
 
 def nets_from(weights: Floats, make: Callable[[Floats, int, int, int], Perceptron] = Perceptron) -> Nets:
@@ -58,13 +64,13 @@ def trained_nets() -> Nets:
 class Separation(NamedTuple):
     voices: Spectra  # (talker, bin), each at its reference; zeros where a talker was not filtered
     error: Floats  # (talker, bin), the power that the model expects each voice to be wrong by
-    misfit: Floats  # (band,), 1 if the frame is as the model expects, and 0 if the band did not run
+    misfit: Floats  # low, middle and high: 1 if the frame is as the model expects, and 0 if it was not fitted
     dozing: bool
 
 
 class WienerFilter:
-    def __init__(self, nets: Nets | None = None, bands: Sequence[tuple[range, int, int]] = BANDS) -> None:
-        self.bands = [Band(*band) for band in bands]
+    def __init__(self, nets: Nets | None = None, bands: tuple[Band, Band] | None = None) -> None:
+        self.bands = bands or (Band(LOW), Band(HIGH))
         self.presence = Presence()
         self.hearing: Hearing | None = None
         self._nets = nets or trained_nets()
@@ -90,7 +96,7 @@ class WienerFilter:
         self.learn()
         self._frames += 1
         self.hearing = hearing = hear(spectra, present, self._bearings, self.hearing)
-        (low, *upper), presence, nets = self.bands, self.presence, self._nets
+        (low, high), presence, nets = self.bands, self.presence, self._nets
         everyone = np.arange(len(presence.audible), dtype=np.int32)
         was_audible = presence.audible
         low.guess(hearing, everyone)
@@ -105,15 +111,12 @@ class WienerFilter:
         trims: dict[Band, Floats] = {}
         if awake or self._has_lesson(low, _LOW_SPELLS):
             low.narrow(everyone[sounding])
-            trims[low] = low.refine(nets.first_refiner, opinions)
+            trims[low] = low.refine(nets.first_low, opinions)
+        if awake or (trims and self._has_lesson(high, _HIGH_SPELLS)):
+            high.guess(hearing, everyone[sounding])
+            trims[high] = high.refine(nets.first_high, opinions)
         if awake:
-            trims[low] = low.refine(nets.second_refiner, opinions)
-        for band in upper:
-            if awake or (trims and self._has_lesson(band, _UPPER_SPELLS)):
-                band.guess(hearing, everyone[sounding])
-                trims[band] = band.refine(nets.upper_refiner, opinions)
-            else:
-                band.rest()
+            trims = {low: low.refine(nets.second_low, opinions), high: high.refine(nets.second_high, opinions)}
         self._lesson = [*trims]
         return self._collect(trims, awake)
 
@@ -121,14 +124,18 @@ class WienerFilter:
         """Learns from the latest frame, unless that is done."""
         if self._lesson is None:
             return
-        bands, self._lesson = self._lesson, None
+        (low, high), refined, self._lesson = self.bands, self._lesson, None
         learning = self._learning()
         learning[NOISE] = self._frames % _NOISE_EVERY == 0
-        for band in bands or self.bands[:1]:
-            band.finish()
-        self.bands[0].rested = not bands
-        for band in bands:
-            band.learn(learning)
+        low.remember(refined=low in refined)
+        if low in refined:
+            low.learn(learning)
+        if high in refined:
+            high.remember(refined=True)
+            learning[:STRANGER] = high.activity()[:STRANGER] > _LEARNING_ACTIVITY  # a hiss has nothing in the low band
+            high.learn(learning)
+        else:
+            high.rest()
 
     def _learning(self) -> NDArray[np.bool_]:
         activity = self.presence.activity
@@ -144,11 +151,12 @@ class WienerFilter:
 
     def _collect(self, trims: dict[Band, Floats], awake: bool) -> Separation:
         shape = len(self.presence.audible), BINS
-        voices, error, misfit = np.zeros(shape, "c8"), np.zeros(shape, "f4"), np.zeros(len(self.bands), "f4")
+        voices, error, fits = np.zeros(shape, "c8"), np.zeros(shape, "f4"), np.zeros((2, BINS), "f4")
         for band in trims or self.bands[:1]:
             fit = band.fit
             if awake:
-                voices[fit.classes, band.bins] = fit.voices * trims[band]
+                voices[fit.classes, band.bins] = band.voices(trims[band])
             error[fit.classes, band.bins] = fit.error
-            misfit[self.bands.index(band)] = fit.explained.sum() / fit.due.sum()
-        return Separation(voices[:STRANGER], error[:STRANGER], misfit, not awake)
+            fits[:, band.bins] = fit.explained.sum(0), fit.due.sum(0)
+        explained, due = np.add.reduceat(fits, _MISFIT_EDGES, 1)
+        return Separation(voices[:STRANGER], error[:STRANGER], explained / (due + 1e-9), not awake)

@@ -6,10 +6,11 @@ import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
+from micmesh.dsp.band import Span
 from micmesh.dsp.hearing import power_of
 from micmesh.dsp.stft import BINS, WINDOW, analyse
 from micmesh.dsp.units import BLOCK, SLOT_S, Floats
-from micmesh.dsp.wiener import BANDS
+from micmesh.dsp.wiener import HIGH
 from micmesh.lab.filter_training.losses import Truth
 from micmesh.lab.filter_training.material import Material
 from micmesh.lab.filter_training.pupil import Pupil
@@ -19,7 +20,7 @@ Seat = tuple[int, int]  # (talker, member)
 
 _SHORTEST, _LONGEST = 250, 1000  # in frames
 _SLOTS_PER_AIM = 48
-_UPPER_BINS = 64  # an episode filters only this much above the lowest band: one net serves it all
+_HIGH_BINS = 320  # to save time, an episode filters only this much of the high band
 
 
 def episode(material: Material, weights: Floats, random: Generator) -> Iterator[Pupil]:
@@ -32,7 +33,7 @@ def episode(material: Material, weights: Floats, random: Generator) -> Iterator[
     head = int(
         random.choice(np.flatnonzero(found_at <= slots - _SHORTEST)) if random.random() < 0.7 else found_at.argmin()
     )
-    pupil, wants_all = Pupil(weights, [BANDS[0], _upper_slice(random)]), random.random() < 0.5
+    pupil, wants_all = Pupil(weights, _high_slice(random)), random.random() < 0.5
     most_channels, depth = random.choice([4, 12, 16, 16, 20, 24, 24]), min(members, random.choice([2, 3, 4, 4]))
     signed = random.random(talkers) < random.choice([0, 0.7, 1], p=[0.08, 0.12, 0.8])  # whose signatures get through
     loss = random.choice([0, 0.003, 0.03])
@@ -81,12 +82,11 @@ def _discoveries(in_turn: NDArray[np.bool_], random: Generator) -> NDArray[np.in
     return np.asarray(found_at)
 
 
-def _upper_slice(random: Generator) -> tuple[range, int, int]:
-    """Lower slices are drawn more often, since more of speech is there."""
-    lowest = BANDS[1][0].start
-    start = lowest + int(random.random() ** 1.7 * (BINS - _UPPER_BINS - lowest))
-    _, mics, frames_per_update = next(band for band in BANDS if start in band[0])
-    return range(start, start + _UPPER_BINS), mics, frames_per_update
+def _high_slice(random: Generator) -> Span:
+    """Often at either end, so that the bins there get their share."""
+    bins = HIGH.bins
+    start = int(np.clip(random.integers(bins.start - 160, bins.stop - 160), bins.start, bins.stop - _HIGH_BINS))
+    return HIGH._replace(bins=range(start, start + _HIGH_BINS))
 
 
 def _seats(head: int, known: Sequence[int], depth: int) -> list[Seat]:

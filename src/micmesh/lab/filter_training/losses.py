@@ -5,15 +5,16 @@ from typing import NamedTuple
 import numpy as np
 
 from micmesh.dsp import _spatial
-from micmesh.dsp.band import NOISE, STRANGER, Band
+from micmesh.dsp.band import TRIM_SCALE, Band
 from micmesh.dsp.hearing import Hearing, power_of
-from micmesh.dsp.shapes import Fit
+from micmesh.dsp.shapes import NOISE, STRANGER, Fit
 from micmesh.dsp.units import Floats, Spectra
 
 _AUDIBLE = 10**-2.7  # of a talker's mean energy in its turns
 _STRANGER_SPREAD = 0.35  # a talker's power at the average mic, over that at its reference
 _LIKELIHOOD_WEIGHT = 0.03  # in a last round, where the voices' error is what counts
 _ONSET_WEIGHT = 5
+_TRIM_DECAY = 1e-4
 
 
 class Truth(NamedTuple):
@@ -42,32 +43,34 @@ def presence_targets(truth: Truth, hearing: Hearing, band: Band) -> tuple[Floats
 
 
 def refiner_slope(band: Band, fit: Fit, trim: Floats | None, truth: Truth, hearing: Hearing) -> Floats:
-    """The loss's slope at a refiner's two outputs. Without a `trim` it is not a last round: only the powers count."""
+    """The loss's slope at a refiner's outputs. Without a `trim` it is not a last round: only the powers count."""
     talkers = fit.classes[:STRANGER]
     voices, floor = truth.voices[:, band.bins], hearing.floor[band.bins]
     power = np.empty_like(fit.power)
     power[:STRANGER] = power_of(voices[talkers]) / fit.level[:STRANGER]
     power[STRANGER], power[NOISE] = _STRANGER_SPREAD * power_of(np.delete(voices, talkers, 0)).sum(0), 0.7 * floor
     power += 0.02 * floor + 1e-4 * hearing.typical[band.bins]
-    slope = np.zeros((2, *power.shape), np.float32)
+    slope = np.zeros((3, *power.shape), np.float32)
     slope[0] = np.maximum(1 - power / fit.power, -30) / len(floor)  # Itakura-Saito
     if trim is not None:
         slope *= _LIKELIHOOD_WEIGHT
-        slope += error_slope(band, fit, trim, voices[talkers], truth.usual_power[talkers, band.bins].sum(1))
-    return slope.reshape(2, -1)
+        usual = truth.usual_power[talkers, band.bins].sum(1) + 0.1 * truth.usual_power[talkers].sum(1)
+        slope += error_slope(band, fit, trim, voices[talkers], usual)
+    return slope.reshape(3, -1)
 
 
-def error_slope(band: Band, fit: Fit, trim: Floats, voices: Spectra, usual: Floats) -> Floats:
+def error_slope(band: Band, fit: Fit, trims: Floats, voices: Spectra, usual: Floats) -> Floats:
     """Each frame's error counts partly in dB, as the promise does, and partly as energy, as the gain does."""
-    estimates, trim = fit.voices[:STRANGER], trim[:STRANGER]
-    miss = trim * estimates - voices
+    estimates, left_out, (more, restored) = fit.voices[:STRANGER], band.left_out()[:STRANGER], trims[:, :STRANGER]
+    miss, trim = band.voices(trims)[:STRANGER] - voices, 1 + more - restored
     error = power_of(miss).sum(1)
     weight = 0.5 / (error + 0.001 * usual) + 0.5 / (0.03 * usual + 0.2 * error)
-    weight[power_of(voices).sum(1) < _AUDIBLE * usual] *= 0.3
+    weight[power_of(voices).sum(1) < 0.1 * _AUDIBLE * usual] *= 0.3
     miss *= 2 * weight[:, None]
-    slope = np.zeros((2, *fit.power.shape), np.float32)
+    slope = np.zeros((3, *fit.power.shape), np.float32)
     slope[0, :STRANGER] = (miss.conj() * trim * estimates).real
-    slope[1, :STRANGER] = 0.2 * (miss.conj() * estimates).real - 1e-4 * (1 - trim)
+    slope[1:] = _TRIM_DECAY * trims
+    slope[1:, :STRANGER] += TRIM_SCALE * (miss.conj() * [estimates, left_out]).real
 
     # Voice j is v_j r_j^H Q x, and raising any v_i takes Q R_i Q from Q.
     pull, whitened_pull = np.zeros((2, *fit.whitened.shape), np.complex64)

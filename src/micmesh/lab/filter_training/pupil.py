@@ -3,16 +3,15 @@
 Gradients reach back through one solve of the model and no further: not into earlier frames, nor into the shapes.
 """
 
-from collections.abc import Sequence
-
 import numpy as np
 
-from micmesh.dsp.band import BIN_CUES, Band
+from micmesh.dsp.band import Band, Span
+from micmesh.dsp.cues import BIN_CUES
 from micmesh.dsp.perceptron import Perceptron
 from micmesh.dsp.presence import OPINION_SCALE, OPINIONS
 from micmesh.dsp.shapes import Fit
 from micmesh.dsp.units import Floats
-from micmesh.dsp.wiener import WienerFilter, nets_from
+from micmesh.dsp.wiener import LOW, WienerFilter, nets_from
 from micmesh.lab.filter_training.losses import Truth, presence_targets, refiner_slope
 
 
@@ -41,43 +40,37 @@ class _Tutored(Perceptron):
 
 
 class _WatchedBand(Band):
-    rounds: list[tuple[Fit, Floats]]
+    def __init__(self, span: Span) -> None:
+        super().__init__(span)
+        self.rounds: list[tuple[Perceptron, Fit, Floats]] = []
 
     def refine(self, net: Perceptron, opinions: Floats) -> Floats:
         trim = super().refine(net, opinions)
-        self.rounds.append((self.fit, trim))
+        self.rounds.append((net, self.fit, trim))
         return trim
 
 
 class Pupil(WienerFilter):
-    def __init__(self, weights: Floats, bands: Sequence[tuple[range, int, int]]) -> None:
+    def __init__(self, weights: Floats, high: Span) -> None:
         nets = nets_from(weights, _Tutored)
-        super().__init__(nets, bands)
+        self._watched = _WatchedBand(LOW), _WatchedBand(high)
+        super().__init__(nets, self._watched)
         self._tutored = [net for net in nets if isinstance(net, _Tutored)]
-        self._watched = [_WatchedBand(*band) for band in bands]
-        self.bands = [*self._watched]
-        for band in self._watched:
-            band.rounds = []
 
     def correct(self, truth: Truth) -> None:
         """Adds the latest frame's losses to the gradient. Call it after every `separate`."""
         assert self.hearing is not None
-        (low, *upper), hearing = self._watched, self.hearing
-        targets, weights = presence_targets(truth, hearing, low)
-        judge, first_refiner, second_refiner, upper_refiner = self._tutored
+        targets, weights = presence_targets(truth, self.hearing, self.bands[0])
         at_opinions = np.zeros((OPINIONS, targets.shape[1]), np.float32)
-        for refiner, (fit, trim) in zip((first_refiner, second_refiner), low.rounds, strict=False):
-            at_inputs = refiner.blame(
-                refiner_slope(low, fit, trim if refiner is second_refiner else None, truth, hearing)
-            )
-            at_opinions[:, fit.classes] += OPINION_SCALE * at_inputs.reshape(-1, *fit.power.shape).sum(2)
-        at_opinions[:2] = weights * (np.array([self.presence.audible, self.presence.activity]) - targets)
-        judge.blame(at_opinions)
-        for band in upper:
-            for fit, trim in band.rounds:
-                upper_refiner.blame(refiner_slope(band, fit, trim, truth, hearing))
         for band in self._watched:
+            for net, fit, trims in band.rounds:
+                assert isinstance(net, _Tutored)
+                last = net in (self._nets.second_low, self._nets.second_high)
+                at_inputs = net.blame(refiner_slope(band, fit, trims if last else None, truth, self.hearing))
+                at_opinions[:, fit.classes] += OPINION_SCALE * at_inputs.reshape(-1, *fit.power.shape).sum(2)
             band.rounds.clear()
+        at_opinions[:2] = weights * (np.array([self.presence.audible, self.presence.activity]) - targets)
+        self._tutored[0].blame(at_opinions)
 
     def take_gradients(self) -> list[Floats]:
         """One for each net."""

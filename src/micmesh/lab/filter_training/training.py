@@ -30,7 +30,8 @@ def fresh_weights(random: Generator) -> Floats:
     for net in nets_from(weights):
         for layer in net.first, net.second:
             layer[:] = random.normal(0, (1.5 / layer.shape[1]) ** 0.5, layer.shape)
-        net.third[2:] = random.normal(0, 0.1, net.third[2:].shape)
+    opinions = nets_from(weights).judge.third[2:]
+    opinions[:] = random.normal(0, 0.1, opinions.shape)
     return weights
 
 
