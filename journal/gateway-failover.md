@@ -1,0 +1,64 @@
+# When the gateway dies: wait for two echoes, or not?
+
+## The problem
+"What a client got live is what is saved", even if the gateway is then killed and comes back with nothing. The archive
+is 0.2 s behind at best and 9 s behind when its leader dies, so someone else must know each choice. The plan was to
+announce a choice to the mesh and tell the client in the same breath. But an announcement is only a datagram: it can be
+lost, dropped by a full channel, or sent into a one-way partition. The successor then fetches that slot again, too late
+for the head's frame, and saves a degraded version of a frame that a client already has.
+
+## The options
+| | Delay p50 / p99 | Degraded | Late | `gain_db` | Schedules with a broken promise |
+|---|---|---|---|---|---|
+| Publish on announcing (`2a21ee5`) | 164 / 207 ms | 0.06% | 0 | 7.50, 8.49 | **47 of 200** |
+| Publish on two echoes | 175 / 232 ms | 0.51% | 0.29% | 7.05, 8.39 | 0 of 200 |
+| The same, choosing an overdue frame unseen (kept) | 175 / 224 ms | 0.06% | 0.02% | 7.49, 8.15 | see below |
+
+Sound: the lively scenario with LibriSpeech, seeds 41 and 42, 60 s each on virtual time, shares averaged over the two.
+The guard was an early one, and a room's gain moves by about 0.3 dB when anything shifts its timing, so read the shares
+and not the gains. Promises: `micmesh explore`, seeds 0 to 199, a little earlier, on `2a21ee5` and its parent.
+
+So safety costs 11 to 12 ms of delay, about 200 kbps of air with all the rest of saving, and no gain that we can measure.
+On a machine so busy that heads are slow, those 12 ms also come off the time that a head has.
+
+It did not start out so cheap. The first comparison was 186 against 173 ms, 1.9% degraded against 0.2%, and a whole dB.
+Nearly all of it had one cause: about once a second the gateway is deaf for 25 ms or more, just as the frames come.
+Asking for them again and then having them echoed is two round trips, and both queued behind the next slot's signals.
+Sending signals in turn shortened the queue (second row). Then the two round trips were made one: the keepers have
+overheard the frame that the gateway missed, so it chooses "the frame for this stream, slot and epoch" unseen, and the
+echoes come in with the frame itself (`gateway/proxy.py`).
+
+## Thought through and not built
+- **Commit in advance** to the head's frame for every slot, and publish without waiting. A successor must then adopt
+  frames that no gateway ever emitted, and call them on time, after every crash. The echo has the same doubt, but for
+  12 ms and not for a slot or two.
+- **Publish at once while both the radio and the archive look healthy.** It fails if both go bad within a quarter of a
+  second and the gateway then dies. That is rare by chance and easy on purpose.
+- **One echo.** Then the gateway and that one keeper must not die together, and a successor must hear every keeper. With
+  two echoes of four keepers it need hear only three, and any two keepers can die with no delay to the stream.
+- **Every node hears every choice**: 60 receivers in place of 4, for some 50 datagrams a second.
+
+## Wrong guesses
+- *An unanswered announcement should be sent again, with its audio.* The first whole-room run had a second of late frames
+  every five, at 4,700 kbps: a long queue looked like loss, and each retry lengthened it. Loss is nearly always at the
+  gateway itself, so it now sends an empty announcement to have the cumulative echoes repeated, does so only after a
+  lull on the channel, and sends audio only to keepers that have shown that they lack it.
+- *Allow for the mean round trip plus twice its spread.* That was 35 ms, because some echoes queue behind signals, so
+  fallbacks were chosen at 207 ms. The median, which is what a fallback meets, is 12 ms.
+- *A successor can just ask every keeper for everything.* With 12 s unsaved, four copies of the audio were still crossing
+  the air when the run ended. Now the nodes list what they hold, and each frame's audio crosses once.
+- *There is air to spare for catching up.* A lively room left about 500 kbps, the gateway counted its own fetches as the
+  nodes' traffic, and a 4 s outage had not been made good 20 s later. The gateway now asks the coordinator for air, since
+  every frame is late anyway while it is behind; 4 and 5 s outages were then made good in about 3 s.
+
+## What exploration found
+Each has a named test in `tests/gateway`.
+
+| Found | Cause |
+|---|---|
+| A frame in two versions | A keeper that had rebooted with an old disk answered the successor, and counted towards its quorum, while the other witness was cut off. It took 1,900 schedules to turn up, so the explorer now aims at this. |
+| No stream ever again | Every node rebooted while the gateway was cut off. They founded room time anew, and the gateway, which sends no beacons, held on to its own. |
+| `lost`, though recorded | A node threw its tape away whenever room time stepped. It now finds old audio by its own sample count. |
+| A degraded frame from the wrong moment | Three times: locking on to queued beacons; answering under a new count of time from a tape cut by the old; and standing in as the source with a time that had never been proved. The first two are tested with room time, in `tests/mesh`. |
+
+FINAL

@@ -1,0 +1,62 @@
+# Saving: keepers, and the archive behind them
+
+## The problem
+A frame is saved once two nodes have synced it and the archive has it, within a second, for 125 frames a second, on a
+channel that is already two-thirds full and with nothing on the live path. `docs/protocol-saving.md` is the result;
+`gateway-failover.md` is about the part that touches the live path.
+
+## Four keepers, who overhear
+The radio charges a datagram once, however many hear it. So keepers listen to the heads' frames and the references'
+signals, and the gateway announces only labels, the digest and a 64-bit hash of the audio. All four sync everything, and
+the first two to say so are the two in `saved`. That is twice the disk that the promise needs, and it buys a lot: no
+failure detector stands between a dead keeper and the next `saved`, and a copy has to be made again only if three of the
+four go before the archive has the frame.
+
+Lively room, LibriSpeech, virtual time, 2% loss:
+
+| | |
+|---|---|
+| Announcements | 82 to 95 kbps |
+| Echoes | 97 to 105 kbps |
+| Reports of syncs, and musters | 30 kbps |
+| Capture to `saved`, p50 / p99 | 380 / 540 ms |
+
+Answers are bit masks over the latest announcements, so a lost one is made good by the next. Otherwise each of the
+gateway's spells of loss, which take all four keepers' answers together, would cost a retry and half a second.
+
+## Wrong guesses
+- *A keeper that is replaced has lost its copies.* True if it fell silent. But when the archive is away for ten minutes
+  all four fill up together; their copies were then made again on four others, which filled up at once, and so on round
+  the room. A relieved keeper now goes on vouching for what it holds, so a long outage spreads over the nodes.
+- *New frames should go before old copies.* Saving goes in order, so while the gateway was catching up, one copy that
+  never got its turn on the air stopped every `saved` for good.
+- *On a narrow channel, send every signal more coarsely.* At 150 to 240 bytes a block, 95 degraded frames matched their
+  microphone by only 4 to 12 dB. Any signal may become a frame, so none may be that coarse.
+
+## The archive
+One JetStream stream a room, three replicas, `sync_interval: always`. A batch holds the same events that clients get,
+with PCM, so reading it needs no codec. Each also holds a checkpoint, so a new gateway reads one message. The only
+operation is "append if the log still ends here, and tell me how it ends now". That one call is the fence between
+gateways, the retry after a lost answer, and the way a log that has shrunk is noticed.
+
+`groups` and `end` are published only once they are in the archive. Otherwise a successor on the other side of a
+partition could publish a lower epoch, or go on with a stream that a client has seen end. They come a quarter of a second
+later for it, and wait while the archive is away.
+
+On real servers (2.15.1, one machine, one run each), after wiping a follower, restarting it and killing the leader:
+
+| The leader is killed | Writes go on after | Lost |
+|---|---|---|
+| 5 s after the restart | 5.6 s | nothing |
+| 0.5 s after | 7.1 s | nothing |
+| at once | not within 25 s; 5.4 s after the leader's return | nothing |
+
+We had expected the one full copy to win an election with the empty server's vote. It does not, which is the safe side
+to err on: an empty server cannot know what it once acknowledged.
+
+## Known limits
+- A gateway cannot start while the archive is away, since it takes its term there.
+- If all three servers lose their disks, the running gateway can restore only its own last five minutes. What a
+  predecessor wrote comes back only if the gateway is lost at the same time, and its successor finds it on the keepers.
+- While the archive is away the gateway holds every unsaved frame in memory, still coded.
+- Keepers hold their shelf in memory too (about 4 MB a minute), since a station reads its disk only at boot.
