@@ -187,3 +187,26 @@ def test_a_client_that_left_before_the_first_frame_is_not_taken_back_to_an_earli
         assert seqs(after, "1") == list(range(10))
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_client_that_left_after_two_plans_is_not_taken_back_to_the_first(restart: bool) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        async with connected(room, {"from": ""}) as before:
+            room.advance(8)
+            room.regroup()
+            room.regroup()
+            room.store()
+        room.advance(8)
+        room.regroup()
+        room.advance(8)
+        if restart:
+            room.restart()
+        async with connected(room, {"from": f"1:{seqs(before, '1')[-1] + 1}"}) as after:
+            pass
+        epochs = [event.epoch for event in before + after if isinstance(event, Groups)]
+        assert epochs == sorted(epochs) and set(epochs) == {1, 2, 3, 4}
+
+    asyncio.run(story())

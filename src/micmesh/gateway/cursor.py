@@ -43,6 +43,9 @@ class Cursor:
         self._left_at = -math.inf
         self._whole_if_born_after = math.inf
         self._in_doubt: list[tuple[Event, float]] | None = []
+        # Until a frame that it lacks, it may have seen any `groups`: only the last cannot take it back an epoch.
+        self._holds_groups = epoch is None
+        self._held_groups: list[Event] = []
 
     @classmethod
     def resuming(cls, query: Mapping[str, str]) -> Self:
@@ -62,7 +65,7 @@ class Cursor:
         cursor = cls(old, dict(old), groups.epoch if groups else None)
         cursor.ready = [groups] if groups else []
         cursor._ended = {stream for stream, extent in extents.items() if extent.ended}
-        cursor._in_doubt = None
+        cursor._in_doubt, cursor._holds_groups = None, False
         return cursor
 
     def look_back(self, extents: Mapping[str, Extent]) -> float:
@@ -84,7 +87,7 @@ class Cursor:
         """Raises GapError."""
         if self._in_doubt is None:
             if self._lacks(event, published_at):
-                self.ready.append(event)
+                self._send(event)
             return
         named_frame = event if isinstance(event, Frame) and event.stream in self.named else None
         if named_frame and named_frame.seq < self._next_seq[named_frame.stream]:
@@ -92,17 +95,31 @@ class Cursor:
             return
         self._in_doubt.append((event, published_at))
         if named_frame or (isinstance(event, Frame) and not self.named) or len(self._in_doubt) > _MOST_IN_DOUBT:
-            self.settle()
+            self._settle()
 
-    def settle(self) -> None:
-        """Says that the client's last frame has been shown by now, if it ever will be. Raises GapError."""
+    def reach_present(self) -> None:
+        """Says that all that has happened so far has been shown. Raises GapError."""
+        self._settle()
+        self._release_groups()
+
+    def _send(self, event: Event) -> None:
+        if isinstance(event, Groups) and self._holds_groups:
+            self._held_groups = [event]
+            return
+        if isinstance(event, Frame):
+            self._release_groups()
+        self.ready.append(event)
+
+    def _release_groups(self) -> None:
+        self.ready += self._held_groups
+        self._holds_groups, self._held_groups = False, []
+
+    def _settle(self) -> None:
+        """The client's last frame has been shown by now, if it ever will be."""
         in_doubt, self._in_doubt = self._in_doubt or [], None
         # A stream that the client must have met, that has ended, and that it does not name, is one it is done with.
         met = {e.stream for e, _ in in_doubt if isinstance(e, Frame) and e.emitted_at < self._left_at}
         self._ended |= {e.stream for e, _ in in_doubt if isinstance(e, End) and e.stream in met - self.named}
-        if not self.named and not self._told_epoch:
-            # It may have seen any plan from before the first frame, and must not be taken back to an earlier one.
-            self._epoch = max((e.epoch - 1 for e, _ in in_doubt if isinstance(e, Groups)), default=self._epoch)
         for event, published_at in in_doubt:
             self.show(event, published_at)
 

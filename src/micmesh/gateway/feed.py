@@ -110,7 +110,7 @@ class Feed:
                     return
                 self._cursor.show(event, published_at)
             if not entries and not frames_only:
-                self._cursor.settle()
+                self._cursor.reach_present()
             yield self._take()
 
     def _take(self) -> list[Event]:
