@@ -61,4 +61,3 @@ Each has a named test in `tests/gateway`.
 | `lost`, though recorded | A node threw its tape away whenever room time stepped. It now finds old audio by its own sample count. |
 | A degraded frame from the wrong moment | Three times: locking on to queued beacons; answering under a new count of time from a tape cut by the old; and standing in as the source with a time that had never been proved. The first two are tested with room time, in `tests/mesh`. |
 
-FINAL
