@@ -57,6 +57,14 @@ def test_loss_alone_or_delay_or_jitter_is_not_congestion(radio: tuple[float, flo
     assert not any(level for level, _ in Room(*radio).play(30, 4000))
 
 
+def test_a_signal_that_is_sent_before_its_turn_does_not_make_the_radios_delay_look_like_a_queue() -> None:
+    room = Room(delay_s=0.012)
+    for _ in range(20):
+        early_s = (room.slot + 2) * SLOT_S + 0.013
+        room.thrift.note(Heard(27, Signal(room.slot + 1, b""), early_s), early_s)
+        assert room.play(1, 4000)[-1][0] == 0
+
+
 def test_a_shrunken_channel_soon_drains_and_seldom_queues_again() -> None:
     room = Room()
     room.play(2, 4000)
@@ -74,7 +82,7 @@ def test_full_rates_are_back_within_three_seconds(kbps: int) -> None:
 
 
 def test_a_channel_with_no_room_for_repairs_is_given_some() -> None:
-    levels = [level for level, _ in Room().play(40, 2600)[50:]]
+    levels = [level for level, _ in Room().play(40, 2400)[50:]]
     assert levels.count(0) < 0.2 * len(levels)
     assert RATIONS[max(levels)].sketches
 
@@ -82,7 +90,7 @@ def test_a_channel_with_no_room_for_repairs_is_given_some() -> None:
 def test_many_repairs_call_for_one_level_while_they_last() -> None:
     room = Room()
     assert room.play(10, 4000, repairs=4)[-1][0] == 0
-    assert room.play(10, 4000, repairs=10)[-1][0] == 1
+    assert room.play(10, 4000, repairs=12)[-1][0] == 1
     assert room.play(3, 4000, repairs=2)[-1][0] == 0
 
 

@@ -32,13 +32,13 @@ RATIONS = (
 )
 
 _JUDGE_EVERY_S = 2 * SLOT_S
-_CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.001, 0.006, 0.02, 0.06  # of queue
+_CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.001, 0.008, 0.02, 0.06  # of queue
 _BUSY_THRIFT = 3  # the most that a channel is spared when it only has no room for repairs
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
 _PROBATION_S = 5.0  # a queue this soon after loosening shows that the channel is still narrow
 _RETRY_AFTER_S = 20.0  # the looser level is then tried again, or as soon as the channel seems wider
 _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
-_STRAYS_A_SECOND = (60, 120)  # signals missed or repeated: loss is heavy from the second rate down to the first
+_STRAYS_A_SECOND = (70, 140)  # signals missed or repeated: loss is heavy from the second rate down to the first
 _STRAYS_MEMORY_S = 1.5
 _CATCH_UP_THRIFT = 4
 _CATCH_UP_LAPSES_S = 0.8
@@ -103,7 +103,7 @@ class Thrift:
     def _queue_s(self, span_s: float) -> float:
         """The later turns meet the longest queue. Jitter and slow nodes hardly move their lower quartile."""
         later_s = sorted(delay_s for _, delay_s in sorted(self._delays_s)[len(self._delays_s) // 2 :])
-        least_s = max(min(delay_s for _, delay_s in self._delays_s), 0)
+        least_s = max(min(map(sum, self._delays_s)), 0)  # not the least delay: a node that is woken early sends early
         self._transit_s = min(self._transit_s + _TRANSIT_RISE * span_s, least_s)
         return later_s[len(later_s) // 4] - self._transit_s
 
