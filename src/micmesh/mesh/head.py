@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from random import Random
 
 from micmesh.dsp import codec
 from micmesh.dsp.finding.signature import paths_in
@@ -15,6 +16,7 @@ from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Frame, FrameWanted, Ready, Topic, inbox_topic
 from micmesh.mesh.plan import Group, Plan
 from micmesh.mesh.settings import NodeSettings
+from micmesh.mesh.stamina import Stamina
 from micmesh.mesh.station import Note
 from micmesh.mesh.thrift import RATIONS
 from micmesh.mesh.timekeeper import Timekeeper
@@ -45,6 +47,8 @@ class Head:
         self._signals: list[Channel] = []
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
+        self._stamina = Stamina(Random(link.boot))
+        self._due_s: float | None = None  # when the slot that was filtered in the last step had to be done
 
     def hear(self, slot: int, block: Samples) -> None:
         self._own[slot] = block
@@ -59,12 +63,13 @@ class Head:
     def step(self, now_s: float) -> float:
         room_s = self._time.room_s(now_s)
         self._tune()
-        self._own = {slot: block for slot, block in self._own.items() if room_s < (slot + 1) * SLOT_S + _STALE_S}
+        self._shed(room_s)
         if self._own:
             slot = min(self._own)
             if (look_at_s := self._wait(slot, room_s)) is not None:
                 return self._time.local_s(look_at_s)
             self._filter(slot, self._own.pop(slot))
+            self._due_s = (slot + 1) * SLOT_S + _STALE_S
             return now_s  # the frames go out before the filter learns from them
         self._separator.learn()
         self._aim()
@@ -72,6 +77,19 @@ class Head:
 
     def resign(self) -> None:
         self._gatherer.tune({})
+
+    def _shed(self, room_s: float) -> None:
+        """Drops the slots that it is too late for, and all of them while it rests."""
+        stale = [slot for slot in self._own if room_s > (slot + 1) * SLOT_S + _STALE_S]
+        misses = len(stale) + (self._due_s is not None and room_s > self._due_s)
+        if misses and not self._stamina.rests(room_s):
+            self._stamina.missed(misses, room_s)
+        elif self._due_s is not None:
+            self._stamina.kept_up()
+        self._due_s = None
+        for slot in [*self._own] if self._stamina.rests(room_s) else stale:
+            del self._own[slot]
+            self._gatherer.move_on(slot, repairs=0)
 
     def _tune(self) -> None:
         """Listens for a coming plan's signals as soon as it is known."""

@@ -1,0 +1,38 @@
+"""When a head that lacks the processor time for its work should stop trying for a while.
+
+A frame that is made late is thrown away, and a filter that hears only some of the slots learns the room wrongly. Where
+nodes share processors, the effort also makes everyone else late. So the head rests, and the gateway sends its streams
+degraded. Those that were keeping up before it came back outlast it, so the load settles at what the processors carry.
+"""
+
+import math
+from random import Random
+
+_MEMORY_SLOTS = 16
+_TOO_LATE_SHARE = 0.4
+_PROBATION_SHARE = 0.25  # what it starts from after a rest
+_MISSES_AT_ONCE = 2  # one long stall, as from a pause, says little about the next slot
+_REST_S = (2.0, 16.0)  # doubles from the one to the other
+_FORGIVEN_AFTER_S = 20.0
+
+
+class Stamina:
+    def __init__(self, random: Random) -> None:
+        self._random = random
+        self._late_share = 0.0
+        self._rest_s = 0.0
+        self._rests_until_s = -math.inf
+
+    def rests(self, room_s: float) -> bool:
+        return room_s < self._rests_until_s
+
+    def kept_up(self) -> None:
+        self._late_share -= self._late_share / _MEMORY_SLOTS
+
+    def missed(self, slots: int, room_s: float) -> None:
+        self._late_share += min(slots, _MISSES_AT_ONCE) * (1 - self._late_share) / _MEMORY_SLOTS
+        if self._late_share > _TOO_LATE_SHARE:
+            relapsed = room_s < self._rests_until_s + _FORGIVEN_AFTER_S
+            self._rest_s = min(2 * self._rest_s, _REST_S[1]) if relapsed else _REST_S[0]
+            self._rests_until_s = room_s + self._rest_s * self._random.uniform(0.5, 1.5)
+            self._late_share = _PROBATION_SHARE

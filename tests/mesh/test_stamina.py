@@ -1,0 +1,44 @@
+"""A head rests when it is starved of processor time, and only then."""
+
+from itertools import groupby
+from random import Random
+
+from micmesh.dsp.units import SLOT_S
+from micmesh.mesh.stamina import Stamina
+
+
+def work(heads: int, capacity: int, seconds: float) -> list[list[bool]]:
+    """Who works in each slot, if all are late for half their slots whenever more than `capacity` do."""
+    random = Random(0)
+    crew = [Stamina(Random(seed)) for seed in range(heads)]
+    history = []
+    for slot in range(round(seconds / SLOT_S)):
+        history.append(working := [not head.rests(slot * SLOT_S) for head in crew])
+        for head in (head for head, works in zip(crew, working, strict=True) if works):
+            if sum(working) > capacity and random.random() < 0.5:
+                head.missed(1, slot * SLOT_S)
+            else:
+                head.kept_up()
+    return history
+
+
+def test_a_long_pause_and_the_odd_late_frame_are_no_reason_to_rest() -> None:
+    head = Stamina(Random(0))
+    for slot in range(1000):
+        if slot % 8 == 0:
+            head.missed(100 if slot % 200 == 0 else 1, slot * SLOT_S)
+        else:
+            head.kept_up()
+        assert not head.rests(slot * SLOT_S)
+
+
+def test_a_starved_head_rests_for_longer_each_time_but_always_tries_again() -> None:
+    rests_s = [len([*spell]) * SLOT_S for (works,), spell in groupby(work(1, 0, 300)) if not works]
+    assert rests_s[0] < 3.1
+    assert all(7.9 < rest_s < 24.1 for rest_s in rests_s[3:-1])
+
+
+def test_heads_that_share_too_few_processors_settle_near_what_those_carry() -> None:
+    counts = [sum(working) for working in work(16, 8, 120)[-1000:]]
+    assert sum(count <= 8 for count in counts) > 0.6 * len(counts)
+    assert sum(counts) > 5 * len(counts)
