@@ -13,6 +13,8 @@ from micmesh.client.recorder import record
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices, Microphone
+from micmesh.dsp.guard.policy import trained_policy
+from micmesh.dsp.wiener import trained_nets
 from micmesh.gateway.access import Access
 from micmesh.gateway.door import serve_door
 from micmesh.gateway.process import serve
@@ -34,6 +36,7 @@ from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.scenario import Room
 
 _GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
+_WEIGHTS = trained_nets(), trained_policy()  # loaded before the fork, so that all heads share one copy
 
 
 @dataclass(frozen=True)
