@@ -150,7 +150,7 @@ class Head:
             if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
                 continue
             verdict = self._guards[group.stream].judge(estimate)
-            if emits and self._may_send(group, slot, verdict):
+            if emits and not self._stamina.on_probation and self._may_send(group, slot, verdict):
                 self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict)
                 self._link.send(Topic.FRAMES, frame)
             elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):

@@ -11,13 +11,15 @@ from random import Random
 _MEMORY_SLOTS = 16
 _TOO_LATE_SHARE = 0.4
 _PROBATION_SHARE = 0.25  # what it starts from after a rest
+_PROVEN_SHARE = 0.1  # and must come down to, before its frames are sent again
 _MISSES_AT_ONCE = 2  # one long stall, as from a pause, says little about the next slot
-_REST_S = (2.0, 16.0)  # doubles from the one to the other
+_REST_S = (2.0, 48.0)  # grows from the one to the other: a stream is better degraded steadily than by fits
 _FORGIVEN_AFTER_S = 20.0
 
 
 class Stamina:
     def __init__(self, random: Random) -> None:
+        self.on_probation = False
         self._random = random
         self._late_share = 0.0
         self._rest_s = 0.0
@@ -28,11 +30,12 @@ class Stamina:
 
     def kept_up(self) -> None:
         self._late_share -= self._late_share / _MEMORY_SLOTS
+        self.on_probation &= self._late_share > _PROVEN_SHARE
 
     def missed(self, slots: int, room_s: float) -> None:
         self._late_share += min(slots, _MISSES_AT_ONCE) * (1 - self._late_share) / _MEMORY_SLOTS
         if self._late_share > _TOO_LATE_SHARE:
             relapsed = room_s < self._rests_until_s + _FORGIVEN_AFTER_S
-            self._rest_s = min(2 * self._rest_s, _REST_S[1]) if relapsed else _REST_S[0]
+            self._rest_s = min(4 * self._rest_s, _REST_S[1]) if relapsed else _REST_S[0]
             self._rests_until_s = room_s + self._rest_s * self._random.uniform(0.5, 1.5)
-            self._late_share = _PROBATION_SHARE
+            self._late_share, self.on_probation = _PROBATION_SHARE, True
