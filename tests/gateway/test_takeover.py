@@ -5,7 +5,8 @@ from unittest.mock import patch
 from micmesh.gateway.choices import Entry
 from micmesh.gateway.proxy import Proxy
 from micmesh.lab.explore.schedule import Blow
-from micmesh.mesh.messages import Choice
+from micmesh.mesh.messages import Choice, Topic
+from micmesh.mesh.station import Effect, Send
 from micmesh.scenario import Fault
 from tests.gateway.stories import blow, frames_of, keepers, trial
 
@@ -53,6 +54,28 @@ def test_a_keeper_that_has_rebooted_does_not_count_as_heard() -> None:
     world.at(1, begin)
     frames_of(played)
     assert played.promises.counts["adopted"]
+
+
+def test_nor_does_it_for_the_gateway_after_that() -> None:
+    """The first successor finds the last frames on one keeper, and dies before it has passed them on."""
+    played = trial(blow(1.18, "kill", "gateway", 1.5), blow(6, "pause", "gateway", 0.01), nodes=8, loss=0)
+    world, survivors = played.world, []
+
+    def begin() -> None:
+        wiped, survivor, *unaware = keepers(played)
+        survivors.append(survivor)
+        for node in unaware:
+            world.strike(Fault(do="partition", target=node, for_s=0.2))
+        world.at(1.19, lambda: world.strike(Fault(do="kill", target=wiped, disk="empty", for_s=0.05)))
+
+    def kill_the_successor(station: int, effect: Effect) -> None:
+        if survivors and world.now_s > 2 and isinstance(effect, Send) and effect.topic == Topic.CHOICES:
+            world.strike(Fault(do="kill", target="gateway", for_s=0.1))
+            world.strike(Fault(do="pause", target=survivors.pop(), for_s=1.8))
+
+    world.at(1, begin)
+    world.before_effect.append(kill_the_successor)
+    frames_of(played)
 
 
 def test_a_second_gateway_deposes_the_first() -> None:

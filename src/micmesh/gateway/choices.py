@@ -41,7 +41,7 @@ class Entry:
     adopted: bool = False  # a predecessor may have published it, so it can never be revised
     witnesses: set[int] = field(default_factory=set)  # the keepers that have echoed it
     holders: set[int] = field(default_factory=set)  # those that have synced it, and have not fallen silent since
-    recalled_from: frozenset[int] = frozenset()  # the nodes that held it for a predecessor
+    recalled_from: frozenset[int] = frozenset()  # the nodes that may have held it for a predecessor
     missed_by: set[int] = field(default_factory=set)  # keepers known to lack its latest announcement
     ticket: int = 0  # of that announcement
     announcements: int = 0

@@ -107,9 +107,10 @@ class Crew:
     def _recruit(self, unfit: set[int], busy: set[int], now_s: float) -> None:
         """An unfit keeper stays if there is nobody better, since it may still echo. Busy ones go one at a time."""
         earshot, all_busy = self._senses.earshot, self._busy()
+        suspects = self._relied_on() - self._reported_at_s.keys()  # as keepers again, they would hide a reboot
 
         def drawbacks(node: int) -> tuple[bool, bool, bool]:
-            failed_lately = now_s - self._failed_at_s.get(node, -math.inf) < _SHUNNED_S
+            failed_lately = node in suspects or now_s - self._failed_at_s.get(node, -math.inf) < _SHUNNED_S
             return not earshot.reaches(node, now_s, _QUIET_S), failed_lately, node in all_busy
 
         candidates = [node for node in earshot.heard_at_s if node not in self._keepers and earshot.reaches(node, now_s)]

@@ -48,6 +48,7 @@ class Recollection:
         self._muster = checkpoint.muster
         self._holdings: dict[int, _Holdings] = {}
         self._retrieved: dict[_Frame, Choice] = {}
+        self._doubtful = frozenset[int]()
         self._round_at_s = -math.inf
         self._answering_since_s = math.inf
 
@@ -85,14 +86,15 @@ class Recollection:
         return now_s if self.is_complete else self._round_at_s
 
     def keepers(self) -> list[int]:
-        """The predecessor's keepers that have answered."""
-        return [node for node in self._muster.keepers if node in self._holdings] if self._muster else []
+        """The predecessor's keepers that have answered, and have not rebooted."""
+        return [node for node in self._muster.keepers if node not in self._doubtful] if self._muster else []
 
     def choices(self) -> list[Entry]:
         holding = {node: it.ranks for node, it in self._holdings.items() if it.ranks}
         entries = []
         for frame, choice in sorted(self._retrieved.items()):
-            holders = frozenset(node for node, ranks in holding.items() if frame in ranks)
+            # A doubtful node may have been its second witness, and the next gateway must allow for that too.
+            holders = self._doubtful.union(node for node, ranks in holding.items() if frame in ranks)
             with contextlib.suppress(ValueError):  # what cannot be decoded was never published
                 whole = choice if choice.digest else sealed(choice)
                 entries.append(Entry(whole, overheard=True, adopted=True, recalled_from=holders))
@@ -103,9 +105,9 @@ class Recollection:
         waited_s = now_s - self._answering_since_s
         if waited_s < _LEAST_S or not all(it.listed for it in self._holdings.values()):
             return False
-        named = {*self._muster.keepers, *self._muster.former} if self._muster else set()
-        doubtful = named - {node for node, it in self._holdings.items() if it.has_kept}
-        return named <= self._holdings.keys() or len(doubtful) < WITNESSES or waited_s > GIVE_UP_ON_KEEPERS_S
+        named = frozenset((*self._muster.keepers, *self._muster.former) if self._muster else ())
+        self._doubtful = named - {node for node, it in self._holdings.items() if it.has_kept}
+        return named <= self._holdings.keys() or len(self._doubtful) < WITNESSES or waited_s > GIVE_UP_ON_KEEPERS_S
 
     def _wanted(self) -> dict[int, list[_Frame]]:
         """By node, the frames of which it has a higher version than any that has come."""
