@@ -9,8 +9,8 @@ import pytest
 from scipy.signal import fftconvolve, lfilter
 
 from micmesh.dsp.separator import Channel, Estimate, Paths, Separator
-from micmesh.dsp.stft import analyse, synthesise
-from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples
+from micmesh.dsp.stft import OVERLAP, analyse, synthesise
+from micmesh.dsp.units import BLOCK, FRAME_OFFSET, RATE_HZ, Floats, Samples
 
 SLOTS = 200
 LATE = slice(130, SLOTS - 1)  # by now the shapes are learned, and everyone talks at once
@@ -18,8 +18,12 @@ LATE = slice(130, SLOTS - 1)  # by now the shapes are learned, and everyone talk
 
 class Room(NamedTuple):
     mics: Samples  # (mic, slot, sample); mic k is nearest to talker k modulo their number
-    voice: Samples  # (slot, sample): talker 0 at mic 0
+    voice: Samples  # (frame, sample): talker 0 at mic 0
     paths: Paths
+
+
+def frames_of(blocks: Samples) -> Samples:
+    return np.roll(blocks.ravel(), -FRAME_OFFSET).reshape(-1, BLOCK)
 
 
 def voice(random: np.random.Generator) -> Floats:
@@ -48,7 +52,7 @@ def room(talkers: int = 3, mics: int = 6, elsewhere: float = 0.4) -> Room:
         paths[100 + talker] = {mic: (float(delays[mic]), 0.6 * direct[mic] ** 0.5) for mic in range(mics)}
         images[talker] = 0.02 * fftconvolve(dry[None], responses)[:, : SLOTS * BLOCK]
     heard = images.sum(0) + random.normal(0, 3e-4, images.shape[1:])
-    return Room(heard.astype("f4").reshape(mics, SLOTS, BLOCK), images[0, 0].astype("f4").reshape(SLOTS, BLOCK), paths)
+    return Room(heard.astype("f4").reshape(mics, SLOTS, BLOCK), frames_of(images[0, 0].astype("f4")), paths)
 
 
 def channels(count: int) -> list[Channel]:
@@ -80,7 +84,9 @@ def voices(estimates: list[Estimate]) -> Samples:
 
 def gain_db(estimates: list[Estimate], scene: Room, slots: slice = LATE) -> float:
     """Over the reference, with no rescaling and no realignment."""
-    before, after = (np.square(heard[slots] - scene.voice[slots]).sum() for heard in (scene.mics[0], voices(estimates)))
+    before, after = (
+        np.square(heard[slots] - scene.voice[slots]).sum() for heard in (frames_of(scene.mics[0]), voices(estimates))
+    )
     return float(10 * np.log10(before / after))
 
 
@@ -89,10 +95,11 @@ def undisturbed() -> list[Estimate]:
     return run(room().mics)
 
 
-def test_the_transform_gives_back_a_tone_exactly_and_one_slot_later() -> None:
+def test_the_transform_gives_back_a_tone_exactly() -> None:
     tone = np.sin(0.3 * np.arange(3 * BLOCK)).astype(np.float32)
-    first, second = synthesise(analyse(np.array([tone[: 2 * BLOCK], tone[BLOCK:]])))
-    np.testing.assert_allclose(first[1] + second[0], tone[BLOCK : 2 * BLOCK], atol=1e-3)
+    first, second = (synthesise(analyse(window)) for window in (tone[: 2 * BLOCK], tone[BLOCK:]))
+    second[:OVERLAP] += first[BLOCK:]
+    np.testing.assert_allclose(second[:BLOCK], frames_of(tone)[1], atol=1e-3)
 
 
 def test_a_talker_among_three_is_much_cleaner_than_at_the_reference() -> None:
@@ -119,7 +126,7 @@ def test_the_level_makes_no_difference(scale: float) -> None:
     assert np.square(scaled - plain).sum() < 1e-4 * np.square(plain).sum()
 
 
-def test_a_slot_depends_on_nothing_beyond_the_next() -> None:
+def test_a_frame_depends_on_nothing_beyond_the_two_blocks_that_it_straddles() -> None:
     changed = room().mics[:, :140].copy()
     changed[:, 135:] *= -2
     same = (voices(run(changed)) == voices(undisturbed())[:139]).all(1)
@@ -207,6 +214,11 @@ def test_a_channel_that_never_arrives_does_not_swell_in_the_shapes() -> None:
         assert 1e-3 < np.median(band.shapes._shape[:3, :, -1]) < 10
 
 
+def test_the_plain_reference_spans_the_same_samples_as_the_voice() -> None:
+    plain, heard = np.array([estimate.reference for estimate in undisturbed()]), frames_of(room().mics[0])[:-1]
+    assert np.square(plain - heard).sum() < 0.01 * np.square(heard).sum()
+
+
 def test_digital_silence_gives_silence_and_forgets_nothing() -> None:
     mics = room().mics.copy()
     mics[:, 112:126] = 0
@@ -222,7 +234,9 @@ def test_after_a_gap_nothing_from_before_it_is_heard() -> None:
     first, second = run(room().mics[:, :22], meddle=gap)[19:]
     assert first.reference is None
     assert not first.voice.any()
-    assert np.square(second.voice - room().voice[20]).sum() < 0.1 * np.square(room().voice[20]).sum()
+    assert (
+        np.square(second.voice - room().voice[20])[OVERLAP:].sum() < 0.1 * np.square(room().voice[20, OVERLAP:]).sum()
+    )
 
 
 def test_a_model_that_has_overflowed_heals() -> None:

@@ -8,6 +8,7 @@ import pytest
 from micmesh.dsp import codec
 from micmesh.dsp.estimate import FUSED
 from micmesh.dsp.fusion import DELAY
+from micmesh.dsp.straddle import straddle
 from micmesh.dsp.units import BLOCK, SLOT_S, Samples
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.gathering import Gatherer
@@ -67,7 +68,9 @@ def test_a_member_learns_from_its_groups_frames_in_a_crowd(rivals: float, learns
     seat, (voice, *hiss), shares = Seat(1, 2, ME), noise(5, 300), []
     for slot in range(2, 300):
         said = slot - 2  # a frame comes about two slots after its block
-        seat.member.receive(Heard(1, Frame(STREAM, said, 1, 1, (1,), (), codec.encode(voice[said], 1e-3)), 0))
+        seat.member.receive(
+            Heard(1, Frame(STREAM, said, 1, 1, (1,), (), codec.encode(straddle(voice[said], voice[said + 1]), 1e-3)), 0)
+        )
         at_reference = voice[slot - 1] + rivals * hiss[3][slot - 1]
         seat.member.receive(Heard(1, Signal(slot - 1, codec.encode(at_reference, 1e-3)), 0))
         sent = codec.decode(seat.send(slot, voice[slot] + np.array(hiss[:3])[:, slot]).coded)

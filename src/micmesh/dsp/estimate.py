@@ -1,4 +1,4 @@
-"""What the filter hands to the guard: one slot of one talker, and the evidence to judge it by."""
+"""What the filter hands to the guard: one frame of one talker, and the evidence to judge it by."""
 
 from dataclasses import dataclass
 from typing import TypeAlias
@@ -11,7 +11,7 @@ FUSED = -1
 
 @dataclass(frozen=True)
 class Evidence:
-    """What the model made of the newest window, which spans the estimate's slot and the next.
+    """What the model made of the newest window, which has the frame in its middle.
 
     Powers are on the scale of `stft.analyse`. Classes are this talker, the other talkers, a stranger, and the noise.
     """
@@ -33,7 +33,7 @@ class Evidence:
 @dataclass(frozen=True)
 class Estimate:
     voice: Samples  # as the reference would have heard it alone
-    reference: Samples | None  # what the reference did hear, less its rumble; None if that block was lost
+    reference: Samples | None  # what the reference did hear, less its rumble; None if either block was lost
     channels: tuple[Channel, ...]  # all that shaped `voice`
     error_rms: float  # how far the model expects `voice` to be from the truth
     dozing: bool  # no wanted talker sounds, so only the sentinel ran and `voice` is silence

@@ -5,16 +5,18 @@ step is heard in every band.
 """
 
 import numpy as np
-from scipy.fft import irfft, rfft, rfftfreq
 
+from micmesh.dsp.fourier import irfft, rfft
 from micmesh.dsp.units import BLOCK, RATE_HZ, Samples
 
 _GONE_HZ, _KEPT_HZ = 40, 75
-_THROUGH = np.clip((rfftfreq(3 * BLOCK, 1 / RATE_HZ) - _GONE_HZ) / (_KEPT_HZ - _GONE_HZ), 0, 1)
+_THROUGH = np.clip((np.fft.rfftfreq(3 * BLOCK, 1 / RATE_HZ) - _GONE_HZ) / (_KEPT_HZ - _GONE_HZ), 0, 1)
 _RESPONSE = (np.sin(np.pi / 2 * _THROUGH) ** 2).astype(np.float32)
 
 
 def without_rumble(before: Samples | None, block: Samples, after: Samples | None) -> Samples:
     """A neighbour that was lost is stood in for by the block's mirror image."""
     around = [block[::-1] if neighbour is None else neighbour for neighbour in (before, block, after)]
-    return np.asarray(irfft(rfft(np.concatenate(around)) * _RESPONSE)[BLOCK : 2 * BLOCK], np.float32)
+    spectrum = rfft(np.concatenate(around))
+    spectrum *= _RESPONSE
+    return irfft(spectrum)[BLOCK : 2 * BLOCK]

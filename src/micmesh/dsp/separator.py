@@ -1,4 +1,4 @@
-"""What a head runs: blocks from many microphones in, each wanted talker's voice out, one slot later."""
+"""What a head runs: blocks from many microphones in, frames of each wanted talker's voice out."""
 
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple, TypeAlias
@@ -10,8 +10,8 @@ from micmesh.dsp.estimate import Channel, Estimate, Evidence
 from micmesh.dsp.hearing import power_of
 from micmesh.dsp.levelling import Leveller
 from micmesh.dsp.rumble import without_rumble
-from micmesh.dsp.stft import FADE_OUT, analyse, synthesise
-from micmesh.dsp.units import BLOCK, SLOT_S, Floats, Samples
+from micmesh.dsp.stft import BINS, OVERLAP, analyse, pass_through, synthesise
+from micmesh.dsp.units import BLOCK, FRAME_OFFSET, SLOT_S, Floats, Samples
 from micmesh.dsp.wiener import Separation, WienerFilter
 
 __all__ = ["Channel", "Estimate", "Paths", "Separator"]
@@ -20,11 +20,11 @@ Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream,
 
 _MATURE_FRAMES = 40
 _LINGERING_SLOTS = round(10 / SLOT_S)  # a dropped channel stays in the model this long, in case it comes back
-_SILENCE = np.zeros(BLOCK, np.float32)
+_SILENCE = np.zeros(BLOCK + OVERLAP, np.float32)
 
 
-class _Half(NamedTuple):
-    """What one window gives to one of its two slots."""
+class _Part(NamedTuple):
+    """What one window gives to its own frame and to the start of the next."""
 
     samples: Samples = _SILENCE
     error_power: float = 0.0
@@ -45,9 +45,9 @@ class Separator:
         self._wanted: tuple[int, ...] = ()
         self._windows = np.zeros((0, 2, BLOCK), np.float32)
         self._arrived = np.zeros((0, 2), bool)
-        self._last_heard: dict[int, Samples | None] = {}  # by stream, at its reference
+        self._last_heard: dict[int, Samples] = {}  # by stream, at its reference
         self._unheard_slots = np.zeros(0, int)
-        self._tails: dict[int, _Half] = {}
+        self._parts: dict[int, _Part] = {}
         self._slot = self._changed_at = 0
         self._referenced_at: dict[int, int] = {}
 
@@ -74,7 +74,7 @@ class Separator:
             self._aim()
 
     def push(self, blocks: Mapping[Channel, Samples], repaired: Mapping[Channel, Samples]) -> dict[int, Estimate]:
-        """Takes slot n + 1, and blocks of slot n that came late; returns slot n of each wanted stream.
+        """Takes slot n + 1, and blocks of slot n that came late; returns frame n of each wanted stream.
 
         A block that is absent, or digital silence, is left out of the filter rather than taken for sound.
         """
@@ -90,17 +90,18 @@ class Separator:
 
         found = self._separate(energy.sum(1), present) if self._wanted and present.sum() > 1 else None
         used = frozenset(channel for channel, there in zip(self._channels, present, strict=True) if there)
-        tails, self._tails = self._tails, {}
+        earlier_parts, self._parts = self._parts, {stream: self._part(stream, found, used) for stream in self._wanted}
         estimates = {}
-        for stream in self._wanted:
-            head, self._tails[stream] = self._halves(stream, found, used)
-            tail = tails.get(stream, _Half())
+        for stream, part in self._parts.items():
+            earlier = earlier_parts.get(stream, _Part())
+            voice = part.samples[:BLOCK].copy()
+            voice[:OVERLAP] += earlier.samples[BLOCK:]
             estimates[stream] = Estimate(
-                voice=tail.samples + head.samples,
+                voice=voice,
                 reference=self._plain(stream),
-                channels=tuple(sorted({self._talkers[stream], *tail.channels, *head.channels})),
-                error_rms=((tail.error_power + head.error_power) / 2) ** 0.5,
-                dozing=found is not None and found.dozing and tail.samples is _SILENCE,
+                channels=tuple(sorted({self._talkers[stream], *earlier.channels, *part.channels})),
+                error_rms=(0.25 * earlier.error_power + 0.75 * part.error_power) ** 0.5,
+                dozing=found is not None and found.dozing and earlier.samples is _SILENCE,
                 evidence=found and self._evidence(stream, found, present),
             )
         return estimates
@@ -117,7 +118,7 @@ class Separator:
         """Lets slots go by unheard."""
         if slots > 0:
             self._slot += slots
-            self._arrived[:], self._tails, self._last_heard = False, {}, {}
+            self._arrived[:], self._parts, self._last_heard = False, {}, {}
 
     def is_mature(self, stream: int) -> bool:
         """Whether this talker has been heard for long enough to be filtered well."""
@@ -168,19 +169,14 @@ class Separator:
         self._rearrange(talkers)
         return None
 
-    def _halves(self, stream: int, found: Separation | None, used: frozenset[Channel]) -> tuple[_Half, _Half]:
+    def _part(self, stream: int, found: Separation | None, used: frozenset[Channel]) -> _Part:
         if found is None:
-            older, newer = (self._reference(stream, half) for half in range(2))
-            return (
-                _Half() if older is None else _Half(older * (1 - FADE_OUT)),
-                _Half() if newer is None else _Half(newer * FADE_OUT),
-            )
+            window = self._reference_window(stream)
+            return _Part() if window is None else _Part(pass_through(window))
         if found.dozing:
-            return _Half(), _Half()
+            return _Part()
         index = self._class_of(stream)
-        head, tail = synthesise(found.voices[index])
-        error_power = float(found.error[index].mean())
-        return _Half(head, error_power, used), _Half(tail, error_power, used)
+        return _Part(synthesise(found.voices[index]), float(found.error[index].sum()) / BINS, used)
 
     def _evidence(self, stream: int, found: Separation, present: NDArray[np.bool_]) -> Evidence:
         index, low, presence = self._class_of(stream), self._filter.bands[0], self._filter.presence
@@ -208,13 +204,17 @@ class Separator:
         return list(self._talkers).index(stream)
 
     def _plain(self, stream: int) -> Samples | None:
-        before, block = self._last_heard.get(stream), self._reference(stream, 0)
-        self._last_heard[stream] = block
-        return None if block is None else without_rumble(before, block, self._reference(stream, 1))
+        before, window = self._last_heard.pop(stream, None), self._reference_window(stream)
+        if window is None:
+            return None
+        behind, frame, ahead = np.split(window, [FRAME_OFFSET, FRAME_OFFSET + BLOCK])
+        self._last_heard[stream] = frame
+        before = np.concatenate([behind[::-1], behind]) if before is None else before
+        return without_rumble(before, frame, np.concatenate([ahead, ahead[::-1]]))
 
-    def _reference(self, stream: int, half: int) -> Samples | None:
+    def _reference_window(self, stream: int) -> Samples | None:
         row = self._channels.index(self._talkers[stream])
-        return self._windows[row, half].copy() if self._arrived[row, half] else None
+        return self._windows[row].flatten() if self._arrived[row].all() else None
 
 
 def _first(index: int, count: int) -> list[int]:

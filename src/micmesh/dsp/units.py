@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 RATE_HZ = 16_000
 BLOCK = 1024
 SLOT_S = BLOCK / RATE_HZ
+FRAME_OFFSET = BLOCK // 2  # a stream's frame n starts this far into slot n
 
 Samples: TypeAlias = NDArray[np.float32]  # full scale is 1
 Spectra: TypeAlias = NDArray[np.complex64]

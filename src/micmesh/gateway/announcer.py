@@ -20,7 +20,7 @@ from micmesh.mesh.messages import Choice, Chosen, Held, Kept, Topic
 
 EMIT_BY_S = 0.246  # after capture; the rest of 250 ms is for reaching the client
 _COMPANY_S = 0.02  # a frame that is silent, or late anyway, waits this long for others to share a datagram with
-_SILENCE_AGE_S = 0.178  # any later, and its echoes would queue behind the signals that go out at 192 ms
+_SILENCE_AGE_S = 0.146  # any later, and its echoes would queue behind the signals that go out at 160 ms
 _LIVE_AGE_S = 0.3
 _POLL_S = 0.007
 _SPACING_S = 0.002  # choices made this close together share a datagram, and its echoes

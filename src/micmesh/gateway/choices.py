@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from micmesh import events
-from micmesh.dsp.codec import decode
+from micmesh.dsp.straddle import decode_frame
 from micmesh.dsp.units import BLOCK
 from micmesh.mesh.messages import Choice
 
@@ -82,4 +82,4 @@ def frame_event(room: str, choice: Choice) -> events.Frame:
 
 @lru_cache(maxsize=256)
 def _audio(coded: bytes) -> bytes:
-    return events.to_audio(decode(coded)) if coded else b""
+    return events.to_audio(decode_frame(coded)) if coded else b""

@@ -6,8 +6,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from micmesh.dsp.codec import MAX_BYTES
+from micmesh.mesh.fallbacks import Fallbacks
 from micmesh.mesh.link import Heard
-from micmesh.mesh.messages import Frame, Signal, Sketches, Unrecorded
+from micmesh.mesh.messages import Excerpt, Frame, Signal, Sketches, Unrecorded
 from micmesh.mesh.plan import GATEWAY_ID
 
 _REACHABLE_S = 1.0
@@ -29,6 +30,7 @@ class Earshot:
         self.heard_at_s: dict[int, float] = {}  # every node that is known to exist
         self._hearing_since_s = math.inf
         self._last_heard_at_s = self._lull_ended_s = -math.inf
+        self._fallbacks = Fallbacks()
         self._sent_kbps: dict[int, int] = {}
 
     def receive(self, heard: Heard) -> None:
@@ -40,9 +42,9 @@ class Earshot:
             self._hearing_since_s = heard.at_s
         self._last_heard_at_s = self.heard_at_s[heard.sender] = max(heard.at_s, self._last_heard_at_s)
         message = heard.message
-        if isinstance(message, Signal):
-            if not message.fused and len(message.coded) <= MAX_BYTES:
-                self.slots[message.slot].signals.setdefault(heard.sender, message.coded)
+        if isinstance(message, Signal | Excerpt):
+            for slot, coded in self._fallbacks.hear(heard.sender, message):
+                self.slots[slot].signals.setdefault(heard.sender, coded)
         elif isinstance(message, Frame):
             if message.reference in message.nodes and len(message.coded) <= MAX_BYTES:
                 self.slots[message.slot].frames.setdefault(message.stream, []).append((message, heard.at_s))

@@ -2,6 +2,7 @@
 
 import math
 
+from micmesh.dsp.straddle import frame_start_s
 from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.announcer import Announcer
 from micmesh.gateway.choices import Entry, Position
@@ -92,6 +93,6 @@ class Streams:
             if age_s < _FRESH_S or now_s - self._noticed_at_s[group.stream] >= _PROBATION_S:
                 slot = group.born_slot if -_FRESH_S < age_s < _BACK_TO_BIRTH_S else now_slot
                 epoch = min(plan.epoch, (self._senses.plans.at(slot) or plan).epoch)
-                reached_at = self._senses.time.local_s((slot - 1) * SLOT_S)
+                reached_at = self._senses.time.local_s(frame_start_s(slot - 1))
                 position = Position(0, slot, epoch, group.reference, reached_at=reached_at)
                 self.open(group.stream, position, [], now_s).regroup(group)

@@ -5,6 +5,7 @@ from collections import deque
 
 from msgspec.structs import replace
 
+from micmesh.dsp.straddle import frame_start_s
 from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.announcer import EMIT_BY_S, Announcer
 from micmesh.gateway.choices import Entry, Position, sealed
@@ -16,7 +17,7 @@ from micmesh.mesh.plan import Group
 
 WINDOW = 32  # at most this many of a stream's choices are announced and not yet published
 NODES_FORGET_S = 125.0
-# Each age is counted from the capture of a slot's first sample.
+# Each age is counted from the capture of a frame's first sample.
 _FALL_BACK_AGES_S = (0.2, 0.234)
 _FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
 _LATEST_ASK_AGE_S = 0.205
@@ -44,7 +45,7 @@ class Track:
         self._next = position
         self._familiar = [position.reference]  # nodes that have served this stream, the latest first
         self._grace_until_slot = position.slot + _GRACE_SLOTS
-        self._usual_age_s = 0.19
+        self._usual_age_s = 0.158
         self._ask_at_s = -math.inf
         self._fallbacks_in_a_row = 0
         self._dozing = -1, -math.inf  # for this slot, only its frame or this time can change anything
@@ -94,12 +95,12 @@ class Track:
             if len(self._pending) >= WINDOW or self._next.slot >= self.stop_slot:
                 wake_at_s = math.inf
                 break
-            captured_at = self._senses.time.local_s(self._next.slot * SLOT_S)
+            captured_at = self._senses.time.local_s(frame_start_s(self._next.slot))
             # A slot is finished only with the next, and room time breaks only if every node has started afresh.
             shift_s = captured_at - self._next.reached_at - SLOT_S
             if now_s - captured_at > 1:  # a clock that was just set is a poor guide to the past
                 captured_at += min(max(shift_s, -_MOST_SHIFT_S), _MOST_SHIFT_S) - shift_s
-            if abs(shift_s) > _BREAK_S or captured_at + 2.25 * SLOT_S > sound_ends_s:
+            if abs(shift_s) > _BREAK_S or captured_at + 1.75 * SLOT_S > sound_ends_s:
                 self.stop_slot = self._next.slot
             else:
                 wake_at_s = self._choose(captured_at, now_s)

@@ -11,6 +11,7 @@ import numpy as np
 
 from micmesh.dsp import codec
 from micmesh.dsp.fusion import Fusion
+from micmesh.dsp.straddle import straddle
 from micmesh.dsp.units import BLOCK, Samples
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
@@ -50,7 +51,7 @@ class Fuser:
         self._join(*seats[-1])
         self._own[slot] = block
         for kept in self._own, self._voice, self._signals:
-            for old in [old for old in kept if not slot - _LAG_SLOTS - 1 <= old <= slot + 1]:
+            for old in [old for old in kept if not slot - _LAG_SLOTS - 2 <= old <= slot + 1]:
                 del kept[old]
         attentive = slot < self._voiced_slot + _ATTENTIVE_SLOTS
         self._link.listen(Fuser, lazy=[Topic.FRAMES, *map(signal_topic, self._others if attentive else ())])
@@ -68,7 +69,11 @@ class Fuser:
     def step(self, now_s: float) -> float:
         """Learns only while the talker speaks among others, so silence costs nothing and forgets nothing."""
         slot = max(self._own, default=0) - _LAG_SLOTS
-        if slot > self._voiced_slot and all(at in self._voice and at in self._own for at in (slot - 1, slot)):
+        if (
+            slot > self._voiced_slot
+            and self._own.keys() >= {slot - 1, slot}
+            and self._voice.keys() >= {slot - 2, slot - 1, slot}
+        ):
             self._voiced_slot = slot
             if self._signals[slot - 1]:
                 window = np.hstack([self._blocks(slot - 1), self._blocks(slot)])
@@ -91,8 +96,9 @@ class Fuser:
     def _blocks(self, slot: int) -> Samples:
         """Own microphones, the others' signals, and the voice. A slot is in two windows, but is decoded once."""
         if not (self._decoded and self._decoded[:2] == (slot, self._others)):
-            coded = [*(self._signals[slot].get(node, b"") for node in self._others), self._voice[slot]]
-            self._decoded = slot, self._others, np.vstack([self._own[slot], *map(_decoded, coded)])
+            others = [_decoded(self._signals[slot].get(node, b"")) for node in self._others]
+            voice = straddle(_decoded(self._voice[slot - 1]), _decoded(self._voice[slot]))
+            self._decoded = slot, self._others, np.vstack([self._own[slot], *others, voice])
         return self._decoded[2]
 
 

@@ -22,7 +22,7 @@ from micmesh.mesh.thrift import RATIONS
 from micmesh.mesh.timekeeper import Timekeeper
 from micmesh.mesh.timetable import by_rank, signal_turns_s
 
-_STALE_S = 0.11  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
+_STALE_S = 0.13  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
 _READY_EVERY_SLOTS = 16
 
 
@@ -162,7 +162,9 @@ class Head:
     def _may_send(self, group: Group, slot: int, verdict: Verdict) -> bool:
         """Another node's coarse signal is worse than its microphone, so it may go out only as a degraded frame."""
         relayed = verdict.samples is not None and not verdict.filtered and group.reference != self._link.me
-        return RATIONS[self._plans.thrift].frames and (not relayed or self._gatherer.is_fine(group.reference, slot))
+        return RATIONS[self._plans.thrift].frames and (
+            not relayed or all(self._gatherer.is_fine(group.reference, each) for each in (slot, slot + 1))
+        )
 
 
 def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Verdict) -> Frame:

@@ -11,11 +11,13 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from micmesh.mesh import records
+from micmesh.mesh.fallbacks import Fallbacks
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import (
     Choice,
     ChoicesWanted,
     Chosen,
+    Excerpt,
     Frame,
     Held,
     Kept,
@@ -67,6 +69,7 @@ class Keeper:
         self._enter(self._shelf.highest_term)
         self._muster: Muster | None = None
         self._overheard: dict[int, bytes] = {}
+        self._fallbacks = Fallbacks()
         self._frames = deque[Frame](maxlen=64)
         self._booted_at_s = math.inf
         self._named_until_s = self._reports_until_s = -math.inf
@@ -77,9 +80,9 @@ class Keeper:
 
     def receive(self, heard: Heard) -> None:
         message = heard.message
-        if isinstance(message, Frame | Signal):
+        if isinstance(message, Frame | Signal | Excerpt):
             if heard.at_s < self._named_until_s:
-                self._overhear(message)
+                self._overhear(heard.sender, message)
         elif heard.sender == GATEWAY_ID:
             if isinstance(message, Chosen):
                 self._keep(message, heard.at_s)
@@ -139,11 +142,12 @@ class Keeper:
             self._recalled_audio.clear()
         self._shelf.release(muster.release_before)
 
-    def _overhear(self, sound: Frame | Signal) -> None:
+    def _overhear(self, sender: int, sound: Frame | Signal | Excerpt) -> None:
         if isinstance(sound, Frame):
             self._frames.append(sound)
-        self._overheard[records.mark(sound.coded)] = sound.coded
-        if len(self._overheard) > _OVERHEARD:
+        heard = [(sound.slot, sound.coded)] if isinstance(sound, Frame) else self._fallbacks.hear(sender, sound)
+        self._overheard.update((records.mark(coded), coded) for _, coded in heard)
+        while len(self._overheard) > _OVERHEARD:
             del self._overheard[next(iter(self._overheard))]
 
     def _keep(self, chosen: Chosen, at_s: float) -> None:

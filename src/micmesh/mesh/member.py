@@ -10,7 +10,7 @@ from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.fusing import Fuser
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Signal, SignalsWanted, Unrecorded, inbox_topic, signal_topic
+from micmesh.mesh.messages import Excerpt, Signal, SignalsWanted, Unrecorded, inbox_topic, signal_topic
 from micmesh.mesh.plan import GATEWAY_ID, Plan
 from micmesh.mesh.tape import Tape
 from micmesh.mesh.thrift import RATIONS
@@ -67,7 +67,7 @@ class Member:
         """Answers only now, when the tape has been cut up to date."""
         for asker, wanted in self._asked:
             if asker == GATEWAY_ID:
-                self._replay(wanted.slots, int(room_s / SLOT_S) - 2)
+                self._replay(wanted.slots, int(room_s / SLOT_S) - 3)
             else:
                 self._repair(wanted.slots, room_s)
         self._asked.clear()
@@ -76,7 +76,7 @@ class Member:
         unrecorded = []
         for slot in slots:
             if (block := self._tape.replay(slot)) is not None:
-                self._link.send(inbox_topic(GATEWAY_ID), self._code(slot, block))
+                self._link.send(inbox_topic(GATEWAY_ID), Excerpt(slot, self._code(slot, block).coded))
             elif slot < cut_before:
                 unrecorded.append(slot)
         if unrecorded:

@@ -147,6 +147,13 @@ class Signal(Wire, frozen=True, tag=20):
     repeated: bool = False  # so its time of arrival says nothing about the channel
 
 
+class Excerpt(Wire, frozen=True, tag=25):
+    """What a node's first microphone recorded during the frame of a slot, for a gateway that missed it."""
+
+    slot: Slot
+    coded: bytes
+
+
 class Frame(Wire, frozen=True, tag=21):
     """A head's version of one slot of a stream. No bytes means silence."""
 
@@ -160,7 +167,7 @@ class Frame(Wire, frozen=True, tag=21):
 
 
 class SignalsWanted(Wire, frozen=True, tag=22):
-    """Asks a node, sender or not, for blocks of its recent audio. Each that it has comes to the asker's inbox."""
+    """Asks a node for its recent audio. A head gets each `Signal` again; the gateway gets an `Excerpt`."""
 
     slots: tuple[Slot, ...]
 
@@ -288,6 +295,7 @@ Message: TypeAlias = (
     | Ready
     | Closed
     | Signal
+    | Excerpt
     | Frame
     | SignalsWanted
     | Unrecorded

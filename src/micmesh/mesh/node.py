@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 from random import Random
 
+from micmesh.dsp.straddle import frame_start_s
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.coordinator import Coordinator
 from micmesh.mesh.election import Election
@@ -129,8 +130,8 @@ class Node:
         if self._head:
             self._head.hear(slot, block)
         if self._settings.explain:
-            start_s, stop_s = self._time.local_s(slot * SLOT_S), self._time.local_s((slot + 1) * SLOT_S)
-            self._link.emit(Note("block", {"slot": slot, "start_s": start_s, "stop_s": stop_s}))
+            start_s, stop_s = (self._time.local_s(frame_start_s(each)) for each in (slot, slot + 1))
+            self._link.emit(Note("span", {"slot": slot, "start_s": start_s, "stop_s": stop_s}))
 
     def _hold_headship(self, slot: int) -> None:
         me, lately, newest = self._link.me, self._plans.at(slot - 3), self._plans.newest

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from micmesh.dsp.resample import REACH, read_at
+from micmesh.dsp.straddle import straddle
 from micmesh.dsp.units import BLOCK, RATE_HZ, SLOT_S, Samples
 from micmesh.mesh.station import Capture
 from micmesh.mesh.timekeeper import Timekeeper
@@ -74,7 +75,11 @@ class Tape:
         return (self._sample_at(slot + 1) + REACH + 2) / RATE_HZ + turn_s
 
     def replay(self, slot: int) -> Samples | None:
-        """What the first microphone recorded in a past slot."""
+        """What the first microphone recorded during a past slot's frame."""
+        earlier, later = self._block(slot), self._block(slot + 1)
+        return None if earlier is None or later is None else straddle(earlier, later)
+
+    def _block(self, slot: int) -> Samples | None:
         if kept := self._kept.get(slot):
             return _joined([kept])
         start, stop = self._sample_at(slot), self._sample_at(slot + 1)
