@@ -20,6 +20,7 @@ from micmesh.sound import Floats, Samples
 
 _REACH = 1280  # samples either side of the rough time
 _NEAR = 32  # a peak farther off may be a pitch period away from the truth, and has to be much higher
+_FINE_LAGS = np.arange(-96, 97) / 16
 _LEAST_SIGNIFICANCE = 5.0  # standard deviations
 _BAND_BINS = 16
 _NUDGE = 0.01  # samples, for a derivative
@@ -44,12 +45,14 @@ class Match:
         whole = np.rint(starts).astype(np.int64)
         targets = windows(self._read, self._sources, whole - _REACH, size)
         cross = fft.rfft(targets) * fft.rfft(self._audio, size).conj() * band_gain(size)
-        correlation = fft.irfft(_whitened(cross), size)[:, : 2 * _REACH + 1]
-        lags = np.arange(-_REACH + 1, _REACH)
-        peaks = 1 + (correlation[:, 1:-1] * np.where(np.abs(lags) <= _NEAR, 1, np.float32(0.6))).argmax(axis=1)
-        before, at, after = np.take_along_axis(correlation, peaks[:, None] + [-1, 0, 1], axis=1).T
-        fractions = np.clip((after - before) / (2 * (2 * at - before - after) + 1e-20), -0.5, 0.5)
-        return np.asarray(whole - starts + peaks - _REACH + fractions)
+        cross = _whitened(cross)
+        correlation = fft.irfft(cross, size)[:, : 2 * _REACH + 1]
+        lags = np.arange(-_REACH, _REACH + 1)
+        peaks = (correlation * np.where(np.abs(lags) <= _NEAR, 1, np.float32(0.6))).argmax(axis=1)
+        # A hiss has peaks under three samples apart, and the highest may fall between samples and look the lower.
+        at_peaks = cross * np.exp(1j * np.outer(peaks, radians(size)).astype(np.float32))
+        finer = (at_peaks @ np.exp(1j * np.outer(radians(size), _FINE_LAGS).astype(np.float32))).real
+        return np.asarray(whole - starts + peaks - _REACH + _FINE_LAGS[finer.argmax(axis=1)])
 
     def small_lags(self, starts: Floats, slopes: Floats) -> tuple[Floats, Floats, Mask]:
         """Lags of under a sample, their variances (infinite if there is no match), and which match beyond doubt.
