@@ -1,0 +1,47 @@
+"""A node has no way to the host's clock, to positions or to the truth."""
+
+import ast
+from pathlib import Path
+
+import pytest
+
+import micmesh
+from micmesh.cli import main
+from tests.lab.tiny_runs import log, write_scenario
+
+SOURCES = [path for part in ("mesh", "dsp") for path in (Path(micmesh.__file__).parent / part).rglob("*.py")]
+PURE_MODULES = {
+    *("bisect", "collections", "contextlib", "dataclasses", "enum", "functools", "hashlib", "heapq", "itertools"),
+    *("math", "operator", "random", "re", "statistics", "struct", "typing", "zlib"),
+    *("constriction", "cryptography", "msgspec", "numpy", "scipy"),
+}
+READERS_OF_SHIPPED_FILES = {"importlib", "pathlib"}  # dsp loads its weights and its C kernels
+
+
+def imports_of(path: Path) -> set[str]:
+    nodes = list(ast.walk(ast.parse(path.read_text())))
+    plain = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
+    return plain | {f"{n.module}.{alias.name}" for n in nodes if isinstance(n, ast.ImportFrom) for alias in n.names}
+
+
+def test_a_node_imports_nothing_that_reaches_the_host_or_the_lab() -> None:
+    assert len(SOURCES) > 40
+    for path in SOURCES:
+        allowed = PURE_MODULES | (READERS_OF_SHIPPED_FILES if "dsp" in path.parts else set())
+        foreign = {name for name in imports_of(path) if not name.startswith(("micmesh.mesh", "micmesh.dsp"))}
+        assert {name for name in foreign if name.partition(".")[0] not in allowed} == set(), path
+
+
+def test_the_sound_is_the_same_whatever_the_hosts_clock_reads(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Keepers store the gateway's Unix stamps, so the host's time does pass through nodes. None may act on it."""
+    scenario = write_scenario(tmp_path, 'duration_s = 8\nfault = [{ at_s = 5, target = "gateway", for_s = 0.5 }]')
+    frames = []
+    for started_at in (1_000_000_000.0, 1_012_345_679.0):  # with the same exponent, so that times round alike
+        for module in ("world", "room", "run"):
+            monkeypatch.setattr(f"micmesh.lab.virtual.{module}.STARTED_AT", started_at)
+        assert main(["run", scenario, "--virtual", "--out", str(run := tmp_path / str(started_at))]) == 0
+        frames.append([event for event in log(run, "events") if event["type"] == "frame"])
+    early, late = frames
+    assert len(early) > 40
+    assert late[0]["captured_at"] - early[0]["captured_at"] == pytest.approx(12_345_679, abs=1e-3)
+    assert [frame["digest"] for frame in early] == [frame["digest"] for frame in late]
