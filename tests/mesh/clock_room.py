@@ -43,7 +43,7 @@ class ClockRoom:
     """Stations boot at -3 s and sound starts at 0."""
 
     def __init__(
-        self, seed: int, nodes: int = 4, radio: Radio | None = None, wander_ppm: float = 1, lateness_s: float = 0
+        self, seed: int, nodes: int = 8, radio: Radio | None = None, wander_ppm: float = 1, lateness_s: float = 0
     ) -> None:
         self.now_s = BOOT_S
         self.lives: dict[int, Life] = {}

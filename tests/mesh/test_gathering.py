@@ -132,4 +132,6 @@ def test_a_radio_that_has_slowed_is_not_taken_for_a_lossy_one_for_long() -> None
     air = Air()
     air.delay_s = 0.025
     outcomes = [air.play() for _ in range(40)][20:]
-    assert all(len(outcome.got) >= 13 and not outcome.asks for outcome in outcomes)
+    assert all(outcome.got >= {*NODES[:9]} and len(outcome.got) >= 13 and not outcome.asks for outcome in outcomes)
+    air.play()
+    assert outcomes[-1].got | {node for node, _ in air.gatherer.take(air.slot - 1)} == {*NODES}

@@ -9,7 +9,7 @@ from micmesh.mesh.roomtime.edge import Edge
 from micmesh.scenario import Radio
 from tests.mesh.clock_room import READING_S, ClockRoom
 
-NODES = list(range(4))
+NODES = list(range(8))
 
 
 def settled_room(seed: int) -> ClockRoom:
@@ -146,7 +146,7 @@ def test_of_two_rooms_founded_apart_the_younger_steps_forward(younger_by_s: floa
     assert_agreed(room)
     assert all(np.diff(list(life.readings.values())).min() > 0.24 for life in room.lives.values())
     if younger_by_s > 1:
-        assert [room.lives[node].keeper.era for node in NODES] == [1, 1, 0, 0]
+        assert [room.lives[node].keeper.era for node in NODES] == [1, 1, 0, 0, 0, 0, 0, 0]
 
 
 def test_a_station_that_takes_up_another_founding_gives_up_its_old_time_at_once() -> None:
@@ -188,7 +188,7 @@ def test_the_gateway_carries_room_time_over_a_reboot_of_every_node() -> None:
     assert_agreed(room, within_s=2.5e-3)
 
 
-@pytest.mark.parametrize("jump_s", [-0.5, 100])
+@pytest.mark.parametrize("jump_s", [-100, -0.5, 100])
 def test_a_gateway_whose_own_clock_is_set_finds_room_time_again(jump_s: float) -> None:
     room = settled_room(11)
     room.lives[GATEWAY_ID].jump_s = jump_s

@@ -66,6 +66,8 @@ class Timekeeper:
 
     def step(self, now_s: float) -> float:
         """Returns when next to be stepped."""
+        if now_s < self._stepped_s - _STALE_S:
+            self._start_over()
         if now_s - self._stepped_s > _STAND_IN_AFTER_S:
             self._awake_since_s = now_s  # what it did not hear while it was paused says nothing of the source
         self._stepped_s = now_s
@@ -87,6 +89,13 @@ class Timekeeper:
     @property
     def _held(self) -> Source | Follower | None:
         return self._source or self._follower
+
+    def _start_over(self) -> None:
+        """Somebody has set this station's clock back, so all that it meant to do soon now lies far ahead."""
+        self._set(self._clock, locked=False)
+        self._asker = Asker(self._link, self._random)
+        self._source = self._follower = None
+        self._stepped_s = self._steer_due_s = self._note_due_s = -math.inf
 
     def _take_beacon(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
         held = self._held
