@@ -39,7 +39,8 @@ def test_the_sound_is_the_same_whatever_the_hosts_clock_reads(tmp_path: Path, mo
     for started_at in (1_000_000_000.0, 1_012_345_679.0):  # with the same exponent, so that times round alike
         for module in ("world", "room", "run"):
             monkeypatch.setattr(f"micmesh.lab.virtual.{module}.STARTED_AT", started_at)
-        assert main(["run", scenario, "--virtual", "--out", str(run := tmp_path / str(started_at))]) == 0
+        run = tmp_path / str(started_at)
+        assert main(["run", scenario, "--virtual", "--out", str(run)]) == 0
         frames.append([event for event in log(run, "events") if event["type"] == "frame"])
     early, late = frames
     assert len(early) > 40
