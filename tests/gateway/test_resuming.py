@@ -135,7 +135,7 @@ def test_frames_flow_while_the_archive_is_away_and_the_missed_saves_follow() -> 
             room.archive_is_up = True
             room.close()
         assert {*told, *of_kind(received, Saved)} == set(of_kind(room.history, Saved))
-        resent = [event.seq for event in of_kind(received, Saved)]
+        resent = [event.seq for event in received if isinstance(event, Saved)]
         assert resent == list(range(resent[0], 54))
 
     asyncio.run(story())
