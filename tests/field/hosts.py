@@ -49,18 +49,18 @@ def loopback() -> Iterator[None]:
 
 @contextmanager
 def switch() -> Iterator[None]:
-    """A network that reaches nothing else, with this thread on it as 10.77.0.254."""
+    """A network that reaches nothing else, with this thread on it as 192.0.2.254."""
     with _new_namespace():
-        _ip("link add switch type bridge", "address add 10.77.0.254/24 dev switch", "link set switch up")
+        _ip("link add switch type bridge", "address add 192.0.2.254/24 dev switch", "link set switch up")
         yield
 
 
 @contextmanager
 def host(number: int) -> Iterator[None]:
-    """What is started inside this runs on a new host of the `switch`, 10.77.0.NUMBER on its eth0."""
+    """What is started inside this runs on a new host of the `switch`, 192.0.2.NUMBER on its eth0."""
     with _new_namespace() as outside:
         _ip(f"link add eth0 type veth peer name port{number} netns {outside}")
-        _ip(f"address add 10.77.0.{number}/24 dev eth0", "link set eth0 up")
+        _ip(f"address add 192.0.2.{number}/24 dev eth0", "link set eth0 up")
         yield
     _ip(f"link set port{number} master switch up")
 

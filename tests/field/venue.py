@@ -30,7 +30,7 @@ class Venue(ExitStack):
         self._folder = folder
         self._place: Callable[[int], AbstractContextManager[None]]
         self._place = hosts.host if separate_hosts else lambda _: nullcontext()
-        addresses = [f"10.77.0.{_GATEWAY_HOST + n}" if separate_hosts else "127.0.0.1" for n in range(4)]
+        addresses = [f"192.0.2.{_GATEWAY_HOST + n}" if separate_hosts else "127.0.0.1" for n in range(4)]
         self._gateway = ["--host", addresses[0], "--port", ports[0]]
         self._servers = [f"{address}:{port}" for address, port in zip(addresses[1:], ports[1:], strict=True)]
         self._radio = ["--key", folder / "key", "--interface", "eth0" if separate_hosts else "lo"]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import time
 from collections.abc import AsyncIterator, Sequence
 
@@ -17,6 +18,9 @@ _TIMEOUT_S = 1.5
 _POLL_REPLICAS_EVERY_S = 5.0
 _WRONG_LAST_SEQUENCE = (10071, 10164)
 _FAILURES = (nats.errors.Error, OSError, TimeoutError, ValueError)
+
+# nats-py makes asyncio say this whenever a TLS connection closes.
+logging.getLogger("asyncio").addFilter(lambda record: "eof_received() has no effect" not in record.getMessage())
 
 
 class ArchiveUnreachableError(Exception):
