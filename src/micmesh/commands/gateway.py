@@ -34,8 +34,17 @@ _log = logging.getLogger(__name__)
 
 
 class _UnixClock:
+    """Follows the system clock where that slews, but not where it steps: a step back would stall every timer."""
+
+    def __init__(self) -> None:
+        self._booted_at = time.time() - time.monotonic()
+
     def now_s(self) -> float:
-        return time.time()
+        return self._booted_at + time.monotonic()
+
+    def local_s(self, unix_ns: int) -> float:
+        age_s = max(time.time_ns() - unix_ns, 0) / 1e9
+        return self.now_s() - age_s
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -53,7 +62,7 @@ def run(arguments: argparse.Namespace) -> int:
         raise InputError("write --archive as nats://HOST:PORT,nats://HOST:PORT,nats://HOST:PORT")
     key, access, clock = read_key(arguments.key), access_from(arguments), _UnixClock()
     access.tls()  # so that a bad certificate is refused before anything starts
-    radio = MulticastRadio(key, lambda unix_ns: unix_ns / 1e9, arguments.interface, arguments.radio_port)
+    radio = MulticastRadio(key, clock.local_s, arguments.interface, arguments.radio_port)
     log_as_json(stations.log_level(arguments))
     uvloop.run(_try_archive(urls, token))
     with tempfile.TemporaryDirectory() as unused:

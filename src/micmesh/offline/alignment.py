@@ -1,13 +1,15 @@
 """Puts recordings in step from their sound alone, since there are no beacons to go by.
 
-Loudness gives the starts to a few milliseconds, and says which devices are neighbours. Then, a minute at a time, the
+Loudness gives the starts to some 20 ms, and says which devices are neighbours. Then, a minute at a time, the
 drift between neighbours is the one that makes them most coherent (Wang and Doclo 2016, "Correlation maximization-based
 sampling rate offset estimation for distributed microphone arrays"), and least squares reconciles the pairs.
+Last, the starts are refined: the mesh takes a voice that reaches far devices before near ones for an echo.
 """
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from itertools import combinations, pairwise
+from itertools import combinations
+from typing import TypeAlias
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -19,6 +21,8 @@ from micmesh.dsp.units import RATE_HZ, Floats, Samples, Spectra
 from micmesh.errors import InputError
 from micmesh.offline.takes import SHORTEST_S, Take
 
+Pair: TypeAlias = tuple[int, int]  # of takes
+
 _MOST_APART_S = 15
 _LOUDNESS_S = 75  # of each file's beginning
 _LOUDNESS_HOP = 128
@@ -29,7 +33,9 @@ _PIECE_S = 60
 _WINDOW = 4096
 _HOP = _WINDOW // 2
 _BINS = np.arange(40, 1000)  # 160 Hz to 3.9 kHz
-_SEARCHES_PPM = (np.linspace(-400, 400, 201), np.linspace(-10, 10, 81))
+_WIDE_PPM, _FINE_PPM = np.linspace(-400, 400, 201), np.linspace(-10, 10, 81)
+_GLIMPSE_FRAMES = 16  # 2 s, which one talker usually has to themselves
+_CLEAR_DELAY = 15  # times the mean power; chance gives about 7
 _LEAST_PEAK = 1.5  # over the median of the wide search
 
 
@@ -61,27 +67,30 @@ def align(takes: Sequence[Take], advance: Callable[[float], object]) -> Alignmen
     if lengths.min() < SHORTEST_S * RATE_HZ / 2:
         raise InputError(f"{takes[lengths.argmin()].name} ends before the others have got going; take it out")
     span = np.sort(lengths)[-2]
-    knots = np.linspace(0, span, max(1, round(span / RATE_HZ / _PIECE_S)) + 1)
-    positions, drifts = [starts], np.zeros(len(takes))
-    for start, stop in pairwise(knots):
-        for search_ppm in _SEARCHES_PPM:
-            spectra = _spectra(takes, positions[-1], drifts, int(stop - start))
-            if search_ppm is _SEARCHES_PPM[0]:
-                found = {pair: _drift(spectra[pair[1]] * spectra[pair[0]].conj(), search_ppm) for pair in pairs}
-                found = {pair: drift for pair, drift in found.items() if drift[1] > _LEAST_PEAK}
-            else:
-                found = {pair: _drift(spectra[pair[1]] * spectra[pair[0]].conj(), search_ppm) for pair in found}
-            change = _reconcile(len(takes), {pair: drift for pair, (drift, _) in found.items()})
-            drifts += change
-            if start == 0:  # loudness placed the middle of the piece, not its beginning
-                positions[0] = positions[0] - change * stop / 2
-            advance(1 / len(_SEARCHES_PPM) / (len(knots) - 1))
-        if start == 0:
-            spectra = _spectra(takes, positions[0], drifts, int(stop))
-            lags = {(a, b): _lag(spectra[b] * spectra[a].conj()) for a, b in found}
-            positions[0] = positions[0] + _reconcile(len(takes), lags)
-        positions.append(positions[-1] + (1 + drifts) * (stop - start))
-    return Alignment(knots, np.array(positions).T)
+    pieces = max(1, round(span / RATE_HZ / _PIECE_S))
+    piece = int(span / pieces)
+
+    drifts = _settle_drifts(takes, pairs, starts, np.zeros(len(takes)), piece)
+    starts = starts - drifts * piece / 2  # loudness placed the middle of the piece, not its beginning
+    spectra = _spectra(takes, starts, drifts, piece)
+    lags = {(a, b): _lag(spectra[b] * spectra[a].conj()) for a, b in combinations(range(len(takes)), 2)}
+    positions = [starts + _reconcile(len(takes), {pair: lag for pair, lag in lags.items() if lag is not None})]
+    for number in range(pieces):
+        if number:
+            drifts = _settle_drifts(takes, pairs, positions[-1], drifts, piece)
+        positions.append(positions[-1] + (1 + drifts) * piece)
+        advance(1 / pieces)
+    return Alignment(piece * np.arange(pieces + 1.0), np.array(positions).T)
+
+
+def _settle_drifts(takes: Sequence[Take], pairs: list[Pair], starts: Floats, drifts: Floats, count: int) -> Floats:
+    """A wide search, then a fine one on what that has put in step. A take that nobody can hear keeps its drift."""
+    for search_ppm, least_peak in ((_WIDE_PPM, _LEAST_PEAK), (_FINE_PPM, 0)):
+        spectra = _spectra(takes, starts, drifts, count)
+        found = {(a, b): _drift(spectra[b] * spectra[a].conj(), search_ppm) for a, b in pairs}
+        pairs = [pair for pair, (_, peak) in found.items() if peak > least_peak]
+        drifts = drifts + _reconcile(len(takes), {pair: found[pair][0] for pair in pairs})
+    return drifts
 
 
 def _along(x: float, xs: Floats, ys: Floats) -> float:
@@ -90,7 +99,7 @@ def _along(x: float, xs: Floats, ys: Floats) -> float:
     return float(ys[at] + (x - xs[at]) * (ys[at] - ys[at - 1]) / (xs[at] - xs[at - 1]))
 
 
-def _starts(takes: Sequence[Take]) -> tuple[Floats, list[tuple[int, int]]]:
+def _starts(takes: Sequence[Take]) -> tuple[Floats, list[Pair]]:
     """Each take's position when the last one starts, and the pairs that sound most alike, which join them all."""
     spectra = [fft.rfft(_onsets(take), 2**14) for take in takes]
     reach = _MOST_APART_S * RATE_HZ // _LOUDNESS_HOP
@@ -148,16 +157,22 @@ def _drift(cross: Spectra, search_ppm: Floats) -> tuple[float, float]:
     return 1e-6 * (search_ppm[best] + nudge * (search_ppm[1] - search_ppm[0])), peak / (np.median(scores) + 1e-20)
 
 
-def _lag(cross: Spectra) -> float:
-    """The middle of the delays at which a pair hears its talkers, in samples: sound comes from all around."""
-    spectrum = np.zeros(_WINDOW, complex)
-    spectrum[_BINS] = cross.mean(axis=1)
-    reach = _WINDOW // 8
-    weights = np.abs(np.roll(fft.ifft(spectrum), reach)[: 2 * reach]) ** 4
-    return float(np.average(np.arange(-reach, reach), weights=weights))
+def _lag(cross: Spectra) -> float | None:
+    """The middle of the range of delays at which a pair hears things, in samples, if it clearly hears any.
+
+    No path is longer to one device than to the other by more than the distance between them, either way. So the ends
+    of the range say more than its mean, which whoever talks most would pull.
+    """
+    glimpses = cross.shape[1] // _GLIMPSE_FRAMES
+    spectra = np.zeros((glimpses, _WINDOW), np.complex64)
+    spectra[:, _BINS] = cross[:, : glimpses * _GLIMPSE_FRAMES].reshape(len(_BINS), glimpses, -1).sum(axis=2).T
+    reach = _WINDOW // 4
+    power = np.abs(np.roll(fft.ifft(spectra), reach, axis=1)[:, : 2 * reach]) ** 2
+    delays = power.argmax(axis=1)[power.max(axis=1) > _CLEAR_DELAY * power.mean(axis=1)] - reach
+    return float(np.quantile(delays, [0.04, 0.96]).mean()) if len(delays) else None
 
 
-def _reconcile(count: int, differences: dict[tuple[int, int], float]) -> Floats:
+def _reconcile(count: int, differences: dict[Pair, float]) -> Floats:
     """The values, of mean 0, for which value[b] - value[a] best fits each pair (a, b). With no pair, one is 0."""
     incidence = np.zeros((len(differences), count))
     for row, pair in enumerate(differences):
