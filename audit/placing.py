@@ -11,6 +11,7 @@ from audit.truth import RATE_HZ, Sound, Truth, decibels, energy, in_band
 
 _SEARCH = 2400  # samples to either side of the time that a frame claims
 _TAPS = np.arange(-15, 17)
+_FINER = 4
 _MARGIN = 20
 _SHIFTS = np.linspace(-2, 2, 33)
 _PHASES = 512
@@ -99,6 +100,7 @@ def _find(sound: Sound, mic: Sound, near: int) -> float:
     running = np.concatenate([[0], np.cumsum(window**2)])
     power = np.maximum(running[len(sound) :] - running[: -len(sound)], 1e-20)
     fit = signal.correlate(window, sound, "valid", "fft") / np.sqrt(power * energy(sound))
+    fit = signal.resample_poly(fit, _FINER, 1)  # the peak of a hiss is narrower than a sample
     peaks = signal.find_peaks(fit)[0]
     if len(peaks) < 2:
         return np.nan
@@ -106,7 +108,7 @@ def _find(sound: Sound, mic: Sound, near: int) -> float:
     if fit[best] < 0.8 or 1 - fit[best] > (1 - fit[second]) / 3:
         return np.nan
     left, middle, right = fit[best - 1 : best + 2]
-    return float(first + best + (left - right) / (2 * (left - 2 * middle + right)))
+    return float(first + (best + (left - right) / (2 * (left - 2 * middle + right))) / _FINER)
 
 
 def _interpolate(source: Sound, times: NDArray[np.float64]) -> Sound:
