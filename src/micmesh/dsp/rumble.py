@@ -14,9 +14,7 @@ _THROUGH = np.clip((np.fft.rfftfreq(3 * BLOCK, 1 / RATE_HZ) - _GONE_HZ) / (_KEPT
 _RESPONSE = (np.sin(np.pi / 2 * _THROUGH) ** 2).astype(np.float32)
 
 
-def without_rumble(before: Samples | None, block: Samples, after: Samples | None) -> Samples:
-    """A neighbour that was lost is stood in for by the block's mirror image."""
-    around = [block[::-1] if neighbour is None else neighbour for neighbour in (before, block, after)]
-    spectrum = rfft(np.concatenate(around))
+def without_rumble(before: Samples, block: Samples, after: Samples) -> Samples:
+    spectrum = rfft(np.concatenate([before, block, after]))
     spectrum *= _RESPONSE
     return irfft(spectrum)[BLOCK : 2 * BLOCK]

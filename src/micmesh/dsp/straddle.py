@@ -8,6 +8,7 @@ import struct
 import numpy as np
 
 from micmesh.dsp import codec
+from micmesh.dsp.rumble import without_rumble
 from micmesh.dsp.units import FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
 
 _PAIR = struct.Struct(">BH")  # a first byte that no coded block has, and the length of the earlier block
@@ -24,6 +25,12 @@ def straddle(earlier: Samples, later: Samples) -> Samples:
     return np.concatenate([earlier[FRAME_OFFSET:], later[:FRAME_OFFSET]])
 
 
+def plain_frame(earlier: Samples, later: Samples) -> Samples:
+    """One microphone's frame, less its rumble, like those that a head sends before and after it."""
+    behind, ahead = earlier[:FRAME_OFFSET], later[FRAME_OFFSET:]
+    return without_rumble(np.append(behind[::-1], behind), straddle(earlier, later), np.append(ahead, ahead[::-1]))
+
+
 def pair(earlier: bytes, later: bytes) -> bytes:
     """Two coded blocks as one frame, with no second round of coding noise."""
     return _PAIR.pack(_PAIR_MARK, len(earlier)) + earlier + later
@@ -34,4 +41,4 @@ def decode_frame(coded: bytes) -> Samples:
     if len(coded) < _PAIR.size or coded[0] != _PAIR_MARK:
         return codec.decode(coded)
     cut = _PAIR.size + _PAIR.unpack_from(coded)[1]
-    return straddle(codec.decode(coded[_PAIR.size : cut]), codec.decode(coded[cut:]))
+    return plain_frame(codec.decode(coded[_PAIR.size : cut]), codec.decode(coded[cut:]))

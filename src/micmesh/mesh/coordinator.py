@@ -27,7 +27,7 @@ from micmesh.mesh.timekeeper import Timekeeper
 from micmesh.mesh.timetable import BATCH_SLOTS
 
 _BEAT_EVERY_S = 2 * SLOT_S
-_NOTICE_SLOTS = 3  # from a plan's announcement to its start
+_NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still
 _IMPROVE_EVERY_S = 6.0
 _UNSIGNED_S = 10.0  # how long an inherited stream may go without a signature before it is ended
 _SIGN_EVERY_S = 0.5

@@ -18,6 +18,7 @@ from micmesh.mesh.timetable import signal_turns_s
 
 _STEP_PER_FLOOR = 0.7
 _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
+_FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has not yet heard its floor
 _FLOOR_BATCH = 16
 _REPAIR_EVERY_S = 0.008
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
@@ -100,7 +101,7 @@ class Member:
         lends = any(group.nodes[:1] == (me,) and group.head != me for group in groups)
         if not (lends and RATIONS[self._plans.thrift].fine_references):
             return self._code(slot, block)
-        step = _FINE_STEP_PER_FLOOR * self._floor.rms
+        step = min(_FINE_STEP_PER_FLOOR * self._floor.rms, _FINE_STEP_PER_RMS * float(block.std()))
         coded = codec.encode(block, step)
         return Signal(slot, coded, fine=codec.step_of(coded) <= step)
 

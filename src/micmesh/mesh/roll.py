@@ -5,7 +5,8 @@ from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import Signal, Sketches
 
 _SPARE_SILENCE_S = 1.6  # six batches of sketches
-_SENDER_SILENCE_S = 0.55  # eight signals
+_ROLL_CALL_S = 0.55  # two batches
+_SENDER_SILENCE_S = 0.42  # six signals
 
 
 class Roll:
@@ -27,7 +28,7 @@ class Roll:
 
     def is_taken(self, now_s: float) -> bool:
         """Whether every living node has had the time to be heard."""
-        return now_s - self._opened_at_s > _SENDER_SILENCE_S
+        return now_s - self._opened_at_s > _ROLL_CALL_S
 
     def alive(self, now_s: float) -> frozenset[int]:
         """A node whose last word was a signal is missed sooner. On a jammed channel, silence means less."""

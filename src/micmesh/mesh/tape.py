@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from micmesh.dsp.resample import REACH, read_at
-from micmesh.dsp.straddle import straddle
+from micmesh.dsp.straddle import plain_frame
 from micmesh.dsp.units import BLOCK, RATE_HZ, SLOT_S, Samples
 from micmesh.mesh.station import Capture
 from micmesh.mesh.timekeeper import Timekeeper
@@ -77,7 +77,7 @@ class Tape:
     def replay(self, slot: int) -> Samples | None:
         """What the first microphone recorded during a past slot's frame."""
         earlier, later = self._block(slot), self._block(slot + 1)
-        return None if earlier is None or later is None else straddle(earlier, later)
+        return None if earlier is None or later is None else plain_frame(earlier, later)
 
     def _block(self, slot: int) -> Samples | None:
         if kept := self._kept.get(slot):

@@ -10,7 +10,7 @@ from unittest.mock import patch
 
 import numpy as np
 
-from micmesh.dsp import codec
+from micmesh.dsp import codec, straddle
 from micmesh.dsp.units import BLOCK, RATE_HZ, SLOT_S, Floats, Samples
 from micmesh.lab.clocks import Clock
 from micmesh.mesh import coordinator, node, sketching
@@ -155,6 +155,7 @@ def _constant(head: int) -> bytes:
 def stubbed_sound(cast: Sequence[Speaker], true_s: Callable[[], float]) -> Iterator[None]:
     with (
         patch.object(coordinator, "Survey", partial(_ScriptedSurvey, cast, true_s)),
+        patch.object(straddle, "without_rumble", lambda before, block, after: block),  # the stub sound is all rumble
         patch.object(node, "Head", _ScriptedHead),
         patch.object(sketching, "sketch", lambda blocks: [b""] * len(blocks)),
     ):
