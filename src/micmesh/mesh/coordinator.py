@@ -15,8 +15,10 @@ from micmesh.mesh.messages import (
     Outdated,
     Ready,
     Signature,
+    SignaturesWanted,
     Sketches,
     Topic,
+    inbox_topic,
     signal_topic,
 )
 from micmesh.mesh.plan import Group, Plan, next_serial
@@ -30,7 +32,8 @@ _BEAT_EVERY_S = 2 * SLOT_S
 _NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still
 _IMPROVE_EVERY_S = 6.0
 _UNSIGNED_S = 10.0  # how long an inherited stream may go without a signature before it is ended
-_SIGN_EVERY_S = 0.5
+_UNSURVEYED_S = 4.0  # and before talkers are looked for without it
+_SIGN_EVERY_S = 0.25
 _CENSUS_EVERY_S = 2.0
 _CENSUS_NODES = 80  # to a datagram
 _ENDED_REMEMBERED = 12
@@ -53,7 +56,7 @@ class Coordinator:
         self._unsigned_since_s: dict[int, float] = {}
         self._ready: set[tuple[int, int]] = set()
         self._outbid = True
-        self._news = 0
+        self._news = self._asked = 0
         self._surveyed_slot = 0
         self._to_sign: list[int] = []
         self._beat_at_s = self._improve_at_s = self._sign_at_s = self._census_at_s = now_s
@@ -87,11 +90,14 @@ class Coordinator:
         if now_s >= self._beat_at_s:
             self._beat(now_s)
             self._sign(now_s)
+            self._ask_for_signatures(now_s)
             self._take_census(now_s)
             return now_s  # sends all that before the survey's long work
         if (sketched_slot := slot - BATCH_SLOTS - 1) >= self._surveyed_slot + REFRESH_SLOTS:
             self._surveyed_slot = max(self._surveyed_slot + REFRESH_SLOTS, sketched_slot - REFRESH_SLOTS)
-            self._survey.refresh(self._surveyed_slot)
+            if all(now_s - since_s > _UNSURVEYED_S for since_s in self._unsigned_since_s.values()):
+                self._survey.refresh(self._surveyed_slot)
+                self._reclaim_unsigned(slot)
             return now_s
         return self._beat_at_s
 
@@ -123,6 +129,22 @@ class Coordinator:
             elif now_s - since_s < _UNSIGNED_S:
                 continue
             del self._unsigned_since_s[stream]
+
+    def _ask_for_signatures(self, now_s: float) -> None:
+        """One node a beat, in turn, since any may have restarted too and all answering would jam the channel."""
+        if self._unsigned_since_s and (nodes := sorted(self._roll.alive(now_s) - {self._link.me})):
+            self._asked += 1
+            wanted = SignaturesWanted(tuple(self._unsigned_since_s))
+            self._link.send(inbox_topic(nodes[self._asked % len(nodes)]), wanted)
+
+    def _reclaim_unsigned(self, slot: int) -> None:
+        """If nobody has a stream's signature, the talker whom its reference hears best is taken to be its own."""
+        unsigned = {self._groups[stream].nodes[:1]: stream for stream in self._unsigned_since_s}
+        for found, talker in self._survey.talkers.items():
+            if found not in self._groups and talker.ranking and (stream := unsigned.pop(talker.ranking[:1], None)):
+                self._survey.adopt(stream, self._survey.signature(found), slot)
+                self._survey.forget(found)
+                del self._unsigned_since_s[stream]
 
     def _replan(self, slot: int, now_s: float) -> None:
         groups = self._follow_talkers(slot + _NOTICE_SLOTS)

@@ -134,6 +134,12 @@ class Census(Wire, frozen=True, tag=16):
     nodes_kbps: Kbps
 
 
+class SignaturesWanted(Wire, frozen=True, tag=17):
+    """A coordinator has inherited these streams but never heard their signatures, having only just started."""
+
+    streams: tuple[Serial, ...]
+
+
 # Sound: tags 20 to 29.
 
 
@@ -292,6 +298,7 @@ Message: TypeAlias = (
     | Census
     | Sketches
     | Signature
+    | SignaturesWanted
     | Ready
     | Closed
     | Signal

@@ -13,7 +13,7 @@ from micmesh.mesh.head import Head
 from micmesh.mesh.keeper import Keeper
 from micmesh.mesh.link import Heard, Link, Role
 from micmesh.mesh.member import Member
-from micmesh.mesh.messages import Beacon, Signal, Signature, Topic, inbox_topic
+from micmesh.mesh.messages import Beacon, Signal, Signature, SignaturesWanted, Topic, inbox_topic
 from micmesh.mesh.settings import NodeSettings
 from micmesh.mesh.sketching import Sketcher
 from micmesh.mesh.station import Arrival, Capture, Effect, Input, Note, Synced
@@ -84,6 +84,9 @@ class Node:
             self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
             if isinstance(message, Signature):
                 self._remember(message)
+            elif isinstance(message, SignaturesWanted):
+                for stream in sorted(self._signatures.keys() & message.streams):
+                    self._link.send(Topic.SIGNATURES, Signature(stream, self._signatures[stream]))
         for role in roles:
             if role:
                 role.receive(heard)

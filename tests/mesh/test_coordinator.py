@@ -1,0 +1,67 @@
+"""A coordinator that has only just started keeps the streams that it inherits."""
+
+from collections.abc import Callable
+from random import Random
+
+import numpy as np
+import pytest
+
+from micmesh.dsp.sketch import sketch
+from micmesh.dsp.units import BLOCK, SLOT_S
+from micmesh.mesh.coordinator import Coordinator
+from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.link import Heard
+from micmesh.mesh.messages import SignaturesWanted, Sketches, inbox_topic
+from micmesh.mesh.plan import Group, Plan
+from micmesh.mesh.timekeeper import Timekeeper
+from tests.mesh.bare_link import BareLink
+from tests.mesh.toy_room import ToyRoom, new_survey
+
+ME, STREAM, SEAT = 19, 1, (1.0, 1.0)
+
+
+class TrueTime(Timekeeper):
+    def __init__(self, link: BareLink) -> None:
+        super().__init__(link, Random(0))
+        self.locked = True
+
+    def room_s(self, local_s: float) -> float:
+        return local_s
+
+
+@pytest.fixture(scope="module")
+def room() -> ToyRoom:
+    room = ToyRoom(14)
+    room.talk(0.5, 14, SEAT)
+    return room
+
+
+def succeed(room: ToyRoom, reference: int, answer: Callable[[int], dict[int, bytes]]) -> set[frozenset[int]]:
+    """The sets of streams in the plans of a successor that knows no signature. `answer` gives those of one inbox."""
+    link, streams = BareLink(ME), set()
+    plans, signatures = PlanFollower(link), dict[int, bytes]()
+    plans.recall(Plan(2, 0, 0, (Group(STREAM, 0, (reference, 1), reference),)))
+    coordinator = Coordinator(link, plans, TrueTime(link), signatures, 30 * SLOT_S)
+    for slot in range(30, 215):
+        now_s = (slot + 1) * SLOT_S
+        for node, sketched in enumerate(sketch(room.sound[:, slot * BLOCK :][:, :BLOCK].astype(np.float32))):
+            coordinator.receive(Heard(node, Sketches(slot, (sketched,), ME, 0, 0), now_s))
+        while coordinator.step(now_s) <= now_s:
+            pass
+        for topic, message in link.said():
+            if isinstance(message, SignaturesWanted):
+                signatures.update(answer(topic))
+        assert plans.newest
+        streams.add(frozenset(group.stream for group in plans.newest.groups))
+    return streams
+
+
+def test_it_asks_round_for_the_signatures_and_founds_nothing_meanwhile(room: ToyRoom) -> None:
+    predecessor = new_survey(STREAM)
+    room.feed(predecessor, 0, 2)
+    known = {STREAM: predecessor.signature(STREAM)}
+    assert succeed(room, 0, lambda inbox: known if inbox == inbox_topic(17) else {}) == {frozenset({STREAM})}
+
+
+def test_if_nobody_has_the_signature_the_talker_at_the_reference_keeps_the_stream(room: ToyRoom) -> None:
+    assert succeed(room, room.nearest(SEAT), lambda _: {}) == {frozenset({STREAM})}
