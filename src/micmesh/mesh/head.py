@@ -23,6 +23,7 @@ from micmesh.mesh.timekeeper import Timekeeper
 from micmesh.mesh.timetable import by_rank, signal_turns_s
 
 _STALE_S = 0.13  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
+_DUE_S = 0.112  # and one that is finished later has no time left for a busy radio or gateway
 _READY_EVERY_SLOTS = 16
 
 
@@ -69,7 +70,7 @@ class Head:
             if (look_at_s := self._wait(slot, room_s)) is not None:
                 return self._time.local_s(look_at_s)
             self._filter(slot, self._own.pop(slot))
-            self._due_s = (slot + 1) * SLOT_S + _STALE_S
+            self._due_s = (slot + 1) * SLOT_S + _DUE_S
             return now_s  # the frames go out before the filter learns from them
         self._separator.learn()
         self._aim()

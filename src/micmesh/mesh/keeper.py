@@ -103,7 +103,7 @@ class Keeper:
         self._booted_at_s = min(self._booted_at_s, now_s)
         if self._echo_owed:
             self._echo_owed = False
-            self._link.send(_TO_GATEWAY, Held(self._term, self._held.newest, self._held.mask))
+            self._link.send(Topic.RECEIPTS, Held(self._term, self._held.newest, self._held.mask))
         wake_at_s = self._shelf.step(now_s)
         named = now_s < self._named_until_s
         self._listen(named)
@@ -112,7 +112,7 @@ class Keeper:
         if now_s >= self._report_at_s:
             self._report_at_s = now_s + REPORT_EVERY_S
             mask = self._on_disk.mask.to_bytes(16, "little")
-            self._link.send(_TO_GATEWAY, Kept(self._term, self._on_disk.newest, mask, self._shelf.is_sound(now_s)))
+            self._link.send(Topic.RECEIPTS, Kept(self._term, self._on_disk.newest, mask, self._shelf.is_sound(now_s)))
         return min(wake_at_s, self._report_at_s)
 
     def _follows(self, term: int) -> bool:

@@ -114,7 +114,7 @@ def _window_features(evidence: Evidence) -> Floats:
     schooling = np.log1p(np.minimum(np.append(evidence.learned_frames[others], [0, 0]), 300)) / 3
     order = np.argsort(-activity)[:2]
     ratios = [snrs[0] if snrs.size else 1, rivals[0], rivals[2], heard[1:].max() / heard[0], heard.mean() / heard[0]]
-    chance = np.clip(evidence.audible[0], 1e-4, 1 - 1e-4)
+    chance = min(max(evidence.audible[0], 1e-4), 1 - 1e-4)
     return np.array(
         [
             *_bels([*ratios, chance / (1 - chance), evidence.activity[0]]),
@@ -137,4 +137,4 @@ def _window_features(evidence: Evidence) -> Floats:
 
 
 def _bels(ratios: Floats | list[float]) -> Floats:
-    return np.asarray(np.log10(np.clip(ratios, 1e-5, 1e4)))
+    return np.asarray(np.log10(np.minimum(np.maximum(ratios, 1e-5), 1e4)))
