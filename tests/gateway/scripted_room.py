@@ -47,6 +47,8 @@ class ScriptedRoom:
         self.monitor = Monitor(self.name, Link(1023, bytes(16), Random(0)), self.recent)
         self.now += 0.001
         self.recent.open(self.now)
+        stored_groups = [event for batch in self.archive for event in batch.events if isinstance(event, Groups)]
+        self.recent.extend(stored_groups[-1:], self.now)
         self._publish([event for event in self._unstored if isinstance(event, Frame)])
 
     def begin(self, stream: str) -> None:

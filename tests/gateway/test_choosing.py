@@ -71,3 +71,9 @@ def test_nodes_that_reboot_under_a_long_delay_do_not_pass_it_on_as_room_time() -
     """One of them stood in for the dead source with its first, late, answer, and every frame was then misplaced."""
     reboots = [blow(1, "kill", node, 0.1) for node in range(6)]
     frames_of(trial(blow(1, "radio", "any", 0.4, delay_ms=60), *reboots, blow(6, "pause", "any", 0.01)))
+
+
+def test_one_microphones_signal_is_marked_degraded_where_a_stream_starts_and_stops() -> None:
+    frames = frames_of(trial(nodes=2, loss=0))
+    first, *middle, last = [frame for frame in frames if frame.stream == frames[0].stream]
+    assert first.degraded and last.degraded and not middle[-1].degraded and len(middle[-1].nodes) == 1

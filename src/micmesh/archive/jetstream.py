@@ -15,6 +15,7 @@ from micmesh.archive.log import Batch, NoAnswer, Offer, Tip, pack, unpack
 
 REPLICAS = 3
 _TIMEOUT_S = 1.5
+_CLOSE_WITHIN_S = 0.2
 _POLL_REPLICAS_EVERY_S = 5.0
 _WRONG_LAST_SEQUENCE = (10071, 10164)
 _FAILURES = (nats.errors.Error, OSError, TimeoutError, ValueError)
@@ -55,7 +56,7 @@ class RoomArchive:
         client, self._client = self._client, None
         if client is not None:
             with contextlib.suppress(*_FAILURES):
-                await asyncio.wait_for(client.close(), _TIMEOUT_S)
+                await asyncio.wait_for(client.close(), _CLOSE_WITHIN_S)
 
     async def _exchange(self, jetstream: JetStreamContext, offer: Offer) -> Tip:
         if offer.batch is not None:

@@ -97,6 +97,12 @@ class Cursor:
         if named_frame or (isinstance(event, Frame) and not self.named) or len(self._in_doubt) > _MOST_IN_DOUBT:
             self._settle()
 
+    def show_early(self, frame: Frame, published_at: float) -> None:
+        """Ahead of events that came before it, so it says nothing of which `groups` the client has seen."""
+        holds_groups = self._holds_groups
+        self.show(frame, published_at)
+        self._holds_groups = holds_groups
+
     def reach_present(self) -> None:
         """Says that all that has happened so far has been shown. Raises GapError."""
         self._settle()

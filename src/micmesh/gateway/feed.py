@@ -8,7 +8,7 @@ from typing import Protocol
 
 from micmesh.archive.jetstream import ArchiveUnreachableError
 from micmesh.archive.log import Batch, Extent, NoAnswer, Offer, Tip
-from micmesh.events import Event, Frame
+from micmesh.events import Event, Frame, Groups
 from micmesh.gateway.access import GONE, DropError
 from micmesh.gateway.cursor import YOUNG_S, Cursor, GapError
 from micmesh.gateway.recent import Recent, time_of
@@ -102,13 +102,16 @@ class Feed:
         return self._take()
 
     async def _from_memory(self, since: float, frames_only: bool) -> AsyncGenerator[list[Event], None]:
-        """With `frames_only`, stops at any other event: that one shows that the archive is back."""
+        """With `frames_only`, passes over `groups`, and stops at a `saved` or `end`: the archive is back."""
         async for entries in self._recent.follow(self._recent.position_at(since)):
             for published_at, event in entries:
-                if frames_only and not isinstance(event, Frame):
+                if not frames_only:
+                    self._cursor.show(event, published_at)
+                elif isinstance(event, Frame):
+                    self._cursor.show_early(event, published_at)
+                elif not isinstance(event, Groups):  # a new gateway repeats the last, whatever the archive's state
                     yield self._take()
                     return
-                self._cursor.show(event, published_at)
             if not entries and not frames_only:
                 self._cursor.reach_present()
             yield self._take()

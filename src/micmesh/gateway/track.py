@@ -103,6 +103,8 @@ class Track:
             if abs(shift_s) > _BREAK_S or captured_at + 1.75 * SLOT_S > sound_ends_s:
                 self.stop_slot = self._next.slot
             else:
+                if captured_at + 2.75 * SLOT_S > sound_ends_s:
+                    self.stop_slot = self._next.slot + 1
                 wake_at_s = self._choose(captured_at, now_s)
         return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4) if self._pending else wake_at_s
 
@@ -132,12 +134,18 @@ class Track:
             familiar = newest is not None and frame.epoch <= max(newest.epoch, self._next.epoch)
             if self._follows_on(frame) and (familiar or last_chance):
                 labels = frame.epoch, frame.reference, frame.nodes, frame.borrowed
-                if self._push(self._choice(*labels, False, captured_at, now_s, frame.coded), True, now_s):
+                choice = self._choice(*labels, self._is_plain_at_a_cut(frame), captured_at, now_s, frame.coded)
+                if self._push(choice, True, now_s):
                     later = arrived_at_s - captured_at > self._usual_age_s
                     self._usual_age_s += 0.002 * (_USUAL_SHARE if later else _USUAL_SHARE - 1)
                     self._fallbacks_in_a_row = 0
                     return True
         return False
+
+    def _is_plain_at_a_cut(self, frame: Frame) -> bool:
+        """One microphone's signal has no margin over itself, and where a stream starts or stops, its rumble clicks."""
+        at_a_cut = self._next.seq == 0 or frame.slot + 1 >= self.stop_slot
+        return at_a_cut and bool(frame.coded) and len(frame.nodes) == 1 and not frame.borrowed
 
     def _follows_on(self, frame: Frame) -> bool:
         """The epoch rule: nothing takes a stream back."""

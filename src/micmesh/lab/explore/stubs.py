@@ -17,6 +17,7 @@ from micmesh.mesh import coordinator, node, sketching
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Frame, FrameWanted, Ready, Topic, inbox_topic
+from micmesh.mesh.plan import Group
 from micmesh.mesh.station import Capture
 from micmesh.mesh.survey import Talker
 from micmesh.mesh.timekeeper import Timekeeper
@@ -104,7 +105,7 @@ class _ScriptedSurvey:
 
 
 class _ScriptedHead:
-    """Emits when and what a real head would, but its audio is only a mark of who made it under which plan."""
+    """Emits when and what a real head would, but its filtered audio is only a mark of who made it."""
 
     def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, *_: object) -> None:
         self._link = link
@@ -112,9 +113,11 @@ class _ScriptedHead:
         self._time = time
         self._random = Random(link.boot)
         self._due_s: dict[int, float] = {}
+        self._blocks: dict[int, Samples] = {}
         self._emitted: dict[tuple[int, int], Frame] = {}
 
     def hear(self, slot: int, block: Samples) -> None:
+        self._blocks = {old: kept for old, kept in self._blocks.items() if old > slot - 4} | {slot: block[0]}
         self._due_s[slot - 1] = (slot + 1) * SLOT_S + 0.025 + self._random.expovariate(1 / 0.012)
 
     def receive(self, heard: Heard) -> None:
@@ -138,12 +141,21 @@ class _ScriptedHead:
         for group in plan.groups if plan else ():
             assert plan is not None
             if group.head == self._link.me:
-                coded = _constant(self._link.me) if (slot // 16 + group.stream) % 3 else b""
-                frame = Frame(group.stream, slot, plan.epoch, group.reference, group.nodes, (), coded)
+                frame = Frame(
+                    group.stream, slot, plan.epoch, group.reference, group.nodes, (), self._audio(group, slot)
+                )
                 self._emitted[group.stream, slot] = frame
                 self._link.send(Topic.FRAMES, frame)
             elif group.understudy == self._link.me and slot % 16 == 0:
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
+
+    def _audio(self, group: Group, slot: int) -> bytes:
+        """A frame that names one node must be that node's signal, or silence."""
+        if len(group.nodes) > 1:
+            return _constant(self._link.me) if (slot // 16 + group.stream) % 3 else b""
+        if group.reference == self._link.me and {slot, slot + 1} <= self._blocks.keys():
+            return codec.encode(straddle.straddle(self._blocks[slot], self._blocks[slot + 1]), 3e-4)
+        return b""
 
 
 @cache
