@@ -46,3 +46,11 @@ def test_the_noise_floor_ignores_speech_and_a_muted_input() -> None:
     for seed, rms in enumerate([0.1, 0, 0.001] + [0.1] * 50):
         floor.update(voice_like(rms, seed))
     assert floor.rms == pytest.approx(0.001, rel=0.2)
+
+
+def test_a_floor_that_began_in_speech_falls_with_the_first_quiet_block() -> None:
+    floor = NoiseFloor()
+    floor.update(voice_like(0.1))
+    assert floor.rms > 0.05
+    floor.update(voice_like(0.001))
+    assert floor.rms < 0.002

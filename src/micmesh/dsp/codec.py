@@ -79,21 +79,24 @@ class NoiseFloor:
 
     _RISE = 10 ** (0.1 * BLOCK / RATE_HZ / 20)  # 0.1 dB a second: slow enough to outlast minutes of talk
     _LEAST = 2.0**-21  # anything quieter than the best of converters is a muted input, not a room
+    _BATCH = 16  # while nobody asks, blocks are measured this many at a time, for little more than the cost of one
 
-    def __init__(self, batch: int = 1) -> None:
-        """Once it has a floor, it measures `batch` blocks at a time, which costs little more than one."""
-        self._batch = batch
+    def __init__(self) -> None:
         self._waiting: list[Samples] = []
         self._rms = math.inf
 
     @property
     def rms(self) -> float:
+        if self._waiting:
+            self._measure()
         return self._rms if self._rms < math.inf else self._LEAST
 
     def update(self, block: Samples) -> None:
         self._waiting.append(block)
-        if len(self._waiting) < self._batch and self._rms < math.inf:
-            return
+        if len(self._waiting) == self._BATCH:
+            self._measure()
+
+    def _measure(self) -> None:
         heard = dct(np.array(self._waiting))[:, _RUMBLE_BINS:]
         self._waiting.clear()
         for energy in np.vecdot(heard, heard).tolist():

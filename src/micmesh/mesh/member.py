@@ -19,7 +19,6 @@ from micmesh.mesh.timetable import signal_turns_s
 _STEP_PER_FLOOR = 0.7
 _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
 _FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has not yet heard its floor
-_FLOOR_BATCH = 16
 _REPAIR_EVERY_S = 0.008
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
@@ -32,7 +31,7 @@ class Member:
         self._sent: dict[int, Signal] = {}
         self._asked: list[tuple[int, SignalsWanted]] = []
         self._repaired_at_s: dict[int, float] = {}  # by slot
-        self._floor = codec.NoiseFloor(_FLOOR_BATCH)
+        self._floor = codec.NoiseFloor()
         self.fuser: Fuser | None = None  # only on a node with several microphones
 
     @property
