@@ -16,9 +16,8 @@ from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_top
 
 _BUDGET_S = 0.096  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
 _MAJOR_NODES = 9  # the references and the head's own group; each of the rest is worth under 0.1 dB
-_FEW_NODES = 2
+_FEW_NODES, _MANY_NODES = 2, 4
 _LOOK_EVERY_S = 0.003
-_PROBES, _ASKS = 1, 12  # the most that are asked at once: while this node may be deaf, and otherwise
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
 _REPAIRS_SAVED = 32
 
@@ -64,7 +63,7 @@ class Gatherer:
         give_up_s = self._give_up_s(missing.keys(), major, vital)
         usual_s, due_s = arrivals.usual_s, since_s - arrivals.margin_s
         overdue = {node: slots for node, slots in missing.items() if slots[0] < slot or usual_s[node] < due_s}
-        if since_s > self._one_repair_s():
+        if sum(usual_s[node] < since_s for node in missing) > _MANY_NODES:  # so many answers would delay every frame
             overdue = {node: slots for node, slots in overdue.items() if node in major}
         self._ask(overdue, end_s, room_s)  # even if it goes ahead now, since the next window needs them too
 
@@ -99,17 +98,14 @@ class Gatherer:
     def _give_up_s(self, missing: Set[int], major: Collection[int], vital: Collection[int]) -> float:
         """Waiting uses up the time that the frame has for its own losses, so it must be worth it."""
         arrivals = self._arrivals
-        if len(missing) <= _FEW_NODES and missing.isdisjoint(major):
-            return arrivals.all_in_s + arrivals.spread_s
-        least_s = min(arrivals.all_in_s + arrivals.margin_s, _BUDGET_S - arrivals.transit_s)
+        if missing.isdisjoint(major):
+            return arrivals.all_in_s + (arrivals.spread_s if len(missing) <= _FEW_NODES else arrivals.margin_s)
+        least_s = min(arrivals.all_in_s + 2 * arrivals.spread_s, _BUDGET_S - arrivals.transit_s)
         patience = min(0.5 + self._repairs / _REPAIRS_SAVED * 2, 1)  # repairs run low where loss is heavy
-        most_s = least_s + patience * max(_BUDGET_S - 3 * arrivals.transit_s - least_s, 0)
+        most_s = least_s + patience * max(_BUDGET_S - 3 * (arrivals.transit_s + arrivals.spread_s) - least_s, 0)
         much_is_missing = len(missing & {*major}) > _FEW_NODES or not missing.isdisjoint(vital)
-        return most_s if much_is_missing else min(most_s, self._one_repair_s())
-
-    def _one_repair_s(self) -> float:
-        arrivals = self._arrivals
-        return arrivals.all_in_s + arrivals.margin_s + arrivals.round_trip_s + 2 * _LOOK_EVERY_S
+        one_repair_s = arrivals.all_in_s + arrivals.margin_s + arrivals.round_trip_s + 2 * _LOOK_EVERY_S
+        return most_s if much_is_missing else min(most_s, one_repair_s)
 
     def _missing(self, node: int, slot: int) -> tuple[int, ...]:
         """A window spans two slots, so a block that came too late for the last is still worth having."""
@@ -123,7 +119,7 @@ class Gatherer:
         again_s = self._arrivals.round_trip_s
         deaf = self._heard_at_s < max(end_s, self._last_ask_at_s)
         answers_are_coming = room_s < self._repaired_at_s + again_s / 3  # so the rest are queued, not lost
-        for node in list(overdue)[: _PROBES if deaf else _ASKS]:
+        for node in list(overdue)[: 1 if deaf else None]:
             waited_s = room_s - self._asked_at_s.get(node, -math.inf)
             if waited_s >= again_s * (1 + answers_are_coming) and self._repairs >= 1:
                 self._link.send(inbox_topic(node), SignalsWanted(overdue[node]))

@@ -32,7 +32,7 @@ RATIONS = (
 )
 
 _JUDGE_EVERY_S = 2 * SLOT_S
-_CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.001, 0.008, 0.02, 0.06  # of queue
+_CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.0055, 0.008, 0.02, 0.06  # of queue
 _BUSY_THRIFT = 3  # the most that a channel is spared when it only has no room for repairs
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
 _PROBATION_S = 5.0  # a queue this soon after loosening shows that the channel is still narrow
@@ -68,7 +68,6 @@ class Thrift:
         self._slots: dict[int, int] = {}  # of each sender's last signal
         self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
         self._mean_queue_s = 0.0  # over the last second or two at this level
-        self._usual_queue_s = 2 * _CLEAR_S  # what jitter and slow nodes make of no queue at all
         self._judged_at_s = self._changed_at_s = self._catch_up_until_s = now_s
         self._loosened = self._regretted = _NEVER
 
@@ -116,8 +115,6 @@ class Thrift:
             needed = min(needed + 3, MAX_THRIFT - 1)
         elif congested or (self._mean_queue_s > _BUSY_S and needed < _BUSY_THRIFT):
             needed = min(needed + 1, MAX_THRIFT)
-        elif not self.level:
-            self._usual_queue_s += (min(queues_s[-1], _BUSY_S / 2) - self._usual_queue_s) / 64
         elif needed and self._seems_wider(queue_s := statistics.median(queues_s), now_s):
             needed, self._loosened, self._regretted = needed - 1, _Loosening(now_s, queue_s), _NEVER
         if needed > self.needed and now_s < self._loosened.at_s + _PROBATION_S:
@@ -126,6 +123,6 @@ class Thrift:
             self.needed, self._changed_at_s, self._mean_queue_s = needed, now_s, 0.0
 
     def _seems_wider(self, queue_s: float, now_s: float) -> bool:
-        if now_s > self._changed_at_s + _RETRY_AFTER_S:
+        if now_s > self._changed_at_s + (_RETRY_AFTER_S if self.needed < MAX_THRIFT else _PROBATION_S):
             return queue_s < _BUSY_S
-        return queue_s < min(self._usual_queue_s + _CLEAR_S, self._regretted.queue_s * 0.6)
+        return queue_s < min(_CLEAR_S, self._regretted.queue_s * 0.6)
