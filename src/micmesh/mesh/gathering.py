@@ -14,7 +14,7 @@ from micmesh.mesh.arrivals import Arrivals
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_topic
 
-_BUDGET_S = 0.096  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
+_BUDGET_S = 0.102  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
 _MAJOR_NODES = 9  # the references and the head's own group; each of the rest is worth under 0.1 dB
 _FEW_NODES, _MANY_NODES = 2, 4
 _LOOK_EVERY_S = 0.003
@@ -100,7 +100,7 @@ class Gatherer:
         arrivals = self._arrivals
         if missing.isdisjoint(major):
             return arrivals.all_in_s + (arrivals.spread_s if len(missing) <= _FEW_NODES else arrivals.margin_s)
-        least_s = min(arrivals.all_in_s + 2 * arrivals.spread_s, _BUDGET_S - arrivals.transit_s)
+        least_s = min(arrivals.all_in_s + 4.5 * arrivals.spread_s, _BUDGET_S - arrivals.transit_s)
         patience = min(0.5 + self._repairs / _REPAIRS_SAVED * 2, 1)  # repairs run low where loss is heavy
         most_s = least_s + patience * max(_BUDGET_S - 3 * (arrivals.transit_s + arrivals.spread_s) - least_s, 0)
         much_is_missing = len(missing & {*major}) > _FEW_NODES or not missing.isdisjoint(vital)

@@ -36,7 +36,7 @@ _CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.0055, 0.008, 0.02, 0.06  # of que
 _BUSY_THRIFT = 3  # the most that a channel is spared when it only has no room for repairs
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
 _PROBATION_S = 5.0  # a queue this soon after loosening shows that the channel is still narrow
-_RETRY_AFTER_S = 20.0  # the looser level is then tried again, or as soon as the channel seems wider
+_RETRY_AFTER_S = (6.0, 24.0, 96.0)  # each try that fails makes frames late, so they grow rarer
 _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
 _STRAYS_A_SECOND = (70, 140)  # signals missed or repeated: loss is heavy from the second rate down to the first
 _STRAYS_MEMORY_S = 1.5
@@ -47,9 +47,7 @@ _CATCH_UP_LAPSES_S = 0.8
 class _Loosening(NamedTuple):
     at_s: float
     queue_s: float  # just before it
-
-
-_NEVER = _Loosening(-math.inf, math.inf)
+    failures: int  # of the tries before it, from the same level
 
 
 class Thrift:
@@ -69,7 +67,7 @@ class Thrift:
         self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
         self._mean_queue_s = 0.0  # over the last second or two at this level
         self._judged_at_s = self._changed_at_s = self._catch_up_until_s = now_s
-        self._loosened = self._regretted = _NEVER
+        self._loosenings: dict[int, _Loosening] = {}  # by the level that was left: those on probation, or that failed
 
     def follow(self, plan: Plan) -> None:
         self._turns_s = signal_turns_s(plan)
@@ -107,22 +105,32 @@ class Thrift:
         return later_s[len(later_s) // 4] - self._transit_s
 
     def _adjust(self, now_s: float) -> None:
-        """Giving up the frames is the last resort, so no jump goes that far."""
         needed, queues_s = self.needed, self._queues_s
         self._mean_queue_s += (min(queues_s[-1], 2 * _CONGESTED_S) - self._mean_queue_s) / 12
-        congested = min(queues_s) > _CONGESTED_S and queues_s[-1] > 0.7 * queues_s[0]
-        if queues_s[-1] > _JAMMED_S and needed < MAX_THRIFT - 1:
+        self._loosenings = {
+            level: each
+            for level, each in self._loosenings.items()
+            if level <= needed or now_s < each.at_s + _PROBATION_S
+        }
+        congested = min(queues_s) > _CONGESTED_S and queues_s[-1] > 0.7 * queues_s[0]  # and not draining
+        busy = self._mean_queue_s > _BUSY_S and needed < _BUSY_THRIFT
+        if needed + 1 in self._loosenings and min(queues_s[-1], queues_s[-2]) > 1.5 * _BUSY_S:
+            needed += 1
+        elif queues_s[-1] > _JAMMED_S and needed < MAX_THRIFT - 1:  # giving up the frames is the last resort
             needed = min(needed + 3, MAX_THRIFT - 1)
-        elif congested or (self._mean_queue_s > _BUSY_S and needed < _BUSY_THRIFT):
+        elif congested or busy:
             needed = min(needed + 1, MAX_THRIFT)
-        elif needed and self._seems_wider(queue_s := statistics.median(queues_s), now_s):
-            needed, self._loosened, self._regretted = needed - 1, _Loosening(now_s, queue_s), _NEVER
-        if needed > self.needed and now_s < self._loosened.at_s + _PROBATION_S:
-            needed, self._regretted, self._loosened = self.needed + 1, self._loosened, _NEVER
+        elif needed and needed == self.level and self._may_loosen(queue_s := statistics.median(queues_s), now_s):
+            failed = self._loosenings.get(needed)
+            self._loosenings[needed] = _Loosening(now_s, queue_s, failed.failures + 1 if failed else 0)
+            needed -= 1
         if needed != self.needed:
             self.needed, self._changed_at_s, self._mean_queue_s = needed, now_s, 0.0
 
-    def _seems_wider(self, queue_s: float, now_s: float) -> bool:
-        if now_s > self._changed_at_s + (_RETRY_AFTER_S if self.needed < MAX_THRIFT else _PROBATION_S):
-            return queue_s < _BUSY_S
-        return queue_s < min(_CLEAR_S, self._regretted.queue_s * 0.6)
+    def _may_loosen(self, queue_s: float, now_s: float) -> bool:
+        """After a try that failed, only if the channel seems wider than it did then, or that was long ago."""
+        failed = self._loosenings.get(self.needed)
+        if failed is None:
+            return queue_s < (_CLEAR_S if now_s < self._changed_at_s + _PROBATION_S else _BUSY_S)
+        retry_at_s = failed.at_s + _RETRY_AFTER_S[min(failed.failures, len(_RETRY_AFTER_S) - 1)]
+        return queue_s < (0.6 * failed.queue_s if now_s < retry_at_s else _BUSY_S)
