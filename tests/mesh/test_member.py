@@ -25,13 +25,13 @@ VOICE = np.convolve(HISS, np.hanning(12), "same").astype(np.float32) / 20 + FLOO
 
 
 class Seat:
-    def __init__(self, nodes: tuple[int, ...], head: int, thrift: int = 0) -> None:
+    def __init__(self, nodes: tuple[int, ...], head: int, thrift: int = 0, first: Samples = FLOOR * HISS) -> None:
         self.link = BareLink(ME)
         plans = PlanFollower(self.link)
         plans.recall(Plan(1, 0, 0, (Group(1, 0, nodes, head),)))
         plans.thrift = thrift
         self.member = Member(self.link, plans, Tape(Timekeeper(BareLink(ME), Random(0))))
-        self.hear(9, FLOOR * HISS)
+        self.hear(9, first)
 
     def hear(self, slot: int, block: Samples, late_s: float = 0) -> list[Signal]:
         self.member.hear(slot, block[None], (slot + 1) * SLOT_S + late_s)
@@ -70,6 +70,12 @@ def test_a_signal_keeps_to_its_ration_and_thrift_silences_the_last_of_a_group_fi
 def test_under_any_thrift_a_signal_is_fit_to_be_a_degraded_frame(block: Samples) -> None:
     (signal,) = Seat((ME, 1), ME, MAX_THRIFT).hear(10, block)
     assert error_power(signal, block) < 0.045 * block.var()
+
+
+def test_a_node_that_has_heard_only_speech_since_it_booted_still_sends_a_quiet_block_faithfully() -> None:
+    seat = Seat((ME, 1), ME, first=0.1 * HISS)
+    (signal,) = seat.hear(10, VOICE / 10)
+    assert error_power(signal, VOICE / 10) < 0.045 * (VOICE / 10).var()
 
 
 def test_a_reference_that_another_node_filters_sends_all_its_detail_or_says_that_it_has_not() -> None:

@@ -20,6 +20,7 @@ from micmesh.dsp.units import BLOCK, RATE_HZ, Samples
 MAX_BYTES = 1200  # leaves room in a datagram for a frame's labels
 
 _RUMBLE_BINS = 100 * 2 * BLOCK // RATE_HZ + 1
+_TOP_BIN = 7000 * 2 * BLOCK // RATE_HZ
 _COARSEST_STEP_PER_RMS = 0.65  # leaves an error of 3.5%, so that the block still sounds like itself
 _STEPS: list[float] = [2.0 ** (index / 4 - 24) for index in range(128)]
 _MOST_BYTES_SAVED = BLOCK // 32  # by the next coarser step: a quarter of a bit on each coefficient
@@ -30,12 +31,12 @@ _Key = TypeVar("_Key")
 def encode(block: Samples, step: float, aim_bytes: int = MAX_BYTES) -> bytes:
     """Codes a block with a step no larger than `step`, or with the smallest that fits `aim_bytes`.
 
-    A hiss needs up to 400 bytes to stay recognisable, and gets them whatever the aim.
+    With an aim, the block stays recognisable whatever the aim and the step. A hiss needs up to 400 bytes for that.
     """
     spectrum = dct(np.asarray(block, np.float32))
-    heard = spectrum[_RUMBLE_BINS:]
+    heard = spectrum[_RUMBLE_BINS:_TOP_BIN]
     coarsest = _index_below(_COARSEST_STEP_PER_RMS * math.sqrt(heard.dot(heard) / BLOCK))
-    index = _index_below(step)
+    index = min(_index_below(step), coarsest if aim_bytes < MAX_BYTES else len(_STEPS))
     while index < len(_STEPS):
         packed = pack(BOOK, spectrum, _STEPS[index])
         if packed is None:

@@ -114,7 +114,7 @@ class Thrift:
         }
         congested = min(queues_s) > _CONGESTED_S and queues_s[-1] > 0.7 * queues_s[0]  # and not draining
         busy = self._mean_queue_s > _BUSY_S and needed < _BUSY_THRIFT
-        if needed + 1 in self._loosenings and min(queues_s[-1], queues_s[-2]) > 1.5 * _BUSY_S:
+        if needed + 1 in self._loosenings and min(queues_s[-1], queues_s[-2]) > _BUSY_S:
             needed += 1
         elif queues_s[-1] > _JAMMED_S and needed < MAX_THRIFT - 1:  # giving up the frames is the last resort
             needed = min(needed + 3, MAX_THRIFT - 1)
