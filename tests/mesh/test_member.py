@@ -73,9 +73,9 @@ def test_under_any_thrift_a_signal_is_fit_to_be_a_degraded_frame(block: Samples)
 
 
 def test_a_node_that_has_heard_only_speech_since_it_booted_still_sends_a_quiet_block_faithfully() -> None:
-    seat = Seat((ME, 1), ME, first=0.1 * HISS)
-    (signal,) = seat.hear(10, VOICE / 10)
-    assert error_power(signal, VOICE / 10) < 0.045 * (VOICE / 10).var()
+    seat, quiet = Seat((ME, 1), ME, first=0.1 * HISS), (0.1 * VOICE).astype(np.float32)
+    (signal,) = seat.hear(10, quiet)
+    assert error_power(signal, quiet) < 0.045 * quiet.var()
 
 
 def test_a_reference_that_another_node_filters_sends_all_its_detail_or_says_that_it_has_not() -> None:
