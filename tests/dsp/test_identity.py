@@ -19,13 +19,19 @@ def place(x_m: float, y_m: float = 1.4) -> Place:
     return Place(distances_m * SAMPLES_PER_M, 0.7 / np.sqrt(1 + distances_m**2 / 2))
 
 
-def speak(source: Source, x_m: float, hearings: int, pitch_hz: float = 120, is_echo: bool = False) -> Source:
+def speak(
+    source: Source, x_m: float, hearings: int, pitch_hz: float = 120, is_echo: bool = False, faint: float = 1
+) -> Source:
     cells = np.ones((8, len(NODES_M), BANDS), np.float32)
     levels_db = np.zeros((8, len(NODES_M), LEVELS), np.float32)
     sketched = Sketched(np.ones((BINS, 8, 0), np.complex64), levels_db, cells[..., 0], pitch_hz * cells[..., 0])
     for _ in range(hearings):
         sound = Sound(source.last_heard_slot + 8, sketched, 20 * cells, 10 * place(x_m).strengths[:, None] * cells)
-        source.hear(Fingerprint.of(place(x_m)), sound, Part(cells[:, 0], np.ones(8, bool), 4, is_echo))
+        source.hear(
+            Fingerprint.of(Place(place(x_m).delays, faint * place(x_m).strengths)),
+            sound,
+            Part(cells[:, 0], np.ones(8, bool), 4, is_echo),
+        )
     return source
 
 
@@ -50,6 +56,12 @@ def test_two_talkers_who_share_only_a_few_distant_nodes_are_not_in_one_place() -
 def test_a_young_source_that_keeps_failing_is_a_ghost_but_a_talker_long_known_never_is() -> None:
     assert speak(talker(2, 2), 2, 10, is_echo=True).is_ghost
     assert not speak(talker(2, 12), 2, 100, is_echo=True).is_ghost
+
+
+def test_a_talker_who_is_never_clear_but_lifts_the_nearest_nodes_is_soon_believed() -> None:
+    faint = speak(talker(2, 0), 2, 3, faint=0.45)
+    assert faint.place.clarity < 0.7
+    assert faint.is_speech
 
 
 def test_someone_passing_a_seated_talker_does_not_carry_the_stream_away() -> None:

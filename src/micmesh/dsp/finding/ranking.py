@@ -57,6 +57,12 @@ def lifts_its_nodes(prominence: Mean, strengths: Floats) -> bool:
     return bool(lift_db > max(least_db, np.sort(prominence.values_db)[-3:].mean() - _LIFT_SLACK_DB))
 
 
+def lift_db(prominence: Mean, strengths: Floats) -> float:
+    """How far a source lifts its two most coherent nodes, less how much further it lifts any other two."""
+    own_db = prominence.values_db[np.argsort(strengths)[-2:]].mean()
+    return float(2 * own_db - np.sort(prominence.values_db)[-2:].mean())
+
+
 def scores_db(prominence: Mean, strengths: Floats) -> Floats:
     """Levels say most. Coherence steadies them, and ranks alone while one talker is all that the room has heard."""
     coherent = np.clip(strengths, 0.05, 0.85) ** 2

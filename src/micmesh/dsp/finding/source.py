@@ -7,7 +7,7 @@ import numpy as np
 from micmesh.dsp.finding.attribution import Part
 from micmesh.dsp.finding.fingerprint import Fingerprint
 from micmesh.dsp.finding.place import SAME_M, Place
-from micmesh.dsp.finding.ranking import Mean, lifts_its_nodes, scores_db
+from micmesh.dsp.finding.ranking import Mean, lift_db, lifts_its_nodes, scores_db
 from micmesh.dsp.finding.trail import Trail
 from micmesh.dsp.finding.voice import Voice
 from micmesh.dsp.sketch import Sketched
@@ -18,6 +18,7 @@ BEYOND_DOUBT = 8.0
 _LEAST_RISE_DB = 9.0
 _PROOF_KEPT = 0.7  # at a hearing that fails
 _OBVIOUS_CLARITY = 1.25
+_GREAT_LIFT_DB, _GREAT_LIFT_CREDIT = 3.5, 0.75
 _GHOST_HEARINGS = 8
 _SEAT_M = 0.15
 _NEW_SEAT_HEARINGS = 120  # a minute of speech
@@ -86,13 +87,25 @@ class Source:
         self._listen_at(int(self.place.strengths.argmax()), sound, part)
 
     def _weigh(self, part: Part) -> None:
-        """The first talker to be heard lifts no node above its usual level, having set that level, but is obvious."""
-        clarity = self.place.clarity
-        is_obvious = clarity > _OBVIOUS_CLARITY and part.leads.sum() > 2
-        if clarity and not part.is_echo and (is_obvious or lifts_its_nodes(self.prominence, self.place.strengths)):
-            self.proof, self._failures = self.proof + min(clarity, 1) ** 4, 0
+        if credit := self._credit(part):
+            self.proof, self._failures = self.proof + credit, 0
         elif self.proof < BEYOND_DOUBT:
             self.proof, self._failures = self.proof * _PROOF_KEPT, self._failures + 1
+
+    def _credit(self, part: Part) -> float:
+        """How much one hearing sounded like a talker, from 0 to 1: clear, and lifting the nodes that it is near.
+
+        Either will do if it is striking. The first talker heard lifts no node above its usual level, having set that
+        level; and where nodes are sparse and echoes strong, nobody is clear.
+        """
+        clarity, strengths, leads = self.place.clarity, self.place.strengths, part.leads.sum()
+        if part.is_echo or not clarity:
+            return 0
+        credit = min(clarity, 1) ** 4
+        if leads > 1 and lift_db(self.prominence, strengths) > _GREAT_LIFT_DB:
+            return max(credit, _GREAT_LIFT_CREDIT)
+        is_obvious = leads > 2 and clarity > _OBVIOUS_CLARITY
+        return credit if is_obvious or lifts_its_nodes(self.prominence, strengths) else 0
 
     def _listen_at(self, node: int, sound: Sound, part: Part) -> None:
         arrived = np.isfinite(sound.excess_db[:, node]).all(axis=1)

@@ -21,7 +21,7 @@ from micmesh.dsp.sketch import BINS_PER_BAND, Sketched
 from micmesh.dsp.units import Floats, Spectra
 
 _AUDIBLE_DB = 8.0  # above the floor, at a few nodes
-_SIGHTING_CLARITY, _STEP_CLARITY = 0.6, 0.8
+_SIGHTING_CLARITY, _STEP_CLARITY = 0.5, 0.8
 _FEW_NODES = 8
 _DOUBLE_M = 0.12
 _CANDIDATE_SLOTS = 64  # how long one is kept unheard
