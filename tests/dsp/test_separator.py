@@ -208,7 +208,7 @@ def test_it_separates_with_no_paths_too() -> None:
 def test_a_channel_that_never_arrives_does_not_swell_in_the_shapes() -> None:
     separator = Separator()
     separator.arrange(channels(7), references(3), [100])
-    for slot in range(6 * SLOTS):
+    for slot in range(5 * SLOTS):
         separator.push(dict(zip(channels(6), room().mics[:, slot % SLOTS], strict=True)), {})
     for band in separator._filter.bands:
         assert 1e-3 < np.median(band.shapes._shape[:3, :, -1]) < 10

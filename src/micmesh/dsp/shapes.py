@@ -22,6 +22,7 @@ STRANGER, NOISE = -2, -1  # the last two classes; talkers come before them
 
 _FORGETTING = 0.97  # for each frame learned from, so that silence forgets nothing
 _STEP = np.array([1, 1, 2], np.float32)  # prior, rate, bound
+_SPARE_PLACES = 4  # for talkers yet to be found; pages that are never written cost no memory
 _ELSEWHERE = 0.6  # a talker's first guessed power at other mics, over that at its reference
 _ECHOES_ELSEWHERE = 0.8  # the same for the echoes alone
 
@@ -61,24 +62,17 @@ class Shapes:
         self._loading = np.float32(loading)
         self._bins = bins
         self._shape, self._gradient, self._evidence = (self._matrices(0, mics=0) for _ in range(3))
+        self._precision = self._matrices(mics=0)
+        self._places = np.zeros(0, np.int32)  # where in those arrays each class is
         self._keep = np.full(bins, _FORGETTING, np.float32)
 
     def rearrange(self, classes: Former, mics: Former, references: Sequence[int | None]) -> None:
         """A class with no reference starts out equally loud at every mic, and is estimated at the first."""
-        former = self._shape, self._gradient, self._evidence
-        source, sign = _sources(mics)
-        if list(classes) == [*range(len(self._shape))] and len(source) == self._shape.shape[2]:
-            moved = np.flatnonzero((source != np.arange(len(source))) | (sign[:, 0] != 1))
-            for array in former:  # the usual case, one mic in place of another, touches little
-                array[:, :, moved] = array[:, :, source[moved]] * sign[moved]
+        places = [None if before is None else int(self._places[before]) for before in classes]
+        if len(mics) ** 2 == self._precision.shape[1] and len(classes) <= len(self._shape):
+            self._move_in_place(places, mics)
         else:
-            self._shape, self._gradient, self._evidence = (self._matrices(len(classes), mics=len(mics)) for _ in former)
-            self._precision = self._matrices(mics=len(mics))
-            for new, old in zip((self._shape, self._gradient, self._evidence), former, strict=True):
-                for now, before in enumerate(classes):
-                    if before is not None:
-                        np.multiply(old[before].take(source, 1), sign, out=new[now])
-
+            self._move_house(places, mics)
         self.references = np.array([reference or 0 for reference in references], np.int32)
         self._anchors = np.full((len(classes), len(mics)), 1 / len(mics), np.float32)
         for now, (before, reference) in enumerate(zip(classes, references, strict=True)):
@@ -86,39 +80,66 @@ class Shapes:
             if reference is not None:
                 self._anchors[now] = np.arange(len(mics)) == reference
             levels = np.maximum(self._anchors[now], 1 if reference is None else _ELSEWHERE)
-            self._shape[now][:, fresh * (fresh + 2)] = levels[fresh, None]
+            self._shape[self._places[now]][:, fresh * (fresh + 2)] = levels[fresh, None]
 
     def start(self, index: int, direct: Spectra) -> None:
         """Makes a talker's shape a direct path (mic, bin), plus echoes of power 1 that no two mics share."""
-        shape, mics, ones = self._shape[index], np.arange(len(direct)), np.ones(self._bins, np.float32)
+        place = self._places[index]
+        shape, mics, ones = self._shape[place], np.arange(len(direct)), np.ones(self._bins, np.float32)
         shape[:] = self._precision[:] = 0
-        _spatial.gather(shape, self._evidence[index], self._precision, direct, ones, ones)
+        _spatial.gather(shape, self._evidence[place], self._precision, direct, ones, ones)
         shape[:, mics * (mics + 2)] += np.maximum(self._anchors[index], _ECHOES_ELSEWHERE)[:, None]
         shape /= shape[:, [self.references[index] * (self.references[index] + 2)]]
 
     def fit(self, frame: Spectra, doubt: Floats, classes: Indices, power: Floats) -> Fit:
         results = self._precision, np.empty_like(frame), np.empty(power.shape, np.complex64)
         figures = np.empty((5, *power.shape), np.float32)
-        _spatial.fit(self._shape, classes, self.references[classes], power, frame, doubt, *results, figures)
+        _spatial.fit(
+            self._shape, self._places[classes], self.references[classes], power, frame, doubt, *results, figures
+        )
         return Fit(classes, power, *results, *figures)
 
     def spread(self, index: int, spectra: Spectra) -> Spectra:
         """A class's shape times `spectra`. Of a whitened frame, and times its power, that is its image."""
         product = np.empty_like(spectra)
-        _spatial.spread(self._shape[index], spectra, product)
+        _spatial.spread(self._shape[self._places[index]], spectra, product)
         return product
 
     def gather(self, fit: Fit, row: int) -> None:
         """Notes how one of a fit's classes would have to change to explain the frame better."""
-        index, power = fit.classes[row], fit.power[row]
-        _spatial.gather(self._gradient[index], self._evidence[index], fit.precision, fit.whitened, power, self._keep)
+        place, power = self._places[fit.classes[row]], fit.power[row]
+        _spatial.gather(self._gradient[place], self._evidence[place], fit.precision, fit.whitened, power, self._keep)
 
     def update(self, index: int, present: NDArray[np.bool_]) -> None:
         """Moves one shape toward the frames gathered since its last update."""
         loading = present * self._loading  # with no frames to check it, a missing mic's would grow for ever
-        _spatial.reshape(
-            self._shape[index], self._gradient[index], self._evidence[index], self._anchors[index], loading, _STEP
-        )
+        place = self._places[index]
+        matrices = self._shape[place], self._gradient[place], self._evidence[place]
+        _spatial.reshape(*matrices, self._anchors[index], loading, _STEP)
+
+    def _move_in_place(self, places: Former, mics: Former) -> None:
+        """Touches only new classes and the entries of mics that changed, since a frame is waiting."""
+        source, sign = _sources(mics)
+        moved = np.flatnonzero((source != np.arange(len(source))) | (sign[:, 0] != 1))
+        free = (place for place in range(len(self._shape)) if place not in places)
+        self._places = np.array([next(free) if place is None else place for place in places], np.int32)
+        for array in self._shape, self._gradient, self._evidence:
+            for now, before in zip(self._places, places, strict=True):
+                if before is None:
+                    array[now] = 0
+                elif moved.size:
+                    array[now][:, moved] = array[now].take(source[moved], 1) * sign[moved]
+
+    def _move_house(self, places: Former, mics: Former) -> None:
+        source, sign = _sources(mics)
+        former = self._shape, self._gradient, self._evidence
+        arrays = [self._matrices(len(places) + _SPARE_PLACES, mics=len(mics)) for _ in former]
+        for new, old in zip(arrays, former, strict=True):
+            for now, before in enumerate(places):
+                if before is not None:
+                    np.multiply(old[before].take(source, 1), sign, out=new[now])
+        self._shape, self._gradient, self._evidence = arrays
+        self._precision, self._places = self._matrices(mics=len(mics)), np.arange(len(places), dtype=np.int32)
 
     def _matrices(self, *leading: int, mics: int) -> Floats:
         """They start on a cache line, so that no vector straddles two."""
