@@ -34,8 +34,8 @@ def test_a_long_pause_and_the_odd_late_frame_are_no_reason_to_rest() -> None:
 
 def test_a_starved_head_rests_for_longer_each_time_but_always_tries_again() -> None:
     rests_s = [len([*spell]) * SLOT_S for (works,), spell in groupby(work(1, 0, 900)) if not works]
-    assert rests_s[0] < 3.1
-    assert all(23.9 < rest_s < 72.1 for rest_s in rests_s[3:-1])
+    assert rests_s[0] < 1.6
+    assert all(23.9 < rest_s < 72.1 for rest_s in rests_s[4:-1])
 
 
 def test_after_a_rest_a_head_is_on_probation_until_it_has_kept_up_for_a_second() -> None:
@@ -46,7 +46,7 @@ def test_after_a_rest_a_head_is_on_probation_until_it_has_kept_up_for_a_second()
     for _ in range(32):
         head.kept_up()
         probation.append(head.on_probation)
-    assert 12 < probation.index(False) < 17
+    assert 10 < probation.index(False) < 17
 
 
 def test_heads_that_share_too_few_processors_settle_near_what_those_carry() -> None:

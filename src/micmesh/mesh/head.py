@@ -85,6 +85,8 @@ class Head:
         misses = len(stale) + (self._due_s is not None and room_s > self._due_s)
         if misses and not self._stamina.rests(room_s):
             self._stamina.missed(misses, room_s)
+            if self._stamina.rests(room_s):
+                self._link.emit(Note("rest", {"streams": [str(group.stream) for group in self._duties.emits]}))
         elif self._due_s is not None:
             self._stamina.kept_up()
         self._due_s = None

@@ -8,34 +8,37 @@ degraded. Those that were keeping up before it came back outlast it, so the load
 import math
 from random import Random
 
-_MEMORY_SLOTS = 16
-_TOO_LATE_SHARE = 0.4
-_PROBATION_SHARE = 0.25  # what it starts from after a rest
-_PROVEN_SHARE = 0.1  # and must come down to, before its frames are sent again
+_MEMORY_SLOTS = 32
+_TOO_LATE_SHARE = 0.25
 _MISSES_AT_ONCE = 2  # one long stall, as from a pause, says little about the next slot
-_REST_S = (2.0, 48.0)  # grows from the one to the other: a stream is better degraded steadily than by fits
+_PROBATION_SLOTS = 12  # after a rest it must keep up for so many in a row, before its frames are sent again
+_REST_S = (1.0, 48.0)  # grows from the one to the other: a stream is better degraded steadily than by fits
 _FORGIVEN_AFTER_S = 20.0
 
 
 class Stamina:
     def __init__(self, random: Random) -> None:
-        self.on_probation = False
         self._random = random
         self._late_share = 0.0
+        self._unproven_slots = 0
         self._rest_s = 0.0
         self._rests_until_s = -math.inf
+
+    @property
+    def on_probation(self) -> bool:
+        return self._unproven_slots > 0
 
     def rests(self, room_s: float) -> bool:
         return room_s < self._rests_until_s
 
     def kept_up(self) -> None:
         self._late_share -= self._late_share / _MEMORY_SLOTS
-        self.on_probation &= self._late_share > _PROVEN_SHARE
+        self._unproven_slots -= self.on_probation
 
     def missed(self, slots: int, room_s: float) -> None:
         self._late_share += min(slots, _MISSES_AT_ONCE) * (1 - self._late_share) / _MEMORY_SLOTS
-        if self._late_share > _TOO_LATE_SHARE:
+        if self._late_share > _TOO_LATE_SHARE or self.on_probation:
             relapsed = room_s < self._rests_until_s + _FORGIVEN_AFTER_S
-            self._rest_s = min(4 * self._rest_s, _REST_S[1]) if relapsed else _REST_S[0]
+            self._rest_s = min(3 * self._rest_s, _REST_S[1]) if relapsed else _REST_S[0]
             self._rests_until_s = room_s + self._rest_s * self._random.uniform(0.5, 1.5)
-            self._late_share, self.on_probation = _PROBATION_SHARE, True
+            self._late_share, self._unproven_slots = 0.0, _PROBATION_SLOTS
