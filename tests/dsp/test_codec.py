@@ -54,3 +54,9 @@ def test_a_floor_that_began_in_speech_falls_with_the_first_quiet_block() -> None
     assert floor.rms > 0.05
     floor.update(voice_like(0.001))
     assert floor.rms < 0.002
+
+
+def test_the_quiet_half_before_an_onset_stays_recognisable() -> None:
+    block = np.random.default_rng(0).standard_normal(BLOCK, np.float32) * np.repeat([0.01, 0.04], BLOCK // 2)
+    error = decode(encode(block.astype(np.float32), 1e-3, 200)) - block
+    assert np.square(error[: BLOCK // 2]).sum() < 0.05 * np.square(block[: BLOCK // 2]).sum()

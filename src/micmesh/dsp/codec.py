@@ -21,6 +21,8 @@ MAX_BYTES = 1200  # leaves room in a datagram for a frame's labels
 
 _RUMBLE_BINS = 100 * 2 * BLOCK // RATE_HZ + 1
 _TOP_BIN = 7000 * 2 * BLOCK // RATE_HZ
+_HEARD = np.isin(np.arange(BLOCK), range(_RUMBLE_BINS, _TOP_BIN)).astype(np.float32)
+_MOST_PAIRED_BYTES = MAX_BYTES // 2 - 2  # two such blocks fit in one frame
 _COARSEST_STEP_PER_RMS = 0.65  # leaves an error of 3.5%, so that the block still sounds like itself
 _STEPS: list[float] = [2.0 ** (index / 4 - 24) for index in range(128)]
 _MOST_BYTES_SAVED = BLOCK // 32  # by the next coarser step: a quarter of a bit on each coefficient
@@ -31,17 +33,19 @@ _Key = TypeVar("_Key")
 def encode(block: Samples, step: float, aim_bytes: int = MAX_BYTES) -> bytes:
     """Codes a block with a step no larger than `step`, or with the smallest that fits `aim_bytes`.
 
-    With an aim, the block stays recognisable whatever the aim and the step. A hiss needs up to 400 bytes for that.
+    With an aim, the block stays recognisable whatever the aim and the step, for which a hiss or an onset takes more.
     """
     spectrum = dct(np.asarray(block, np.float32))
-    heard = spectrum[_RUMBLE_BINS:_TOP_BIN]
-    coarsest = _index_below(_COARSEST_STEP_PER_RMS * math.sqrt(heard.dot(heard) / BLOCK))
-    index = min(_index_below(step), coarsest if aim_bytes < MAX_BYTES else len(_STEPS))
+    most_bytes, coarsest = MAX_BYTES, len(_STEPS)
+    if aim_bytes < MAX_BYTES:
+        most_bytes = max(aim_bytes, _MOST_PAIRED_BYTES)
+        coarsest = _index_below(_COARSEST_STEP_PER_RMS * _quieter_half_rms(spectrum))
+    index = min(_index_below(step), coarsest)
     while index < len(_STEPS):
         packed = pack(BOOK, spectrum, _STEPS[index])
         if packed is None:
             index += 1
-        elif (excess := 1 + len(packed) - (aim_bytes if index < coarsest else MAX_BYTES)) > 0:
+        elif (excess := 1 + len(packed) - (aim_bytes if index < coarsest else most_bytes)) > 0:
             index = max(index + 1, min(index + excess // _MOST_BYTES_SAVED, coarsest))
         else:
             return bytes([index]) + packed
@@ -69,6 +73,12 @@ def decode_each(codeds: Mapping[_Key, bytes]) -> dict[_Key, Samples]:
 
 def step_of(coded: bytes) -> float:
     return _STEPS[coded[0]]
+
+
+def _quieter_half_rms(spectrum: Samples) -> float:
+    """The error is spread over the whole block, but each half may go out in a different frame."""
+    halves = idct(spectrum * _HEARD).reshape(2, -1)
+    return math.sqrt(min(np.vecdot(halves, halves).tolist()) * 2 / BLOCK)
 
 
 def _index_below(step: float) -> int:
