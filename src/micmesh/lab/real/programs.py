@@ -36,6 +36,7 @@ from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.scenario import Room
 
 _GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
+_NODE_NICENESS = 4  # on a full machine a late head costs a degraded frame, but a late relay or gateway a late one
 _WEIGHTS = trained_nets(), trained_policy()  # loaded before the fork, so that all heads share one copy
 
 
@@ -57,6 +58,7 @@ class RoomPrograms:
     relay: RelayContact
 
     def run_node(self, me: int, life: int, disk: Path) -> None:
+        os.nice(_NODE_NICENESS)
         job = self.site.job
         clock = Clock(job.scenario, self.room, me, life)
         sound = open_sound(self.room, job.scenes.get(self.room.name))
