@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from micmesh.dsp.fusion import DELAY, Fusion
+from micmesh.dsp.fusion import Fusion
 from micmesh.dsp.units import BLOCK, Samples
 from tests.dsp.danse_network import NODES, Network
 
@@ -55,7 +55,7 @@ def taught(own: Samples, others: Samples, voice: Samples) -> Fusion:
 
 def test_an_untaught_fusion_is_the_first_microphone_across_blocks() -> None:
     mics = sounds(3)
-    assert np.allclose(through(Fusion(3), mics)[DELAY:], mics[0, :-DELAY], atol=1e-6)
+    assert np.allclose(through(Fusion(3), mics), mics[0], atol=1e-6)
 
 
 @pytest.mark.parametrize("level", [1e-4, 0.1])
@@ -64,7 +64,7 @@ def test_it_passes_the_talker_and_cancels_what_no_other_node_tells(level: float)
     voice, known, unknown = sounds(3, level)
     parts = heard(voice, (0, 1)), heard(3 * known, (0, 0)), heard(unknown, (1, 0))
     fusion = taught(np.sum(parts, axis=0), known[None], np.roll(voice, 100))
-    assert (through(fusion, parts[0]) - np.roll(voice, DELAY))[BLOCK:].std() < 0.15 * voice.std()
+    assert (through(fusion, parts[0]) - voice)[BLOCK:].std() < 0.15 * voice.std()
     assert through(fusion, parts[2])[BLOCK:].std() < 0.2 * unknown.std()
 
 

@@ -1,4 +1,4 @@
-"""Who fuses its microphones, what it learns from, and that a fused signal is never taken for a microphone."""
+"""Who fuses its microphones, what it learns from, and that a fused signal is never taken for a reference."""
 
 from random import Random
 
@@ -6,8 +6,6 @@ import numpy as np
 import pytest
 
 from micmesh.dsp import codec
-from micmesh.dsp.estimate import FUSED
-from micmesh.dsp.fusion import DELAY
 from micmesh.dsp.straddle import straddle
 from micmesh.dsp.units import BLOCK, SLOT_S, Samples
 from micmesh.mesh.following import PlanFollower
@@ -24,7 +22,8 @@ ME, STREAM = 5, 1
 
 
 class Seat:
-    def __init__(self, *nodes: int) -> None:
+    def __init__(self, nodes: tuple[int, ...], mics: int = 3) -> None:
+        self.mics = mics
         self.link, self._ear = Link(ME, bytes(16), Random(0)), Link(0, bytes(16), Random(1))
         self.plans = PlanFollower(self.link)
         self.plans.recall(Plan(1, 0, 0, (Group(STREAM, 0, nodes, nodes[0]),)))
@@ -40,50 +39,55 @@ class Seat:
         assert heard is not None and isinstance(heard.message, Signal)
         return heard.message
 
+    def listen(self, slots: int, rivals: float = 2) -> list[tuple[bool, float]]:
+        """A talker, and hiss at each microphone. For each signal sent: is it fused, and how much hiss has it left?"""
+        (voice, rival, *hiss), sent = noise(2 + self.mics, slots), []
+        for slot in range(2, slots):
+            frame = Frame(STREAM, slot - 2, 1, 1, (1,), (), codec.encode(straddle(*voice[slot - 2 : slot]), 1e-3))
+            at_reference = Signal(slot - 1, codec.encode(voice[slot - 1] + rivals * rival[slot - 1], 1e-3))
+            for message in frame, at_reference:
+                self.member.receive(Heard(1, message, 0))
+            signal = self.send(slot, voice[slot] + np.array([each[slot] for each in hiss]))
+            sent.append((signal.fused, float((codec.decode(signal.coded) - voice[slot]).var() / voice[slot].var())))
+            if self.member.fuser:
+                self.member.fuser.step(0)
+        return sent
+
 
 def noise(*shape: int) -> Samples:
     return 0.01 * np.random.default_rng(0).standard_normal((*shape, BLOCK), np.float32)
 
 
-@pytest.mark.parametrize(
-    ("nodes", "mics", "fused"),
-    [((ME, 1, 2), 3, False), ((1, ME, 2), 3, False), ((1, 2, ME), 3, True), ((1, 2, ME), 1, False)],
-)
-def test_only_later_members_with_several_microphones_fuse(nodes: tuple[int, ...], mics: int, fused: bool) -> None:
-    seat = Seat(*nodes)
-    assert seat.send(10, noise(mics)).fused == fused
-    assert (Topic.FRAMES in seat.topics) == fused
-
-
-def test_a_member_goes_plain_as_soon_as_it_hears_that_it_will_be_the_reference() -> None:
-    seat = Seat(1, 2, ME)
-    assert seat.send(10, noise(3)).fused
-    seat.plans.recall(Plan(2, 20, 0, (Group(STREAM, 0, (ME, 1, 2), 1),)))
-    assert not seat.send(11, noise(3)).fused
+@pytest.mark.parametrize(("nodes", "mics"), [((ME, 1, 2), 3), ((1, ME, 2), 3), ((1, 2, ME), 1)])
+def test_the_first_members_and_single_microphones_stay_plain(nodes: tuple[int, ...], mics: int) -> None:
+    seat = Seat(nodes, mics)
+    assert not any(fused for fused, _ in seat.listen(60))
     assert Topic.FRAMES not in seat.topics
 
 
-@pytest.mark.parametrize(("rivals", "learns"), [(2, True), (0.3, False)])
-def test_a_member_learns_from_its_groups_frames_in_a_crowd(rivals: float, learns: bool) -> None:
-    seat, (voice, *hiss), shares = Seat(1, 2, ME), noise(5, 300), []
-    for slot in range(2, 300):
-        said = slot - 2  # a frame comes about two slots after its block
-        seat.member.receive(
-            Heard(1, Frame(STREAM, said, 1, 1, (1,), (), codec.encode(straddle(voice[said], voice[said + 1]), 1e-3)), 0)
-        )
-        at_reference = voice[slot - 1] + rivals * hiss[3][slot - 1]
-        seat.member.receive(Heard(1, Signal(slot - 1, codec.encode(at_reference, 1e-3)), 0))
-        sent = codec.decode(seat.send(slot, voice[slot] + np.array(hiss[:3])[:, slot]).coded)
-        assert seat.member.fuser is not None
-        seat.member.fuser.step(0)
-        shares.append((sent[DELAY:] - voice[slot, :-DELAY]).var() / voice.var())
-    assert np.mean(shares[:10]) > 0.95
-    assert np.mean(shares[-10:]) < 0.65 if learns else np.mean(shares[-10:]) > 0.95
+def test_a_later_member_learns_to_fuse_from_its_groups_frames() -> None:
+    seat = Seat((1, 2, ME))
+    (first_fused, first_hiss), *_, (fused, hiss) = seat.listen(300)
+    assert Topic.FRAMES in seat.topics
+    assert not first_fused and first_hiss > 0.9
+    assert fused and hiss < 0.65
 
 
-def test_a_head_takes_a_fused_signal_for_another_channel_than_the_first_microphone() -> None:
-    gatherer, coded = Gatherer(Link(0, bytes(16), Random(0))), codec.encode(noise(), 1e-3)
+def test_it_stays_plain_for_a_talker_who_speaks_alone() -> None:
+    assert not any(fused for fused, _ in Seat((1, 2, ME)).listen(60, rivals=0.3))
+
+
+def test_it_goes_plain_as_soon_as_it_hears_that_it_will_be_the_reference() -> None:
+    seat = Seat((1, 2, ME))
+    assert seat.listen(60)[-1][0]
+    seat.plans.recall(Plan(2, 70, 0, (Group(STREAM, 0, (ME, 1, 2), 1),)))
+    assert not seat.send(60, noise(3)).fused
+    assert Topic.FRAMES not in seat.topics
+
+
+@pytest.mark.parametrize(("fused", "references", "taken"), [(True, [], 1), (False, [ME], 1), (True, [ME], 0)])
+def test_a_head_takes_no_fused_signal_for_a_reference(fused: bool, references: list[int], taken: int) -> None:
+    gatherer = Gatherer(Link(0, bytes(16), Random(0)))
     gatherer.tune({ME: 0})
-    for slot, fused in (10, True), (11, False):
-        gatherer.receive(Heard(ME, Signal(slot, coded, fused), 0), (slot + 1) * SLOT_S)
-        assert [*gatherer.take(slot)] == [gatherer.channel_of(ME)] == [(ME, FUSED if fused else 0)]
+    gatherer.receive(Heard(ME, Signal(10, codec.encode(noise(), 1e-3), fused), 0), 11 * SLOT_S)
+    assert len(gatherer.take(10, references)) == taken

@@ -5,8 +5,7 @@ from typing import TypeAlias
 
 from micmesh.dsp.units import Floats, Samples
 
-Channel: TypeAlias = tuple[int, int]  # (node, microphone); another node's signal is (node, 0) or (node, FUSED)
-FUSED = -1
+Channel: TypeAlias = tuple[int, int]  # (node, microphone); another node's signal is (node, 0)
 
 
 @dataclass(frozen=True)

@@ -17,8 +17,8 @@ from micmesh.dsp.units import Samples
 
 Complexes: TypeAlias = NDArray[np.complexfloating]
 
-DELAY = 32  # samples by which the fused signal lags; to a head, it is a microphone 70 cm further off
-_TAPER = np.hanning(2 * DELAY + 3)[1:-1]
+_REACH = 24  # taps on either side of the present
+_TAPER = np.hanning(2 * _REACH + 3)[1:-1]
 _SMOOTHED_BINS = 17  # finer detail changes whenever the talker sways
 _FRAMES_AN_UPDATE = 24
 _KEPT_AN_UPDATE = 0.9
@@ -58,20 +58,24 @@ def _loaded(matrices: Complexes, share: float) -> Complexes:
 
 
 class Fusion:
-    """A short causal filter for each microphone. It starts as the first microphone alone, and changes slowly."""
+    """A short filter for each microphone, with no delay. It starts as the first microphone alone, and changes slowly.
+
+    So a head need not tell a fused signal from a plain one, and keeps what it has learned when one becomes the other.
+    """
 
     def __init__(self, mics: int) -> None:
         self._weights: Complexes = np.tile(np.eye(1, mics, dtype=complex), (BINS, 1))
         self._taps = _taps(self._weights)
-        self._past = np.zeros((mics, 2 * DELAY), np.float32)
+        self._past = np.zeros((mics, _REACH), np.float32)
+        self.is_taught = False
         self._others: list[int] = []
         self._covariance = np.zeros((BINS, mics + 1, mics + 1), complex)
         self._frames: list[Complexes] = []
 
     def fuse(self, block: Samples) -> Samples:
-        """From (mic, sample), for each block in turn."""
-        heard = np.concatenate([self._past, block], axis=1)
-        self._past = heard[:, -2 * DELAY :]
+        """From (mic, sample), for each block in turn. Its last few samples go without the small taps on the future."""
+        heard = np.concatenate([self._past, block, np.zeros_like(self._past)], axis=1)
+        self._past = block[:, -_REACH:]
         return np.asarray(np.sum([np.convolve(*pair, "valid") for pair in zip(heard, self._taps, strict=True)], axis=0))
 
     def learn(self, own: Samples, others: Mapping[int, Samples], target: Samples) -> None:
@@ -85,7 +89,7 @@ class Fusion:
         if len(self._frames) == _FRAMES_AN_UPDATE:
             self._gather()
             self._weights = danse_step(self._covariance, self._weights, _RELAXATION, _SMOOTHED_BINS, _LOADING)
-            self._taps = _taps(self._weights)
+            self._taps, self.is_taught = _taps(self._weights), True
             self._covariance *= _KEPT_AN_UPDATE
 
     def _gather(self) -> None:
@@ -106,5 +110,5 @@ class Fusion:
 
 def _taps(weights: Complexes) -> Samples:
     beyond = np.tile(np.eye(1, weights.shape[1]), (WINDOW // 2 + 1 - BINS, 1))
-    responses = np.roll(irfft(np.vstack([weights.conj(), beyond]).T), DELAY, axis=1)
+    responses = np.roll(irfft(np.vstack([weights.conj(), beyond]).T), _REACH, axis=1)
     return np.asarray(responses[:, : len(_TAPER)] * _TAPER, np.float32)

@@ -3,16 +3,15 @@
 Its target is its own group's frames. The signals that it need not repeat are the references' and its own group's.
 """
 
-import contextlib
 import math
 from collections import defaultdict
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
 from micmesh.dsp import codec
 from micmesh.dsp.fusion import Fusion
-from micmesh.dsp.straddle import straddle
-from micmesh.dsp.units import BLOCK, Samples
+from micmesh.dsp.units import BLOCK, FRAME_OFFSET, Samples
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Frame, Signal, Topic, signal_topic
@@ -23,21 +22,20 @@ PLAIN_NODES = 2
 _LAG_SLOTS = 3  # by the time that a block is cut, the frame of this many slots before has come
 _CROWDED_SHARE = 0.5  # of the reference's power; a talker who has more is best served by the plain microphone
 _ATTENTIVE_SLOTS = 16  # after the talker was last heard; then only frames are listened for
+_SILENCE = np.zeros(BLOCK, np.float32)
 
 
 class Fuser:
     def __init__(self, link: Link, plans: PlanFollower, mics: int) -> None:
         self._link = link
         self._plans = plans
-        self._mics = mics
         self._fusion = Fusion(mics)
         self._stream: int | None = None
         self._reference = link.me
         self._others: list[int] = []
         self._own: dict[int, Samples] = {}
         self._voice: dict[int, bytes] = {}
-        self._signals: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # by slot, then node
-        self._decoded: tuple[int, list[int], Samples] | None = None
+        self._signals: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # by node, then slot
         self._voiced_slot = -_ATTENTIVE_SLOTS
 
     def fuse(self, slot: int, block: Samples) -> Samples | None:
@@ -50,12 +48,13 @@ class Fuser:
             return None
         self._join(*seats[-1])
         self._own[slot] = block
-        for kept in self._own, self._voice, self._signals:
+        stores: list[dict[int, Samples] | dict[int, bytes]] = [self._own, self._voice, *self._signals.values()]
+        for kept in stores:
             for old in [old for old in kept if not slot - _LAG_SLOTS - 2 <= old <= slot + 1]:
                 del kept[old]
         attentive = slot < self._voiced_slot + _ATTENTIVE_SLOTS
         self._link.listen(Fuser, lazy=[Topic.FRAMES, *map(signal_topic, self._others if attentive else ())])
-        return self._fusion.fuse(block)
+        return self._fusion.fuse(block) if self._fusion.is_taught else None
 
     def receive(self, heard: Heard) -> None:
         message = heard.message
@@ -64,23 +63,19 @@ class Fuser:
         if isinstance(message, Frame) and message.stream == self._stream and message.coded:
             self._voice[message.slot] = message.coded
         elif isinstance(message, Signal) and heard.sender in self._others:
-            self._signals[message.slot][heard.sender] = message.coded
+            self._signals[heard.sender][message.slot] = message.coded
 
     def step(self, now_s: float) -> float:
         """Learns only while the talker speaks among others, so silence costs nothing and forgets nothing."""
         slot = max(self._own, default=0) - _LAG_SLOTS
-        if (
-            slot > self._voiced_slot
-            and self._own.keys() >= {slot - 1, slot}
-            and self._voice.keys() >= {slot - 2, slot - 1, slot}
-        ):
+        window, frames = [slot - 1, slot], [slot - 2, slot - 1, slot]  # frames straddle slots
+        if slot > self._voiced_slot and self._own.keys() >= {*window} and self._voice.keys() >= {*frames}:
             self._voiced_slot = slot
-            if self._signals[slot - 1]:
-                window = np.hstack([self._blocks(slot - 1), self._blocks(slot)])
-                own, others, voice = window[: self._mics], window[self._mics : -1], window[-1]
-                signals = dict(zip(self._others, others, strict=True))
-                if voice.var() < _CROWDED_SHARE * signals[self._reference].var():
-                    self._fusion.learn(own, signals, voice)
+            voice = _joined(self._voice, frames)[BLOCK - FRAME_OFFSET : -FRAME_OFFSET]
+            reference = self._signals[self._reference]
+            if reference.keys() >= {*window} and voice.var() < _CROWDED_SHARE * _joined(reference, window).var():
+                others = {node: _joined(self._signals[node], window) for node in self._others}
+                self._fusion.learn(np.hstack([self._own[at] for at in window]), others, voice)
         return math.inf
 
     def rest(self) -> None:
@@ -93,16 +88,8 @@ class Fuser:
         self._others = sorted({*references, *group.nodes} - {self._link.me})
         self._stream, self._reference = group.stream, group.reference
 
-    def _blocks(self, slot: int) -> Samples:
-        """Own microphones, the others' signals, and the voice. A slot is in two windows, but is decoded once."""
-        if not (self._decoded and self._decoded[:2] == (slot, self._others)):
-            others = [_decoded(self._signals[slot].get(node, b"")) for node in self._others]
-            voice = straddle(_decoded(self._voice[slot - 1]), _decoded(self._voice[slot]))
-            self._decoded = slot, self._others, np.vstack([self._own[slot], *others, voice])
-        return self._decoded[2]
 
-
-def _decoded(coded: bytes) -> Samples:
-    with contextlib.suppress(ValueError):
-        return codec.decode(coded)
-    return np.zeros(BLOCK, np.float32)
+def _joined(coded: Mapping[int, bytes], slots: Sequence[int]) -> Samples:
+    """Those slots end to end, with silence for what is lost."""
+    blocks = codec.decode_each({at: coded[at] for at in slots if at in coded})
+    return np.concatenate([blocks.get(at, _SILENCE) for at in slots])

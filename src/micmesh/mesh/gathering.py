@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence, Set
 
 from micmesh.dsp import codec
-from micmesh.dsp.estimate import FUSED, Channel
+from micmesh.dsp.estimate import Channel
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.arrivals import Arrivals
 from micmesh.mesh.link import Heard, Link
@@ -74,19 +74,17 @@ class Gatherer:
         likely_s = max(usual_s[node] for node in missing) + arrivals.spread_s
         return end_s + min(max(since_s + max(_LOOK_EVERY_S, arrivals.spread_s), likely_s), give_up_s) + 1e-4
 
-    def channel_of(self, node: int) -> Channel:
-        """A node's fused signal and its first microphone sound different, so to a filter they are two channels."""
-        return node, FUSED if node in self._newest and self._newest[node].fused else 0
-
     def is_fine(self, node: int, slot: int) -> bool:
         """Whether that block has all the detail of a plain frame."""
         return node in self._signals[slot] and self._signals[slot][node].fine
 
-    def take(self, slot: int) -> dict[Channel, Samples]:
-        """The blocks of a slot that have come since they were last taken."""
+    def take(self, slot: int, references: Collection[int] = ()) -> dict[Channel, Samples]:
+        """The blocks of a slot that have come since they were last taken. A reference's counts only if it is plain."""
         fresh = {node: signal for node, signal in self._signals[slot].items() if node not in self._taken[slot]}
         self._taken[slot].update(fresh)
-        return codec.decode_each({(node, FUSED if signal.fused else 0): signal.coded for node, signal in fresh.items()})
+        return codec.decode_each(
+            {(node, 0): signal.coded for node, signal in fresh.items() if not (signal.fused and node in references)}
+        )
 
     def move_on(self, slot: int, repairs: float) -> None:
         """Forgets all that a frame made with this slot does not need, and earns some repairs."""

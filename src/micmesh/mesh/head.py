@@ -45,7 +45,6 @@ class Head:
         self._emitted: dict[tuple[int, int], Frame] = {}
         self._plan: Plan | None = None
         self._duties = Duties()
-        self._signals: list[Channel] = []
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
         self._stamina = Stamina(Random(link.boot))
@@ -114,7 +113,7 @@ class Head:
             plan = self._plans.newest  # not yet on duty: start early, so that the first frame has a whole window
         if plan is None:
             return
-        if plan is not self._plan or self._signals != [*map(self._gatherer.channel_of, self._duties.nodes)]:
+        if plan is not self._plan:
             self._arrange(plan, microphones=len(own))
         if self._pushed_slot is not None and slot > self._pushed_slot + 1:
             self._separator.skip(slot - self._pushed_slot - 1)
@@ -128,16 +127,16 @@ class Head:
             self._deliver(plan, slot - 1, estimates)
 
     def _blocks(self, slot: int) -> dict[Channel, Samples]:
-        return {channel: block for channel, block in self._gatherer.take(slot).items() if channel in self._signals}
+        blocks = self._gatherer.take(slot, [group.reference for group in self._duties.emits + self._duties.studies])
+        return {channel: block for channel, block in blocks.items() if channel[0] in self._duties.nodes}
 
     def _arrange(self, plan: Plan, microphones: int) -> None:
         me = self._link.me
         self._plan, self._duties, self._tuned_epoch = plan, duties_of(me, plan), -1
-        self._signals = [*map(self._gatherer.channel_of, self._duties.nodes)]
         wanted = [group.stream for group in self._duties.emits + self._duties.studies]
         self._guards = {stream: self._guards.get(stream) or Guard(self._settings.caution) for stream in wanted}
         if wanted:
-            channels = [(me, microphone) for microphone in range(microphones)] + self._signals
+            channels = [(me, microphone) for microphone in range(microphones)] + [(n, 0) for n in self._duties.nodes]
             talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
             self._separator.arrange(channels, talkers, wanted)
             self._aim()
