@@ -42,11 +42,7 @@ def run(arguments: argparse.Namespace) -> int:
     out = arguments.out or arguments.folder / "talkers"
     require_unused(out)
     with tempfile.TemporaryDirectory(prefix="micmesh-") as scratch:
-        with _bar("reading") as bar:
-            takes = []
-            for file in files:
-                takes.append(load(file, Path(scratch)))
-                bar.update(1 / len(files))
+        takes = [load(file, Path(scratch)) for file in tqdm(files, f"{'reading':10}", bar_format=_BAR, delay=1)]
         with _bar("aligning") as bar:
             alignment = align(takes, bar.update)
         programme = Programme(takes, alignment)
@@ -61,7 +57,7 @@ def run(arguments: argparse.Namespace) -> int:
 
 def _bar(stage: str) -> "tqdm[NoReturn]":
     # A little over 1, since shares that add up to a hair more than the total would be warned of.
-    return tqdm(desc=f"{stage:10}", total=1 + 1e-9, bar_format=_BAR, disable=None)
+    return tqdm(desc=f"{stage:10}", total=1 + 1e-9, bar_format=_BAR, mininterval=1, delay=1)
 
 
 def _write(out: Path, voices: Sequence[Voice], programme: Programme, alignment: Alignment) -> None:
@@ -78,7 +74,7 @@ def _write(out: Path, voices: Sequence[Voice], programme: Programme, alignment: 
     devices = [
         {
             "file": take.name,
-            "started_s": round((alignment.common(index, 0) - programme.begins) / RATE_HZ, 4),
+            "started_s": round((round(alignment.common(index, 0)) - programme.begins) / RATE_HZ, 4),
             "drift_ppm": round(alignment.drift_ppm(index), 2),
         }
         for index, take in enumerate(programme.takes)
