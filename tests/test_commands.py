@@ -81,6 +81,7 @@ def test_bad_input_gets_one_line_and_loses_nothing(
 ) -> None:
     monkeypatch.chdir(desk)
     monkeypatch.setattr(sys, "meta_path", [NoPortAudio(), *sys.meta_path])
+    monkeypatch.delitem(sys.modules, "sounddevice", raising=False)  # a library may have imported it already
     monkeypatch.setattr("micmesh.commands.node.log_as_json", lambda level: None)
     for name in ("MICMESH_TOKEN", "MICMESH_ARCHIVE_TOKEN"):
         monkeypatch.delenv(name, raising=False)
