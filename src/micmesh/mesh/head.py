@@ -71,8 +71,9 @@ class Head:
             self._filter(slot, self._own.pop(slot))
             self._due_s = (slot + 1) * SLOT_S + _DUE_S
             return now_s  # the frames go out before the filter learns from them
-        self._separator.learn()
-        self._aim()
+        if not self._stamina.rests(room_s):
+            self._separator.learn()
+            self._aim()
         return math.inf
 
     def resign(self) -> None:
