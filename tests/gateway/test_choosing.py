@@ -77,3 +77,9 @@ def test_one_microphones_signal_is_marked_degraded_where_a_stream_starts_and_sto
     frames = frames_of(trial(nodes=2, loss=0))
     first, *middle, last = [frame for frame in frames if frame.stream == frames[0].stream]
     assert first.degraded and last.degraded and not middle[-1].degraded and len(middle[-1].nodes) == 1
+
+
+def test_sound_heard_under_a_room_time_that_was_never_locked_is_forgotten() -> None:
+    """The gateway starts to follow the rebooted nodes' time, and goes back to its own when one of them revives it."""
+    faults = [blow(1, "kill", "any", 1.4, count=99), blow(1.8, "pause", "gateway", 4.45), blow(3.1, "kill", 5, 3.2)]
+    frames_of(trial(*faults))

@@ -6,18 +6,22 @@ from unittest.mock import patch
 
 import pytest
 
+from micmesh.archive.log import NoAnswer, Offer, Tip
 from micmesh.gateway.choices import Entry
 from micmesh.gateway.track import Track
 from micmesh.lab.explore.schedule import draw
 from micmesh.lab.explore.trial import play
+from micmesh.lab.memory_archive import MemoryArchive
 from micmesh.mesh import coordinator
 from micmesh.mesh.keeper import Keeper
 
 SCHEDULES = 24
+_exchange = MemoryArchive.exchange
 
 # Each safeguard, how to take it out, what then goes wrong, and a seed to try first.
 SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str, int]] = {
     "fencing": (lambda: patch.object(Keeper, "_follows", _follow_any_gateway), "two versions", 0),
+    "compare-and-set": (lambda: patch.object(MemoryArchive, "exchange", _append_regardless), "archive", 0),
     "second copy": (
         lambda: patch.object(Entry, "is_kept", property(lambda entry: entry.holders)),
         "is on the disks of",
@@ -37,6 +41,10 @@ def _follow_any_gateway(keeper: Keeper, term: int) -> bool:
     if term != keeper._term:
         keeper._enter(term)
     return True
+
+
+def _append_regardless(archive: MemoryArchive, room: str, offer: Offer, now_s: float) -> tuple[float, Tip | NoAnswer]:
+    return _exchange(archive, room, Offer(offer.batch, after=len(archive.logs[room])), now_s)
 
 
 @pytest.mark.parametrize("seed", range(SCHEDULES))

@@ -19,6 +19,7 @@ from micmesh.mesh.messages import (
     Recall,
     Recalled,
     Retrieved,
+    Superseded,
 )
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.shelf import CAPACITY_BYTES, Shelf
@@ -124,6 +125,13 @@ def test_a_recall_shuts_out_lower_terms() -> None:
     bench.announce(choice(0))
     bench.recall(2)
     assert not any(isinstance(message, Held) for message in bench.announce(choice(1)))
+
+
+def test_a_refusal_cannot_be_taken_for_the_end_of_a_list() -> None:
+    """Gateways share an inbox, so the one that does lead once took this for a keeper that held nothing more."""
+    bench = Bench()
+    bench.recall(3)
+    assert bench.tell(Recall(2, {})) == [Superseded(3)]
 
 
 def test_a_node_that_has_just_booted_listens_before_it_echoes() -> None:

@@ -92,9 +92,9 @@ class Gateway:
         if self._senses.plans.newest is not self._plan or now_s >= self._retune_at_s:
             self._retune(now_s)
         wake_at_s = min(self._senses.time.step(now_s), self._retune_at_s)
-        if self._senses.time.era != self._era:  # slots may now be counted differently
+        if not self._senses.time.locked or self._senses.time.era != self._era:  # slots may yet be counted otherwise
             self._era = self._senses.time.era
-            self._senses.earshot.slots.clear()
+            self._senses.earshot.forget_sound()
         if self._term is None and self._takeover.is_complete:
             self._lead(now_s)
         if self._term is None:

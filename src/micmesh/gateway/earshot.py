@@ -76,6 +76,10 @@ class Earshot:
         """Nodes that are out of reach count too for a while: if they are only cut off, they still share the channel."""
         return sum(kbps for node, kbps in self._sent_kbps.items() if now_s - self.heard_at_s[node] < _PRESUMED_ALIVE_S)
 
+    def forget_sound(self) -> None:
+        self.slots.clear()
+        self._fallbacks = Fallbacks()
+
     def keep_only(self, first_slot: int, last_slot: int) -> None:
         for slot in [slot for slot in self.slots if not first_slot <= slot <= last_slot]:
             del self.slots[slot]

@@ -57,7 +57,10 @@ class Recollection:
         if isinstance(message, Recalled) and message.term == self._recall.term:
             self._answering_since_s = min(self._answering_since_s, heard.at_s)
             self._muster = max(self._muster, message.muster, key=_recency)
-            holdings = self._holdings.setdefault(heard.sender, _Holdings())
+            holdings = self._holdings.get(heard.sender, _Holdings())
+            if message.after != holdings.after:  # out of turn, so it might hide a page that never came
+                return
+            self._holdings[heard.sender] = holdings
             holdings.ranks.update({(stream, seq): (term, ticket) for stream, seq, term, ticket in message.versions})
             holdings.after = max(holdings.ranks, default=None)
             holdings.has_kept = message.has_kept

@@ -15,7 +15,7 @@ from micmesh.gateway.recollection import Recollection
 from micmesh.gateway.senses import Senses
 from micmesh.gateway.track import WINDOW
 from micmesh.mesh.link import Heard
-from micmesh.mesh.messages import Recalled
+from micmesh.mesh.messages import Superseded
 
 _RETRY_ARCHIVE_S = 0.2
 
@@ -59,9 +59,9 @@ class Takeover:
     def receive(self, heard: Heard) -> None:
         if self.tip is None:
             return
-        if isinstance(page := heard.message, Recalled) and page.term > self.checkpoint.term:
+        if isinstance(refusal := heard.message, Superseded) and refusal.term > self.checkpoint.term:
             # The archive will show whether that gateway came after this one, or before and has been forgotten.
-            self.tip, self._seen, self._above_term = None, None, page.term
+            self.tip, self._seen, self._above_term = None, None, refusal.term
         else:
             self.recollection.receive(heard)
 

@@ -26,6 +26,7 @@ from micmesh.mesh.messages import (
     Recalled,
     Retrieved,
     Signal,
+    Superseded,
     Topic,
     inbox_topic,
     signal_topic,
@@ -171,7 +172,7 @@ class Keeper:
 
     def _answer(self, recall: Recall) -> None:
         if not self._follows(recall.term):
-            self._link.send(_TO_GATEWAY, Recalled(self._term, None, (), more=False))
+            self._link.send(_TO_GATEWAY, Superseded(self._term))
             return
         if self._link.me in recall.excused:
             return
@@ -181,7 +182,7 @@ class Keeper:
         start = bisect.bisect(self._recalled, recall.after, key=_frame) if recall.after else 0
         versions = tuple((*_frame(choice), *choice.rank) for choice in self._recalled[start : start + _PAGE])
         more = start + _PAGE < len(self._recalled)
-        self._link.send(_TO_GATEWAY, Recalled(self._term, self._muster, versions, more, self._has_kept))
+        self._link.send(_TO_GATEWAY, Recalled(self._term, recall.after, self._muster, versions, more, self._has_kept))
 
     def _retrieve(self, wanted: ChoicesWanted) -> None:
         held = self._recalled or []

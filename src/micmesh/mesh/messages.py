@@ -272,10 +272,11 @@ class Recalled(Wire, frozen=True, tag=35):
     """One page of what a node holds, in order. It will follow no term below `term`."""
 
     term: Serial
+    after: tuple[Serial, Slot] | None  # as it was asked
     muster: Muster | None
     versions: tuple[tuple[Serial, Slot, Serial, Serial], ...]  # stream, seq, term, ticket
     more: bool
-    has_kept: bool = False  # it has been a keeper since it booted; if not, it may have lost what it once held
+    has_kept: bool  # it has been a keeper since it booted; if not, it may have lost what it once held
 
 
 class ChoicesWanted(Wire, frozen=True, tag=36):
@@ -287,6 +288,12 @@ class ChoicesWanted(Wire, frozen=True, tag=36):
 
 class Retrieved(Wire, frozen=True, tag=37):
     choice: Choice
+
+
+class Superseded(Wire, frozen=True, tag=38):
+    """Refuses a `Recall`: the node follows this higher term."""
+
+    term: Serial
 
 
 Message: TypeAlias = (
@@ -316,4 +323,5 @@ Message: TypeAlias = (
     | Recalled
     | ChoicesWanted
     | Retrieved
+    | Superseded
 )

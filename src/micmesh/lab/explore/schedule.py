@@ -54,6 +54,8 @@ def draw(seed: int) -> Schedule:
     nodes, loss = random.randint(5, 9), random.choice((0.02, 0.02, 0.08))
     if random.random() < 0.3:
         blows += _gauntlet(random, FIRST_BLOW_S + random.uniform(0, 5))
+    if random.random() < 0.15:
+        blows += _duel(random, FIRST_BLOW_S + random.uniform(0, 5))
     return Schedule(seed, tuple(blows), nodes, loss, tuple(cast))
 
 
@@ -69,6 +71,13 @@ def _gauntlet(random: Random, at_s: float) -> list[Blow]:
         )
         faults.append(replace(hit, disk="empty", one_way=random.random() < 0.5))
     return [Blow(fault.at_s, fault) for fault in faults]
+
+
+def _duel(random: Random, at_s: float) -> list[Blow]:
+    """A rival takes its term just before the archive stalls, so that only the keepers can stop the first gateway."""
+    stall = Fault(at_s=at_s, do="pause", target="archive", count=2, for_s=0.1)
+    rival: Mishap = "rival while frozen" if random.random() < 0.5 else "rival"
+    return [Blow(at_s, rival, for_s=random.uniform(0.1, 2)), Blow(at_s, stall, "recall")]
 
 
 def _blow(random: Random, at_s: float) -> Blow:
