@@ -126,9 +126,9 @@ def _archive_reading(export: Path) -> Reading:
 
 def _with_audio(lines: list[Json], folder: Path) -> list[Frame]:
     sounds = {s: soundfile.read(folder / f"{s}.flac", dtype="int16")[0] for s in {line["stream"] for line in lines}}
-    return [
-        msgspec.convert(
-            line | {"audio": sounds[line["stream"]][line["first_sample"] :][: line["samples"]].tobytes()}, Frame
-        )
-        for line in lines
-    ]
+    frames = []
+    for line in lines:
+        sound = sounds[line["stream"]][line["first_sample"] :][: line["samples"]].copy()
+        sound[: line.get("trimmed", 0)] = 0  # an export may cut silence; if it cut sound, the digest will not match
+        frames.append(msgspec.convert(line | {"audio": sound.tobytes()}, Frame))
+    return frames

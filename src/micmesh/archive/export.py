@@ -91,8 +91,10 @@ async def _write_tracks(
             if frame.stream not in tracks:
                 tracks[frame.stream] = _Track(folder / f"{frame.stream}.flac")
                 files.callback(tracks[frame.stream].close)
+            written = tracks[frame.stream].length
             at = tracks[frame.stream].add(frame, round((frame.captured_at - span.start) * RATE_HZ), limit)
-            extra = json.dumps({"saved_on": saved.on, "first_sample": at}, separators=(",", ":"))
+            place = {"first_sample": at, "trimmed": max(written - at, 0)}
+            extra = json.dumps({"saved_on": saved.on, **place}, separators=(",", ":"))
             provenance.write(labels(frame)[:-1] + b"," + extra[1:].encode() + b"\n")
         length = max((track.length for track in tracks.values()), default=0)
         for track in tracks.values():

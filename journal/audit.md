@@ -1,0 +1,60 @@
+# The audit
+
+The project's checker and its simulator were written beside the system, and could share its blind spots. So `audit/`
+has rooms, clients, fault schedules and a checker of its own, written from the documents before reading any source.
+[PROMISES.md](../audit/PROMISES.md) lists what it checks. All speech is LibriSpeech.
+
+## Four runs as real processes
+
+Five rooms of 20 to 26 nodes, 120 s, with new rooms and faults each time. The 32-core machine had a load of 20 to 50
+from other work, so 20 to 60% of frames were degraded. That suits the promises, and makes these runs' gain meaningless.
+
+| Seed | Commit | Faults | Connections | Frames | Held to 1 dB | Missed it | Other breaches |
+|---|---|---|---|---|---|---|---|
+| 501 | before a4f156b | 86 | 170 | 31,629 | 6,974 | 162 | A, B x9 |
+| 503 | about ff4780e | 68 | 149 | 31,513 | 4,176 | 117 | B x4, F x66, G x23 |
+| 504 | c493510 | 84 | 159 | 28,640 | 8,354 | 15 | B x7, G and H x44 |
+| 505 | 21a080e | 81 | 153 | 28,076 | 7,781 | 7 | B x2, H x3, I, J |
+
+In none of them was a saved frame lost or changed, a frame skipped, repeated or `lost`, a node in two groups, or an
+unmarked frame emitted after 250 ms.
+
+| | What it found | What became of it |
+|---|---|---|
+| A | A client that resumed with `from` alone saw `groups` go back an epoch. | Fixed, but see I. |
+| B | A frame announced just as its gateway is killed or paused arrives seconds late, not degraded. | **Stays.** A successor cannot know that no client got it, so it may not relabel it. `docs/api.md` says so. |
+| C | A freshly restarted coordinator founded a second stream for every talker, and the old ones went mute. | Fixed, e1642ea. |
+| D | With nodes scattered at random, a talker got two streams and another none (503). A reference moved to a neighbour's loudest node (501, 502). | **Not shown to be fixed.** Not seen in 504 or 505. |
+| E | A plain frame has no margin, and filters ring where it is cut: seq 0 of 10 streams in 27 missed 1 dB with no fault at all. | A stream's ends are now degraded, e58c6e2. A few plain frames in mid-stream **still miss**. |
+| F | While a new gateway's archive was away, resuming clients got nothing for 8 s, then unmarked late frames. | Fixed, e58c6e2. |
+| G | A restarted node's degraded frames matched its microphone by only 4 to 8 dB. | Fixed, dcedd45 and cb033b9. |
+| H | Half of a degraded frame carried the coding noise of a loud onset outside it. | Fixed after the last run, 07016ca. |
+| I | With `from` alone, the first of two plans with no frame between them is never sent. | **Open** at the last run. |
+| J | An export trimmed 10 ms of silence to follow drift, though it claimed to be bit for bit. | Provenance now says what was `trimmed`. |
+
+**Gain on foreign rooms.** Seed 502, 8 rooms and 27 talkers, 70 s on virtual time with no faults, at a4f156b: a mean of
+**11.2 dB**, a median of 10.9, and a worst of -0.3 (finding D). Speech was at -48 to -27 dBFS. The rooms are small, with
+3 or 4 talkers, so there is less interference to remove than in the project's own.
+
+**The audit's own mistakes.** Its first six `degraded_is_a_mic` were false. A band filter rang into a frame from its
+neighbour, and a hiss has a correlation peak narrower than a sample. The placing was mended and the limit left alone;
+G and H were then confirmed by searching all shifts or by the fix. One stream that it called a ghost was a real talker.
+
+## From inside
+
+`tests/audit/` shows that a filtered frame names exactly the nodes that its head heard and used (it fails if either the
+head or the separator drops a name), that `mesh` and `dsp` import nothing that reaches the host or the lab, and that
+moving the host's clock changes no digest. Two limits remain. Keepers store the gateway's Unix stamps, so the host's time
+passes through nodes, unused. And a lab node's process also holds its simulated microphone, so what keeps the truth from
+it is the import rule, not the operating system.
+
+## Tests that had been changed
+
+| Test | Was it as strict? | Now |
+|---|---|---|
+| `test_frames_flow_while_the_archive_is_away...` | Nearly. Re-sending every `saved` was never promised, but the new form had lost order and contiguity. | Both restored; passes. |
+| `test_timekeeper.py`, 8 nodes cut to 4 | No. With 8, the reboot of every node missed its 2.5 ms by 0.03. | 8 again. It passes since 72c63c9; 12 seeds give 0.07 to 2.21 ms. |
+| The gateway's clock set back 100 s, dropped | No. It failed: the gateway stayed 100 s wrong. | Restored, and the timekeeper starts over. |
+| `test_a_room_is_in_step_from_its_first_sound` | No. Its old 30 us and 1.2 ppm fail, at 47 and 1.34 with 4 nodes. | Left. It has no fault in it, and the loss is the price of thinner beacons ([time.md](time.md)). |
+| `test_gathering.py`, three tests | No. The old ones fail, as minor nodes are no longer waited for. | The slowed radio must again deliver every block: the major nine at once, the rest by the next window. |
+| `test_thrift.py` (2,600 to 2,400 kbps, 10 to 12 repairs), `test_codec.py` (100 to 200 bytes) | No. Two of the three old cases fail. | Left. They pin thresholds that were moved on purpose, and guard no promise. |
