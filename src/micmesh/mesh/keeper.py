@@ -91,7 +91,7 @@ class Keeper:
                 self._obey(message, heard.at_s)
             elif isinstance(message, Recall):
                 self._answer(message)
-            elif isinstance(message, ChoicesWanted) and message.term == self._term:
+            elif isinstance(message, ChoicesWanted) and self._follows(message.term):
                 self._retrieve(message)
 
     def synced(self, result: Synced) -> None:
