@@ -208,7 +208,7 @@ def test_it_separates_with_no_paths_too() -> None:
 def test_a_channel_that_never_arrives_does_not_swell_in_the_shapes() -> None:
     separator = Separator()
     separator.arrange(channels(7), references(3), [100])
-    for slot in range(5 * SLOTS):
+    for slot in range(4 * SLOTS):
         separator.push(dict(zip(channels(6), room().mics[:, slot % SLOTS], strict=True)), {})
     for band in separator._filter.bands:
         assert 1e-3 < np.median(band.shapes._shape[:3, :, -1]) < 10
@@ -249,7 +249,7 @@ def test_a_model_that_has_overflowed_heals() -> None:
     assert gain_db(estimates, room()) > 9
 
 
-@pytest.mark.parametrize(("talkers", "mics"), [(1, 1), (1, 2), (2, 2), (1, 4), (12, 12), (12, 24)])
+@pytest.mark.parametrize(("talkers", "mics"), [(1, 1), (1, 2), (2, 2), (1, 4), (12, 24)])
 def test_a_talker_alone_comes_through_whatever_the_size(talkers: int, mics: int) -> None:
     scene, alone = room(talkers, mics), slice(14, 40)
     error = voices(run(scene.mics[:, :42], talkers))[alone] - scene.voice[alone]

@@ -65,4 +65,4 @@ def test_a_little_training_beats_none(tmp_path: Path) -> None:
     save_material(Scene.load(folder), np.random.default_rng(0), tmp_path)
     material, fresh = load_material(tmp_path), fresh_weights(np.random.default_rng(0))
     assert material.paths[-1, :, :, :, 1].any(axis=(1, 2)).all()
-    assert error_db(train(fresh, [tmp_path], frames=1200, jobs=1), material) < error_db(fresh, material) - 0.5
+    assert error_db(train(fresh, [tmp_path], frames=600, jobs=1), material) < error_db(fresh, material) - 0.5

@@ -21,8 +21,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m micmesh.lab.filter_training", description=__doc__)
     parser.add_argument("--speech", type=Path, required=True, help="a folder in LibriSpeech layout")
     parser.add_argument("--out", type=Path, required=True, help="the .npz file to write")
-    parser.add_argument("--rooms", type=int, default=40, help="each takes about 0.6 GB of disk")
-    parser.add_argument("--frames", type=int, default=1_000_000, help="each takes about 8 ms of one core")
+    parser.add_argument("--rooms", type=int, default=48, help="each takes about 0.6 GB of disk")
+    parser.add_argument("--frames", type=int, default=800_000, help="each takes about 7 ms of one core")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
