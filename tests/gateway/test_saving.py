@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from micmesh.events import Saved
+from micmesh.events import Groups, Saved
 from micmesh.gateway.crew import KEEPERS
 from micmesh.lab.explore.schedule import Blow
 from micmesh.lab.virtual.world import STARTED_AT
@@ -56,3 +56,10 @@ def test_or_by_the_keepers_if_the_gateway_is_lost_with_it() -> None:
     played = trial(blow(1, "kill", "gateway", 0.5, disk="empty"))
     played.world.at(1.2, played.promises.archive.clear)
     frames_of(played)
+
+
+def test_plans_that_waited_for_the_archive_are_told_with_frames_between_them() -> None:
+    played = trial(blow(0.5, "pause", "archive", 0.1, count=3), blow(1, "kill", "head", 1), blow(3, "kill", "head", 9))
+    frames_of(played)
+    told = [[event for event in batch.events if isinstance(event, Groups)] for batch in played.promises.archive]
+    assert sum(map(len, told)) >= 3 and max(map(len, told)) == 1

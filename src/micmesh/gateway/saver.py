@@ -20,6 +20,7 @@ from micmesh.mesh.plan import Plan
 
 BATCH_EVERY_S = 0.25
 _LOOK_EVERY_S = 2.0
+_NO_FRAMES_S = 1.0
 _FRAMES_A_BATCH = 256  # half of the megabyte that a NATS message may hold
 _ENDED_REMEMBERED = 256
 _KEEPERS_HOLD_S = 180.0  # after every replica has a frame
@@ -57,7 +58,7 @@ class Saver:
         self._untold: _Draft | None = None
         self._position = tip.position
         self._archived_number = self.checkpoint.number
-        self._offered_at_s = -math.inf
+        self._offered_at_s = self._added_at_s = self._told_groups_at_s = -math.inf
         self._awaits_answer = False
 
     @property
@@ -73,6 +74,7 @@ class Saver:
 
     def add(self, entry: Entry) -> None:
         self._waiting[entry.choice.stream].append(entry)
+        self._added_at_s = max(self._added_at_s, entry.choice.emitted_at)
 
     def end(self, stream: int) -> None:
         self._ending.append(stream)
@@ -116,6 +118,8 @@ class Saver:
         while self._drafts and self._drafts[0][0] < now_s - _GATEWAY_HOLDS_S:
             self._drafts.popleft()
         told, self._untold = self._untold, None
+        if told and isinstance(told.notices[0], Groups):
+            self._told_groups_at_s = now_s
         return list(told.notices) if told else []
 
     def _has_work(self) -> bool:
@@ -124,7 +128,7 @@ class Saver:
     def _draft(self, now_s: float, muster: Muster, nodes: tuple[int, ...]) -> None:
         positions = dict(self.checkpoint.positions)
         choices: list[Choice] = []
-        notices: list[Saved | Groups | End] = [groups_event(self._room, plan) for plan in self._plans]
+        notices: list[Saved | Groups | End] = []
         for stream, entries in self._waiting.items():
             while entries and entries[0].is_kept and len(choices) < _FRAMES_A_BATCH:
                 entry = entries.popleft()
@@ -132,17 +136,23 @@ class Saver:
                 on = tuple(sorted(entry.holders)[:COPIES])
                 notices.append(Saved(self._room, str(stream), choice.seq, choice.digest.hex(), on))
                 positions[stream] = positions.get(stream, Position(0, 0, 0, 0)).after(choice)
+        plan = self.checkpoint.plan
+        if self._plans and self._may_tell_groups(choices, now_s):
+            plan = self._plans.pop(0)
+            notices.insert(0, groups_event(self._room, plan))
         notices += self._ends(positions)
         if not notices:
             return
-        plan = self._plans[-1] if self._plans else self.checkpoint.plan
-        self._plans.clear()
         number = self.checkpoint.number + 1
         self.checkpoint = replace(
             self.checkpoint, number=number, positions=positions, plan=plan, muster=muster, nodes=nodes
         )
         self._untold = _Draft(now_s, self.checkpoint, choices, notices)
         self._drafts.append((now_s, msgspec.msgpack.encode(self._untold)))
+
+    def _may_tell_groups(self, choices: list[Choice], now_s: float) -> bool:
+        """A frame goes between any two, if frames flow at all: `from=` then shows which a resuming client has had."""
+        return now_s - self._added_at_s > _NO_FRAMES_S or any(it.emitted_at > self._told_groups_at_s for it in choices)
 
     def _ends(self, positions: dict[int, Position]) -> list[End]:
         ends = []
