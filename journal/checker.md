@@ -83,3 +83,12 @@ stretch of audio from which the recogniser gives that word, and its delay runs t
 | **3** | 151 | 0.65 s | 1.16 s | 1.44 s | 1.00 |
 
 A phrase's *final* wording comes later, up to 6 s after its end: a long phrase is cut at a quiet moment that is already past.
+
+## A hiss placed one cycle away
+About one single-node frame in some thousands was blamed for not matching its microphone, always at the same moments of
+a room. They were sibilants. Their correlation has peaks 2.4 samples apart, and when the true one fell between two
+samples a neighbour looked higher. `Match.best_lags` now looks between samples too; no limit changed. That also cleared
+two `order_jump` alarms and a plain frame that read 25 dB too bad.
+
+Three `labels_single_node` alarms in five rooms remain. Each is a plain frame that follows a filtered one, on a
+microphone whose rumble is louder than the speech. Whether the checker or the frame is at fault is not settled.

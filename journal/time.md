@@ -111,4 +111,5 @@ while booting. Two sources that have parted by more than 3 ms step rather than s
 
 ## Resampling
 `dsp/resample.py` uses that the fraction of a sample barely moves within a block: one 41-tap sinc, as a cubic in that
-movement, is one matrix product. It takes 39 us a block, so it needs no native twin.
+movement, is one matrix product. It took 39 us a block in a hot loop, but about twice that in a node that has just
+woken, so the loop is now in C (`cpu.md`).
