@@ -26,7 +26,8 @@ MARGINS_DB = np.array([-0.8, 0.5, 2.0, 4.0])  # misses are rare, so the jury als
 
 WORRY_RATE = 0.04  # a frame
 
-_PRICE = 2e3  # of a broken promise
+# Of a broken promise, by option. The alternative to silence is a stream full of other voices, so it is given more rope.
+_PRICES = 3e3 * np.array([1, 1, 1, 0.4, 1])
 _TROUBLE_PRICE = 1e4
 _USUAL_ERROR = 0.02  # of a filtered frame, over the talker's mean power
 _LOUDEST = 5.0  # beyond this, it is likelier that the mean is wrong than that so much is at stake
@@ -90,4 +91,4 @@ def choose(costs: Floats, risks: Floats, worry: Floats, caution: float) -> NDArr
 
     Gain is a ratio, so where errors are already large, one more costs little, and is not worth a risk.
     """
-    return np.asarray((np.log1p(costs / (0.3 + worry[:, None])) + caution * _PRICE * risks).argmin(1))
+    return np.asarray((np.log1p(costs / (0.3 + worry[:, None])) + caution * _PRICES * risks).argmin(1))
