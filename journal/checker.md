@@ -91,4 +91,5 @@ samples a neighbour looked higher. `Match.best_lags` now looks between samples t
 two `order_jump` alarms and a plain frame that read 25 dB too bad.
 
 Three `labels_single_node` alarms in five rooms remain. Each is a plain frame that follows a filtered one, on a
-microphone whose rumble is louder than the speech. Whether the checker or the frame is at fault is not settled.
+microphone whose rumble is louder than the speech. They go if the rumble is taken out of the error before it is cut at
+the frame's edge, so the step at that cut is the likely cause. That change would loosen a check, and has not been made.

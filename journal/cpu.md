@@ -12,7 +12,7 @@ missed.** Real processes, 60 nodes, 8 talkers, LibriSpeech, seed 7, 45 s, one ru
 | Babble | 4.04 | 3.09 | 0.36 | 65 MB | 0.4% | 1.7% |
 
 Weighted as in `venue-1020` that is 2.3 cores a room, or 39 for the venue. Hosts differ by more than most changes below
-do: the same meeting took 2.55 cores on a second such machine, and 3.07 on a 32-core Xeon with a load of 20 from other
+do: the same meeting took 2.1 and 2.55 cores on a second such machine, and 3.07 on a 32-core Xeon with a load of 20 from other
 work. So **one 32-core machine does not carry 1,020 nodes with every head filtering.**
 
 ## How it was measured
@@ -39,12 +39,12 @@ The entropy coder is now ANS, in C. Its twin is `constriction`'s, and a test hol
 288 cold; `scipy.fftpack` took 178, and numpy's `rfft` was no faster than scipy's), keepers no longer hear each other's
 receipts (220 datagrams a second each), and beacons and signals go only to the roles that want them.
 
-All of it, by role, as a share of a core for each process. One AMD machine, alternately, two runs before and one after:
+All of it, by role, as a share of a core for each process. One AMD machine, alternately, two runs each:
 
 | | Spare | Member | Keeper | Gateway | Head | Room, in cores |
 |---|---|---|---|---|---|---|
 | 77a47a5 | 1.2% | 3.4 to 3.5% | 7.9 to 8.4% | 19 to 20% | 28% | 3.12, 3.38 |
-| a502941 | 0.7% | 1.9% | 5.6% | 16% | 22% | 2.55 |
+| a502941 | 0.6 to 0.7% | 1.7 to 1.9% | 5.0 to 5.6% | 14 to 16% | 19 to 22% | 2.55, 2.10 |
 
 The head's and the room's figures include changes to the filter itself between those commits. The relay did not change.
 
@@ -60,17 +60,16 @@ late, were starved until the coordinator took them for dead, and each new plan m
 
 So a head that finishes a quarter of its slots late now rests (`mesh/stamina.py`), for longer each time, and its streams
 go out degraded. And the lab runs nodes a little nicer than their relay and gateway. One run each on the slower machine;
-the last two rows also have 32 ms more slack, from the shorter window.
+the last row also has 32 ms more slack, from the shorter window.
 
 | | Epochs a minute | Late | Delay, p99 | Degraded | 1 dB misses |
 |---|---|---|---|---|---|
 | Neither | 64 | 56% | 447 ms | 94% | 21 |
 | Heads rest, as first built (4e84549) | 8 | 16% | 277 ms | 76% | 55 |
 | and nodes are nicer | 8 | 6% | 268 ms | 69% | 2 |
-| Heads rest, as now | 8 | 23% | 289 ms | 79% | 0 |
-| and nodes are nicer, as now | 8 | 12% | 273 ms | 81% | 7 |
+| Both, as they are now | 8 | 12% | 273 ms | 81% | 7 |
 
-Every frame was saved in the first row, the worst. But late frames stay far above 1%, since what cannot be shed (members,
+Every frame was saved in the first row and the last; the others were not looked at for that. But late frames stay far above 1%, since what cannot be shed (members,
 spares, keepers, relays, gateways) took about 5 of the 8 cores. And the 1 dB promise is not safe here. In the two runs
 whose misses were traced, a mostly degraded stream was scored as the room's loudest talker, so that its few muted frames
 counted against it.

@@ -16,7 +16,7 @@ from micmesh.lab.faults import ARCHIVE_SERVERS
 from micmesh.scenario import Room, Scenario
 
 LOOPBACK = "127.0.0.1"
-_FREE_PORTS = range(17_000, 31_000)  # below those that the system hands to outgoing connections
+_FREE_PORTS = range(10_000, 16_000)  # below those that a system may hand to a node's socket: some start at 16,384
 _FIRST_ROOM = 1 + 2 * ARCHIVE_SERVERS
 
 
