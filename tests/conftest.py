@@ -5,6 +5,8 @@ from collections.abc import Iterator
 
 import pytest
 
+import micmesh  # noqa: F401  # before any test imports numpy, which would otherwise spin a BLAS thread on every core
+
 
 @pytest.fixture(scope="session", autouse=True)
 def _own_room_cache(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
