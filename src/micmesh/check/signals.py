@@ -18,6 +18,7 @@ Reader: TypeAlias = Callable[[int, int, int], Samples]  # (source, start, stop) 
 
 BAND_HZ = (100, 7000)
 SETTLE = 1024  # samples, within which the band filter's response falls by over 90 dB
+_RUMBLE_HZ = (60, 80)  # gone, and kept
 _FILTER_BLOCK = 12288  # many short transforms are faster than one long one
 _MARGIN = 128  # samples on either side of a frame that reading between samples draws on
 _FADE = (np.sin(np.pi / 2 * (np.arange(96) + 0.5) / 96) ** 2).astype(np.float32)
@@ -45,6 +46,13 @@ def in_band(samples: Samples) -> Samples:
     spectra *= band_gain(_FILTER_BLOCK)
     blocks = fft.irfft(spectra, _FILTER_BLOCK)[..., SETTLE:-SETTLE]
     return np.asarray(blocks.reshape(*samples.shape[:-1], -1)[..., :count], np.float32)
+
+
+def less_rumble(samples: Samples) -> Samples:
+    """Takes out only what `in_band` would. Do so before cutting a signal: cut rumble is a step, which is in band."""
+    size = fft.next_fast_len(samples.shape[-1] + SETTLE, real=True)
+    through = np.clip((fft.rfftfreq(size, 1 / RATE_HZ) - _RUMBLE_HZ[0]) / (_RUMBLE_HZ[1] - _RUMBLE_HZ[0]), 0, 1)
+    return np.asarray(fft.irfft(fft.rfft(samples, size) * through, size)[..., : samples.shape[-1]], np.float32)
 
 
 def windows(read: Reader, sources: Indices, starts: Indices, width: int) -> Samples:

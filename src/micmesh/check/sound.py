@@ -14,6 +14,7 @@ from micmesh.check.signals import (
     chunks,
     decibels,
     in_band,
+    less_rumble,
     runs,
     windows_between_samples,
 )
@@ -141,10 +142,10 @@ def _sum_chunk(sound: Sound, truth: Truth, chunk: slice) -> None:
     audio = stream.audio(stream.edges[rows.start], stream.edges[rows.stop])
     silent = ~np.logical_or.reduceat(audio != 0, edges[:-1])
     single = np.repeat(stream.single[rows] & ~silent, lengths)
-    mic = on_stream_clock(sound, truth.mic, rows, stream.single[rows])
+    mic = on_stream_clock(sound, truth.mic, rows, np.convolve(stream.single[rows], [1, 1, 1])[1:-1] > 0)
     image = np.zeros_like(audio) if sound.talker is None else on_stream_clock(sound, truth.image(sound.talker), rows)
-    mic_noise = (mic - image) * single
-    audio, image, mic, mic_noise, mic_error = in_band(np.stack([audio, image, mic, mic_noise, (audio - mic) * single]))
+    mic_noise, mic_error = less_rumble(np.stack([mic - image, audio - mic])) * single
+    audio, image, mic, mic_noise, mic_error = in_band(np.stack([audio, image, mic, mic_noise, mic_error]))
     sound.silent[chunk] = silent[kept]
     for name, samples in zip(
         _FRAME_SUMS.names or (), (audio, image, audio - image, mic, mic_noise, mic_error), strict=True
