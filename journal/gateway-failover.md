@@ -15,7 +15,8 @@ for the head's frame, and saves a degraded version of a frame that a client alre
 | The same, choosing an overdue frame unseen (kept) | 175 / 224 ms | 0.06% | 0.02% | 7.49, 8.15 | see below |
 
 Sound: the lively scenario with LibriSpeech, seeds 41 and 42, 60 s each on virtual time, shares averaged over the two.
-The guard was an early one, and a room's gain moves by about 0.3 dB when anything shifts its timing, so read the shares
+Frames were then 32 ms older when made than they are now, the guard was an early one, and
+a room's gain moves by about 0.3 dB when anything shifts its timing, so read the shares
 and not the gains. Promises: `micmesh explore`, seeds 0 to 199, a little earlier, on `2a21ee5` and its parent.
 
 So safety costs 11 to 12 ms of delay, about 200 kbps of air with all the rest of saving, and no gain that we can measure.
@@ -57,7 +58,27 @@ Each has a named test in `tests/gateway`.
 | Found | Cause |
 |---|---|
 | A frame in two versions | A keeper that had rebooted with an old disk answered the successor, and counted towards its quorum, while the other witness was cut off. It took 1,900 schedules to turn up, so the explorer now aims at this. |
+| The same, found by reading | The successor died too, before passing on what it had found on one keeper, and the third gateway knew nothing of the reboot. |
+| The same | With three gateways at once, a keeper's refusal of the second looked to the third like the end of its list. |
 | No stream ever again | Every node rebooted while the gateway was cut off. They founded room time anew, and the gateway, which sends no beacons, held on to its own. |
 | `lost`, though recorded | A node threw its tape away whenever room time stepped. It now finds old audio by its own sample count. |
-| A degraded frame from the wrong moment | Three times: locking on to queued beacons; answering under a new count of time from a tape cut by the old; and standing in as the source with a time that had never been proved. The first two are tested with room time, in `tests/mesh`. |
+| A degraded frame from the wrong moment | Four times: locking on to queued beacons; answering under a new count of time from a tape cut by the old; standing in as the source with a time that had never been proved; and a gateway keeping sound that it heard under a time that it never locked to. The first two are tested with room time, in `tests/mesh`. |
 
+The last full run, seeds 40000 to 41999 at `8ea18bb`, broke no promise: 2,000 schedules, 13,555 blows (5,623 of them at
+the moment that they were aimed at), 2,017 takeovers after the first start, 30,359 adopted choices and 629,400 frames.
+593 kills were turned into pauses because they went beyond the fault model. The 2,000 before that had found two of the
+bugs above, and the 2,000 before those none, so a clean run is evidence and not proof.
+
+With one safeguard taken out, of the first 60 schedules this many catch it:
+
+| Keepers' fence | Archive's compare-and-set | Second copy | Epoch rule | Author in the epoch | Echo |
+|---|---|---|---|---|---|
+| 7 | 15 | 59 | 3 | 9 | 18 |
+
+At one point 100 schedules did not miss the keepers' fence at all, since the archive nearly always stops a replaced
+gateway first. Some schedules now stall the archive just as a rival has taken its term.
+
+## What remains
+A gateway can die, or freeze, after announcing a frame and before sending it. Nobody can then know whether a client has
+it, so it must come later unchanged: not degraded, and seconds late. It keeps the time of its announcement as
+`emitted_at`. The window is the 12 ms of the echo, so at most a frame or two of each stream is affected by one crash.
