@@ -81,6 +81,15 @@ def test_full_rates_are_back_within_three_seconds(kbps: int) -> None:
     assert room.play(3, 4000)[-1][0] == 0
 
 
+def test_a_coordinator_that_takes_over_in_a_jam_neither_starts_afresh_nor_takes_it_for_normal() -> None:
+    room = Room()
+    room.play(3, 600)
+    room.thrift = Thrift((room.slot + 2) * SLOT_S, level=3)
+    room.thrift.follow(PLAN)
+    levels = [level for level, _ in room.play(3, 600)]
+    assert (min(levels), levels[-1]) == (3, MAX_THRIFT)
+
+
 def test_a_channel_with_no_room_for_repairs_is_given_some() -> None:
     levels = [level for level, _ in Room().play(40, 2400)[50:]]
     assert levels.count(0) < 0.2 * len(levels)

@@ -48,7 +48,7 @@ class Coordinator:
         self._time = time
         self._signatures = signatures
         self._roll = Roll(now_s)
-        self._thrift = Thrift(now_s)
+        self._thrift = Thrift(now_s, plans.thrift)
         self._survey = Survey(self._new_serial)
         self._serial = 0
         self._groups: dict[int, Group] = {}

@@ -38,6 +38,7 @@ _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer 
 _PROBATION_S = 5.0  # a queue this soon after loosening shows that the channel is still narrow
 _RETRY_AFTER_S = (6.0, 24.0, 96.0)  # each try that fails makes frames late, so they grow rarer
 _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
+_LONGEST_TRANSIT_S = 0.045  # or a judge that has only ever known a jam would take it for the radio's delay
 _STRAYS_A_SECOND = (70, 140)  # signals missed or repeated: loss is heavy from the second rate down to the first
 _STRAYS_MEMORY_S = 1.5
 _CATCH_UP_THRIFT = 4
@@ -56,12 +57,13 @@ class Thrift:
     Heavy loss calls for one level all the same: fewer signals leave the air and the time for repairs.
     """
 
-    def __init__(self, now_s: float) -> None:
-        self.level = 0
-        self.needed = 0  # by the channel itself
+    def __init__(self, now_s: float, level: int = 0) -> None:
+        """A jam can silence a coordinator, so its successor goes on from its `level`."""
+        self.level = level
+        self.needed = level  # by the channel itself
         self._turns_s: Mapping[int, float] = {}
         self._delays_s: list[tuple[float, float]] = []  # of each signal: its turn, and how long after that it came
-        self._transit_s = math.inf
+        self._transit_s = _LONGEST_TRANSIT_S
         self._strays_a_second, self._lossy = 0.0, False
         self._slots: dict[int, int] = {}  # of each sender's last signal
         self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
@@ -101,7 +103,7 @@ class Thrift:
         """The later turns meet the longest queue. Jitter and slow nodes hardly move their lower quartile."""
         later_s = sorted(delay_s for _, delay_s in sorted(self._delays_s)[len(self._delays_s) // 2 :])
         least_s = max(min(map(sum, self._delays_s)), 0)  # not the least delay: a node that is woken early sends early
-        self._transit_s = min(self._transit_s + _TRANSIT_RISE * span_s, least_s)
+        self._transit_s = min(self._transit_s + _TRANSIT_RISE * span_s, least_s, _LONGEST_TRANSIT_S)
         return later_s[len(later_s) // 4] - self._transit_s
 
     def _adjust(self, now_s: float) -> None:
