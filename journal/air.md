@@ -62,7 +62,8 @@ rooms, and changed their gain by -0.1 to +0.5 dB, which is nothing.
 that could not hear them, or of second answers to asks whose first were still queued.
 
 **Not built:** sending half of each block early, or each frame twice. The first adds a 68-byte header and a wake-up for
-every sender in every slot. The second fails with the first copy a third of the time, even 20 ms later.
+every sender in every slot. As for the second, spells of 20 ms
+mean that a copy sent 20 ms later is lost with the first a third of the time.
 
 ## Thrift
 | Level | Senders a group | Bytes | Also |
@@ -84,3 +85,44 @@ they found nobody in 50 s. So sketches are whole or absent, and go last.
 late, 10% of all frames. Now a failure is remembered for each level, and the next try waits 6, 24 and then 96 s, unless
 the queue has become much shorter.
 
+## As real processes
+One room on one 8-core virtual machine, 120 s of LibriSpeech, seeds never tuned on, at a502941. The aims were at most
+0.1% late and 0.3% degraded, 175 ms at the median, 240 ms at p99, and 3,400 kbps at the peak.
+
+| Room | p50, ms | p99, ms | Late, % | Degraded, % | kbps, mean and peak |
+|---|---|---|---|---|---|
+| Meeting, seed 41 | 157 | 211 | 0.13 | 0.54 | 2,104, 2,769 |
+| Meeting, seed 42 | 154 | 209 | 0.27 | 0.72 | 2,146, 2,812 |
+| Lively, seed 41 | 164 | 217 | 0.20 | 0.39 | 2,531, 2,953 |
+| Babble, seed 41 | 167 | 213 | 0.01 | 0.17 | 2,744, 3,131 |
+
+Delay and air meet their aims; of these, only babble meets those for late and degraded frames. The shorter look-ahead
+accounts for 32 ms of the delay's fall, and the work here for about 10. Each stream's first frame is degraded on
+purpose, which in a meeting is about 0.35%. Most of the rest come together, two or three slots at a time, as when the
+gateway hears nothing for 80 ms or a plan changes.
+
+In `scenarios/partitions.toml`, seed 41: at 25% loss, 11% of frames were late, and the mesh offered 3,700 kbps in the
+first second and 2,600 to 3,100 after it. At 1,500 kbps the first second was all late, and 7% of the next nine; but for
+seven of those nine it stayed at level 5, so nearly every frame was degraded. Both times full rates were back within
+2 s. The run's peak was 4,970 kbps, just after the room was cut in half.
+
+## Other radios
+The rig with about 14 ms for the filter, one run of 135 s each, with choices 5 ms apart.
+
+| Radio | p50, ms | Late, % | Degraded, % | Mean level |
+|---|---|---|---|---|
+| 8,000 kbps | 161 | 0.06 | 0.09 | 0 |
+| 3,000 kbps | 170 | 0.7 | 1.0 | 0.8 |
+| 2,500 kbps | 176 | 3.3 | 4.2 | 1.4 |
+| 2,000 kbps | 173 | 3.7 | 4.5 | 3.0 |
+| 10% loss | 166 | 1.2 | 1.4 | 1.0 |
+| Delay 10 ms, jitter 8 ms | 233 | 4.6 | 20 | |
+| 120 nodes (3,290 kbps, 3,640 at the peak) | 172 | 0.19 | 0.26 | 0 |
+
+## Still open
+- Below about 1,800 kbps there is no room for sketches, so no new talker is found until the channel widens.
+- Thrift sees only the queue, so on a narrow channel it settles too near to full. Measuring the channel's rate would
+  let it leave room, and would end the failed tries.
+- Four hops of 18 ms, with long tails, leave almost no time for anything else.
+- Signals of 280 bytes, with the sketches 8 ms later, took 3 ms off the rig's median and cut its degraded frames from
+  0.25% to 0.10% in two runs. That may be worth the 0.1 dB of coding, but the guard was trained at 320.
