@@ -103,6 +103,17 @@ def test_a_pure_vowel_is_not_taken_for_clipping() -> None:
     assert not survey.faulty
 
 
+def test_a_node_that_passes_its_supposed_ceiling_is_trusted_again() -> None:
+    room, survey = ToyRoom(7), new_survey()
+    room.talk(0.5, 7, LEFT)
+    limit = room.sound[6].std() / 2
+    room.sound[6, : 5 * RATE_HZ] = room.sound[6, : 5 * RATE_HZ].clip(-limit, limit)
+    room.feed(survey, 0, 5)
+    assert survey.faulty == {6}
+    room.feed(survey, 5, 7)
+    assert not survey.faulty
+
+
 def test_a_talker_who_walks_keeps_the_stream_and_the_ranking_follows() -> None:
     room = ToyRoom(12)
     room.talk(0.5, 3, (0, 1))

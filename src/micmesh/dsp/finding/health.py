@@ -18,7 +18,7 @@ _NO_SIGNAL_DB = SILENCE_DB + 15
 _NOISY_DB, _QUIET_DB = 12.0, 8.0  # a floor this far above the room's is a fault; this near it, mended
 _CEILING_DB = 1.6
 _CLIPPED_REFRESHES = 5
-_FLAT_TOPPED_DB = 6.0  # peak over rms; loud speech has 8 to 11
+_FLAT_TOPPED_DB = 5.5  # peak over rms; loud speech has 8 to 11
 _CLIPPING_REFRESHES = 600  # a node that clips only does so now and then, so it is distrusted for minutes
 
 _LOWS, _HIGHS, _LOUDEST, _PEAK = slice(0, LEVELS), slice(LEVELS, 2 * LEVELS), -2, -1
@@ -36,6 +36,7 @@ class Health:
         self._history = np.zeros((_REFRESHES, 0, 2 * LEVELS + 2), np.float32)
         self._deaf, self._noisy = np.zeros((2, 0), bool)
         self._clipping_for = np.zeros(0, int)
+        self._ceilings_db: Floats = np.zeros(0, np.float32)  # where each was last heard to clip
 
     @property
     def faulty(self) -> NDArray[np.bool_]:
@@ -45,7 +46,7 @@ class Health:
         more = (0, nodes - len(self._deaf))
         self._history = np.pad(self._history, ((0, 0), more, (0, 0)), constant_values=np.nan)
         self._deaf, self._noisy = np.pad(self._deaf, more), np.pad(self._noisy, more)
-        self._clipping_for = np.pad(self._clipping_for, more)
+        self._clipping_for, self._ceilings_db = np.pad(self._clipping_for, more), np.pad(self._ceilings_db, more)
 
     def hear(self, sketched: Sketched) -> None:
         self._history = np.concatenate([self._history[1:], _summarise(sketched)[None]])
@@ -79,7 +80,9 @@ class Health:
         flat_topped = peaks_db - self._history[..., _LOUDEST] < _FLAT_TOPPED_DB
         times = (at_ceiling & flat_topped & (peaks_db > SILENCE_DB)).sum(axis=0)
         clips = (times >= _CLIPPED_REFRESHES) & (times > 0.7 * at_ceiling.sum(axis=0)) & ~self._noisy
+        self._ceilings_db = np.where(clips, np.fmax.reduce(peaks_db), self._ceilings_db)
         self._clipping_for = np.where(clips, _CLIPPING_REFRESHES, np.maximum(self._clipping_for - 1, 0))
+        self._clipping_for[peaks_db[-1] > self._ceilings_db + _CEILING_DB] = 0  # so that was no ceiling
 
 
 def _summarise(sketched: Sketched) -> Floats:
