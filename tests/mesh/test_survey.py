@@ -172,6 +172,21 @@ def test_when_rivals_meet_a_talker_keeps_the_older_of_two_streams(trio: ToyRoom)
     assert trio.feed(younger, 2.1, 2.6)[-1] == {1}
 
 
+@pytest.mark.parametrize("succeeded", [False, True])
+def test_a_talker_keeps_the_stream_when_the_nodes_restart_with_other_clocks(succeeded: bool) -> None:
+    room, survey = ToyRoom(8), new_survey()
+    room.talk(0.5, 3, LEFT)
+    room.talk(5, 8, LEFT)
+    for node, samples in enumerate(np.random.default_rng(0).choice([-14, 14], len(room.sound))):
+        room.sound[node, 4 * RATE_HZ :] = np.roll(room.sound[node, 4 * RATE_HZ :], samples)
+    room.feed(survey, 0, 4.2, lambda _, slot: slot < 52)
+    if succeeded:
+        survey, signature = new_survey(100), survey.signature(1)
+        survey.adopt(1, signature, 65)
+    assert set().union(*room.feed(survey, 4.2, 8)) == {1}
+    assert survey.talkers[1].last_heard_slot > 110
+
+
 def test_a_few_nodes_cut_off_from_the_room_start_no_streams(trio: ToyRoom) -> None:
     whole, few = new_survey(), new_survey(100)
     trio.feed(whole, 0, 2)

@@ -9,7 +9,7 @@ import math
 from collections.abc import Collection, Iterable
 
 from micmesh.dsp.finding.place import SAME_M, Place
-from micmesh.dsp.finding.source import Source
+from micmesh.dsp.finding.source import RESET_CLOCKS_M, Source
 from micmesh.dsp.units import SLOT_S
 
 _NUDGE_M = 0.45  # no two mouths are closer
@@ -23,6 +23,7 @@ _DOUBT_PER_M = 0.2
 _WALKING_CREDIT, _STIRRING_CREDIT = 2.0, 1.0
 _CREDIT_LASTS_S = 60.0
 _EARLY_NEWCOMER, _LATE_NEWCOMER, _WALKING_NEWCOMER = 0.8, 1.5, 3.0  # the doubt that it is nobody known
+_MOST_UNLIKE = 1.8
 _CLEAR_MARGIN = 0.6
 _SUSPICIOUS = 1.6  # a known talker this likely is worth one more hearing, to see if the candidate moves
 
@@ -92,7 +93,18 @@ def _seated(candidate: Source, talkers: Collection[Source], silent: list[Source]
     owners = [talker for talker in talkers if talker.seat and talker.seat.distance_m(candidate.place) < SAME_M]
     if not any(is_passing(talker, candidate.born_slot) for talker in silent):
         owners += [talker for talker in silent if talker.place.distance_m(candidate.place) < _NUDGE_M]
+    owners += [talker for talker in silent if _is_same_but_for_clocks(talker, candidate)]
     return owners[0] if owners else None
+
+
+def _is_same_but_for_clocks(talker: Source, candidate: Source) -> bool:
+    """Restarts move the delays, but not the levels or the voice."""
+    return (
+        talker.clocks_changed
+        and talker.place.distance_m(candidate.place) < RESET_CLOCKS_M
+        and talker.voice.unlikeness(candidate.voice) < _MOST_UNLIKE
+        and candidate.scores_db.argmax() in talker.scores_db.argsort()[-4:]
+    )
 
 
 def _doubt(talker: Source, candidate: Source) -> float:

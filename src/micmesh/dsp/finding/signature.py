@@ -58,7 +58,7 @@ class Signature(NamedTuple):
         prominence.weights[columns] = _HEARSAY_CELLS
         source = Source(Fingerprint.of(place), slot)
         source.voice, source.prominence, source.seat = self.voice, prominence, place
-        source.proof = BEYOND_DOUBT
+        source.proof, source.clocks_changed = BEYOND_DOUBT, True
         return source
 
 

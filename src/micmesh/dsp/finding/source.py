@@ -14,6 +14,7 @@ from micmesh.dsp.sketch import Sketched
 from micmesh.dsp.units import Floats
 
 _LEAST_PROOF = 1.8  # two clear hearings, or more that are less clear
+RESET_CLOCKS_M = 0.8  # how far a place seems to move if many nodes restart, each up to 1 ms off
 BEYOND_DOUBT = 8.0
 _LEAST_RISE_DB = 9.0
 _PROOF_KEPT = 0.7  # at a hearing that fails
@@ -42,6 +43,7 @@ class Source:
         self.trail = Trail()
         self.seat: Place | None = None  # where it first came to rest, or has since stayed for long
         self.disowned: Place | None = None  # where it was once thought to have gone, perhaps wrongly
+        self.clocks_changed = False  # since it was last heard: nodes have restarted, or it is another survey's
         self.born_slot = self.last_heard_slot = slot
         self.hearings = 0
         self.proof = 0.0  # hearings at which it sounded like a talker, each counting as far as it was clear
@@ -76,6 +78,7 @@ class Source:
     def hear(self, fingerprint: Fingerprint, sound: Sound, part: Part) -> None:
         self.fingerprint, self.last_heard_slot = fingerprint, sound.slot
         self.hearings += 1
+        self.clocks_changed = False
         self.trail.add(self.place, sound.slot + part.middle)
         if self.trail.has_settled:
             self._rests_away += 1
@@ -117,7 +120,9 @@ class Source:
 
     def move_to(self, other: "Source") -> None:
         """Takes over all that is known of another source's place."""
-        self.seat = self.seat or self.place
+        if self.clocks_changed and self.place.distance_m(other.place) < RESET_CLOCKS_M:
+            self.seat = other.place
+        self.seat, self.clocks_changed = self.seat or self.place, False
         comes_back = self.seat.distance_m(other.place) < SAME_M < self.seat.distance_m(self.place)
         if comes_back and not self.trail.is_walking:
             self.disowned = self.place  # if it sounds again, it was someone else

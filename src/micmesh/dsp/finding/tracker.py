@@ -8,6 +8,7 @@ from collections.abc import Callable
 from itertools import combinations
 
 import numpy as np
+from numpy.typing import NDArray
 
 from micmesh.dsp.finding.attribution import Attribution, Part
 from micmesh.dsp.finding.discovery import discover
@@ -33,27 +34,34 @@ class Tracker:
         self._new_id = new_id
         self._usual = UsualLevels()
         self._candidates: list[Source] = []
+        self._heard_from = np.zeros(0, bool)  # by node, at the last refresh
 
     @property
     def _sources(self) -> list[Source]:
         return [*self.talkers.values(), *self._candidates]
 
     def widen(self, nodes: int) -> None:
+        self._heard_from = np.pad(self._heard_from, (0, nodes - len(self._heard_from)))
         for source in self._sources:
             source.widen(nodes)
 
     def hear(self, sketched: Sketched, floors_db: Floats, slot: int) -> None:
         """Takes in the sketches of the slots up to `slot`."""
+        heard_from = np.asarray(np.isfinite(sketched.peaks_db).any(axis=0))
         bands_db = sketched.levels_db[:, :, 1:-1]
         sound = Sound(slot, sketched, bands_db - floors_db[:, 1:-1], self._usual.prominence_db(bands_db))
         loud_bands = quantile(sound.excess_db, 0.95, axis=1) > _AUDIBLE_DB
         audible = np.repeat(loud_bands.T, BINS_PER_BAND, axis=0).astype(np.float32)
         heard = self._recognise(sketched.phasors, audible, slot)
-        sighted = [] if _is_cut_off(sketched) else _search(sketched.phasors, audible, list(heard.values()))
+        sighted = [] if _is_cut_off(heard_from) else _search(sketched.phasors, audible, list(heard.values()))
         self._credit(sound, Attribution(sketched.phasors, audible, [*heard.values(), *sighted]), list(heard))
         self._candidates = [candidate for candidate in self._candidates if not self._settle(candidate, slot)]
         self.talkers = {each: source for each, source in self.talkers.items() if not source.is_ghost}
         self._drop_doubles(slot)
+        if np.count_nonzero(heard_from & ~self._heard_from) > 1:
+            for talker in self.talkers.values():
+                talker.clocks_changed = True
+        self._heard_from = heard_from
 
     def _recognise(self, phasors: Spectra, audible: Floats, slot: int) -> dict[Source, Fingerprint]:
         """The known sources that are sounding, each with its fingerprint moved to where it is now."""
@@ -71,6 +79,8 @@ class Tracker:
         for index in attribution.sounding():
             fingerprint, part = attribution.fingerprints[index], attribution.part(index)
             if index < len(known):
+                if part.is_echo and known[index].clocks_changed:
+                    continue  # only the nodes that kept their clocks still fit, and the rest have found it anew
                 latest[known[index]] = fingerprint.learned(attribution.evidence(index)), part
             elif source := stepper_to(fingerprint.place, sound.slot, self._sources):
                 is_later = source not in latest or (not source.is_seated and part.middle > latest[source][1].middle)
@@ -102,9 +112,8 @@ class Tracker:
                 self.talkers.pop(double, None)
 
 
-def _is_cut_off(sketched: Sketched) -> bool:
+def _is_cut_off(heard_from: NDArray[np.bool_]) -> bool:
     """A few nodes that have lost the rest of the room would only find the known talkers again, under new ids."""
-    heard_from = np.isfinite(sketched.peaks_db).any(axis=0)
     return bool(heard_from.sum() < min(_FEW_NODES, heard_from.size / 2))
 
 
