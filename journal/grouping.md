@@ -19,23 +19,23 @@ true delays it fits. "Found after" counts the talker's own speech; the mesh adds
 
 | rooms | missed | streams too many | found after, median (worst) s | short of best, at birth / later, dB | ms a refresh, mean (worst) |
 |---|---|---|---|---|---|
-| 6 meeting | 0 | 0 | 1.1 (3.8) | 0.20 / 0.11 | 9 (22) |
-| 6 lively | 0 | 0 | 1.2 (1.8) | 0.20 / 0.20 | 16 (44) |
-| 6 babble | 0 | 0 | 1.3 (7.4) | 0.21 / 0.21 | 30 (70) |
-| 6 of 6 nodes, 3 talkers | 0 | 0 | 1.2 (10.1) | 0.18 / 0.20 | 4 (8) |
-| 3 of 120 nodes, 10 talkers | 0 | 0 | 1.1 (5.3) | 0.08 / 0.08 | 27 (51) |
-| 60 drawn as for the guard's training | 0 | 8, all walkers | 1.2 (7.0) | 0.16 / 0.13 | 12 (66) |
-| 15 walking: 440 s, three walks each | 0 | 7, all walkers | 1.1 (2.2) | 0.06 / 0.04 | 14 (46) |
-| 3 of 300 s with very rare talkers | 0 | 0 | 1.1 (2.1) | 0.13 / 0.03 | 7 (49) |
+| 6 meeting | 0 | 0 | 1.1 (3.8) | 0.20 / 0.11 | 10 (24) |
+| 6 lively | 0 | 0 | 1.2 (1.8) | 0.20 / 0.20 | 16 (36) |
+| 6 babble | 0 | 0 | 1.3 (7.4) | 0.21 / 0.21 | 31 (64) |
+| 6 of 6 nodes, 3 talkers | 0 | 0 | 1.2 (10.1) | 0.18 / 0.20 | 4 (9) |
+| 3 of 120 nodes, 10 talkers | 0 | 0 | 1.1 (5.3) | 0.08 / 0.08 | 31 (67) |
+| 60 drawn as for the guard's training | 0 | 7, all walkers | 1.2 (7.0) | 0.16 / 0.13 | 13 (66) |
+| 15 walking: 440 s, three walks each | 0 | 7, all walkers | 1.1 (2.2) | 0.06 / 0.04 | 14 (47) |
+| 3 of 300 s with very rare talkers | 0 | 0 | 1.1 (2.1) | 0.13 / 0.03 | 7 (60) |
 
 So it costs 0.02 to 0.06 of a core; on a crowded machine the same refreshes took up to twice as long. It holds 3.4 MB for
 60 nodes, the same after five minutes as after one, and peaks at 13 MB (25 MB for 120 nodes).
 
 **The misses.** One of the 15 walking rooms had more than one change of stream. In three, a stream carried the wrong
-talker for a while: for 1 s, for 2.5 s, and once for 75 s. A talker who moves wholly in silence in a meeting's first
+talker for a while: for 2.5 s, 7.5 s and 46 s. A talker who moves wholly in silence in a meeting's first
 minutes gets a new stream. Talkers are told apart by place, so a newcomer who takes over a chair takes over its stream.
 
-In the whole mesh on virtual time, nine runs of `crashes` and `partitions` and eight of `meeting`, `lively` and `babble`
+In the whole mesh on virtual time (7ef8bd0), nine runs of `crashes` and `partitions` and eight of `meeting`, `lively` and `babble`
 had no ghost and no change of stream, with `first_word_s` from 1.5 to 1.9.
 
 ## Ghosts
@@ -63,7 +63,7 @@ the 60 rooms had the same number of streams, and one stream that held two talker
 
 ## Ranking the nodes
 
-Fitted to the true SNR in 18 rooms; the loss from taking the first-ranked node, after two hearings / after all:
+Fitted to the true SNR in 20 rooms; the loss from taking the first-ranked node, after two hearings / after all:
 
 | score | short of best, dB |
 |---|---|
@@ -107,14 +107,21 @@ Every node keeps the latest signature of each stream (about 360 bytes), and a su
 replaced every 19 s and 15% of sketches lost, 102 varied rooms had one ghost. What that trial missed, a run of real
 processes found: a node that has only just restarted can win the election with no signatures, and it founded every
 talker again. Now it asks the nodes in turn, surveys nothing for up to 4 s meanwhile, and failing that gives a stream to
-the talker whom its reference hears best. Seven runs that killed the coordinator and half the room every 13 s then had
-no ghost and no change of stream. A few nodes cut off from the room found nothing new.
+the talker whom its reference hears best. A few nodes cut off from the room start no streams.
+
+Killing the coordinator and half of 24 nodes every 13 s then showed one more fault, in one run of nine. Restarted nodes
+come back up to 0.9 ms off, so a talker seemed to have moved and was founded again, and the old stream went mute: 70
+frames broke the 1 dB promise. Now a talker who has not been heard since nodes came back, or since a change of
+coordinator, claims any new place within 0.8 m that has the same best nodes and a like voice. That run now has 1 such
+frame, and of 15 runs none changes a stream; one still has a ghost, born 6 s after a fault, whose cause is not known.
+The price: in the trial that replaces the survey every 19 s, 4 streams in 108 rooms held two talkers for a while, not 2.
 
 ## Broken microphones
 
 All are judged against the rest of the room, so the signal's level does not matter. All 63 faulty nodes in the 105 rooms
 were named. A low crest factor alone took a pure vowel at the nearest node for clipping, in 4 of 12 rooms, which is the
 worst node to lose. So clipping must also stop at the same peak five times, and a later peak above that one acquits.
+In one of the 105 rooms sound nodes were still set aside, one of them for 105 s.
 
 ## Not done
 
