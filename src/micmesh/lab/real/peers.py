@@ -59,20 +59,23 @@ class Peers:
         return await self._get(machine, f"strikes?since_s={since_s:f}", list[Strike]) or []
 
     async def set_clock(self, lab: LabTime, *, gently: bool) -> Offset | None:
-        """Sets the clock by machine 0's, trusting the quickest of several round trips (Cristian's method)."""
-        round_trip_s, behind_s = math.inf, 0.0
+        """Sets the clock to the latest time that machine 0's has surely reached, going by several round trips.
+
+        The middle of a round trip would be nearer on average, but a request waits longer than its answer at a busy
+        machine 0, and a clock that is ahead makes frames seem quicker than they were.
+        """
+        least_behind_s, most_behind_s = -math.inf, math.inf
         for _ in range(_TIME_PROBES):
             asked_at = lab.unix_s()
             if (theirs := await self._get(0, "time", float)) is None:
                 return None
-            took_s = lab.unix_s() - asked_at
-            if took_s < round_trip_s:
-                round_trip_s, behind_s = took_s, theirs - asked_at - took_s / 2
-        step_s = behind_s
-        if gently:  # only by what is surely an error, and never by enough to disturb a slot
-            step_s = math.copysign(min(max(abs(behind_s) - round_trip_s / 2, 0), _LARGEST_SLEW_S), behind_s)
+            least_behind_s = max(least_behind_s, theirs - lab.unix_s())
+            most_behind_s = min(most_behind_s, theirs - asked_at)
+        step_s = least_behind_s
+        if gently:  # never by enough to disturb a slot
+            step_s = min(max(step_s, -_LARGEST_SLEW_S), _LARGEST_SLEW_S)
         lab.adjust(step_s)
-        return Offset(time.time() - lab.unix_s(), round_trip_s / 2 + abs(behind_s - step_s))
+        return Offset(time.time() - lab.unix_s(), max(most_behind_s - step_s, step_s - least_behind_s))
 
     async def _get(self, machine: int, path: str, kind: type[_Answer]) -> _Answer | None:
         url = f"{self._placement.lab_url(machine)}/v1/lab/{path}"

@@ -1,0 +1,58 @@
+"""How a machine sets its clock by machine 0's, over a scripted network."""
+
+import asyncio
+from typing import Any, cast
+
+import pytest
+
+from micmesh.lab.real.labtime import LabTime
+from micmesh.lab.real.peers import Offset, Peers
+
+ASKING_S, ANSWERING_S = 0.006, 0.001  # machine 0 is busy, so a question waits
+
+
+class Follower(Peers):
+    """Both the machine that asks and its clock."""
+
+    def __init__(self, ahead_s: float) -> None:
+        self.true_s = 0.0
+        self.ahead_s = ahead_s
+
+    def unix_s(self) -> float:
+        return self.true_s + self.ahead_s
+
+    def adjust(self, by_s: float) -> None:
+        self.ahead_s += by_s
+
+    def measure(self, *, gently: bool) -> Offset:
+        offset = asyncio.run(self.set_clock(cast(LabTime, self), gently=gently))
+        assert offset is not None
+        return offset
+
+    async def _get(self, machine: int, path: str, kind: type[Any]) -> Any:
+        self.true_s += ASKING_S + ANSWERING_S
+        return self.true_s - ANSWERING_S
+
+
+@pytest.mark.parametrize("ahead_s", [-3.0, 0.05])
+def test_a_slow_question_does_not_set_the_clock_ahead(ahead_s: float) -> None:
+    follower = Follower(ahead_s)
+    offset = follower.measure(gently=False)
+    assert follower.ahead_s == pytest.approx(-ANSWERING_S)
+    assert abs(follower.ahead_s) <= offset.within_s
+
+
+def test_a_fast_clock_never_stamps_a_frame_later_than_it_arrives() -> None:
+    follower = Follower(0)
+    follower.measure(gently=False)
+    for _ in range(40):
+        follower.ahead_s += 3 * 100e-6
+        assert follower.ahead_s < 0
+        follower.measure(gently=True)
+
+
+def test_a_running_clock_is_slewed_and_says_how_wrong_it_still_is() -> None:
+    follower = Follower(0.02)
+    offset = follower.measure(gently=True)
+    assert 0.019 < follower.ahead_s < 0.02
+    assert offset.within_s >= follower.ahead_s
