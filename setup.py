@@ -4,10 +4,9 @@ from setuptools import Extension, setup
 
 FLAGS = ["-O3", "-fno-math-errno", "-fno-trapping-math", "-ffp-contract=fast", "-Wno-psabi"]
 
-MODULES = ["_samples", "_spatial"]
+SOURCES = {
+    "micmesh.dsp._samples": "src/micmesh/dsp/_samples.c",
+    "micmesh.dsp.wiener._spatial": "src/micmesh/dsp/wiener/_spatial.c",
+}
 
-setup(
-    ext_modules=[
-        Extension(f"micmesh.dsp.{name}", [f"src/micmesh/dsp/{name}.c"], extra_compile_args=FLAGS) for name in MODULES
-    ]
-)
+setup(ext_modules=[Extension(name, [source], extra_compile_args=FLAGS) for name, source in SOURCES.items()])

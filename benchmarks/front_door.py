@@ -23,8 +23,8 @@ import uvloop
 
 from micmesh.client.recorder import record
 from micmesh.dsp.units import SLOT_S
-from micmesh.gateway.access import Access
-from micmesh.gateway.door import serve_door
+from micmesh.gateway.door.server import serve_door
+from micmesh.gateway.serving.access import Access
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, free_access
 

@@ -25,8 +25,8 @@ of one design still differ by about 0.1 in a percentage of late or degraded fram
 ## What there is
 - **Turns** (`mesh/timetable.py`). Signals are 320 bytes (`codec.md`) and go 0.75 ms apart, references first. That
   takes no longer than all at once, but an echo can get in between.
-- **Looking once** (`mesh/arrivals.py`). A head learns when each signal usually comes, and sleeps until then.
-- **Asking little** (`mesh/gathering.py`). A deaf head asks for one signal until it hears something. Then it asks for
+- **Looking once** (`mesh/filtering/arrivals.py`). A head learns when each signal usually comes, and sleeps until then.
+- **Asking little** (`mesh/filtering/gathering.py`). A deaf head asks for one signal until it hears something. Then it asks for
   the references and its own group, and does without the rest. Every ask comes out of a ration.
 - **Thrift** (`mesh/thrift.py`). The coordinator reads the queue from how late the later turns come, and steps the room
   through six rations, down to references alone.

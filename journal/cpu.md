@@ -58,7 +58,7 @@ mid-sentence then coded a second of fallbacks far too coarsely. It is now brough
 Four rooms on 8 cores. At first the mesh did not shed load, but thrashed: heads spent 4.3 cores on frames that came too
 late, were starved until the coordinator took them for dead, and each new plan made every head rearrange its filter.
 
-So a head that finishes a quarter of its slots late now rests (`mesh/stamina.py`), for longer each time, and its streams
+So a head that finishes a quarter of its slots late now rests (`mesh/filtering/stamina.py`), for longer each time, and its streams
 go out degraded. And the lab runs nodes a little nicer than their relay and gateway. One run each on the slower machine;
 the last row also has 32 ms more slack, from the shorter window.
 

@@ -115,6 +115,6 @@ Still open: a talker's first 5 scored seconds are 4 to 5 dB worse than the rest.
 nodes with a far louder one has been seen to carry that other voice while silent.
 
 ## Training again
-`python -m micmesh.lab.filter_training --speech LibriSpeech --out src/micmesh/dsp/wiener.npz`, then train the guard
+`micmesh train-filter --speech LibriSpeech --out src/micmesh/dsp/wiener/weights.npz`, then train the guard
 again. It needs only numpy. The weights in use did not come from one such run: they were trained for about 800,000
 frames in stages as cues were added, on 48 rooms of the same curriculum.

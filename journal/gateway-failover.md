@@ -27,7 +27,7 @@ Nearly all of it had one cause: about once a second the gateway is deaf for 25 m
 Asking for them again and then having them echoed is two round trips, and both queued behind the next slot's signals.
 Sending signals in turn shortened the queue (second row). Then the two round trips were made one: the keepers have
 overheard the frame that the gateway missed, so it chooses "the frame for this stream, slot and epoch" unseen, and the
-echoes come in with the frame itself (`gateway/proxy.py`).
+echoes come in with the frame itself (`gateway/choosing/unseen.py`).
 
 ## Thought through and not built
 - **Commit in advance** to the head's frame for every slot, and publish without waiting. A successor must then adopt

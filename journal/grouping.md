@@ -4,7 +4,7 @@
 Every mistake is dear. Until a talker is found, that voice is noise in everyone else's filter. A double splits a talker
 between two streams, so the real one goes mute and breaks the 1 dB promise. Two people in one stream is worse still.
 
-**The way it works** (`dsp/sketch.py`, `dsp/finding/`, `mesh/survey.py`). Each node sends 60 bytes a slot, 7.5 kbps: 192
+**The way it works** (`dsp/sketch.py`, `dsp/finding/`, `mesh/coordinating/survey.py`). Each node sends 60 bytes a slot, 7.5 kbps: 192
 phases of two bits, ten levels, a peak and a pitch. Twice a second the coordinator shares the bins among the known
 talkers' fingerprints, follows each one's delays as it sways, and searches all pairs of nodes for what is left. A new
 place is a candidate until fresh sound comes from it again. Factoring the matrix of coherences, the published way, was

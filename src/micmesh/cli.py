@@ -14,6 +14,7 @@ COMMANDS = {
     "merge": "join the folders that several machines left of one run",
     "check": "hold a run against the promises and measure it",
     "bench": "put micmesh and its peers side by side on the same rooms",
+    "train-filter": "train the Wiener filter's nets again on simulated rooms",
     "train-guard": "train the guard again on simulated rooms",
     "explore": "play random schedules of faults on virtual time, and check the promises",
     "captions": "live text for each talker, and WebVTT",

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from micmesh.dsp import _spatial, spatial_twin
+from micmesh.dsp.wiener import _spatial, spatial_twin
 
 CLASSES, BINS = 3, 32
 

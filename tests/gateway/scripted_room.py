@@ -12,12 +12,12 @@ from micmesh.archive.jetstream import ArchiveUnreachableError
 from micmesh.archive.log import Batch, Extent, NoAnswer, Offer, Tip
 from micmesh.dsp.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, Saved, digest, to_audio
-from micmesh.gateway.access import Access
-from micmesh.gateway.door import serve_door
-from micmesh.gateway.live import LiveApi
-from micmesh.gateway.monitor import Monitor
-from micmesh.gateway.recent import Recent, extent_up_to
-from micmesh.gateway.web import http_protocol, listening
+from micmesh.gateway.door.server import serve_door
+from micmesh.gateway.serving.access import Access
+from micmesh.gateway.serving.live import LiveApi
+from micmesh.gateway.serving.monitor import Monitor
+from micmesh.gateway.serving.recent import Recent, extent_up_to
+from micmesh.gateway.serving.web import http_protocol, listening
 from micmesh.mesh.link import Link
 
 

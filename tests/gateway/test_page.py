@@ -11,8 +11,8 @@ import pytest
 from aiohttp import web
 
 from micmesh.dsp import codec
-from micmesh.gateway import captioning
-from micmesh.gateway.web import http_protocol, json_response, listening
+from micmesh.gateway.door import captioning
+from micmesh.gateway.serving.web import http_protocol, json_response, listening
 from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import Census, Heartbeat, NodeHealth, Signal
 from micmesh.mesh.plan import Group, Plan

@@ -5,10 +5,10 @@ import math
 import pytest
 
 from micmesh.events import Groups, Saved
-from micmesh.gateway.crew import KEEPERS
+from micmesh.gateway.saving.roster import KEEPERS
 from micmesh.lab.explore.schedule import Blow
 from micmesh.lab.virtual.world import STARTED_AT
-from micmesh.mesh import records, shelf
+from micmesh.mesh.keeping import records, shelf
 from tests.gateway.stories import blow, delay_s, frames_of, trial
 
 

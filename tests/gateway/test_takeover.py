@@ -3,7 +3,7 @@
 from unittest.mock import patch
 
 from micmesh.gateway.choices import Entry
-from micmesh.gateway.proxy import Proxy
+from micmesh.gateway.choosing.unseen import UnseenChoice
 from micmesh.lab.explore.schedule import Blow
 from micmesh.mesh.messages import Choice, Topic
 from micmesh.mesh.station import Effect, Send
@@ -90,18 +90,18 @@ def test_a_gateway_that_wakes_after_being_replaced_cannot_contradict_its_success
 
 def test_a_successor_adopts_a_frame_that_was_chosen_unseen() -> None:
     played = trial(blow(3, "pause", "any", 0.01), loss=0)
-    world, settle = played.world, Proxy.settle
+    world, settle = played.world, UnseenChoice.settle
     kill = Fault(do="kill", target="gateway", for_s=0.3)
     unseen: list[Choice] = []
 
-    def die_before_announcing_it_in_full(proxy: Proxy, chosen: Entry | None) -> None:
-        settle(proxy, chosen)
+    def die_before_announcing_it_in_full(choice: UnseenChoice, chosen: Entry | None) -> None:
+        settle(choice, chosen)
         if chosen and chosen.is_witnessed and not unseen and world.now_s > 1:
             unseen.append(chosen.choice)
             world.strike(kill)
 
     world.at(1, lambda: world.strike(Fault(do="radio", loss=0.1, for_s=2)))
-    with patch.object(Proxy, "settle", die_before_announcing_it_in_full):
+    with patch.object(UnseenChoice, "settle", die_before_announcing_it_in_full):
         frames_of(played)
     (choice,) = unseen
     assert played.promises.live[str(choice.stream), choice.seq].digest == choice.digest.hex()

@@ -10,12 +10,12 @@ import pytest
 
 from micmesh.archive.log import NoAnswer, Offer, Tip
 from micmesh.gateway.choices import Entry
-from micmesh.gateway.track import Track
+from micmesh.gateway.choosing.track import Track
 from micmesh.lab.explore.schedule import Blow, Schedule, draw
 from micmesh.lab.explore.trial import play
 from micmesh.lab.memory_archive import MemoryArchive
-from micmesh.mesh import coordinator
-from micmesh.mesh.keeper import Keeper
+from micmesh.mesh.coordinating import coordinator
+from micmesh.mesh.keeping.keeper import Keeper
 from tests.gateway.stories import blow
 
 SCHEDULES = 24

@@ -4,16 +4,16 @@ from pathlib import Path
 
 import numpy as np
 
-from micmesh.dsp.bearings import Bearings
-from micmesh.dsp.hearing import hear, power_of
-from micmesh.dsp.shapes import STRANGER
 from micmesh.dsp.stft import BINS, analyse
 from micmesh.dsp.units import BLOCK, Floats
-from micmesh.dsp.wiener import WienerFilter, nets_from
-from micmesh.lab.filter_training.losses import error_slope
-from micmesh.lab.filter_training.material import Material, load_material, save_material
-from micmesh.lab.filter_training.training import fresh_weights, train
+from micmesh.dsp.wiener.bearings import Bearings
+from micmesh.dsp.wiener.filter import WienerFilter, nets_from
+from micmesh.dsp.wiener.hearing import hear, power_of
+from micmesh.dsp.wiener.shapes import STRANGER
 from micmesh.lab.rooms import render
+from micmesh.lab.training.filter.losses import error_slope
+from micmesh.lab.training.filter.material import Material, load_material, save_material
+from micmesh.lab.training.filter.training import fresh_weights, train
 from micmesh.scenario import parse
 from micmesh.scene import Scene
 

@@ -6,12 +6,12 @@ import numpy as np
 
 from micmesh.dsp.guard.net import activations
 from micmesh.dsp.guard.policy import Policy
-from micmesh.lab.guard_training import fitting
-from micmesh.lab.guard_training.curriculum import scenario_for
-from micmesh.lab.guard_training.descent import fit
-from micmesh.lab.guard_training.marking import join, mark
-from micmesh.lab.guard_training.observing import observe
 from micmesh.lab.rooms import render
+from micmesh.lab.training.curriculum import scenario_for
+from micmesh.lab.training.guard import fitting
+from micmesh.lab.training.guard.descent import fit
+from micmesh.lab.training.guard.marking import join, mark
+from micmesh.lab.training.guard.observing import observe
 from micmesh.scenario import parse
 from micmesh.scene import Scene
 

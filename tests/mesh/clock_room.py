@@ -15,8 +15,8 @@ from micmesh.lab.channel import Channel, Conditions, Partition
 from micmesh.lab.clocks import Clock
 from micmesh.mesh.link import Link
 from micmesh.mesh.plan import GATEWAY_ID
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
 from micmesh.mesh.station import HEADER_BYTES, Arrival, Send, Tune
-from micmesh.mesh.timekeeper import Timekeeper
 from micmesh.scenario import Radio, Room, Scenario
 
 KEY = bytes(32)

@@ -8,12 +8,12 @@ import pytest
 
 from micmesh.dsp.sketch import sketch
 from micmesh.dsp.units import BLOCK, SLOT_S
-from micmesh.mesh.coordinator import Coordinator
+from micmesh.mesh.coordinating.coordinator import Coordinator
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import SignaturesWanted, Sketches, inbox_topic
 from micmesh.mesh.plan import Group, Plan
-from micmesh.mesh.timekeeper import Timekeeper
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
 from tests.mesh.bare_link import BareLink
 from tests.mesh.toy_room import ToyRoom, new_survey
 

@@ -6,7 +6,7 @@ import pytest
 from micmesh.dsp import codec
 from micmesh.dsp.straddle import decode_frame, pair
 from micmesh.dsp.units import BLOCK, FRAME_OFFSET
-from micmesh.mesh.fallbacks import Fallbacks
+from micmesh.mesh.keeping.fallbacks import Fallbacks
 from micmesh.mesh.messages import Signal
 
 SOUND = np.asarray(np.sin(np.arange(3 * BLOCK) / 7) / 10, np.float32)

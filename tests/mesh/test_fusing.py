@@ -8,15 +8,15 @@ import pytest
 from micmesh.dsp import codec
 from micmesh.dsp.straddle import straddle
 from micmesh.dsp.units import BLOCK, SLOT_S, Samples
+from micmesh.mesh.filtering.gathering import Gatherer
 from micmesh.mesh.following import PlanFollower
-from micmesh.mesh.gathering import Gatherer
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.member import Member
 from micmesh.mesh.messages import Frame, Signal, Topic
 from micmesh.mesh.plan import Group, Plan
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
+from micmesh.mesh.sending.member import Member
+from micmesh.mesh.sending.tape import Tape
 from micmesh.mesh.station import Arrival, Send, Tune
-from micmesh.mesh.tape import Tape
-from micmesh.mesh.timekeeper import Timekeeper
 
 ME, STREAM = 5, 1
 

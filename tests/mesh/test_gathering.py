@@ -7,7 +7,7 @@ from random import Random
 import pytest
 
 from micmesh.dsp.units import SLOT_S
-from micmesh.mesh.gathering import Gatherer
+from micmesh.mesh.filtering.gathering import Gatherer
 from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic
 from tests.mesh.bare_link import BareLink

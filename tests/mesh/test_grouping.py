@@ -5,8 +5,8 @@ from collections.abc import Collection, Mapping
 from hypothesis import given
 from hypothesis import strategies as st
 
-from micmesh.mesh.duties import duties_of
-from micmesh.mesh.grouping import Situation, improve, mend
+from micmesh.mesh.coordinating.grouping import Situation, improve, mend
+from micmesh.mesh.filtering.duties import duties_of
 from micmesh.mesh.plan import Group, Plan
 
 NODES = range(40)

@@ -4,8 +4,9 @@ from random import Random
 
 from msgspec.structs import replace
 
-from micmesh.mesh import records
-from micmesh.mesh.keeper import Keeper
+from micmesh.mesh.keeping import records
+from micmesh.mesh.keeping.keeper import Keeper
+from micmesh.mesh.keeping.shelf import CAPACITY_BYTES, Shelf
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import (
     Choice,
@@ -22,7 +23,6 @@ from micmesh.mesh.messages import (
     Superseded,
 )
 from micmesh.mesh.plan import GATEWAY_ID
-from micmesh.mesh.shelf import CAPACITY_BYTES, Shelf
 from micmesh.mesh.station import Append, Arrival, Note, Remove, Send, Synced
 
 KEY = bytes(32)

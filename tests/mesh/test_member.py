@@ -9,13 +9,13 @@ from micmesh.dsp import codec
 from micmesh.dsp.units import BLOCK, SLOT_S, Samples
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard
-from micmesh.mesh.member import Member
 from micmesh.mesh.messages import MAX_THRIFT, Signal, SignalsWanted, Sketches
 from micmesh.mesh.plan import Group, Plan
-from micmesh.mesh.sketching import Sketcher
-from micmesh.mesh.tape import Tape
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
+from micmesh.mesh.sending.member import Member
+from micmesh.mesh.sending.sketching import Sketcher
+from micmesh.mesh.sending.tape import Tape
 from micmesh.mesh.thrift import RATIONS
-from micmesh.mesh.timekeeper import Timekeeper
 from micmesh.mesh.timetable import signal_turns_s
 from tests.mesh.bare_link import BareLink
 

@@ -4,7 +4,7 @@ from itertools import groupby
 from random import Random
 
 from micmesh.dsp.units import SLOT_S
-from micmesh.mesh.stamina import Stamina
+from micmesh.mesh.filtering.stamina import Stamina
 
 
 def work(heads: int, capacity: int, seconds: float) -> list[list[bool]]:

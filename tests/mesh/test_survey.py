@@ -7,7 +7,7 @@ import pytest
 
 from micmesh.dsp.sketch import SKETCH_BYTES
 from micmesh.dsp.units import RATE_HZ
-from micmesh.mesh.survey import FAREWELL_SLOTS, MOST_TALKERS, REFRESH_SLOTS, Survey
+from micmesh.mesh.coordinating.survey import FAREWELL_SLOTS, MOST_TALKERS, REFRESH_SLOTS, Survey
 from tests.mesh.toy_room import ToyRoom, new_survey
 
 LEFT, MIDDLE, RIGHT = (1.0, 1.0), (2.0, 1.0), (3.0, 2.0)

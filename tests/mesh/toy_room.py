@@ -8,7 +8,7 @@ from scipy.signal import oaconvolve
 
 from micmesh.dsp.sketch import sketch
 from micmesh.dsp.units import BLOCK, RATE_HZ, SLOT_S, Floats
-from micmesh.mesh.survey import REFRESH_SLOTS, Survey
+from micmesh.mesh.coordinating.survey import REFRESH_SLOTS, Survey
 
 Place = tuple[float, float]
 

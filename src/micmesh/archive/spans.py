@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime
 
 from micmesh.archive.log import Batch
-from micmesh.archive.shelf import Shelf
+from micmesh.archive.stores import Store
 from micmesh.errors import InputError
 from micmesh.events import RATE_HZ, Frame, Saved
 
@@ -50,30 +50,30 @@ def stamp(at: float) -> str:
     return datetime.fromtimestamp(at, UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
-async def require_room(shelf: Shelf, room: str) -> None:
-    if room not in (rooms := await shelf.rooms()):
+async def require_room(store: Store, room: str) -> None:
+    if room not in (rooms := await store.rooms()):
         raise InputError(f"the archive has no room {room!r}; its rooms are {', '.join(rooms) or 'none'}")
 
 
-async def newest_batch(shelf: Shelf, room: str) -> Batch:
+async def newest_batch(store: Store, room: str) -> Batch:
     newest = Batch(-math.inf, (), {}, b"")
-    async for batch in shelf.batches(room, since=sys.float_info.max):
+    async for batch in store.batches(room, since=sys.float_info.max):
         newest = batch
     return newest
 
 
-async def held(shelf: Shelf, room: str) -> Span | None:
+async def held(store: Store, room: str) -> Span | None:
     """From the oldest frame that the archive still has to its newest batch."""
-    async with aclosing(shelf.batches(room)) as batches:
+    async with aclosing(store.batches(room)) as batches:
         async for batch in batches:
             if times := [event.captured_at for event in batch.events if isinstance(event, Frame)]:
-                return Span(min(times), (await newest_batch(shelf, room)).at)
+                return Span(min(times), (await newest_batch(store, room)).at)
     return None
 
 
-async def frames_of(shelf: Shelf, room: str, span: Span) -> AsyncIterator[tuple[Frame, Saved | None]]:
+async def frames_of(store: Store, room: str, span: Span) -> AsyncIterator[tuple[Frame, Saved | None]]:
     reached: dict[str, float] = {}
-    async with aclosing(shelf.batches(room, span.start)) as batches:
+    async with aclosing(store.batches(room, span.start)) as batches:
         async for batch in batches:
             saves = {(event.stream, event.seq): event for event in batch.events if isinstance(event, Saved)}
             for event in batch.events:
@@ -87,9 +87,9 @@ def is_as_saved(frame: Frame, saved: Saved | None) -> bool:
     return saved is not None and saved.digest == frame.digest and frame.is_intact()
 
 
-async def verify(shelf: Shelf, room: str, span: Span) -> Verdict:
+async def verify(store: Store, room: str, span: Span) -> Verdict:
     verdict, next_seq = Verdict(), dict[str, int]()
-    async for frame, saved in frames_of(shelf, room, span):
+    async for frame, saved in frames_of(store, room, span):
         verdict.frames += 1
         expected = next_seq.get(frame.stream, frame.seq)
         if frame.seq < expected or not is_as_saved(frame, saved):

@@ -23,12 +23,12 @@ from pathlib import Path
 
 from micmesh.archive import spans
 from micmesh.archive.export import export
-from micmesh.archive.shelf import RunCopy, Servers, Shelf
 from micmesh.archive.spans import Span, stamp
+from micmesh.archive.stores import RunCopy, Servers, Store
 from micmesh.dsp.units import SLOT_S
 from micmesh.errors import InputError
 from micmesh.events import Frame
-from micmesh.gateway.names import read_names
+from micmesh.gateway.door.names import read_names
 
 _DAY_S = 86_400
 
@@ -54,41 +54,41 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     async def act() -> int:
         if arguments.room is not None:
-            await spans.require_room(shelf, arguments.room)
-        return int(await arguments.action(shelf, arguments) or 0)
+            await spans.require_room(store, arguments.room)
+        return int(await arguments.action(store, arguments) or 0)
 
     source, token = arguments.source, os.environ.get("MICMESH_ARCHIVE_TOKEN")
-    shelf: Shelf = Servers(source.split(","), token) if "://" in source else RunCopy(Path(source))
+    store: Store = Servers(source.split(","), token) if "://" in source else RunCopy(Path(source))
     return asyncio.run(act())
 
 
-async def _list(shelf: Shelf, arguments: argparse.Namespace) -> int:
+async def _list(store: Store, arguments: argparse.Namespace) -> int:
     """list the rooms, or one room's streams"""
     if arguments.room is not None:
-        for stream, extent in (await spans.newest_batch(shelf, arguments.room)).streams.items():
+        for stream, extent in (await spans.newest_batch(store, arguments.room)).streams.items():
             state = "ended" if extent.ended else "open"
             print(f"{stream}\t{stamp(extent.began_at)}\t{extent.frames * SLOT_S:.1f} s\t{state}")
         return 0
-    retention_s = {h.room: h.retention_s for h in await shelf.holdings()} if isinstance(shelf, Servers) else {}
-    for room in await shelf.rooms():
+    retention_s = {h.room: h.retention_s for h in await store.holdings()} if isinstance(store, Servers) else {}
+    for room in await store.rooms():
         kept = f"\tkept for {kept_s / _DAY_S:g} days" if (kept_s := retention_s.get(room)) else ""
-        print(f"{room}\t{await spans.held(shelf, room) or 'no audio'}{kept}")
+        print(f"{room}\t{await spans.held(store, room) or 'no audio'}{kept}")
     return 0
 
 
-async def _export(shelf: Shelf, arguments: argparse.Namespace) -> int:
+async def _export(store: Store, arguments: argparse.Namespace) -> int:
     """write a span as aligned FLAC for each talker, with a mixdown, RTTM and each frame's provenance"""
-    room, span = arguments.room, await _span(shelf, arguments)
+    room, span = arguments.room, await _span(store, arguments)
     names = read_names(arguments.names).get(room, {}) if arguments.names else {}
-    if not (streams := await export(room, span, spans.frames_of(shelf, room, span), arguments.out, names)):
+    if not (streams := await export(room, span, spans.frames_of(store, room, span), arguments.out, names)):
         raise InputError(f"the archive has no audio of {room} from {span}; nobody had a stream, or it was deleted")
     print(f"{arguments.out}: {len(streams)} streams from {stamp(span.start)}")
     return 0
 
 
-async def _verify(shelf: Shelf, arguments: argparse.Namespace) -> int:
+async def _verify(store: Store, arguments: argparse.Namespace) -> int:
     """compute every frame's digest again and hold it against the one that was saved; exit 1 if any differs"""
-    verdict = await spans.verify(shelf, arguments.room, await _span(shelf, arguments))
+    verdict = await spans.verify(store, arguments.room, await _span(store, arguments))
     for hole in verdict.holes:
         print(f"absent, as after a deletion: {hole}")
     for frame in verdict.damaged:
@@ -97,12 +97,12 @@ async def _verify(shelf: Shelf, arguments: argparse.Namespace) -> int:
     return int(bool(verdict.damaged))
 
 
-async def _retain(shelf: Shelf, arguments: argparse.Namespace) -> int:
+async def _retain(store: Store, arguments: argparse.Namespace) -> int:
     """set for how long the servers keep a room"""
-    servers, room, seconds = _servers(shelf), arguments.room, arguments.days * _DAY_S
+    servers, room, seconds = _servers(store), arguments.room, arguments.days * _DAY_S
     if not (1 <= seconds <= 36_500 * _DAY_S or seconds == math.inf):
         raise InputError("--days must be from a second's worth to 36500, or inf")
-    held = await spans.held(shelf, room)
+    held = await spans.held(store, room)
     if held and held.start < time.time() - seconds and not arguments.yes:
         raise InputError(f"this would delete all of {room} before {stamp(time.time() - seconds)}; add --yes to do so")
     await servers.ask(room, lambda custody: custody.retain(seconds if math.isfinite(seconds) else None))
@@ -110,9 +110,9 @@ async def _retain(shelf: Shelf, arguments: argparse.Namespace) -> int:
     return 0
 
 
-async def _delete(shelf: Shelf, arguments: argparse.Namespace) -> int:
+async def _delete(store: Store, arguments: argparse.Namespace) -> int:
     """erase a span, of all of a room's talkers, from the servers"""
-    servers, room, span = _servers(shelf), arguments.room, await _span(shelf, arguments)
+    servers, room, span = _servers(store), arguments.room, await _span(store, arguments)
     newest = next(holding.last_position for holding in await servers.holdings() if holding.room == room)
     positions, frames, start, stop, reached = [], 0, math.inf, -math.inf, dict[str, float]()
     async for position, batch in servers.numbered_batches(room, span.start):
@@ -138,14 +138,14 @@ async def _delete(shelf: Shelf, arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _servers(shelf: Shelf) -> Servers:
-    if not isinstance(shelf, Servers):
+def _servers(store: Store) -> Servers:
+    if not isinstance(store, Servers):
         raise InputError("a run's folder is only a copy; give the archive's servers, as nats://HOST:PORT,...")
-    return shelf
+    return store
 
 
-async def _span(shelf: Shelf, arguments: argparse.Namespace) -> Span:
-    if (held := await spans.held(shelf, arguments.room)) is None:
+async def _span(store: Store, arguments: argparse.Namespace) -> Span:
+    if (held := await spans.held(store, arguments.room)) is None:
         raise InputError(f"the archive holds no audio of {arguments.room}")
     start = held.start if arguments.start is None else _time(arguments.start, held.start)
     stop = math.inf if arguments.stop is None else _time(arguments.stop, held.start)

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from micmesh.archive.jetstream import REPLICAS
 from micmesh.errors import InputError
-from micmesh.gateway.access import Access
+from micmesh.gateway.serving.access import Access
 from micmesh.lab.archive_servers import ServerAddress, server_command
 
 _DEFAULT_PORT = 4222

@@ -13,7 +13,7 @@ import uvloop
 from micmesh.client.live import parse_url
 from micmesh.commands.connecting import access_from, add_server_arguments
 from micmesh.errors import InputError
-from micmesh.gateway.door import serve_door
+from micmesh.gateway.door.server import serve_door
 from micmesh.logs import log_as_json
 
 

@@ -19,7 +19,7 @@ from pathlib import Path
 
 import uvloop
 
-from micmesh.archive.shelf import Servers
+from micmesh.archive.stores import Servers
 from micmesh.commands import stations
 from micmesh.commands.connecting import access_from, add_server_arguments
 from micmesh.devices.disk import FolderDisk

@@ -16,8 +16,8 @@ from tqdm import tqdm
 
 from micmesh.dsp.guard.policy import WEIGHTS
 from micmesh.errors import InputError
-from micmesh.lab.guard_training import fitting, lessons
 from micmesh.lab.rooms.workers import job_limit
+from micmesh.lab.training.guard import fitting, lessons
 
 _HELD_OUT_EVERY = 5
 _CAUTIONS = (1e-5, 1e-3, 0.01, 0.03, 0.1, 0.3, 1, 3, 10)

@@ -7,12 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.estimate import Channel, Estimate, Evidence
-from micmesh.dsp.hearing import power_of
-from micmesh.dsp.levelling import Leveller
 from micmesh.dsp.rumble import without_rumble
 from micmesh.dsp.stft import BINS, OVERLAP, analyse, pass_through, synthesise
 from micmesh.dsp.units import BLOCK, FRAME_OFFSET, SLOT_S, Floats, Samples
-from micmesh.dsp.wiener import Separation, WienerFilter
+from micmesh.dsp.wiener.filter import Separation, WienerFilter
+from micmesh.dsp.wiener.hearing import power_of
+from micmesh.dsp.wiener.levelling import Leveller
 
 __all__ = ["Channel", "Estimate", "Paths", "Separator"]
 

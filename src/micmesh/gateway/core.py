@@ -7,18 +7,18 @@ from random import Random
 
 from micmesh.archive.log import NoAnswer, Offer, Tip
 from micmesh.events import Event
-from micmesh.gateway.air import Air
-from micmesh.gateway.earshot import Earshot
-from micmesh.gateway.saver import groups_event
+from micmesh.gateway.leading.takeover import Takeover, adopt
+from micmesh.gateway.leading.term import Term
+from micmesh.gateway.saving.saver import groups_event
 from micmesh.gateway.senses import Senses
-from micmesh.gateway.takeover import Takeover, adopt
-from micmesh.gateway.term import Term
+from micmesh.gateway.senses.air import Air
+from micmesh.gateway.senses.earshot import Earshot
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Topic, inbox_topic, signal_topic
 from micmesh.mesh.plan import GATEWAY_ID, Plan
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
 from micmesh.mesh.station import Arrival, Effect, Input, Note
-from micmesh.mesh.timekeeper import Timekeeper
 
 _RETUNE_EVERY_S = 0.25
 _WAITING_SLOTS = 2000  # of what is heard before the gateway leads

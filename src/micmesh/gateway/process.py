@@ -12,12 +12,12 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import Offer
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
-from micmesh.gateway.access import Access
 from micmesh.gateway.core import Gateway
-from micmesh.gateway.live import LiveApi
-from micmesh.gateway.monitor import Monitor
-from micmesh.gateway.recent import Recent
-from micmesh.gateway.web import http_protocol, listening
+from micmesh.gateway.serving.access import Access
+from micmesh.gateway.serving.live import LiveApi
+from micmesh.gateway.serving.monitor import Monitor
+from micmesh.gateway.serving.recent import Recent
+from micmesh.gateway.serving.web import http_protocol, listening
 
 _log = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from micmesh.errors import InputError
-from micmesh.gateway.access import is_loopback
+from micmesh.gateway.serving.access import is_loopback
 
 
 @dataclass(frozen=True, slots=True)

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from micmesh.lab.equipment import Dial
-from micmesh.mesh import records
+from micmesh.mesh.keeping import records
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.station import Note
 

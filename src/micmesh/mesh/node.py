@@ -6,19 +6,19 @@ from random import Random
 
 from micmesh.dsp.straddle import frame_start_s
 from micmesh.dsp.units import SLOT_S, Samples
-from micmesh.mesh.coordinator import Coordinator
-from micmesh.mesh.election import Election
+from micmesh.mesh.coordinating.coordinator import Coordinator
+from micmesh.mesh.coordinating.election import Election
+from micmesh.mesh.filtering.head import Head
 from micmesh.mesh.following import PlanFollower
-from micmesh.mesh.head import Head
-from micmesh.mesh.keeper import Keeper
+from micmesh.mesh.keeping.keeper import Keeper
 from micmesh.mesh.link import Heard, Link, Role
-from micmesh.mesh.member import Member
 from micmesh.mesh.messages import Beacon, Signal, Signature, SignaturesWanted, Topic, inbox_topic
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
+from micmesh.mesh.sending.member import Member
+from micmesh.mesh.sending.sketching import Sketcher
+from micmesh.mesh.sending.tape import Tape
 from micmesh.mesh.settings import NodeSettings
-from micmesh.mesh.sketching import Sketcher
 from micmesh.mesh.station import Arrival, Capture, Effect, Input, Note, Synced
-from micmesh.mesh.tape import Tape
-from micmesh.mesh.timekeeper import Timekeeper
 
 _UNTIMED_STEP_S = 0.1
 _SIGNATURES_KEPT = 64

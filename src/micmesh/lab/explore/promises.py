@@ -12,7 +12,7 @@ from micmesh.dsp.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, Saved
 from micmesh.lab.explore.stubs import LEVEL_A_SECOND, level
 from micmesh.lab.virtual.world import STARTED_AT
-from micmesh.mesh import records
+from micmesh.mesh.keeping import records
 
 ON_TIME_S = 0.25
 _Key = tuple[str, int]

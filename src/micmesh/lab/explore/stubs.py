@@ -13,14 +13,16 @@ import numpy as np
 from micmesh.dsp import codec, straddle
 from micmesh.dsp.units import BLOCK, RATE_HZ, SLOT_S, Floats, Samples
 from micmesh.lab.clocks import Clock
-from micmesh.mesh import coordinator, node, sketching
+from micmesh.mesh import node
+from micmesh.mesh.coordinating import coordinator
+from micmesh.mesh.coordinating.survey import Talker
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Frame, FrameWanted, Ready, Topic, inbox_topic
 from micmesh.mesh.plan import Group
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
+from micmesh.mesh.sending import sketching
 from micmesh.mesh.station import Capture
-from micmesh.mesh.survey import Talker
-from micmesh.mesh.timekeeper import Timekeeper
 
 LEVEL_A_SECOND = 0.01
 _SWEEP_S = 2.0

@@ -13,8 +13,8 @@ from micmesh.archive.copy import read_back
 from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
 from micmesh.archive.log import Offer, Tip
 from micmesh.errors import InputError
-from micmesh.gateway.access import Access
-from micmesh.gateway.web import http_protocol, listening
+from micmesh.gateway.serving.access import Access
+from micmesh.gateway.serving.web import http_protocol, listening
 from micmesh.lab import run_folder
 from micmesh.lab.equipment import BOOT_S
 from micmesh.lab.job import Job

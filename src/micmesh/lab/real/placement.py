@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from micmesh.errors import InputError
-from micmesh.gateway.access import is_loopback
+from micmesh.gateway.serving.access import is_loopback
 from micmesh.lab.archive_servers import ServerAddress
 from micmesh.lab.faults import ARCHIVE_SERVERS
 from micmesh.scenario import Room, Scenario

@@ -14,10 +14,10 @@ from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices, Microphone
 from micmesh.dsp.guard.policy import trained_policy
-from micmesh.dsp.wiener import trained_nets
-from micmesh.gateway.access import Access
-from micmesh.gateway.door import serve_door
+from micmesh.dsp.wiener.filter import trained_nets
+from micmesh.gateway.door.server import serve_door
 from micmesh.gateway.process import serve
+from micmesh.gateway.serving.access import Access
 from micmesh.lab.channel import Channel
 from micmesh.lab.clocks import Clock
 from micmesh.lab.equipment import CLOSING_S, Dial, SoundCard, UnixDial, open_sound, seeded

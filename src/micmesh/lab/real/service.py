@@ -7,8 +7,8 @@ from aiohttp import web
 
 from micmesh import scenario as scenarios
 from micmesh.errors import InputError
-from micmesh.gateway.access import RefusalError
-from micmesh.gateway.web import json_response
+from micmesh.gateway.serving.access import RefusalError
+from micmesh.gateway.serving.web import json_response
 from micmesh.lab.real.director import Director
 from micmesh.lab.real.labtime import LabTime
 from micmesh.lab.real.peers import Status

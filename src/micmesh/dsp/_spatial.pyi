@@ -1,5 +1,0 @@
-from micmesh.dsp.spatial_twin import fit as fit
-from micmesh.dsp.spatial_twin import gather as gather
-from micmesh.dsp.spatial_twin import reshape as reshape
-from micmesh.dsp.spatial_twin import smooth as smooth
-from micmesh.dsp.spatial_twin import spread as spread

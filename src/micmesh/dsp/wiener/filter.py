@@ -1,0 +1,162 @@
+"""One frame through the whole filter: who is sounding, then each wanted voice, in a low band and a high one.
+
+The low band holds most of speech's energy and is least upset by a talker's sway, so it gets the most mics. Its first
+fit is also the sentinel, and is all that runs while no wanted talker sounds, but for short spells of learning.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import cache
+from importlib.resources import files
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from micmesh.dsp.stft import BINS
+from micmesh.dsp.units import Floats, Spectra
+from micmesh.dsp.wiener.band import Band, Span
+from micmesh.dsp.wiener.bearings import Bearings
+from micmesh.dsp.wiener.cues import BIN_CUES
+from micmesh.dsp.wiener.hearing import Hearing, hear
+from micmesh.dsp.wiener.perceptron import Perceptron
+from micmesh.dsp.wiener.presence import CLASS_CUES, OPINIONS, Presence
+from micmesh.dsp.wiener.shapes import NOISE, STRANGER, Former
+
+WEIGHTS_FILE = "weights.npz"
+LOW = Span(range(8, 200), most_mics=24, frames_per_update=6, loading=7e-4)  # 62 Hz to 1.6 kHz
+HIGH = Span(range(200, 936), most_mics=13, frames_per_update=8, loading=2e-3)
+
+_MISFIT_EDGES = [0, 200, 456]  # in bins
+_WAKING_CHANCE = 0.03  # of a wanted talker being audible; a muted onset costs far more than a wasted frame
+_LINGERING_FRAMES = 3
+_SOUNDING_CHANCE = 0.05  # below it, another talker is left out of the rest of the frame
+_LEARNING_ACTIVITY, _LEARNING_SHARE = 0.06, 0.2  # the least for a class to learn: outright, and of the most active
+_SCHOOLED_FRAMES = 50  # from then on, a dozing filter's band learns a talker only in short spells
+_LOW_SPELLS, _HIGH_SPELLS = (6, 12), (4, 24)  # frames, in every so many
+_NOISE_EVERY = 2  # frames
+
+
+class Nets(NamedTuple):
+    """A first round aims at the true powers; a second at whatever powers give the least error in the voices."""
+
+    judge: Perceptron
+    first_low: Perceptron
+    second_low: Perceptron
+    first_high: Perceptron
+    second_high: Perceptron
+
+
+_JUDGE, _REFINER = (CLASS_CUES, 96, OPINIONS), (BIN_CUES + OPINIONS, 32, 3)
+NET_SIZES = _JUDGE, *[_REFINER] * 4
+
+
+def nets_from(weights: Floats, make: Callable[[Floats, int, int, int], Perceptron] = Perceptron) -> Nets:
+    parts = np.split(weights, np.cumsum([Perceptron.size(*sizes) for sizes in NET_SIZES[:-1]]))
+    return Nets(*(make(part, *sizes) for part, sizes in zip(parts, NET_SIZES, strict=True)))
+
+
+@cache
+def trained_nets() -> Nets:
+    with files(__package__).joinpath(WEIGHTS_FILE).open("rb") as file:
+        return nets_from(np.load(file)["weights"])
+
+
+class Separation(NamedTuple):
+    voices: Spectra  # (talker, bin), each at its reference; zeros where a talker was not filtered
+    error: Floats  # (talker, bin), the power that the model expects each voice to be wrong by
+    misfit: Floats  # low, middle and high: 1 if the frame is as the model expects, and 0 if it was not fitted
+    dozing: bool
+
+
+class WienerFilter:
+    def __init__(self, nets: Nets | None = None, bands: tuple[Band, Band] | None = None) -> None:
+        self.bands = bands or (Band(LOW), Band(HIGH))
+        self.presence = Presence()
+        self.hearing: Hearing | None = None
+        self._nets = nets or trained_nets()
+        self._frames = self._awake_until = 0
+        self._lesson: list[Band] | None = None
+
+    def rearrange(self, talkers: Former, mics: Former, references: Sequence[int]) -> None:
+        self.learn()
+        classes = [*talkers, *(range(len(self.presence.audible))[STRANGER:] or (None, None))]
+        self.presence.rearrange(classes, mics, references)
+        for band in self.bands:
+            band.rearrange(classes, mics, references)
+
+    def aim(self, delays: Floats, strengths: Floats) -> None:
+        """Gives the direct paths (talker, mic). Call it after every `rearrange`, and whenever they change."""
+        self.learn()
+        self._bearings = Bearings(*np.pad(np.array([delays, strengths], np.float32), ((0, 0), (0, 2), (0, 0))))
+        for band in self.bands:
+            band.aim(self._bearings)
+
+    def separate(self, spectra: Spectra, present: NDArray[np.bool_], wanted: Sequence[int]) -> Separation:
+        """Missing mics must be zero in `spectra`, and at least one must be present."""
+        self.learn()
+        self._frames += 1
+        self.hearing = hearing = hear(spectra, present, self._bearings, self.hearing)
+        (low, high), presence, nets = self.bands, self.presence, self._nets
+        everyone = np.arange(len(presence.audible), dtype=np.int32)
+        was_audible = presence.audible
+        low.guess(hearing, everyone)
+        opinions = presence.judge(nets.judge, hearing, low)
+        if presence.audible[wanted].max() > _WAKING_CHANCE:
+            self._awake_until = self._frames + _LINGERING_FRAMES
+        awake = self._frames < self._awake_until
+
+        sounding = np.maximum(presence.audible, was_audible) > _SOUNDING_CHANCE
+        sounding[wanted] |= awake
+        sounding[STRANGER:] = True
+        trims: dict[Band, Floats] = {}
+        if awake or self._has_lesson(low, _LOW_SPELLS):
+            low.narrow(everyone[sounding])
+            trims[low] = low.refine(nets.first_low, opinions)
+        if awake or (trims and self._has_lesson(high, _HIGH_SPELLS)):
+            high.guess(hearing, everyone[sounding])
+            trims[high] = high.refine(nets.first_high, opinions)
+        if awake:
+            trims = {low: low.refine(nets.second_low, opinions), high: high.refine(nets.second_high, opinions)}
+        self._lesson = [*trims]
+        return self._collect(trims, awake)
+
+    def learn(self) -> None:
+        """Learns from the latest frame, unless that is done."""
+        if self._lesson is None:
+            return
+        (low, high), refined, self._lesson = self.bands, self._lesson, None
+        learning = self._learning()
+        learning[NOISE] = self._frames % _NOISE_EVERY == 0
+        low.remember(refined=low in refined)
+        if low in refined:
+            low.learn(learning)
+        if high in refined:
+            high.remember(refined=True)
+            learning[:STRANGER] = high.activity()[:STRANGER] > _LEARNING_ACTIVITY  # a hiss has nothing in the low band
+            high.learn(learning)
+        else:
+            high.rest()
+
+    def _learning(self) -> NDArray[np.bool_]:
+        activity = self.presence.activity
+        learning = activity > max(_LEARNING_ACTIVITY, _LEARNING_SHARE * activity[:NOISE].max())
+        learning[STRANGER:] = False
+        return np.asarray(learning)
+
+    def _has_lesson(self, band: Band, spells: tuple[int, int]) -> bool:
+        """Whether a dozing filter should run a band so as to learn."""
+        learned = band.learned_frames[self._learning()]
+        frames, period = spells
+        return bool((learned < _SCHOOLED_FRAMES).any() or self._frames % period < (frames if learned.size else 2))
+
+    def _collect(self, trims: dict[Band, Floats], awake: bool) -> Separation:
+        shape = len(self.presence.audible), BINS
+        voices, error, fits = np.zeros(shape, "c8"), np.zeros(shape, "f4"), np.zeros((2, BINS), "f4")
+        for band in trims or self.bands[:1]:
+            fit = band.fit
+            if awake:
+                voices[fit.classes, band.bins] = band.voices(trims[band])
+            error[fit.classes, band.bins] = fit.error
+            fits[:, band.bins] = fit.explained.sum(0), fit.due.sum(0)
+        explained, due = np.add.reduceat(fits, _MISFIT_EDGES, 1)
+        return Separation(voices[:STRANGER], error[:STRANGER], explained / (due + 1e-9), not awake)

@@ -1,0 +1,61 @@
+"""A gateway's time as the one that leads: choose, announce, publish on the echoes, save."""
+
+from random import Random
+
+from micmesh.archive.log import Offer, Tip
+from micmesh.events import Event
+from micmesh.gateway.choices import Entry, Position, frame_event
+from micmesh.gateway.choosing.streams import Streams
+from micmesh.gateway.saving.announcer import Announcer
+from micmesh.gateway.saving.roster import Roster
+from micmesh.gateway.saving.saver import Saver
+from micmesh.gateway.senses import Senses
+from micmesh.mesh.link import Heard
+from micmesh.mesh.messages import Held, Kept
+
+
+class Term:
+    def __init__(self, room: str, senses: Senses, random: Random, tip: Tip) -> None:
+        self._room = room
+        self._senses = senses
+        self.saver = Saver(room, tip)
+        self.number = self.saver.checkpoint.term
+        self._announcer = Announcer(senses.link, senses.earshot, senses.air, self.number)
+        self._roster = Roster(senses, random, self.number, self._announcer.relied_on)
+        self._streams = Streams(senses, self._announcer, self.saver)
+
+    @property
+    def idle(self) -> bool:
+        return not self._streams.tracks and self.saver.idle
+
+    def adopt(self, adoptions: dict[int, tuple[Position, list[Entry]]], keepers: list[int], now_s: float) -> None:
+        for keeper in keepers:
+            self._roster.enlist(keeper, now_s)
+        for stream, (position, entries) in adoptions.items():
+            self._streams.open(stream, position, entries, now_s)
+
+    def receive(self, heard: Heard) -> None:
+        message = heard.message
+        if isinstance(message, Held | Kept) and message.term == self.number and heard.sender in self._roster:
+            if isinstance(message, Held):
+                self._announcer.echoed(heard.sender, message, heard.at_s)
+            else:
+                self._announcer.kept(heard.sender, message, heard.at_s)
+                self._roster.reported(heard.sender, message, heard.at_s)
+
+    def step(self, now_s: float, sound_ends_s: float, events: list[Event]) -> float:
+        for track in self._streams.tracks.values():
+            for entry in track.publishable(now_s):
+                events.append(frame_event(self._room, entry.choice))
+                self.saver.add(entry)
+        if now_s >= self._roster.review_at_s:
+            if gone := self._roster.review(now_s, self.saver.unsaved_since(now_s)):
+                self._announcer.lose_copies(gone, self.saver.unsaved())
+            self._roster.call(now_s, self.saver.release_before)
+        # Live announcements go before fetches can take the air, and fresh choices go in this same step.
+        self._announcer.step(now_s)
+        wake_at_s = self._streams.step(now_s, sound_ends_s)
+        return min(wake_at_s, self._announcer.step(now_s), self._roster.review_at_s)
+
+    def offer(self, now_s: float) -> Offer:
+        return self.saver.offer(now_s, self._roster.muster, tuple(self._senses.earshot.heard_at_s))

@@ -1,0 +1,85 @@
+"""What the gateway has heard from the nodes and may still need: frames, signals, and who is within reach."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from micmesh.dsp.codec import MAX_BYTES
+from micmesh.mesh.keeping.fallbacks import Fallbacks
+from micmesh.mesh.link import Heard
+from micmesh.mesh.messages import Excerpt, Frame, Signal, Sketches, Unrecorded
+from micmesh.mesh.plan import GATEWAY_ID
+
+_REACHABLE_S = 1.0
+_PRESUMED_ALIVE_S = 15.0
+_DEAF_S = 0.4
+_LULL_S = 0.005
+
+
+@dataclass(slots=True)
+class SlotHeard:
+    frames: dict[int, list[tuple[Frame, float]]] = field(default_factory=dict)  # by stream, with times of arrival
+    signals: dict[int, bytes] = field(default_factory=dict)  # by node; single microphones only
+    unrecorded: set[int] = field(default_factory=set)
+
+
+class Earshot:
+    def __init__(self) -> None:
+        self.slots: defaultdict[int, SlotHeard] = defaultdict(SlotHeard)
+        self.heard_at_s: dict[int, float] = {}  # every node that is known to exist
+        self._hearing_since_s = math.inf
+        self._last_heard_at_s = self._lull_ended_s = -math.inf
+        self._fallbacks = Fallbacks()
+        self._sent_kbps: dict[int, int] = {}
+
+    def receive(self, heard: Heard) -> None:
+        if heard.sender == GATEWAY_ID:
+            return
+        if heard.at_s - self._last_heard_at_s > _LULL_S:
+            self._lull_ended_s = heard.at_s
+        if heard.at_s - self._last_heard_at_s > _DEAF_S:
+            self._hearing_since_s = heard.at_s
+        self._last_heard_at_s = self.heard_at_s[heard.sender] = max(heard.at_s, self._last_heard_at_s)
+        message = heard.message
+        if isinstance(message, Signal | Excerpt):
+            for slot, coded in self._fallbacks.hear(heard.sender, message):
+                self.slots[slot].signals.setdefault(heard.sender, coded)
+        elif isinstance(message, Frame):
+            if message.reference in message.nodes and len(message.coded) <= MAX_BYTES:
+                self.slots[message.slot].frames.setdefault(message.stream, []).append((message, heard.at_s))
+        elif isinstance(message, Sketches):
+            self._sent_kbps[heard.sender] = message.sent_kbps
+        elif isinstance(message, Unrecorded):
+            for slot in message.slots:
+                self.slots[slot].unrecorded.add(heard.sender)
+
+    def know_of(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            self.heard_at_s.setdefault(node, -math.inf)
+
+    def reaches(self, node: int, now_s: float, within_s: float = _REACHABLE_S) -> bool:
+        return now_s - self.heard_at_s.get(node, -math.inf) < within_s
+
+    def hearing_for_s(self, now_s: float) -> float:
+        """How long the gateway has had ears. Only then does a node's silence say anything about that node."""
+        return now_s - self._hearing_since_s if now_s - self._last_heard_at_s < _DEAF_S else 0.0
+
+    def has_heard(self, since_s: float) -> bool:
+        return self._last_heard_at_s > since_s
+
+    def had_lull(self, since_s: float, now_s: float) -> bool:
+        """Without one, what has not come is still queued for the channel, and asking again only lengthens the queue."""
+        return self._lull_ended_s > since_s or now_s - self._last_heard_at_s > _LULL_S
+
+    def nodes_kbps(self, now_s: float) -> int:
+        """Nodes that are out of reach count too for a while: if they are only cut off, they still share the channel."""
+        return sum(kbps for node, kbps in self._sent_kbps.items() if now_s - self.heard_at_s[node] < _PRESUMED_ALIVE_S)
+
+    def forget_sound(self) -> None:
+        self.slots.clear()
+        self._fallbacks = Fallbacks()
+
+    def keep_only(self, first_slot: int, last_slot: int) -> None:
+        for slot in [slot for slot in self.slots if not first_slot <= slot <= last_slot]:
+            del self.slots[slot]

@@ -1,0 +1,80 @@
+"""A Wiener filter that can be told the truth about the frame that it has just separated, and say how to do better.
+
+Gradients reach back through one solve of the model and no further: not into earlier frames, nor into the shapes.
+"""
+
+import numpy as np
+
+from micmesh.dsp.units import Floats
+from micmesh.dsp.wiener.band import Band, Span
+from micmesh.dsp.wiener.cues import BIN_CUES
+from micmesh.dsp.wiener.filter import LOW, WienerFilter, nets_from
+from micmesh.dsp.wiener.perceptron import Perceptron
+from micmesh.dsp.wiener.presence import OPINION_SCALE, OPINIONS
+from micmesh.dsp.wiener.shapes import Fit
+from micmesh.lab.training.filter.losses import Truth, presence_targets, refiner_slope
+
+
+class _Tutored(Perceptron):
+    def __init__(self, weights: Floats, inputs: int, hidden: int, outputs: int) -> None:
+        super().__init__(weights, inputs, hidden, outputs)
+        self.gradient = np.zeros_like(weights)
+        self._parts = Perceptron(self.gradient, inputs, hidden, outputs)
+        self.calls: list[tuple[Floats, ...]] = []
+
+    def __call__(self, inputs: Floats) -> Floats:
+        self.calls.append((inputs, *self.layers(inputs)))
+        return self.calls[-1][-1]
+
+    def blame(self, slope: Floats) -> Floats:
+        """Backpropagates through the oldest call. Returns the slope at the inputs that follow a refiner's own cues."""
+        inputs, early, late, _ = self.calls.pop(0)
+        at_late = (self.third.T @ slope) * (late > 0)
+        at_early = (self.second.T @ at_late) * (early > 0)
+        at_early[0] = 0
+        self._parts.first += at_early @ inputs.T
+        self._parts.second += at_late @ early.T
+        self._parts.third += slope @ late.T
+        self._parts.direct += slope @ inputs.T
+        return self.first[:, BIN_CUES:].T @ at_early + self.direct[:, BIN_CUES:].T @ slope
+
+
+class _WatchedBand(Band):
+    def __init__(self, span: Span) -> None:
+        super().__init__(span)
+        self.rounds: list[tuple[Perceptron, Fit, Floats]] = []
+
+    def refine(self, net: Perceptron, opinions: Floats) -> Floats:
+        trim = super().refine(net, opinions)
+        self.rounds.append((net, self.fit, trim))
+        return trim
+
+
+class Pupil(WienerFilter):
+    def __init__(self, weights: Floats, high: Span) -> None:
+        nets = nets_from(weights, _Tutored)
+        self._watched = _WatchedBand(LOW), _WatchedBand(high)
+        super().__init__(nets, self._watched)
+        self._tutored = [net for net in nets if isinstance(net, _Tutored)]
+
+    def correct(self, truth: Truth) -> None:
+        """Adds the latest frame's losses to the gradient. Call it after every `separate`."""
+        assert self.hearing is not None
+        targets, weights = presence_targets(truth, self.hearing, self.bands[0])
+        at_opinions = np.zeros((OPINIONS, targets.shape[1]), np.float32)
+        for band in self._watched:
+            for net, fit, trims in band.rounds:
+                assert isinstance(net, _Tutored)
+                last = net in (self._nets.second_low, self._nets.second_high)
+                at_inputs = net.blame(refiner_slope(band, fit, trims if last else None, truth, self.hearing))
+                at_opinions[:, fit.classes] += OPINION_SCALE * at_inputs.reshape(-1, *fit.power.shape).sum(2)
+            band.rounds.clear()
+        at_opinions[:2] = weights * (np.array([self.presence.audible, self.presence.activity]) - targets)
+        self._tutored[0].blame(at_opinions)
+
+    def take_gradients(self) -> list[Floats]:
+        """One for each net."""
+        gradients = [net.gradient.copy() for net in self._tutored]
+        for net in self._tutored:
+            net.gradient[:] = 0
+        return [*gradients]

@@ -1,0 +1,1 @@
+"""The coordinator's role: being elected, finding the talkers, and writing plans."""

@@ -1,0 +1,222 @@
+"""The coordinator: finds the talkers in everyone's sketches, and is the only author of its plans."""
+
+import math
+from collections import deque
+
+from micmesh.dsp.units import SLOT_S
+from micmesh.mesh.coordinating import grouping
+from micmesh.mesh.coordinating.roll import Roll
+from micmesh.mesh.coordinating.survey import REFRESH_SLOTS, Survey
+from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.link import Heard, Link
+from micmesh.mesh.messages import (
+    Census,
+    Closed,
+    Heartbeat,
+    NodeHealth,
+    Outdated,
+    Ready,
+    Signature,
+    SignaturesWanted,
+    Sketches,
+    Topic,
+    inbox_topic,
+    signal_topic,
+)
+from micmesh.mesh.plan import Group, Plan, next_serial
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
+from micmesh.mesh.thrift import Thrift
+from micmesh.mesh.timetable import BATCH_SLOTS
+
+_BEAT_EVERY_S = 2 * SLOT_S
+_NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still
+_IMPROVE_EVERY_S = 6.0
+_UNSIGNED_S = 10.0  # how long an inherited stream may go without a signature before it is ended
+_UNSURVEYED_S = 4.0  # and before talkers are looked for without it
+_SIGN_EVERY_S = 0.25
+_CENSUS_EVERY_S = 2.0
+_CENSUS_NODES = 80  # to a datagram
+_ENDED_REMEMBERED = 12
+
+
+class Coordinator:
+    def __init__(
+        self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: dict[int, bytes], now_s: float
+    ) -> None:
+        self._link = link
+        self._plans = plans
+        self._time = time
+        self._signatures = signatures
+        self._roll = Roll(now_s)
+        self._thrift = Thrift(now_s, plans.thrift)
+        self._survey = Survey(self._new_serial)
+        self._serial = 0
+        self._groups: dict[int, Group] = {}
+        self._ended = deque[int](maxlen=_ENDED_REMEMBERED)
+        self._unsigned_since_s: dict[int, float] = {}
+        self._ready: set[tuple[int, int]] = set()
+        self._outbid = True
+        self._news = self._asked = 0
+        self._surveyed_slot = 0
+        self._to_sign: list[int] = []
+        self._beat_at_s = self._improve_at_s = self._sign_at_s = self._census_at_s = now_s
+        self.following = 0
+        if plans.newest:
+            self._inherit(plans.newest, now_s)
+
+    def receive(self, heard: Heard) -> None:
+        if self._time.locked:
+            self._roll.note(heard)
+            self._thrift.note(heard, self._time.room_s(heard.at_s))
+        match heard.message:
+            case Sketches(first_slot=first_slot, sketches=sketches):
+                for slot, sketch in enumerate(sketches, first_slot):
+                    self._survey.add(heard.sender, slot, sketch)
+            case Heartbeat(plan=plan) | Outdated(plan=plan):
+                self._inherit(plan, heard.at_s)
+            case Ready(stream=stream):
+                self._ready.add((stream, heard.sender))
+            case Closed(stream=stream):
+                self._survey.forget(stream)
+                self._unsigned_since_s.pop(stream, None)
+
+    def step(self, now_s: float) -> float:
+        slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
+        self.following = self._roll.following(self._link.me, now_s)
+        self._thrift.judge(now_s)
+        self._roll.jammed = self._thrift.needed > 0
+        self._adopt_signatures(slot, now_s)
+        self._replan(slot, now_s)
+        if now_s >= self._beat_at_s:
+            self._beat(now_s)
+            self._sign(now_s)
+            self._ask_for_signatures(now_s)
+            self._take_census(now_s)
+            return now_s  # sends all that before the survey's long work
+        if (sketched_slot := slot - BATCH_SLOTS - 1) >= self._surveyed_slot + REFRESH_SLOTS:
+            self._surveyed_slot = max(self._surveyed_slot + REFRESH_SLOTS, sketched_slot - REFRESH_SLOTS)
+            if all(now_s - since_s > _UNSURVEYED_S for since_s in self._unsigned_since_s.values()):
+                self._survey.refresh(self._surveyed_slot)
+                self._reclaim_unsigned(slot)
+            return now_s
+        return self._beat_at_s
+
+    def resign(self) -> None:
+        self._link.listen(self)
+
+    def _new_serial(self) -> int:
+        self._serial = next_serial(self._serial, self._link.me, self._link.boot)
+        return self._serial
+
+    def _inherit(self, plan: Plan, now_s: float) -> None:
+        """Takes over the streams of a predecessor or a weaker rival, and outbids its epoch."""
+        if plan.epoch > (self._plans.newest.epoch if self._plans.newest else 0):
+            self._outbid = True
+        self._serial = max(self._serial, plan.epoch)
+        self._ended.extend(stream for stream in plan.ended if stream not in {*self._ended, *self._groups})
+        taken = {node for group in self._groups.values() for node in group.nodes}
+        for group in plan.groups:
+            if group.stream not in self._groups and group.stream not in self._ended:
+                clashes = not taken.isdisjoint(group.nodes)
+                self._groups[group.stream] = Group(group.stream, group.born_slot, (), None) if clashes else group
+                self._unsigned_since_s[group.stream] = now_s
+                self._outbid = True
+
+    def _adopt_signatures(self, slot: int, now_s: float) -> None:
+        for stream, since_s in list(self._unsigned_since_s.items()):
+            if stream in self._signatures and self._time.locked:
+                self._survey.adopt(stream, self._signatures[stream], slot)
+            elif now_s - since_s < _UNSIGNED_S:
+                continue
+            del self._unsigned_since_s[stream]
+
+    def _ask_for_signatures(self, now_s: float) -> None:
+        """One node a beat, in turn, since any may have restarted too and all answering would jam the channel."""
+        if self._unsigned_since_s and (nodes := sorted(self._roll.alive(now_s) - {self._link.me})):
+            self._asked += 1
+            wanted = SignaturesWanted(tuple(self._unsigned_since_s))
+            self._link.send(inbox_topic(nodes[self._asked % len(nodes)]), wanted)
+
+    def _reclaim_unsigned(self, slot: int) -> None:
+        """If nobody has a stream's signature, the talker whom its reference hears best is taken to be its own."""
+        unsigned = {self._groups[stream].nodes[:1]: stream for stream in self._unsigned_since_s}
+        for found, talker in self._survey.talkers.items():
+            if found not in self._groups and talker.ranking and (stream := unsigned.pop(talker.ranking[:1], None)):
+                self._survey.adopt(stream, self._survey.signature(found), slot)
+                self._survey.forget(found)
+                del self._unsigned_since_s[stream]
+
+    def _replan(self, slot: int, now_s: float) -> None:
+        groups = self._follow_talkers(slot + _NOTICE_SLOTS)
+        if self._roll.is_taken(now_s):
+            regroup = grouping.improve if now_s >= self._improve_at_s else grouping.mend
+            groups = regroup(groups, self._situation(now_s))
+            if regroup is grouping.improve:
+                self._improve_at_s = now_s + 1
+        if self._outbid or groups != tuple(self._groups.values()):
+            self._publish(groups, slot + _NOTICE_SLOTS, now_s)
+
+    def _follow_talkers(self, from_slot: int) -> tuple[Group, ...]:
+        """The groups as they are, less those of talkers who have gone, plus empty ones for talkers just found."""
+        talkers = self._survey.talkers
+        kept = [
+            group for stream, group in self._groups.items() if stream in talkers or stream in self._unsigned_since_s
+        ]
+        return (*kept, *(Group(stream, from_slot, (), None) for stream in talkers if stream not in self._groups))
+
+    def _situation(self, now_s: float) -> grouping.Situation:
+        scores_db = {stream: talker.scores for stream, talker in self._survey.talkers.items()}
+        for stream in self._unsigned_since_s:
+            scores_db[stream] = dict.fromkeys(self._groups[stream].nodes, 0.0)
+        usable = self._roll.alive(now_s) - self._survey.faulty - {self._link.me}
+        if len(usable) < 3 * len(scores_db):  # the survey would delay this node's signal, but it cannot be spared
+            usable |= {self._link.me} - self._survey.faulty
+        return grouping.Situation(scores_db, usable, self._ready)
+
+    def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
+        before, self._groups = self._groups, {group.stream: group for group in groups}
+        for stream in before.keys() - self._groups.keys():
+            self._ended.append(stream)
+            self._signatures.pop(stream, None)
+        self._to_sign += self._groups.keys() - before.keys()
+        self._ready &= {(group.stream, group.understudy) for group in groups}
+        plan = Plan(self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended))
+        self._plans.recall(plan)
+        self._thrift.follow(plan)
+        self._link.listen(self, lazy=[Topic.SKETCHES, *map(signal_topic, plan.senders)])
+        self._outbid, self._news = False, 3
+        self._beat_at_s = self._sign_at_s = now_s
+        self._improve_at_s = now_s + _IMPROVE_EVERY_S
+
+    def _beat(self, now_s: float) -> None:
+        """A new plan is announced three times, further apart than a spell of loss, before it begins."""
+        assert self._plans.newest
+        beat = Heartbeat(self._plans.newest, self.following, self._thrift.level)
+        self._plans.obey(beat, now_s)
+        self._link.send(Topic.NEWS if self._news else Topic.HEARTBEATS, beat)
+        self._news = max(self._news - 1, 0)
+        self._beat_at_s = now_s + (SLOT_S if self._news else _BEAT_EVERY_S)
+
+    def _sign(self, now_s: float) -> None:
+        if now_s < self._sign_at_s:
+            return
+        self._sign_at_s = now_s + _SIGN_EVERY_S
+        self._to_sign = self._to_sign or list(self._groups)
+        if self._to_sign and (stream := self._to_sign.pop()) in self._survey.talkers:
+            self._signatures[stream] = self._survey.signature(stream)  # this node may be a head, and it needs them
+            self._link.send(Topic.SIGNATURES, Signature(stream, self._signatures[stream]))
+
+    def _take_census(self, now_s: float) -> None:
+        if now_s < self._census_at_s:
+            return
+        self._census_at_s = now_s + _CENSUS_EVERY_S
+        alive, places, reports = self._roll.alive(now_s), self._survey.layout(), self._roll.reports
+        scale = 100 / max([math.ulp(1), *(abs(along) for place in places.values() for along in place)])
+        health = [
+            NodeHealth(node, node in alive, node in self._survey.faulty, report.drift_ppm, round(x), round(y))
+            for node, report in sorted(reports.items())
+            for x, y in [(scale * along for along in places.get(node, (0, 0)))]
+        ]
+        kbps = sum(report.sent_kbps for node, report in reports.items() if node in alive)
+        for first in range(0, len(health), _CENSUS_NODES):
+            self._link.send(Topic.REPORTS, Census(tuple(health[first : first + _CENSUS_NODES]), kbps))

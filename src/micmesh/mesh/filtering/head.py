@@ -1,0 +1,177 @@
+"""The head of a group: filters its members' signals and the other groups', guards the result, and emits frames."""
+
+import math
+from collections.abc import Mapping
+from random import Random
+
+from micmesh.dsp import codec
+from micmesh.dsp.finding.signature import paths_in
+from micmesh.dsp.guard import Guard, Verdict
+from micmesh.dsp.separator import Channel, Estimate, Separator
+from micmesh.dsp.units import SLOT_S, Samples
+from micmesh.mesh.filtering.duties import Duties, duties_of
+from micmesh.mesh.filtering.gathering import Gatherer
+from micmesh.mesh.filtering.stamina import Stamina
+from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.link import Heard, Link
+from micmesh.mesh.messages import Frame, FrameWanted, Ready, Topic, inbox_topic
+from micmesh.mesh.plan import Group, Plan
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
+from micmesh.mesh.settings import NodeSettings
+from micmesh.mesh.station import Note
+from micmesh.mesh.thrift import RATIONS
+from micmesh.mesh.timetable import by_rank, signal_turns_s
+
+_STALE_S = 0.13  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
+_DUE_S = 0.112  # and one that is finished later has no time left for a busy radio or gateway
+_READY_EVERY_SLOTS = 16
+
+
+class Head:
+    """Lives for as long as its node heads or understudies a stream, and keeps what it learned through every plan."""
+
+    def __init__(
+        self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: Mapping[int, bytes], settings: NodeSettings
+    ) -> None:
+        self._link = link
+        self._plans = plans
+        self._time = time
+        self._signatures = signatures
+        self._settings = settings
+        self._gatherer = Gatherer(link)
+        self._separator = Separator()
+        self._guards: dict[int, Guard] = {}
+        self._own: dict[int, Samples] = {}
+        self._emitted: dict[tuple[int, int], Frame] = {}
+        self._plan: Plan | None = None
+        self._duties = Duties()
+        self._pushed_slot: int | None = None
+        self._tuned_epoch = -1
+        self._stamina = Stamina(Random(link.boot))
+        self._due_s: float | None = None  # when the slot that was filtered in the last step had to be done
+
+    def hear(self, slot: int, block: Samples) -> None:
+        self._own[slot] = block
+
+    def receive(self, heard: Heard) -> None:
+        if isinstance(wanted := heard.message, FrameWanted):
+            if frame := self._emitted.get((wanted.stream, wanted.slot)):
+                self._link.send(Topic.FRAMES, frame)
+        else:
+            self._gatherer.receive(heard, self._time.room_s(heard.at_s))
+
+    def step(self, now_s: float) -> float:
+        room_s = self._time.room_s(now_s)
+        self._tune()
+        self._shed(room_s)
+        if self._own:
+            slot = min(self._own)
+            if (look_at_s := self._wait(slot, room_s)) is not None:
+                return self._time.local_s(look_at_s)
+            self._filter(slot, self._own.pop(slot))
+            self._due_s = (slot + 1) * SLOT_S + _DUE_S
+            return now_s  # the frames go out before the filter learns from them
+        if not self._stamina.rests(room_s):
+            self._separator.learn()
+            self._aim()
+        return math.inf
+
+    def resign(self) -> None:
+        self._gatherer.tune({})
+
+    def _shed(self, room_s: float) -> None:
+        """Drops the slots that it is too late for, and all of them while it rests."""
+        stale = [slot for slot in self._own if room_s > (slot + 1) * SLOT_S + _STALE_S]
+        misses = len(stale) + (self._due_s is not None and room_s > self._due_s)
+        if misses and not self._stamina.rests(room_s):
+            self._stamina.missed(misses, room_s)
+            if self._stamina.rests(room_s):
+                self._link.emit(Note("rest", {"streams": [str(group.stream) for group in self._duties.emits]}))
+        elif self._due_s is not None:
+            self._stamina.kept_up()
+        self._due_s = None
+        for slot in [*self._own] if self._stamina.rests(room_s) else stale:
+            del self._own[slot]
+            self._gatherer.move_on(slot, repairs=0)
+
+    def _tune(self) -> None:
+        """Listens for a coming plan's signals as soon as it is known."""
+        newest = self._plans.newest
+        if newest and newest.epoch != self._tuned_epoch:
+            nodes, turns_s = {*self._duties.nodes, *duties_of(self._link.me, newest).nodes}, signal_turns_s(newest)
+            self._gatherer.tune({node: turns_s.get(node, 0.0) for node in nodes})
+            self._tuned_epoch = newest.epoch
+
+    def _wait(self, slot: int, room_s: float) -> float | None:
+        sending = by_rank(self._plan, RATIONS[self._plans.thrift].depth) if self._plan else []
+        nodes = [node for node in self._duties.nodes if node in sending]
+        return self._gatherer.wait(slot, nodes, [group.reference for group in self._duties.emits], room_s)
+
+    def _filter(self, slot: int, own: Samples) -> None:
+        """The block of one slot completes the frame of the slot before."""
+        plan = self._plans.at(slot - 1)
+        if plan is None or not self._duties.nodes + self._duties.emits:
+            plan = self._plans.newest  # not yet on duty: start early, so that the first frame has a whole window
+        if plan is None:
+            return
+        if plan is not self._plan:
+            self._arrange(plan, microphones=len(own))
+        if self._pushed_slot is not None and slot > self._pushed_slot + 1:
+            self._separator.skip(slot - self._pushed_slot - 1)
+        self._pushed_slot = slot
+
+        blocks = self._blocks(slot) | {(self._link.me, microphone): block for microphone, block in enumerate(own)}
+        estimates = self._separator.push(blocks, self._blocks(slot - 1))
+        self._gatherer.move_on(slot, RATIONS[self._plans.thrift].repairs)
+        self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - 4}
+        if plan.from_slot < slot:
+            self._deliver(plan, slot - 1, estimates)
+
+    def _blocks(self, slot: int) -> dict[Channel, Samples]:
+        blocks = self._gatherer.take(slot, [group.reference for group in self._duties.emits + self._duties.studies])
+        return {channel: block for channel, block in blocks.items() if channel[0] in self._duties.nodes}
+
+    def _arrange(self, plan: Plan, microphones: int) -> None:
+        me = self._link.me
+        self._plan, self._duties, self._tuned_epoch = plan, duties_of(me, plan), -1
+        wanted = [group.stream for group in self._duties.emits + self._duties.studies]
+        self._guards = {stream: self._guards.get(stream) or Guard(self._settings.caution) for stream in wanted}
+        if wanted:
+            channels = [(me, microphone) for microphone in range(microphones)] + [(n, 0) for n in self._duties.nodes]
+            talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
+            self._separator.arrange(channels, talkers, wanted)
+            self._aim()
+
+    def _aim(self) -> None:
+        streams = [group.stream for group in self._plan.groups] if self._plan else []
+        self._separator.aim({stream: paths_in(self._signatures.get(stream, b"")) for stream in streams})
+
+    def _deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate]) -> None:
+        """An understudy's guard judges too, so that it knows the talker by the time that it matters."""
+        for group in self._duties.emits + self._duties.studies:
+            estimate, emits = estimates[group.stream], group.head == self._link.me
+            if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
+                continue
+            verdict = self._guards[group.stream].judge(estimate)
+            if emits and not self._stamina.on_probation and self._may_send(group, slot, verdict):
+                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict)
+                self._link.send(Topic.FRAMES, frame)
+            elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
+                self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
+            if self._settings.explain:
+                about = {"guard": self._guards[group.stream], "reference": group.reference, "emitted": emits}
+                self._link.emit(Note("estimate", {"stream": group.stream, "slot": slot, "estimate": estimate, **about}))
+
+    def _may_send(self, group: Group, slot: int, verdict: Verdict) -> bool:
+        """Another node's coarse signal is worse than its microphone, so it may go out only as a degraded frame."""
+        relayed = verdict.samples is not None and not verdict.filtered and group.reference != self._link.me
+        return RATIONS[self._plans.thrift].frames and (
+            not relayed or all(self._gatherer.is_fine(group.reference, each) for each in (slot, slot + 1))
+        )
+
+
+def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Verdict) -> Frame:
+    coded = b"" if verdict.samples is None else codec.encode(verdict.samples, verdict.step)
+    used = {group.reference, *(node for node, _ in estimate.channels if verdict.filtered)}
+    nodes = tuple(node for node in group.nodes if node in used)
+    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, tuple(sorted(used - {*nodes})), coded)
