@@ -9,7 +9,7 @@ of all talkers from the start, and far less in the life that a head really has. 
 lively rooms, babble, a classroom, a small dry room and one with 4 cm of sway. Each is 120 s of LibriSpeech (the same
 16 readers as in training), with coded signals and perfect clocks. A talker is discovered after 3 s of speech, and its
 head starts cold then. "Low" is the gain over the reference from 100 Hz to 1.5 kHz, which is quick to run; "full" is
-`gain_db` as MEASURES defines it. "Misses" are audible frames more than 1 dB below the reference. Choices were made on
+`gain_db` as `micmesh check` measures it. "Misses" are audible frames more than 1 dB below the reference. Choices were made on
 these rooms, so the last section has fresh ones. Two trainings of one design differ by about 0.2 dB.
 
 ## The loss was in who is who

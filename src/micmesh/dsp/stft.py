@@ -7,10 +7,9 @@ falls fast: its length is what lets a shape hold a room's echoes, and only its f
 import numpy as np
 
 from micmesh.dsp.fourier import irfft, rfft
-from micmesh.dsp.units import BLOCK, FRAME_OFFSET, RATE_HZ, Samples, Spectra
+from micmesh.dsp.units import BLOCK, FRAME_OFFSET, Samples, Spectra
 
 WINDOW = 2 * BLOCK
-BIN_HZ = RATE_HZ / WINDOW
 BINS = 944  # to 7.4 kHz: a hiss does not stop at the 7 kHz to which sound is judged, nor does the judging filter
 OVERLAP = BLOCK - FRAME_OFFSET  # a frame's first samples come partly from the window before
 

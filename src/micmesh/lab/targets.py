@@ -11,7 +11,6 @@ from micmesh.events import End, Event, Frame, Saved
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.scenario import Fault
 
-NEEDS_EVENTS = frozenset({"head", "group", "keepers"})
 _FRAMES_WEIGHED = 8  # "just then" is the last half second
 
 

@@ -162,7 +162,7 @@ class Excerpt(Wire, frozen=True, tag=25):
 
 
 class Frame(Wire, frozen=True, tag=21):
-    """A head's version of one slot of a stream. No bytes means silence."""
+    """A head's version of one frame of a stream. No bytes means silence."""
 
     stream: Serial
     slot: Slot

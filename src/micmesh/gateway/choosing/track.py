@@ -29,6 +29,7 @@ _USUAL_SHARE, _OVERDUE_S = 0.8, 0.005  # a frame is overdue so long after that s
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S, _MOST_SHIFT_S = 0.25, 0.0005
+_SOUND_NEEDED_SLOTS = 1.75  # from a frame's start: the frame, its half slot of look-ahead, and a margin
 
 
 class Track:
@@ -100,10 +101,10 @@ class Track:
             shift_s = captured_at - self._next.reached_at - SLOT_S
             if now_s - captured_at > 1:  # a clock that was just set is a poor guide to the past
                 captured_at += min(max(shift_s, -_MOST_SHIFT_S), _MOST_SHIFT_S) - shift_s
-            if abs(shift_s) > _BREAK_S or captured_at + 1.75 * SLOT_S > sound_ends_s:
+            if abs(shift_s) > _BREAK_S or captured_at + _SOUND_NEEDED_SLOTS * SLOT_S > sound_ends_s:
                 self.stop_slot = self._next.slot
             else:
-                if captured_at + 2.75 * SLOT_S > sound_ends_s:
+                if captured_at + (_SOUND_NEEDED_SLOTS + 1) * SLOT_S > sound_ends_s:
                     self.stop_slot = self._next.slot + 1
                 wake_at_s = self._choose(captured_at, now_s)
         return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4) if self._pending else wake_at_s
@@ -158,7 +159,7 @@ class Track:
         ask_at_s = max(self._ask_at_s, captured_at + min(self._usual_age_s + _OVERDUE_S, _LATEST_ASK_AGE_S))
         if now_s < ask_at_s:
             return ask_at_s
-        self._send_proxy(captured_at, now_s)
+        self._choose_unseen(captured_at, now_s)
         # While the gateway is deaf every head's answer would be lost, so it asks blind only at the last call.
         last_call_s = needed_by_s - _LAST_CALL * self._senses.air.round_trip_s
         if now_s < last_call_s and not self._senses.earshot.has_heard(now_s - _HEARING_S):
@@ -172,7 +173,7 @@ class Track:
         )
         return self._ask_at_s
 
-    def _send_proxy(self, captured_at: float, now_s: float) -> None:
+    def _choose_unseen(self, captured_at: float, now_s: float) -> None:
         plan = self._senses.plans.at(self._next.slot)
         if plan and plan.epoch >= self._next.epoch and self._next.seq and self._fallbacks_in_a_row < 2:
             self._unseen.send(self._choice(plan.epoch, 0, (), (), False, captured_at, now_s, b""), now_s)

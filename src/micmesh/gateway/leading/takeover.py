@@ -1,5 +1,8 @@
-"""How a gateway comes to lead. It writes a higher term to the archive, which shuts out every other writer; has the
-nodes shut out lower terms too; and adopts the choices that may have been published but not archived."""
+"""How a gateway comes to lead.
+
+It writes a higher term to the archive, which shuts out every other writer; has the nodes shut out lower terms too; and
+adopts the choices that may have been published but not archived.
+"""
 
 import math
 from collections import defaultdict

@@ -164,9 +164,9 @@ class Head:
 
     def _may_send(self, group: Group, slot: int, verdict: Verdict) -> bool:
         """Another node's coarse signal is worse than its microphone, so it may go out only as a degraded frame."""
-        relayed = verdict.samples is not None and not verdict.filtered and group.reference != self._link.me
+        secondhand = verdict.samples is not None and not verdict.filtered and group.reference != self._link.me
         return RATIONS[self._plans.thrift].frames and (
-            not relayed or all(self._gatherer.is_fine(group.reference, each) for each in (slot, slot + 1))
+            not secondhand or all(self._gatherer.is_fine(group.reference, each) for each in (slot, slot + 1))
         )
 
 

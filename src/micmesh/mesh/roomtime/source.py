@@ -32,7 +32,7 @@ class Claim(Struct, frozen=True, order=True):
         return Beacon(room_s, self.founding, self.doubt_ppb, None if delay_s is None else round(delay_s * 1e6))
 
 
-class Source:
+class TimeSource:
     def __init__(self, link: Link, claim: Claim, delay_s: float | None, now_s: float) -> None:
         self.claim = claim
         self._link = link

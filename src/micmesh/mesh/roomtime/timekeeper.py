@@ -15,7 +15,7 @@ from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.roomtime.asking import Asker
 from micmesh.mesh.roomtime.clock import RoomClock
 from micmesh.mesh.roomtime.follower import TOLERANCE_S, Follower
-from micmesh.mesh.roomtime.source import Claim, Source
+from micmesh.mesh.roomtime.source import Claim, TimeSource
 from micmesh.mesh.station import Note
 
 _FOUNDED_AT_S = 1000.0
@@ -38,7 +38,7 @@ class Timekeeper:
         self._random = random
         self._clock = RoomClock(0.0, 0.0)
         self._asker = Asker(link, random)
-        self._source: Source | None = None
+        self._source: TimeSource | None = None
         self._follower: Follower | None = None  # kept while standing in, for when the old source returns
         self._challenges: dict[int, tuple[int, float]] = {}  # to be answered, by asker, with when each came
         self._stepped_s = self._awake_since_s = self._steer_due_s = self._note_due_s = -math.inf
@@ -87,7 +87,7 @@ class Timekeeper:
         return min(due_s, now_s + (_IDLE_S if self.locked else _UNLOCKED_STEP_S))
 
     @property
-    def _held(self) -> Source | Follower | None:
+    def _held(self) -> TimeSource | Follower | None:
         return self._source or self._follower
 
     def _start_over(self) -> None:
@@ -137,14 +137,14 @@ class Timekeeper:
         silent_since_s = max(self._follower.heard_at_s, self._awake_since_s) if self._follower else math.inf
         return self._link.me == GATEWAY_ID and at_s - silent_since_s > _STRANDED_S
 
-    def _prevails(self, claim: Claim, held: Source | Follower, at_s: float) -> bool:
+    def _prevails(self, claim: Claim, held: TimeSource | Follower, at_s: float) -> bool:
         return claim <= held.claim or (isinstance(held, Follower) and at_s - held.heard_at_s > 2 * _SILENCE_S)
 
-    def _answer(self, now_s: float, held: Source | Follower) -> None:
+    def _answer(self, now_s: float, held: TimeSource | Follower) -> None:
         """With no source, all who have room time answer: so the gateway carries it over a reboot of every node."""
         if not (self._challenges and self.locked):
             return
-        if isinstance(held, Source):
+        if isinstance(held, TimeSource):
             held.hurry(now_s)
         elif now_s - held.heard_at_s < _SILENCE_S:
             return
@@ -160,7 +160,7 @@ class Timekeeper:
     def _found(self, now_s: float, room_s: float) -> None:
         self._set(RoomClock(now_s, room_s), locked=True)
         self._follower = None
-        self._source = Source(self._link, Claim(0, self._link.me, self._random.getrandbits(32)), None, now_s)
+        self._source = TimeSource(self._link, Claim(0, self._link.me, self._random.getrandbits(32)), None, now_s)
 
     def _set(self, clock: RoomClock, locked: bool) -> None:
         self.era += self.locked
@@ -185,4 +185,4 @@ class Timekeeper:
         doubt_ppb = min(math.floor(math.hypot(follower.claim.doubt_ppb, follower.edge.drift_doubt * 1e9)) + 1, 10**9)
         self._clock.steer(now_s, follower.edge.drift(now_s), 0.0)
         claim = Claim(doubt_ppb, self._link.me, follower.claim.founding)
-        self._source = Source(self._link, claim, follower.delay_s, now_s)
+        self._source = TimeSource(self._link, claim, follower.delay_s, now_s)

@@ -15,14 +15,14 @@ from scipy.signal import butter, sosfiltfilt
 from micmesh.dsp.guard.features import Observer, band_sums
 from micmesh.dsp.resample import REACH, read_at
 from micmesh.dsp.units import BLOCK, RATE_HZ, Floats
-from micmesh.lab.training.guard.observing import Track
+from micmesh.lab.training.guard.observing import Stint
 from micmesh.scene import Scene
 
 Mask: TypeAlias = NDArray[np.bool_]
 
 _JUDGED_BAND = butter(4, (100, 7000), "bandpass", fs=RATE_HZ, output="sos")
 _LEAST_LIKENESS = 0.3
-_SHORTEST_TRACK = 16
+_SHORTEST_STINT = 16
 _UNSCORED_S = 5
 
 
@@ -49,24 +49,24 @@ def join(lessons: Sequence[Lesson]) -> Lesson:
     return Lesson(*(np.concatenate(column) for column in zip(*lessons, strict=True)))
 
 
-def mark(tracks: Sequence[Track], scene: Scene, first_talker: int) -> Iterator[Lesson]:
-    """A lesson for each track that carries a talker. Of two streams at once, only the better counts."""
+def mark(stints: Sequence[Stint], scene: Scene, first_talker: int) -> Iterator[Lesson]:
+    """A lesson for each stint that carries a talker. Of two streams at once, only the better counts."""
     dry = [_Energy(scene.dry(talker, 0, scene.samples)) for talker in range(scene.room.talkers)]
-    owners = [(_owner(track, dry), track) for track in tracks if len(track.estimates) >= _SHORTEST_TRACK]
+    owners = [(_owner(stint, dry), stint) for stint in stints if len(stint.estimates) >= _SHORTEST_STINT]
     for talker in range(scene.room.talkers):
         truth = _Truth(scene, talker)
-        marked = [(track, _mark(track, truth, first_talker + talker)) for owner, track in owners if owner == talker]
-        for track, lesson in marked:
+        marked = [(stint, _mark(stint, truth, first_talker + talker)) for owner, stint in owners if owner == talker]
+        for stint, lesson in marked:
             counts = np.ones(len(lesson.image), bool)
             for rival, theirs in marked:
-                if rival.stream != track.stream:
-                    mine, shared = _within(track, rival), _within(rival, track)
+                if rival.stream != stint.stream:
+                    mine, shared = _within(stint, rival), _within(rival, stint)
                     counts &= ~mine | (_error_share(lesson, mine) <= _error_share(theirs, shared))
             yield Lesson._make(column[counts] for column in lesson)
 
 
-def _within(track: Track, other: Track) -> Mask:
-    return (_starts(track) >= other.spans[0][0]) & (_starts(track) <= other.spans[-1][0])
+def _within(stint: Stint, other: Stint) -> Mask:
+    return (_starts(stint) >= other.spans[0][0]) & (_starts(stint) <= other.spans[-1][0])
 
 
 def _error_share(lesson: Lesson, where: Mask) -> float:
@@ -124,30 +124,30 @@ def _in_band(signal: Floats) -> Floats:
     return np.asarray(sosfiltfilt(_JUDGED_BAND, signal.ravel())).reshape(signal.shape)
 
 
-def _starts(track: Track) -> NDArray[np.integer]:
-    return np.rint([start for start, _ in track.spans]).astype(int)
+def _starts(stint: Stint) -> NDArray[np.integer]:
+    return np.rint([start for start, _ in stint.spans]).astype(int)
 
 
-def _owner(track: Track, dry: Sequence[_Energy]) -> int | None:
+def _owner(stint: Stint, dry: Sequence[_Energy]) -> int | None:
     """The talker whose loudness rises and falls with the estimates'."""
-    loudness = np.array([estimate.voice.std() for estimate in track.estimates])
+    loudness = np.array([estimate.voice.std() for estimate in stint.estimates])
     loudness -= loudness.mean()
-    voices = np.sqrt([abs(voice.of_blocks(_starts(track) - BLOCK // 4)) for voice in dry])
+    voices = np.sqrt([abs(voice.of_blocks(_starts(stint) - BLOCK // 4)) for voice in dry])
     voices -= voices.mean(1, keepdims=True)
     likeness = voices @ loudness / (np.linalg.norm(voices, axis=1) * np.linalg.norm(loudness) + 1e-20)
     return int(likeness.argmax()) if likeness.max() > _LEAST_LIKENESS else None
 
 
-def _mark(track: Track, truth: _Truth, talker: int) -> Lesson:
-    observer, starts = Observer(), _starts(track)
-    seen = [observer.look(estimate) for estimate in track.estimates]
-    heard = dct(_in_band(np.array([estimate.reference for estimate in track.estimates])), norm="ortho")
-    voice = dct(_in_band(np.array([estimate.voice for estimate in track.estimates])), norm="ortho")
-    image = dct(_in_band(np.array(list(map(truth.block, track.references, track.spans)))), norm="ortho")
+def _mark(stint: Stint, truth: _Truth, talker: int) -> Lesson:
+    observer, starts = Observer(), _starts(stint)
+    seen = [observer.look(estimate) for estimate in stint.estimates]
+    heard = dct(_in_band(np.array([estimate.reference for estimate in stint.estimates])), norm="ortho")
+    voice = dct(_in_band(np.array([estimate.voice for estimate in stint.estimates])), norm="ortho")
+    image = dct(_in_band(np.array(list(map(truth.block, stint.references, stint.spans)))), norm="ortho")
     noise, removed = heard - image, heard - voice
-    unit = np.array([truth.mean_power(node) for node in track.references])
+    unit = np.array([truth.mean_power(node) for node in stint.references])
 
-    used = [{node for node, _ in estimate.channels} for estimate in track.estimates]
+    used = [{node for node, _ in estimate.channels} for estimate in stint.estimates]
     snrs = [truth.snr(node, starts) * [node in nodes for nodes in used] for node in set().union(*used)]
     in_turn = truth.turns.of_blocks(starts) / BLOCK
     return Lesson(
@@ -160,9 +160,9 @@ def _mark(track: Track, truth: _Truth, talker: int) -> Lesson:
         best_snr=np.max(snrs, axis=0).astype(np.float32),
         level=([look.level for look in seen] / unit).astype(np.float32),
         in_turn=in_turn.astype(np.float32),
-        emitted=np.array(track.emitted),
+        emitted=np.array(stint.emitted),
         scored=(in_turn > 0.5) & (starts > truth.scored_from),
-        joint=np.array([estimate.joint for estimate in track.estimates]),
+        joint=np.array([estimate.joint for estimate in stint.estimates]),
         talker=np.full(len(starts), talker),
         room_best_snr_db=np.full(len(starts), truth.room_best_snr_db, np.float32),
     )

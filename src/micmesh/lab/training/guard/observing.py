@@ -18,7 +18,7 @@ _SETTINGS = NodeSettings(caution=0, explain=True)
 
 
 @dataclass
-class Track:
+class Stint:
     """All that one guard saw in its life."""
 
     stream: int
@@ -28,9 +28,9 @@ class Track:
     emitted: list[bool] = field(default_factory=list)  # an understudy's frames are judged, but not sent
 
 
-def observe(scenario: Scenario, scene: Scene) -> list[Track]:
+def observe(scenario: Scenario, scene: Scene) -> list[Stint]:
     spans: dict[tuple[object, object], tuple[float, float]] = {}
-    tracks: dict[object, Track] = {}
+    stints: dict[object, Stint] = {}
 
     def overhear(node: int, effect: Effect) -> None:
         match effect:
@@ -40,11 +40,11 @@ def observe(scenario: Scenario, scene: Scene) -> list[Track]:
             case Note("estimate", {"estimate": Estimate(evidence=Evidence()) as estimate} as fields) if (
                 span := spans.get((fields["reference"], fields["slot"]))
             ):
-                track = tracks.setdefault(fields["guard"], Track(cast(int, fields["stream"])))
-                track.estimates.append(estimate)
-                track.references.append(cast(int, fields["reference"]))
-                track.spans.append(span)
-                track.emitted.append(bool(fields["emitted"]))
+                stint = stints.setdefault(fields["guard"], Stint(cast(int, fields["stream"])))
+                stint.estimates.append(estimate)
+                stint.references.append(cast(int, fields["reference"]))
+                stint.spans.append(span)
+                stint.emitted.append(bool(fields["emitted"]))
 
     world = World(
         scenario,
@@ -55,4 +55,4 @@ def observe(scenario: Scenario, scene: Scene) -> list[Track]:
     )
     world.before_effect.append(overhear)
     world.run_until(scenario.duration_s)
-    return list(tracks.values())
+    return list(stints.values())
