@@ -1,0 +1,46 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Where a
+rival was built and lost, the file names the commit that still holds it. Figures belong to the commit and the rooms that
+they were measured on; the current ones are in the [README](../README.md).
+
+## The sound, in the order of its way
+
+| File | What was decided |
+|---|---|
+| [time.md](time.md) | Room time comes from radio beacons alone, by a filter that follows the quickest of them. |
+| [grouping.md](grouping.md) | Talkers are found by lasting fingerprints of coherence in 60-byte sketches, not by factoring a matrix. |
+| [codec.md](codec.md) | One DCT and one step a block: the filter needs the waveform, and many coarse signals beat a few fine ones. |
+| [air.md](air.md) | Nodes send in turns, heads ask again for little, and a narrow channel is met with rations. |
+| [look-ahead.md](look-ahead.md) | Frames straddle blocks, so that one is complete after 96 ms and not 128. |
+| [filter.md](filter.md) | Small nets, told each talker's direct path, take the place of EM in a time-varying Wiener filter. |
+| [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
+| [guard.md](guard.md) | A learned estimate of each frame's risk picks between the filter, a blend, the plain microphone and silence. |
+
+## Faults
+
+| File | What was decided |
+|---|---|
+| [failover.md](failover.md) | Coordinators are not voted for, and a neighbouring head stands in for a dead one. |
+| [gateway-failover.md](gateway-failover.md) | A frame is published only once two keepers have echoed its choice, at a cost of 12 ms. |
+| [saving.md](saving.md) | Four keepers overhear and sync every frame, ahead of an archive on JetStream. |
+| [security.md](security.md) | Every datagram is sealed and bound to room time, which a station takes only from a fresh challenge. |
+
+## Running it
+
+| File | What was decided |
+|---|---|
+| [cpu.md](cpu.md) | A node's cost is its cold calls, not a hot loop; and a starved head rests rather than thrashes. |
+| [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
+| [outside-the-lab.md](outside-the-lab.md) | A multicast socket for each topic, and a sample clock fitted to the times at which sound arrives. |
+
+## Measuring it
+
+| File | What was decided |
+|---|---|
+| [lab.md](lab.md) | One model of the radio and of faults serves both virtual time and real processes. |
+| [rooms.md](rooms.md) | A room's absorption is found by measuring its RT60, and a talker's images are worked out when asked for. |
+| [moving-talkers.md](moving-talkers.md) | A swaying talker is twelve responses by direction, as hard to null as the exact room. |
+| [checker.md](checker.md) | Frames are placed in true time by a curve through anchors, so that a fit cannot explain errors away. |
+| [peers.md](peers.md) | The peers get perfect clocks, no loss and the truth's help, and each was tuned before it was compared. |
+| [audit.md](audit.md) | A second checker, with rooms and clients of its own, was written from the documents alone. |
