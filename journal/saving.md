@@ -54,6 +54,23 @@ On real servers (2.15.1, one machine, one run each), after wiping a follower, re
 We had expected the one full copy to win an election with the empty server's vote. It does not, which is the safe side
 to err on: an empty server cannot know what it once acknowledged.
 
+## The two fault scenarios
+LibriSpeech, one run each. The real runs (`9e224e3`) ran side by side on a machine with other work on it, where slow
+heads alone degrade several percent of frames. The virtual ones are from just before `e58c6e2`.
+
+| | crashes, virtual | crashes, real | partitions, virtual | partitions, real |
+|---|---|---|---|---|
+| Broken promises | 1 `never_worse` | 1 `never_worse` | 4 `order_degraded` | none |
+| `saved_share` | 1 | 1 | 1 | 1 |
+| `gain_db` | 10.2 (11.9 with no faults) | 7.4 | 2.2 | 0.6 |
+| Late; degraded | 0.2%; 1.7% | 0.9%; 4.9% | 7.8%; 12.9% | 10.5%; 23.8% |
+| `recovery_s` | 0.9 | 3.7 | 2.3 | 2.9 |
+| `gain_after_fault_db` | 9.6 | 3.6 | | |
+| Ghosts; stream changes | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+
+The four `order_degraded` were coarse fallbacks on the narrowed channel. After the codec's rule was changed (`07016ca`),
+28 s of that fault gave none. The gateway's process used 0.24 of a core, and each archive server 0.02.
+
 ## Known limits
 - A gateway cannot start while the archive is away, since it takes its term there.
 - If all three servers lose their disks, the running gateway can restore only its own last five minutes. What a
