@@ -8,11 +8,18 @@ import pytest
 import micmesh  # noqa: F401  # before any test imports numpy, which would otherwise spin a BLAS thread on every core
 
 
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers() -> int | None:
+    """The cores that this process may use. xdist by itself counts the machine's, even under `taskset`."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else None
+
+
 @pytest.fixture(scope="session", autouse=True)
-def _own_room_cache(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+def _own_environment(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
     """Rooms are rendered afresh, once for the whole test run, and the user's cache is left alone."""
     folder = tmp_path_factory.getbasetemp()
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("MICMESH_CACHE", str(folder.parent if "PYTEST_XDIST_WORKER" in os.environ else folder))
         patch.setenv("MICMESH_JOBS", "1")
+        patch.delenv("PYTHONUNBUFFERED", raising=False)  # it would hide a program's failure to flush
         yield

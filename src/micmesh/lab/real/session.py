@@ -118,6 +118,7 @@ class Session:
         self._manifest.faults.append(strike.record(self._site.time.started_at))
         self.director.later(0, partial(self._manifest.save, self._site.job.folder))
         tqdm.write(f"{strike.at_s:6.1f} s  {strike}")
+        sys.stdout.flush()  # into a pipe, it would otherwise come only when the run is over
 
     async def _keep_time(self) -> None:
         lab = self._site.time.lab
