@@ -14,7 +14,7 @@ Rows: TypeAlias = NDArray[np.integer]
 Slope: TypeAlias = Callable[[Floats, Rows], Floats]  # of the loss, at these outputs for these rows
 
 _BATCH = 1024
-_PEAK_RATE = 2e-3
+_PEAK_RATE = 3e-3
 _DECAY = 0.05
 _BLUR = 0.08  # noise on the features, in standard deviations: no verdict may hang on their fine detail
 

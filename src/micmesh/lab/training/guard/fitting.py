@@ -31,7 +31,7 @@ from micmesh.lab.training.guard.marking import Lesson, Mask
 _BLENDER_SIZES = (160, 96, BANDS)
 _JUROR_SIZES = (160, 96, OPTIONS + PLAIN * len(MARGINS_DB))
 _JURORS = 6
-_EPOCHS = 6
+_EPOCHS = 8
 _IDLE_SHARE = 0.25  # of dozing frames out of turn, which are many and alike
 _NEGLIGIBLE = 0.004  # an error this far below the talker's mean power hardly moves the gain
 _AUDIBLE = 0.01  # the promise covers frames no further than this below the talker's mean power
