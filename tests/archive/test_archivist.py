@@ -19,7 +19,7 @@ from micmesh.archive.copy import write_copy
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import Batch, Offer, Tip
 from micmesh.cli import main
-from micmesh.events import Frame
+from micmesh.events import Event, Frame
 from tests.gateway.scripted_room import ScriptedRoom, free_access, tone
 
 
@@ -96,6 +96,21 @@ def test_an_export_is_aligned_and_says_where_each_frame_came_from(run: Path) -> 
         (float(t.begin_time), float(t.duration)) for t in RTTM.load(out / "turns.rttm") if t.speaker_id == "Ada_Byron"
     ]
     assert turns == [pytest.approx((2.2, 3.07), abs=0.06), pytest.approx((6.3, 1.7), abs=0.06)]
+
+
+def test_an_export_says_exactly_what_it_cut_to_follow_drift(run: Path) -> None:
+    def hurried(event: Event) -> Event:
+        return replace(event, captured_at=event.captured_at - 3e-4 * event.seq) if isinstance(event, Frame) else event
+
+    write_copy(run / "archive", "aspen", [replace(it, events=tuple(map(hurried, it.events))) for it in meeting()])
+    assert archive("export", run, "aspen", "--out", run / "out") == 0
+    audio = soundfile.read(run / "out/1.flac", dtype="int16")[0]
+    lines = [json.loads(line) for line in (run / "out/provenance.jsonl").read_text().splitlines()]
+    frames = [frame for frame in lines if frame["stream"] == "1"]
+    assert any(frame["trimmed"] for frame in frames[1:])
+    for frame in frames:
+        at, cut = frame["first_sample"], frame["trimmed"]
+        assert audio[at + cut : at + 1024].tobytes() == (tone("1", frame["seq"]) or bytes(2048))[2 * cut :]
 
 
 @pytest.mark.skipif(not shutil.which("ffmpeg"), reason="ffmpeg is not installed")

@@ -9,6 +9,7 @@ import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 import nats
 import pytest
@@ -43,10 +44,16 @@ class Servers:
             shutil.rmtree(self._folder / str(index))
 
     async def leader(self) -> int:
+        return int((await self._cluster())["leader"].removeprefix("archive-"))
+
+    async def are_level(self) -> bool:
+        return all(it["current"] and not it.get("lag") for it in (await self._cluster())["replicas"])
+
+    async def _cluster(self) -> Any:
         client = await nats.connect(self.urls[min(self.processes)], token=TOKEN)
         info = json.loads((await client.request("$JS.API.STREAM.INFO.micmesh-fir", timeout=30)).data)
         await client.close()
-        return int(info["cluster"]["leader"].removeprefix("archive-"))
+        return info["cluster"]
 
 
 @pytest.fixture
@@ -103,6 +110,49 @@ def test_wiping_one_server_and_then_killing_the_leader_loses_nothing(servers: Se
         # JetStream will not elect with the vote of an empty server, so it may wait for the leader to come back.
         appending = asyncio.create_task(append(archive, range(40, 50)))
         await asyncio.wait([appending], timeout=10)  # longer than any election
+        servers.start(leader)
+        await appending
+        await archive.close()
+        assert await stored(servers) == [batch(number) for number in range(50)]
+
+    asyncio.run(story())
+
+
+def test_a_wiped_server_that_has_caught_up_stands_in_for_a_leader_that_never_returns(servers: Servers) -> None:
+    async def story() -> None:
+        archive = RoomArchive(servers.urls, "fir", TOKEN)
+        await append(archive, range(20))
+        leader = await servers.leader()
+        follower = (leader + 1) % 3
+        servers.kill(follower, wipe=True)
+        await append(archive, range(20, 40))
+        servers.start(follower)
+        await asyncio.sleep(5)  # until then, the leader may still speak of the follower as it was
+        while not await servers.are_level():
+            await asyncio.sleep(0.2)
+        servers.kill(await servers.leader(), wipe=True)
+        await append(archive, range(40, 50))
+        await archive.close()
+        assert await stored(servers) == [batch(number) for number in range(50)]
+
+    asyncio.run(story())
+
+
+def test_an_empty_server_does_not_vote_in_one_that_is_behind(servers: Servers) -> None:
+    async def story() -> None:
+        archive = RoomArchive(servers.urls, "fir", TOKEN)
+        await append(archive, range(20))
+        leader = await servers.leader()
+        emptied, behind = (leader + 1) % 3, (leader + 2) % 3
+        servers.kill(behind)
+        await append(archive, range(20, 40))
+        servers.kill(leader)
+        servers.kill(emptied, wipe=True)
+        servers.start(emptied)
+        servers.start(behind)  # the two are a majority, and neither has batches 20 to 39
+        appending = asyncio.create_task(append(archive, range(40, 50)))
+        await asyncio.wait([appending], timeout=15)  # longer than any election
+        assert not appending.done()
         servers.start(leader)
         await appending
         await archive.close()

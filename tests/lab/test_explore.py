@@ -2,8 +2,6 @@
 
 from collections.abc import Callable
 from contextlib import AbstractContextManager
-from itertools import chain
-from typing import NamedTuple
 from unittest.mock import patch
 
 import pytest
@@ -11,12 +9,11 @@ import pytest
 from micmesh.archive.log import NoAnswer, Offer, Tip
 from micmesh.gateway.choices import Entry
 from micmesh.gateway.choosing.track import Track
-from micmesh.lab.explore.schedule import Blow, Schedule, draw
+from micmesh.lab.explore.schedule import draw
 from micmesh.lab.explore.trial import play
 from micmesh.lab.memory_archive import MemoryArchive
 from micmesh.mesh.coordinating import coordinator
 from micmesh.mesh.keeping.keeper import Keeper
-from tests.gateway.stories import blow
 
 SCHEDULES = 24
 _exchange = MemoryArchive.exchange
@@ -37,43 +34,14 @@ def _append_regardless(archive: MemoryArchive, room: str, offer: Offer, now_s: f
     return _exchange(archive, room, Offer(offer.batch, after=len(archive.logs[room])), now_s)
 
 
-class Sabotage(NamedTuple):
-    take_out: Callable[[], AbstractContextManager[object]]
-    symptom: str
-    likely: tuple[Blow, ...]  # tried before the random schedules, only to save time
-
-
-SABOTAGE = {
-    "fencing": Sabotage(
-        lambda: patch.object(Keeper, "_follows", _follow_every_gateway),
-        "two versions",
-        (Blow(1, "rival"), blow(1, "pause", "archive", 0.1, "recall", count=2)),
-    ),
-    "compare-and-set": Sabotage(
-        lambda: patch.object(MemoryArchive, "exchange", _append_regardless),
-        "out of turn",
-        (Blow(1, "rival", "offer"), Blow(2, "rival")),
-    ),
-    "second copy": Sabotage(
-        lambda: patch.object(Entry, "is_kept", property(lambda entry: entry.holders)),
-        "is on the disks of",
-        (Blow(0, "slow disk"),),
-    ),
-    "epoch rule": Sabotage(
-        lambda: patch.object(Track, "_follows_on", lambda *_: True),
-        "goes back in epoch",
-        tuple(blow(at_s, "partition", "head", 1, count=2) for at_s in (0.5, 2, 3.5)),
-    ),
-    "author in the epoch": Sabotage(
-        lambda: patch.object(coordinator, "next_serial", lambda after, *_: after + 1),
-        "two groups",
-        (blow(0.5, "partition", "half", 3),),
-    ),
-    "echo": Sabotage(
-        lambda: patch.object(Entry, "is_witnessed", True),
-        "two versions",
-        (blow(1, "partition", "gateway", 1, one_way=True), blow(1.9, "kill", "gateway", 0.3)),
-    ),
+# Each safeguard, how to take it out, and what then goes wrong.
+SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = {
+    "fencing": (lambda: patch.object(Keeper, "_follows", _follow_every_gateway), "two versions"),
+    "compare-and-set": (lambda: patch.object(MemoryArchive, "exchange", _append_regardless), "out of turn"),
+    "second copy": (lambda: patch.object(Entry, "is_kept", property(lambda it: it.holders)), "is on the disks of"),
+    "epoch rule": (lambda: patch.object(Track, "_follows_on", lambda *_: True), "goes back in epoch"),
+    "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda old, *_: old + 1), "two groups"),
+    "echo": (lambda: patch.object(Entry, "is_witnessed", True), "two versions"),
 }
 
 
@@ -86,7 +54,7 @@ def test_a_random_schedule_breaks_no_promise(seed: int) -> None:
 
 @pytest.mark.parametrize("safeguard", SABOTAGE)
 def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
-    take_out, symptom, likely = SABOTAGE[safeguard]
-    schedules = chain((Schedule(seed, likely) for seed in range(4)), map(draw, range(100)))
+    """Only drawn schedules count: one that was aimed by hand says nothing of what `micmesh explore` would find."""
+    take_out, symptom = SABOTAGE[safeguard]
     with take_out():
-        assert any(symptom in line for schedule in schedules for line in play(schedule).broken)
+        assert any(symptom in line for seed in range(100) for line in play(draw(seed)).broken)

@@ -85,11 +85,15 @@ def test_only_the_lost_are_asked_for() -> None:
     assert {*outcome.asks} == {(3, (air.slot,)), (8, (air.slot,))}
 
 
-def test_a_minor_node_is_not_waited_for_but_is_fetched_for_the_next_window() -> None:
+NEVER_ASKED = pytest.mark.xfail(strict=True, reason="the head goes ahead before the last turns' blocks are overdue")
+
+
+@pytest.mark.parametrize("node", [10, pytest.param(14, marks=NEVER_ASKED)])
+def test_a_minor_node_is_not_waited_for_but_is_fetched_for_the_next_window(node: int) -> None:
     air = Air()
-    assert air.play(lost=[10]).waited_s < 0.025
+    assert air.play(lost=[node]).waited_s < 0.025
     air.play()
-    assert (10, 0) in air.gatherer.take(air.slot - 1)
+    assert (node, 0) in air.gatherer.take(air.slot - 1)
 
 
 def test_a_spell_of_deafness_is_waited_out_and_the_most_needed_are_then_asked_for() -> None:
@@ -131,7 +135,9 @@ def test_a_new_order_of_turns_sets_off_no_asking() -> None:
 def test_a_radio_that_has_slowed_is_not_taken_for_a_lossy_one_for_long() -> None:
     air = Air()
     air.delay_s = 0.025
-    outcomes = [air.play() for _ in range(40)][20:]
-    assert all(outcome.got >= {*NODES[:9]} and len(outcome.got) >= 13 and not outcome.asks for outcome in outcomes)
-    air.play()
-    assert outcomes[-1].got | {node for node, _ in air.gatherer.take(air.slot - 1)} == {*NODES}
+    before = [air.play() for _ in range(21)][-1]
+    for _ in range(20):
+        assert before.got >= {*NODES[:9]} and len(before.got) >= 13 and not before.asks
+        after = air.play()
+        assert before.got | {node for node, _ in air.gatherer.take(air.slot - 1)} == {*NODES}
+        before = after
