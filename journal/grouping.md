@@ -101,6 +101,28 @@ place of averaging (also in 7ef8bd0) changed nothing, 23 streams too many agains
 The distance between two places first used only the nodes that both reached. Two talkers at opposite ends of a room
 could share three, seem to be in one place, and be merged. Now the shared nodes must hold 40% of the weight of each.
 
+## The stream that a walker leaves behind
+
+A talker who walks in silence before all are familiar is taken for a newcomer. The old stream lived on, mute, and broke
+the 1 dB promise whenever they spoke alone. Ending a stream wrongly costs only a change of id, so it needs far less proof
+than a merger. A talker is now dropped who was heard 40 times, has been silent since a newcomer appeared, and has that
+newcomer's voice (unlikeness under 0.4) once the newcomer has sat still and been heard four times. Streams founded along
+the way go too. The 40 hearings do the most: with 25, 2 of 38 meetings lost a stream, and with 32 or 40 none did.
+
+The survey alone, without and with the rule, on LibriSpeech with 2% of sketches lost. The rule was chosen on 95 other
+rooms; among those, it also changed nothing in any of the 52 where nobody walks.
+
+| fresh rooms | end with a mute stream | walker heard while one lives, s | a wrong stream ended |
+|---|---|---|---|
+| 36 of 130 s, with a walk of 4 m at 60 s | 20, now 5 | 571, now 91 | 2 |
+| 19 meeting, 6 lively, 1 babble | 0 | 0 | 0 |
+| 33 of 240 s with very rare talkers | 0 | 0 | 2 |
+
+In the 20 rooms, the median spell fell from 32 s of the walker's speech to 1.8 s. In three of the five that are left the
+walker was heard for under 2 s; in the other two, one of two old streams survived. The walker still changes stream:
+handing the old id back was not tried, since each wrong ending above would have been two people in one stream. A
+coordinator counts hearings afresh, so for a while after an election the rule does nothing.
+
 ## A new coordinator
 
 Every node keeps the latest signature of each stream (about 360 bytes), and a successor adopts them. With the survey

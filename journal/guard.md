@@ -87,8 +87,8 @@ The outside audit found that every miss in its calm rooms was a *plain* frame, t
 ## What is left
 
 The promise is kept statistically, not always; the README has the count. The worst case is a talker who walks off in
-silence in the first minute or two: they are taken for a newcomer and get a good new stream, but the old one lives on,
-mute, and misses in every frame where they speak alone. The guard cannot know. Ending a stream whose talker has a
-likely double would shorten such spells, and is the next thing to do.
+silence in the first minute or two: they are taken for a newcomer and get a good new stream, but the old one is mute, and
+misses in every frame where they speak alone. The guard cannot know. The survey now ends such a stream, typically after
+1.8 s of the walker's speech where it was 32 s, but 5 of 20 such rooms still ended with one ([grouping](grouping.md)).
 
 `--caution` multiplies the price. Each factor of three costs about 1.2 dB, and 0 turns the guard off.

@@ -135,6 +135,16 @@ def test_a_talker_who_sets_off_in_silence_is_told_from_a_neighbour_by_voice() ->
     assert best_nodes(survey) == {1: room.nearest((4, 1)), 2: room.nearest((0, 2))}
 
 
+@pytest.mark.parametrize(("pitch_hz", "streams"), [(210, {2}), (110, {1, 2})])
+def test_a_silent_walker_leaves_no_mute_stream_behind_but_a_latecomer_ends_none(
+    pitch_hz: float, streams: set[int]
+) -> None:
+    room = ToyRoom(35)
+    room.talk(0.5, 25, LEFT, pitch_hz=210)
+    room.talk(29, 35, RIGHT, pitch_hz=pitch_hz)
+    assert room.feed(new_survey(), 0, 35)[-1] == streams
+
+
 def test_neighbours_who_take_turns_are_not_one_talker_moving() -> None:
     room = ToyRoom(9)
     for turn in range(4):

@@ -3,6 +3,7 @@
 The two mistakes are not equal. A talker taken for a newcomer goes on under another stream id. A newcomer taken for a
 known talker puts two people in one stream. So a move is believed only if it is small, or if someone was heard
 walking, or if newcomers have become unlikely. And whoever speaks from a talker's seat gets that talker's id back.
+A walker who is taken for a newcomer leaves a mute stream behind, which is ended once the voice gives them away.
 """
 
 import math
@@ -31,6 +32,9 @@ _FAMILIAR_HEARINGS = 25
 _FAMILIAR_S = 90.0
 _GONE_S = 100.0  # a stream silent this long may be one that its talker has left behind
 _PATIENCE = 5  # hearings of a candidate, before a doubt must be settled
+
+_WELL_KNOWN_HEARINGS, _SAMPLE_HEARINGS = 40, 4  # of an old voice and a new one, before they can be matched
+_SAME_VOICE = 0.4
 
 
 def stepper_to(place: Place, slot: int, sources: Iterable[Source]) -> Source | None:
@@ -86,6 +90,20 @@ def identify(candidate: Source, talkers: Collection[Source]) -> Source | None:
         return likeliest
     may_be_setting_off = min(doubts.values(), default=math.inf) < _SUSPICIOUS
     return candidate if (trail.has_settled if may_be_setting_off else trail.is_still) else None
+
+
+def left_behind(newcomer: Source, talkers: Collection[Source]) -> list[Source]:
+    """The talkers that a supposed newcomer probably was, before a walk. Probably is enough to end, but not to merge."""
+    if newcomer.is_adopted or newcomer.hearings < _SAMPLE_HEARINGS or not newcomer.trail.has_settled:
+        return []
+    silent = [each for each in talkers if each is not newcomer and _left_off_before(each, newcomer)]
+    origins = [
+        each
+        for each in silent
+        if each.hearings >= _WELL_KNOWN_HEARINGS and each.voice.unlikeness(newcomer.voice) < _SAME_VOICE
+    ]
+    on_the_way = [each for each in silent if any(_left_off_before(origin, each) for origin in origins)]
+    return origins + on_the_way
 
 
 def _seated(candidate: Source, talkers: Collection[Source], silent: list[Source]) -> Source | None:

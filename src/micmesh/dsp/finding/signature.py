@@ -58,7 +58,7 @@ class Signature(NamedTuple):
         prominence.weights[columns] = _HEARSAY_CELLS
         source = Source(Fingerprint.of(place), slot)
         source.voice, source.prominence, source.seat = self.voice, prominence, place
-        source.proof, source.clocks_changed = BEYOND_DOUBT, True
+        source.proof, source.clocks_changed, source.is_adopted = BEYOND_DOUBT, True, True
         return source
 
 

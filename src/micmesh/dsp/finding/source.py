@@ -44,6 +44,7 @@ class Source:
         self.seat: Place | None = None  # where it first came to rest, or has since stayed for long
         self.disowned: Place | None = None  # where it was once thought to have gone, perhaps wrongly
         self.clocks_changed = False  # since it was last heard: nodes have restarted, or it is another survey's
+        self.is_adopted = False  # from another survey, so it is older than it seems
         self.born_slot = self.last_heard_slot = slot
         self.hearings = 0
         self.proof = 0.0  # hearings at which it sounded like a talker, each counting as far as it was clear

@@ -14,7 +14,7 @@ from micmesh.dsp.finding.attribution import Attribution, Part
 from micmesh.dsp.finding.discovery import discover
 from micmesh.dsp.finding.fingerprint import Fingerprint
 from micmesh.dsp.finding.health import quantile
-from micmesh.dsp.finding.identity import identify, is_passed, stepper_to
+from micmesh.dsp.finding.identity import identify, is_passed, left_behind, stepper_to
 from micmesh.dsp.finding.place import SAME_M
 from micmesh.dsp.finding.ranking import UsualLevels
 from micmesh.dsp.finding.source import Sound, Source
@@ -58,6 +58,7 @@ class Tracker:
         self._candidates = [candidate for candidate in self._candidates if not self._settle(candidate, slot)]
         self.talkers = {each: source for each, source in self.talkers.items() if not source.is_ghost}
         self._drop_doubles(slot)
+        self._drop_left_behind(slot)
         if np.count_nonzero(heard_from & ~self._heard_from) > 1:
             for talker in self.talkers.values():
                 talker.clocks_changed = True
@@ -110,6 +111,11 @@ class Tracker:
             heard = slot in (earlier.last_heard_slot, later.last_heard_slot)
             if heard and earlier.place.distance_m(later.place) < _DOUBLE_M:
                 self.talkers.pop(double, None)
+
+    def _drop_left_behind(self, slot: int) -> None:
+        talkers = self.talkers.values()
+        gone = [old for new in talkers if new.last_heard_slot == slot for old in left_behind(new, talkers)]
+        self.talkers = {each: source for each, source in self.talkers.items() if source not in gone}
 
 
 def _is_cut_off(heard_from: NDArray[np.bool_]) -> bool:

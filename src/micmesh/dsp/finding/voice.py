@@ -1,7 +1,7 @@
 """What a talker sounds like: pitch, and the balance of the bands.
 
-It is far too crude to tell a newcomer from someone known. It only helps to say which of a few silent talkers is
-the one now walking across the room.
+It is too crude to be sure that a newcomer is someone known. It only helps to say which of a few silent talkers is
+the one now walking across the room, or has probably done so.
 """
 
 from typing import NamedTuple
