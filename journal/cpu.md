@@ -82,3 +82,13 @@ Heads are two thirds of the cost, and all eight solve nearly the same model of t
 stand in for other streams, so fewer heads would be the largest saving by far. It was not tried: the design has each
 group filter for itself, and the busiest node would be busier still. After that come a cheaper sentinel for a dozing
 head, and the 60 beacons a second that every node opens.
+
+## Page faults, again
+
+To get a node under 60 MB, glibc had been told to give back any 2 MB of free heap. On a 32-core Xeon virtual machine a
+busy head then took 17,000 page faults a second. Keeping 32 MB cut that to 1,800. In one 45 s babble each way, the room
+went from 5.2 to 5.0 cores, degraded frames from 3.6% to 2.1%, and gain from 9.9 to 10.5 dB, for 3 MB more a head.
+Flushing denormals in the kernel was tried for the same reason, and made no difference.
+
+That machine does not carry a venue. Before this change, `venue-1020` on it delivered and saved every frame, but 98%
+were degraded and 38% late; eight of its rooms (480 nodes) still had 68% degraded and 5% late.

@@ -21,7 +21,7 @@ from micmesh.lab.orphans import die_with_parent
 
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 # Or glibc hands a head's working arrays back to the kernel after every frame, and faults them in again for the next.
-_KEEP_THE_HEAP = {"MALLOC_MMAP_THRESHOLD_": str(512 << 10), "MALLOC_TRIM_THRESHOLD_": str(2 << 20)}
+_KEEP_THE_HEAP = {"MALLOC_MMAP_THRESHOLD_": str(4 << 20), "MALLOC_TRIM_THRESHOLD_": str(32 << 20)}
 
 
 class Exit(NamedTuple):
