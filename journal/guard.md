@@ -72,7 +72,22 @@ voices and all. In 230,000 calm frames:
 | 8,000 | 1 | -17 dB |
 
 I guessed that wrong silences were quiet onsets, which could be passed without leaking much. Pricing quiet frames higher
-made it worse (12 wrong silences at -27 dB): they are loud frames, given to a neighbour. The price is 2,000.
+made it worse (12 wrong silences at -27 dB): they are loud frames, given to a neighbour.
+
+One price of 2,000 was the choice until word errors were measured: in fresh meetings, 42% against the best microphone's
+34%, and 18% with the guard off. Every leaked word is a wrong word in the captions. But 91% of the leak came while the
+talker had been silent for over two seconds, and most wrong silences did not. With the final weights, on the same frames
+(some of which those weights were trained on):
+
+| Price in a turn / at rest | wrong silences | leak in meetings |
+|---|---|---|
+| 2,000 / 2,000 | 1 | -21 dB |
+| 500 / 500 | 7 | -28 dB |
+| 2,000 / 300 | 4 | -29 dB |
+| 2,000 / 300 only while a stranger speaks | 2 | -22 dB |
+
+The prices are now 3,000 and 500. This knowingly gives up about one more frame in 100,000 of the promise, for captions
+that beat the microphone; `--caution 4` buys it back.
 
 ## Misses that were not the filter's
 

@@ -35,14 +35,23 @@ def test_features_do_not_depend_on_the_level() -> None:
 @pytest.mark.parametrize(("risk", "caution", "option"), [(1e-9, 1, 0), (1e-2, 1, PLAIN), (1e-2, 1e-4, 0)])
 def test_gain_is_given_up_as_risk_and_caution_rise(risk: float, caution: float, option: int) -> None:
     opinion = Opinion(np.ones((1, 12)), np.array([[0.02, 0.05, 0.15, 0.5, 0.5]]), np.array([[risk, risk, risk, 1, 0]]))
-    assert choose(error_costs(opinion, ONE, np.array([True])), opinion.risks, ONE, caution) == [option]
+    assert choose(error_costs(opinion, ONE, np.array([True])), opinion.risks, ONE, np.array([False]), caution) == [
+        option
+    ]
 
 
 def test_one_node_alone_is_never_filtered() -> None:
     opinion = Opinion(np.ones((1, 12)), np.array([[0, 0, 0, 0.4, 0.6]]), np.zeros((1, 5)))
-    assert choose(error_costs(opinion, ONE, np.array([False])), opinion.risks, ONE, 1) == [SILENCE]
+    assert choose(error_costs(opinion, ONE, np.array([False])), opinion.risks, ONE, np.array([False]), 1) == [SILENCE]
     alone = replace(estimate_at(0.1, 0), channels=((1, 0), (1, 1)))
     assert not any(Guard(caution).judge(alone).filtered for caution in (0, 1))
+
+
+@pytest.mark.parametrize(("resting", "option"), [(False, PLAIN), (True, SILENCE)])
+def test_a_slight_doubt_opens_a_stream_within_a_turn_but_not_between_turns(resting: bool, option: int) -> None:
+    opinion = Opinion(np.ones((1, 12)), np.array([[1, 1, 1, 1e-3, 1]]), np.array([[1, 1, 1, 2e-3, 0]]))
+    costs = error_costs(opinion, ONE, np.array([False]))
+    assert choose(costs, opinion.risks, ONE, np.array([resting]), 1) == [option]
 
 
 def test_with_no_evidence_the_reference_goes_out_as_it_is() -> None:

@@ -52,7 +52,7 @@ class Guard:
         opinion = trained_policy().consider(look.features[None])
         costs = error_costs(opinion, np.array([look.heard / look.level]), np.array([estimate.joint]))
         self._worry += WORRY_RATE * (trouble(costs, opinion.risks) - self._worry)
-        option = int(choose(costs, opinion.risks, self._worry, self._caution)[0])
+        option = int(choose(costs, opinion.risks, self._worry, np.array([look.resting]), self._caution)[0])
         step = _STEP_PER_ERROR * float(np.sqrt(opinion.errors[0, option] * look.heard / BLOCK))
         if option == SILENCE:
             return Verdict(None)

@@ -15,6 +15,7 @@ BAND_WIDTHS = np.diff(_EDGES)
 BANDS = len(BAND_WIDTHS)
 
 _TINY = 1e-14
+_PAUSE_SLOTS = 30
 _WINDOW_FEATURES = 26
 _TREND_FEATURES = 6
 _MEMORIES = np.array([[1.0], [0.3], [0.05]])  # the last frame, the last fifth of a second, and the last second
@@ -25,6 +26,7 @@ class Look(NamedTuple):
     removed: Samples  # the DCT of what the filter took out of the reference
     heard: float  # the reference's energy in the judged band
     level: float  # the talker's mean energy in a block, while talking
+    resting: bool  # the talker has not been heard for longer than a pause
 
 
 def band_sums(values: Floats) -> Floats:
@@ -80,7 +82,7 @@ class Observer:
             dtype=np.float32,
         )
         self._remember(trend, window, talking=totals[1] > 0.2 * level)
-        return Look(features, removed, float(totals[0]), level)
+        return Look(features, removed, float(totals[0]), level, self._slots_silent > _PAUSE_SLOTS)
 
     def _follow_level(self, totals: Floats, audible: float) -> float:
         fading = 1 - audible / 150

@@ -26,8 +26,9 @@ MARGINS_DB = np.array([-0.8, 0.5, 2.0, 4.0])  # misses are rare, so the jury als
 
 WORRY_RATE = 0.04  # a frame
 
-# Of a broken promise, by option. The alternative to silence is a stream full of other voices, so it is given more rope.
-_PRICES = np.array([3e3, 3e3, 3e3, 2e3, 0])
+# Of a broken promise, by option. Between turns the alternative to silence is other people's words, in the captions.
+_PRICES = np.array([3e3, 3e3, 3e3, 3e3, 0])
+_PRICES_AT_REST = np.array([3e3, 3e3, 3e3, 500, 0])
 _TROUBLE_PRICE = 1e4
 _USUAL_ERROR = 0.02  # of a filtered frame, over the talker's mean power
 _LOUDEST = 5.0  # beyond this, it is likelier that the mean is wrong than that so much is at stake
@@ -86,9 +87,10 @@ def trouble(costs: Floats, risks: Floats) -> Floats:
     return np.asarray(np.minimum((costs + _TROUBLE_PRICE * risks).min(1), 100))
 
 
-def choose(costs: Floats, risks: Floats, worry: Floats, caution: float) -> NDArray[np.intp]:
+def choose(costs: Floats, risks: Floats, worry: Floats, resting: NDArray[np.bool_], caution: float) -> NDArray[np.intp]:
     """An option for each frame. `worry` is the running mean of `trouble`.
 
     Gain is a ratio, so where errors are already large, one more costs little, and is not worth a risk.
     """
-    return np.asarray((np.log1p(costs / (0.3 + worry[:, None])) + caution * _PRICES * risks).argmin(1))
+    prices = caution * np.where(resting[:, None], _PRICES_AT_REST, _PRICES)
+    return np.asarray((np.log1p(costs / (0.3 + worry[:, None])) + prices * risks).argmin(1))

@@ -124,7 +124,7 @@ def _outcome(lesson: Lesson, opinion: Opinion, caution: float) -> _Outcome:
     errors = _errors(lesson, opinion.gains)
     costs = error_costs(opinion, lesson.heard / lesson.level, lesson.joint)
     worry = np.asarray(lfilter([WORRY_RATE], [1, WORRY_RATE - 1], trouble(costs, opinion.risks)))
-    options = choose(costs, opinion.risks, worry, caution)
+    options = choose(costs, opinion.risks, worry, lesson.resting, caution)
     chosen = np.arange(len(options)), options
     missed = np.pad(_margins_db(lesson, errors) < -1, ((0, 0), (0, 1)))[chosen]
     return _Outcome(options, errors[chosen], missed & _checked(lesson))

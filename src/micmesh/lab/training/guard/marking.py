@@ -41,6 +41,7 @@ class Lesson(NamedTuple):
     emitted: Mask
     scored: Mask  # counts towards the gain
     joint: Mask
+    resting: Mask
     talker: NDArray[np.integer]
     room_best_snr_db: Floats
 
@@ -162,6 +163,7 @@ def _mark(stint: Stint, truth: _Truth, talker: int) -> Lesson:
         in_turn=in_turn.astype(np.float32),
         emitted=np.array(stint.emitted),
         scored=(in_turn > 0.5) & (starts > truth.scored_from),
+        resting=np.array([look.resting for look in seen]),
         joint=np.array([estimate.joint for estimate in stint.estimates]),
         talker=np.full(len(starts), talker),
         room_best_snr_db=np.full(len(starts), truth.room_best_snr_db, np.float32),
