@@ -123,6 +123,9 @@ walker was heard for under 2 s; in the other two, one of two old streams survive
 handing the old id back was not tried, since each wrong ending above would have been two people in one stream. A
 coordinator counts hearings afresh, so for a while after an election the rule does nothing.
 
+In the whole mesh on virtual time (91d65f3), four of the rooms that the rule was chosen on, each of which had broken the
+promise in 100 frames or more, now do so in 1, 5, 6 and 124. The last has a ghost stream; its cause is not known.
+
 ## A new coordinator
 
 Every node keeps the latest signature of each stream (about 360 bytes), and a successor adopts them. With the survey
