@@ -53,3 +53,15 @@ def test_heads_that_share_too_few_processors_settle_near_what_those_carry() -> N
     counts = [sum(working) for working in work(16, 8, 120)[-1000:]]
     assert sum(count <= 8 for count in counts) > 0.6 * len(counts)
     assert sum(counts) > 5 * len(counts)
+
+
+def test_a_slow_head_goes_light_but_one_stall_does_not_make_it() -> None:
+    stamina = Stamina(Random(0))
+    for slot, for_s in enumerate([0.02] * 20 + [3.0] + [0.02] * 20):
+        stamina.worked(for_s, slot)
+    assert not stamina.goes_light(41)
+    for slot in range(41, 53):
+        stamina.worked(0.05, slot)
+    assert stamina.goes_light(53)
+    assert not stamina.rests(53)
+    assert not stamina.goes_light(1000)

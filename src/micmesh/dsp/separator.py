@@ -43,6 +43,7 @@ class Separator:
         self._talkers: dict[int, Channel] = {}
         self._paths: Paths = {}
         self._wanted: tuple[int, ...] = ()
+        self._light = False
         self._windows = np.zeros((0, 2, BLOCK), np.float32)
         self._arrived = np.zeros((0, 2), bool)
         self._last_heard: dict[int, Samples] = {}  # by stream, at its reference
@@ -51,11 +52,15 @@ class Separator:
         self._slot = self._changed_at = 0
         self._referenced_at: dict[int, int] = {}
 
-    def arrange(self, channels: Sequence[Channel], talkers: Mapping[int, Channel], wanted: Collection[int]) -> None:
+    def arrange(
+        self, channels: Sequence[Channel], talkers: Mapping[int, Channel], wanted: Collection[int], light: bool = False
+    ) -> None:
         """Sets the channels, most useful first; each stream's reference among them; and the streams to output.
 
-        Any of them may change at any slot, and what was learned is kept.
+        Any of them may change at any slot, and what was learned is kept. `light` saves time: the filter makes one round
+        of two, and dropped channels leave the model at once.
         """
+        self._light = light
         self._wanted = tuple(stream for stream in wanted if stream in talkers)
         channels = list(dict.fromkeys([*channels, *talkers.values()]))
         if channels == self._arranged and talkers == self._talkers:
@@ -63,7 +68,9 @@ class Separator:
         unmoved = {stream for stream, reference in talkers.items() if self._talkers.get(stream) == reference}
         self._last_heard = {stream: block for stream, block in self._last_heard.items() if stream in unmoved}
         self._referenced_at = {s: self._referenced_at[s] if s in unmoved else self._slot for s in talkers}
-        self._dropped_at = {c: self._dropped_at.get(c, self._slot) for c in self._channels if c not in channels}
+        self._dropped_at = {
+            c: self._dropped_at.get(c, self._slot) for c in self._channels if not light and c not in channels
+        }
         self._arranged, self._changed_at = channels, self._slot
         self._rearrange(dict(talkers))
 
@@ -160,7 +167,7 @@ class Separator:
         spectra = analyse(self._windows.reshape(len(present), -1) * self._gains[:, None])
         spectra[~present] = 0
         with np.errstate(all="ignore"):
-            found = self._filter.separate(spectra, present, [*map(self._class_of, self._wanted)])
+            found = self._filter.separate(spectra, present, [*map(self._class_of, self._wanted)], self._light)
         if np.isfinite(found.misfit).all() and np.isfinite(found.voices.sum()):
             references = self._gains[self._references, None]
             return found._replace(voices=found.voices * (1 / references), error=found.error / references**2)

@@ -91,8 +91,10 @@ class WienerFilter:
         for band in self.bands:
             band.aim(self._bearings)
 
-    def separate(self, spectra: Spectra, present: NDArray[np.bool_], wanted: Sequence[int]) -> Separation:
-        """Missing mics must be zero in `spectra`, and at least one must be present."""
+    def separate(
+        self, spectra: Spectra, present: NDArray[np.bool_], wanted: Sequence[int], light: bool = False
+    ) -> Separation:
+        """Missing mics must be zero in `spectra`, and at least one must be present. If `light`, there is one round."""
         self.learn()
         self._frames += 1
         self.hearing = hearing = hear(spectra, present, self._bearings, self.hearing)
@@ -115,7 +117,9 @@ class WienerFilter:
         if awake or (trims and self._has_lesson(high, _HIGH_SPELLS)):
             high.guess(hearing, everyone[sounding])
             trims[high] = high.refine(nets.first_high, opinions)
-        if awake:
+        if awake and light:
+            trims = {band: np.zeros_like(trim) for band, trim in trims.items()}  # only the last nets' are trained
+        elif awake:
             trims = {low: low.refine(nets.second_low, opinions), high: high.refine(nets.second_high, opinions)}
         self._lesson = [*trims]
         return self._collect(trims, awake)

@@ -6,6 +6,7 @@ from micmesh.mesh.plan import Group, Plan
 from micmesh.mesh.timetable import by_rank
 
 _NODES = 24  # the filter's cost grows with the cube of this
+_LIGHT_NODES = 10  # about half the cost
 
 
 @dataclass(frozen=True)
@@ -15,7 +16,7 @@ class Duties:
     nodes: tuple[int, ...] = ()  # whose signals it needs, most needed first
 
 
-def duties_of(me: int, plan: Plan) -> Duties:
+def duties_of(me: int, plan: Plan, light: bool = False) -> Duties:
     staffed = [group for group in plan.groups if group.nodes]
     emits = tuple(group for group in staffed if group.head == me)
     studies = tuple(group for group in staffed if group.understudy == me)
@@ -25,4 +26,4 @@ def duties_of(me: int, plan: Plan) -> Duties:
     references = [group.reference for group in (*emits, *studies, *staffed)]
     own = [node for group in staffed if me in group.nodes for node in group.nodes]
     wanted = list(dict.fromkeys([me, *references, *own, *by_rank(plan)]))
-    return Duties(emits, studies, tuple(wanted[1 : max(_NODES, 1 + len(staffed))]))
+    return Duties(emits, studies, tuple(wanted[1 : max(_LIGHT_NODES if light else _NODES, 1 + len(staffed))]))

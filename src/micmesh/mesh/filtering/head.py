@@ -48,6 +48,8 @@ class Head:
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
         self._stamina = Stamina(Random(link.boot))
+        self._light = False
+        self._began_s = 0.0
         self._due_s: float | None = None  # when the slot that was filtered in the last step had to be done
 
     def hear(self, slot: int, block: Samples) -> None:
@@ -69,7 +71,7 @@ class Head:
             if (look_at_s := self._wait(slot, room_s)) is not None:
                 return self._time.local_s(look_at_s)
             self._filter(slot, self._own.pop(slot))
-            self._due_s = (slot + 1) * SLOT_S + _DUE_S
+            self._began_s, self._due_s = room_s, (slot + 1) * SLOT_S + _DUE_S
             return now_s  # the frames go out before the filter learns from them
         if not self._stamina.rests(room_s):
             self._separator.learn()
@@ -80,7 +82,12 @@ class Head:
         self._gatherer.tune({})
 
     def _shed(self, room_s: float) -> None:
-        """Drops the slots that it is too late for, and all of them while it rests."""
+        """Goes light if it is slow. Drops the slots that it is too late for, and all of them while it rests."""
+        if self._due_s is not None:
+            self._stamina.worked(room_s - self._began_s, room_s)
+        if self._light != self._stamina.goes_light(room_s):
+            self._light, self._plan = not self._light, None
+            self._link.emit(Note("light", {"on": self._light}))
         stale = [slot for slot in self._own if room_s > (slot + 1) * SLOT_S + _STALE_S]
         misses = len(stale) + (self._due_s is not None and room_s > self._due_s)
         if misses and not self._stamina.rests(room_s):
@@ -98,7 +105,10 @@ class Head:
         """Listens for a coming plan's signals as soon as it is known."""
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
-            nodes, turns_s = {*self._duties.nodes, *duties_of(self._link.me, newest).nodes}, signal_turns_s(newest)
+            nodes, turns_s = (
+                {*self._duties.nodes, *duties_of(self._link.me, newest, self._light).nodes},
+                signal_turns_s(newest),
+            )
             self._gatherer.tune({node: turns_s.get(node, 0.0) for node in nodes})
             self._tuned_epoch = newest.epoch
 
@@ -133,13 +143,13 @@ class Head:
 
     def _arrange(self, plan: Plan, microphones: int) -> None:
         me = self._link.me
-        self._plan, self._duties, self._tuned_epoch = plan, duties_of(me, plan), -1
+        self._plan, self._duties, self._tuned_epoch = plan, duties_of(me, plan, self._light), -1
         wanted = [group.stream for group in self._duties.emits + self._duties.studies]
         self._guards = {stream: self._guards.get(stream) or Guard(self._settings.caution) for stream in wanted}
         if wanted:
             channels = [(me, microphone) for microphone in range(microphones)] + [(n, 0) for n in self._duties.nodes]
             talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
-            self._separator.arrange(channels, talkers, wanted)
+            self._separator.arrange(channels, talkers, wanted, self._light)
             self._aim()
 
     def _aim(self) -> None:

@@ -3,6 +3,8 @@
 A frame that is made late is thrown away, and a filter that hears only some of the slots learns the room wrongly. Where
 nodes share processors, the effort also makes everyone else late. So the head rests, and the gateway sends its streams
 degraded. Those that were keeping up before it came back outlast it, so the load settles at what the processors carry.
+
+Before it comes to that, a head that finds the work slow does less of it, with fewer microphones and rounds.
 """
 
 import math
@@ -14,6 +16,9 @@ _MISSES_AT_ONCE = 2  # one long stall, as from a pause, says little about the ne
 _PROBATION_SLOTS = 12  # after a rest it must keep up for so many in a row, before its frames are sent again
 _REST_S = (1.0, 48.0)  # grows from the one to the other: a stream is better degraded steadily than by fits
 _FORGIVEN_AFTER_S = 20.0
+_SLOW_S = 0.042  # to filter one slot: any longer, and there is no time left to repair a loss
+_TOO_SLOW_SHARE = 0.3
+_LIGHT_FOR_S = 120.0
 
 
 class Stamina:
@@ -21,6 +26,8 @@ class Stamina:
         self._random = random
         self._late_share = 0.0
         self._unproven_slots = 0
+        self._slow_share = 0.0
+        self._light_until_s = -math.inf
         self._rest_s = 0.0
         self._rests_until_s = -math.inf
 
@@ -30,6 +37,14 @@ class Stamina:
 
     def rests(self, room_s: float) -> bool:
         return room_s < self._rests_until_s
+
+    def goes_light(self, room_s: float) -> bool:
+        return room_s < self._light_until_s
+
+    def worked(self, for_s: float, room_s: float) -> None:
+        self._slow_share += ((for_s > _SLOW_S) - self._slow_share) / _MEMORY_SLOTS
+        if self._slow_share > _TOO_SLOW_SHARE:
+            self._light_until_s = room_s + _LIGHT_FOR_S
 
     def kept_up(self) -> None:
         self._late_share -= self._late_share / _MEMORY_SLOTS
@@ -41,4 +56,5 @@ class Stamina:
             relapsed = room_s < self._rests_until_s + _FORGIVEN_AFTER_S
             self._rest_s = min(3 * self._rest_s, _REST_S[1]) if relapsed else _REST_S[0]
             self._rests_until_s = room_s + self._rest_s * self._random.uniform(0.5, 1.5)
+            self._light_until_s = room_s + _LIGHT_FOR_S if relapsed else self._light_until_s
             self._late_share, self._unproven_slots = 0.0, _PROBATION_SLOTS
