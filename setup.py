@@ -1,8 +1,14 @@
 """Builds the native hot loops. Everything else about the package is in pyproject.toml."""
 
+from pathlib import Path
+
 from setuptools import Extension, setup
 
-FLAGS = ["-O3", "-fno-math-errno", "-fno-trapping-math", "-ffp-contract=fast", "-Wno-psabi"]
+# Either width runs anywhere, but vectors wider than the processor's registers make the filter three times as slow.
+CPU = Path("/proc/cpuinfo")
+LANES = 16 if CPU.exists() and "avx512f" in CPU.read_text() else 8
+
+FLAGS = [f"-DLANES={LANES}", "-O3", "-fno-math-errno", "-fno-trapping-math", "-ffp-contract=fast", "-Wno-psabi"]
 
 SOURCES = {
     "micmesh.dsp._samples": "src/micmesh/dsp/_samples.c",

@@ -29,7 +29,7 @@ def arguments(name: str, mics: int) -> list[Any]:
     references = random.integers(mics, size=CLASSES, dtype=np.int32)
     return {
         "fit": [shapes, classes, references, positive(CLASSES, BINS), frame, positive(mics), *results],
-        "smooth": [positive(3, 2, 1, 16), positive(2 * mics - 1), positive(3, 2, 1, 16)],
+        "smooth": [positive(3, 2, 1, _spatial.LANES), positive(2 * mics - 1), positive(3, 2, 1, _spatial.LANES)],
         "spread": [matrices(), frame, frame.copy()],
         "gather": [matrices(), matrices(), matrices(), frame, positive(BINS), positive(BINS)],
         "reshape": [matrices(), matrices() - matrices(), matrices(), positive(mics), positive(mics), positive(3)],

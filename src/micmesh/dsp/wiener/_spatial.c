@@ -1,10 +1,12 @@
-/* The hot loops of the spatial model: small Hermitian matrices, sixteen frequency bins at a time.
+/* The hot loops of the spatial model: small Hermitian matrices, several frequency bins at a time.
  * spatial_twin.py says the same in numpy, documents each function, and describes the packing. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <math.h>
 
-#define LANES 16
+#ifndef LANES /* setup.py sets it to the width of this machine's registers */
+#define LANES 8
+#endif
 #define EACH(i, n) for (int i = 0; i < (n); i++)
 #define INLINE static inline __attribute__((always_inline))
 #if defined(__x86_64__) && defined(__GLIBC__)
@@ -293,6 +295,10 @@ WRAP(smooth, "ScS")
 
 #define METHOD(name) {#name, call_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {METHOD(fit), METHOD(spread), METHOD(gather), METHOD(reshape), METHOD(smooth), {0}};
-static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_spatial", NULL, 0, methods};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_spatial", NULL, -1, methods};
 
-PyMODINIT_FUNC PyInit__spatial(void) { return PyModuleDef_Init(&definition); }
+PyMODINIT_FUNC PyInit__spatial(void) {
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddIntMacro(module, LANES) < 0) Py_CLEAR(module);
+    return module;
+}

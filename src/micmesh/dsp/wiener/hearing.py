@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from micmesh.dsp.units import Floats, Spectra
 from micmesh.dsp.wiener import _spatial
+from micmesh.dsp.wiener._spatial import LANES
 from micmesh.dsp.wiener.bearings import Bearings, Matches
-from micmesh.dsp.wiener.spatial_twin import LANES
 
 _FLOOR_RISE = 1.013  # a frame: about 1 dB a second
 

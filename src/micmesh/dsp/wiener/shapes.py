@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from micmesh.dsp.units import Floats, Spectra
 from micmesh.dsp.wiener import _spatial
-from micmesh.dsp.wiener.spatial_twin import LANES
+from micmesh.dsp.wiener._spatial import LANES
 
 Indices: TypeAlias = NDArray[np.int32]
 Former: TypeAlias = Sequence[int | None]  # for each thing, its index before a rearrangement, or None if it is new

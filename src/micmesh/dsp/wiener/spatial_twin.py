@@ -3,7 +3,7 @@
 A frame x (mic, bin) has the covariance S = sum of v R over classes: a power v (class, bin) times a shape R.
 Q is the inverse of S, the precision, and u = Q x is the whitened frame. Results go into the last arguments.
 
-A Hermitian matrix for each bin is packed as (tile, mics^2, lane), a tile being 16 neighbouring bins. Row i starts at
+A Hermitian matrix for each bin is packed as (tile, mics^2, lane), a tile being LANES neighbouring bins. Row i starts at
 i^2, and holds the real and imaginary parts of its entries left of the diagonal, then the diagonal.
 """
 
@@ -14,8 +14,7 @@ from numpy.typing import NDArray
 from scipy.ndimage import correlate1d
 
 from micmesh.dsp.units import Floats, Spectra
-
-LANES = 16
+from micmesh.dsp.wiener._spatial import LANES
 
 
 def unpack(packed: Floats) -> NDArray[np.complex128]:
