@@ -58,3 +58,45 @@ it is the import rule, not the operating system.
 | `test_a_room_is_in_step_from_its_first_sound` | No. Its old 30 us and 1.2 ppm fail, at 47 and 1.34 with 4 nodes. | Left. It has no fault in it, and the loss is the price of thinner beacons ([time.md](time.md)). |
 | `test_gathering.py`, three tests | No. The old ones fail, as minor nodes are no longer waited for. | The slowed radio must again deliver every block: the major nine at once, the rest by the next window. |
 | `test_thrift.py` (2,600 to 2,400 kbps, 10 to 12 repairs), `test_codec.py` (100 to 200 bytes) | No. Two of the three old cases fail. | Left. They pin thresholds that were moved on purpose, and guard no promise. |
+
+## Four more runs, after the last fixes
+
+Made by a second reviewer, who wrote neither the system nor the audit. Each had a fresh seed and was run once; there are
+four because fixes kept coming. The load was 6 to 20 on 32 cores. **Every one of them exited 1.**
+
+| Seed | Commit | Faults | Connections | Frames | Held to 1 dB | Missed it | Other breaches |
+|---|---|---|---|---|---|---|---|
+| 419209 | 55586e5 | 83 | 154 | 31,890 | 10,178 | 24 | B x13, K x28 |
+| 479135 | 0d6c4c4 | 83 | 177 | 28,165 | 9,563 | 11 | L x1, M x4 |
+| 812504 | fa401f1 | 71 | 163 | 29,786 | 9,085 | 8 | B x5, K x163 |
+| **326542** | **803ec09** | 83 | 169 | 26,567 | 8,658 | **7** | **B x9** |
+
+| | What it found | State |
+|---|---|---|
+| K | A client that resumes at a new gateway, while an archive server is dead or frozen, waits for the archive's 1.5 s timeouts. Frames that are not degraded then reach it up to 2.6 s late. It is what is left of F. | **Open.** The last run did not show it, but nothing was fixed. `docs/api.md` had denied that it could happen, and now admits it. |
+| E | 32 of the 50 misses of 1 dB are at a seam: a change of reference, a mute, or a stream's last frame. Over 80% of the error is in the 4 ms at either end. The worst is 15.1 dB. | **Open.** All 7 of the last run are of this kind. |
+| L | 15 misses, and one degraded frame that matched its microphone by 7.5 dB, came while a node's clock slewed by 130 to 1,050 ppm, mostly just after its reboot. The audit allows a stream one rate. With a rate of its own, each is within 1 dB, and that frame matches by 17.5. | **Open**, and counted. |
+| | The other 3 misses are two filtered frames (8.4 and 2.9 dB) and a muted one (4.2 dB). | **Open.** |
+| M | A frame "150 ms out of place". The audit's search had stopped at the edge of its window; at its stamped time the frame correlates with its microphone by 0.995. | The audit's mistake. Not mended. |
+
+One of the five B of seed 812504 is named `late_on_arrival` in its verdict: it was emitted just over 0.1 s before the kill.
+With 14 to 21% of frames degraded and late ones counted as silence, the mean gain was -0.7, -3.1, -2.6 and -0.5 dB.
+
+In none of the runs was a saved frame lost or changed, a frame skipped, repeated or `lost`, an epoch lowered, a node in
+two groups, a resuming client left short (finding I did not recur), or an unmarked frame emitted after 250 ms. Every
+room had as many streams as talkers, and no ghost.
+
+## Changed tests, checked by the second reviewer
+
+| Change | As strict? Does its reason hold? | Now |
+|---|---|---|
+| `test_gathering.py`: the lost block was node 14's, and became node 8's | **No.** A lost block of nodes 12 to 15 of 15 is never asked for, though the new test's name says that a minor node's is fetched. That costs gain, and breaks no promise. | Node 14 is back, **fails**, and is marked as a strict expected failure. The slowed radio's blocks are checked in all 20 slots, not just the last. |
+| `test_real_servers.py`: the killed leader returns after 10 s | **No**: nothing showed any more that a wiped server is ever of use. The reason holds: with the leader left dead, nothing was written in 60 s, and an empty server ought not to vote. | Two tests added, which pass. A wiped server that has caught up carries on with the leader gone for good; and an empty server and one that is behind elect nobody. |
+| `test_explore.py`: hand-aimed schedules ran first | **No.** They could pass the test even if drawn schedules found nothing. | Drawn schedules only. All six sabotages are caught by seed 11. |
+| The same: a new sabotage of the fence; duels added to seeds | Yes. The old sabotage is still caught, at seed 32. Duels are drawn last, so no seed lost a blow. | Left. |
+| The explorer's head sends real audio when it is the only node | Yes. Such frames can now be marked degraded, and the old stand-in's false audio then fails 5 seeds of 24, rightly. | Left. |
+| The explorer patches out `without_rumble` | Yes: its sound is all rumble, and the comparison is unchanged. So the explorer does not cover that filter; the audit does. | Left. |
+| The checker takes out rumble before a cut, and looks between samples for a hiss | Yes, in band. Of 1,144 spoiled frames (another node, another moment, cleaned, scaled, inverted, noise, hum, 1.1 and 1.3 dB worse), the old checker caught only 3 that the new one passes: degraded frames with a constant added. Neither blamed an honest frame. | Left. `never_worse` does not use the rumble filter. |
+| The timekeeper starts over when its clock is set back | Sound. Nine steps from 0.01 to 100,000 s all end within 0.23 ms; without the fix, 100 s stays 100 s. Rooms of eight are as first written. | Left. |
+| An export records what it `trimmed` | Sound, but it had no test. | Test added. |
+| `test_resuming.py` | Yes, for what is promised: every `saved` arrives, and those sent again are in order with no gap. | Left. |
