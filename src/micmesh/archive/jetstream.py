@@ -37,6 +37,7 @@ class RoomArchive:
         self._name = "micmesh-" + "".join(c if c.isascii() and c.isalnum() else f"_{ord(c):x}_" for c in room)
         self._client: Client | None = None
         self._everywhere = False
+        self._doubted: tuple[int, int] | None = None
         self._polled_at_s = time.monotonic()
 
     async def exchange(self, offer: Offer) -> Tip | NoAnswer:
@@ -78,7 +79,19 @@ class RoomArchive:
             raise TimeoutError("no leader, so the answer may be stale")
         if not info.state.messages:  # none yet, or all expired
             return Tip(0, None)
+        if offer.batch is not None:
+            self._doubt(info.state.last_seq, offer.after)
         return Tip(*await self._read(jetstream, info.state.last_seq))
+
+    def _doubt(self, position: int, after: int) -> None:
+        """A log that has not moved on is no reason for a refusal, so it settles nothing.
+
+        Another write may be on its way into it, or this may be a leader that was frozen and does not yet know that it
+        was replaced. A log that is shorter than it was is believed once the next server says the same.
+        """
+        seen_before, self._doubted = self._doubted == (position, after), (position, after)
+        if position == after or (position < after and not seen_before):
+            raise TimeoutError("the offer is not settled yet")
 
     async def _numbered_batches(self, since: float | None) -> AsyncIterator[tuple[int, Batch]]:
         async with self._connected() as jetstream:
