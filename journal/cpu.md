@@ -92,3 +92,22 @@ Flushing denormals in the kernel was tried for the same reason, and made no diff
 
 That machine does not carry a venue. Before this change, `venue-1020` on it delivered and saved every frame, but 98%
 were degraded and 38% late; eight of its rooms (480 nodes) still had 68% degraded and 5% late.
+
+## Processors without AVX-512
+
+Every machine that we had developed on had AVX-512. On the first that did not, a lively room alone on 32 cores had 82 to
+91% of its frames degraded, and no gain at all: its heads were too slow, and rested.
+
+**A wrong guess:** that the machine was just slow. That led to something worth having all the same. A head that needs
+over 42 ms for a slot now drops to ten nodes and one round before it rests. With the filter made 2.6 times as slow, a
+40 s lively room went from -0.9 dB (91% degraded) to 4.8 dB (17%); ten nodes alone gave 0.2 dB (52%).
+
+The cause was the kernel. Its vectors were 16 floats wide, and for narrower registers GCC made very poor code of them.
+One busy head's slot, on one Xeon, twice each:
+
+| | 16 lanes | 8 lanes |
+|---|---|---|
+| with AVX-512 | 21, 26 ms | 28, 29 ms |
+| without | 63, 69 ms | 22, 33 ms |
+
+`setup.py` now picks the width for the machine that it builds on.
