@@ -7,7 +7,7 @@ import signal
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +45,13 @@ class Servers:
 
     async def leader(self) -> int:
         return int((await self._cluster())["leader"].removeprefix("archive-"))
+
+    async def first_leader(self) -> int:
+        """For before any fault. The first question about a new stream is now and then never answered."""
+        async with asyncio.timeout(30):
+            while True:
+                with suppress(TimeoutError):
+                    return await asyncio.wait_for(self.leader(), 2)
 
     async def are_level(self) -> bool:
         return all(it["current"] and not it.get("lag") for it in (await self._cluster())["replicas"])
@@ -101,7 +108,7 @@ def test_wiping_one_server_and_then_killing_the_leader_loses_nothing(servers: Se
     async def story() -> None:
         archive = RoomArchive(servers.urls, "fir", TOKEN)
         await append(archive, range(20))
-        leader = await servers.leader()
+        leader = await servers.first_leader()
         follower = (leader + 1) % 3
         servers.kill(follower, wipe=True)
         await append(archive, range(20, 40))
@@ -122,7 +129,7 @@ def test_a_wiped_server_that_has_caught_up_stands_in_for_a_leader_that_never_ret
     async def story() -> None:
         archive = RoomArchive(servers.urls, "fir", TOKEN)
         await append(archive, range(20))
-        leader = await servers.leader()
+        leader = await servers.first_leader()
         follower = (leader + 1) % 3
         servers.kill(follower, wipe=True)
         await append(archive, range(20, 40))
@@ -142,7 +149,7 @@ def test_an_empty_server_does_not_vote_in_one_that_is_behind(servers: Servers) -
     async def story() -> None:
         archive = RoomArchive(servers.urls, "fir", TOKEN)
         await append(archive, range(20))
-        leader = await servers.leader()
+        leader = await servers.first_leader()
         emptied, behind = (leader + 1) % 3, (leader + 2) % 3
         servers.kill(behind)
         await append(archive, range(20, 40))
@@ -165,7 +172,7 @@ def test_of_two_writers_only_one_is_taken_even_across_a_frozen_leader(servers: S
     async def story() -> None:
         archives = {name: RoomArchive(servers.urls, "fir", TOKEN) for name in ("first", "second")}
         await append(archives["first"], range(1))
-        leader = servers.processes[await servers.leader()]
+        leader = servers.processes[await servers.first_leader()]
         for number in range(1, 12):
             if number in (4, 8):
                 leader.send_signal(signal.SIGSTOP if number == 4 else signal.SIGCONT)
