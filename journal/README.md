@@ -44,4 +44,5 @@ they were measured on; the current ones are in the [README](../README.md).
 | [moving-talkers.md](moving-talkers.md) | A swaying talker is twelve responses by direction, as hard to null as the exact room. |
 | [checker.md](checker.md) | Frames are placed in true time by a curve through anchors, so that a fit cannot explain errors away. |
 | [peers.md](peers.md) | The peers get perfect clocks, no loss and the truth's help, and each was tuned before it was compared. |
+| [versions.md](versions.md) | The first whole version beside the present one, and the long runs. |
 | [audit.md](audit.md) | A second checker, with rooms and clients of its own, was written from the documents alone. |

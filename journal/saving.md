@@ -77,3 +77,11 @@ The four `order_degraded` were coarse fallbacks on the narrowed channel. After t
   predecessor wrote comes back only if the gateway is lost at the same time, and its successor finds it on the keepers.
 - While the archive is away the gateway holds every unsaved frame in memory, still coded.
 - Keepers hold their shelf in memory too (about 4 MB a minute), since a station reads its disk only at boot.
+
+## A refusal that settled nothing
+
+`test_of_two_writers_only_one_is_taken_even_across_a_frozen_leader` failed once: neither writer's answer showed the log
+one batch further on. The adapter reported the log's end after any refusal, though another write might still be on its
+way into it, or the answer come from a leader that had just thawed. Which it was that time is not known. Now a log that
+has not moved on is no answer, and a shorter one must be seen twice. In 80 more runs that assertion held. Two of them
+ran into a timeout, which in the one that was traced was the test's own first question going unanswered before any fault.

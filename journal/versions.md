@@ -1,0 +1,44 @@
+# v0.1, and what came after
+
+`v0.1` (c0660e7) was the first version to do the main job from start to finish, with a trained guard. These are real
+processes on 8-core AMD EPYC virtual machines, with LibriSpeech and the scenarios' own seeds, one run each.
+
+| | | gain | delay p50 / p99 | late | degraded | 1 dB misses | cores |
+|---|---|---|---|---|---|---|---|
+| meeting | v0.1 | 4.6 dB | 201 / 260 ms | 1.5% | 3.4% | 6 | 2.5 |
+| | b84679c | 10.6 dB | 154 / 200 ms | 0.09% | 0.37% | 0 | 1.5 |
+| lively | v0.1 | 3.4 dB | 225 / 264 ms | 2.5% | 6.2% | 123 | 2.9 |
+| | b84679c | 10.7 dB | 165 / 218 ms | 0.15% | 0.33% | 0 | 3.4 |
+| babble | v0.1 | 3.7 dB | 228 / 267 ms | 3.3% | 9.0% | 334 | 2.8 |
+| | b84679c | 12.3 dB | 167 / 228 ms | 0.33% | 0.54% | 0 | 3.7 |
+
+Most of the difference is in three places: talkers who are no longer mistaken for each other
+([guard.md](guard.md)), 32 ms less look-ahead ([look-ahead.md](look-ahead.md)), and turns on the air ([air.md](air.md)).
+Busy rooms cost more than they did, because heads now filter 24 nodes and not 16. Each version was judged by its own
+checker, and the later one has fewer false alarms ([checker.md](checker.md)).
+
+## Alternately, on one quiet machine
+
+A lively room in which a head is killed, three runs each, in turn. The first comparison, against 84a07dc, was on a
+processor without AVX-512, where *both* versions failed: -0.5, -0.5 and -0.5 dB against -0.2, -0.5 and -1.0, with over
+80% of frames degraded. That is how the fault in the kernel was found ([cpu.md](cpu.md)).
+
+Again on such a processor, after the fix, in 45 s runs:
+
+| | gain, dB | delay p99, ms | degraded | recovery | cores |
+|---|---|---|---|---|---|
+| v0.1 | -0.6, -0.6, -1.3 | 280, 269, 299 | 91, 94, 90% | never | 5.0, 5.7, 5.1 |
+| e44b265 | 7.6, 7.8, 8.4 | 233, 225, 221 | 1.3, 1.1, 0.9% | 0.5 s | 3.2, 3.3, 3.0 |
+
+Here v0.1 is held back by that same fault, so the first table is the fairer measure of all the other work.
+
+## Long runs
+
+Both are of 02e17c3, before the shorter look-ahead and the last guard.
+
+- **Sixty nodes for an hour, as real processes.** No process crashed. Watched over the last 40 minutes, all processes
+  together stayed between 2,407 and 2,426 MB. The nodes' disks ended at 20 MB in all; the archive grew 10 MB a minute
+  over its three replicas, as it must. Its gain has not been worked out.
+- **Six nodes and two talkers for two hours, on virtual time.** Gain was 4.4 dB in the first ten minutes and 4.0 in the
+  last, with 14 misses of the 1 dB promise in 117,600 frames, and 15 other alarms of kinds since traced to the checker
+  in other runs. Eight hours has not been run to its end.
