@@ -100,3 +100,24 @@ room had as many streams as talkers, and no ghost.
 | The timekeeper starts over when its clock is set back | Sound. Nine steps from 0.01 to 100,000 s all end within 0.23 ms; without the fix, 100 s stays 100 s. Rooms of eight are as first written. | Left. |
 | An export records what it `trimmed` | Sound, but it had no test. | Test added. |
 | `test_resuming.py` | Yes, for what is promised: every `saved` arrives, and those sent again are in order with no gap. | Left. |
+
+## The last run
+
+Made once, with a fresh seed, by a third reviewer. The load was 5 to 8 on 32 cores. **It exited 1.**
+
+| Seed | Commit | Faults | Connections | Frames | Held to 1 dB | Missed it | Other breaches |
+|---|---|---|---|---|---|---|---|
+| **698247** | **0d76087** | 73 | 149 | 31,748 | 10,221 | **7** | **B x10** |
+
+The 7 misses, in three rooms, were not diagnosed; the first in each room is a one-node frame, 2.3, 2.4 and 1.4 dB below
+its best microphone. One of the B frames arrived 4.2 s late. With 12% of frames degraded and late ones counted as silence,
+the mean gain was 1.1 dB. No other promise was broken, nothing crashed, and every room had as many streams as talkers.
+
+That reviewer also read these changes, without running their tests:
+
+| Change | Finding |
+|---|---|
+| 6474054, a refusal by an archive that has not moved on settles nothing | No new way to stall for ever or lose a batch was found. **One risk is open, and was not reproduced:** if the log has been wiped and a rival gateway keeps refilling it, the old gateway may never see one position twice, and so not learn that it is deposed. Should the log reach its old position, its offer is taken, and batches could be doubled. The rule has no test of its own. |
+| The tests of 55586e5 | Stricter. Node 14's lost block remains a strict expected failure. |
+| `conftest.py` in 69e4916 | As strict. It stops hiding a failure to flush, and sets only the number of workers besides. |
+| `test_spatial_kernel.py`, `LANES` for 16 | Not a fault test; the tolerance is unchanged. It covers only the width that was built. |
