@@ -38,7 +38,8 @@ Both are of 02e17c3, before the shorter look-ahead and the last guard.
 
 - **Sixty nodes for an hour, as real processes.** No process crashed. Watched over the last 40 minutes, all processes
   together stayed between 2,407 and 2,426 MB. The nodes' disks ended at 20 MB in all; the archive grew 10 MB a minute
-  over its three replicas, as it must. Its gain has not been worked out.
+  over its three replicas, as it must. Gain was 10.3 dB in the first ten minutes and 11.6 in the last. There were 12
+  misses of the 1 dB promise in 73,900 frames, and 7 other alarms, like those below.
 - **Six nodes and two talkers for two hours, on virtual time.** Gain was 4.4 dB in the first ten minutes and 4.0 in the
   last, with 14 misses of the 1 dB promise in 117,600 frames, and 15 other alarms of kinds since traced to the checker
   in other runs. Eight hours has not been run to its end.
