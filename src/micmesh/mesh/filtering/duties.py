@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from micmesh.mesh.plan import Group, Plan
 from micmesh.mesh.timetable import by_rank
 
-_NODES = 24  # the filter's cost grows with the cube of this
+_NODES = 24  # 16 would cost the filter a sixth less time, and 0.7 dB
 _LIGHT_NODES = 10  # about half the cost
 
 
