@@ -122,7 +122,9 @@ class _Truth:
 
 
 def _in_band(signal: Floats) -> Floats:
-    return np.asarray(sosfiltfilt(_JUDGED_BAND, signal.ravel())).reshape(signal.shape)
+    ticking = signal.flatten()
+    ticking[::BLOCK] += 1e-20  # in digital silence the filter would decay to subnormal numbers: 40 times slower
+    return np.asarray(sosfiltfilt(_JUDGED_BAND, ticking)).reshape(signal.shape)
 
 
 def _starts(stint: Stint) -> NDArray[np.integer]:
