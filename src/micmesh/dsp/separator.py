@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.estimate import Channel, Estimate, Evidence
-from micmesh.dsp.rumble import without_rumble
 from micmesh.dsp.stft import BINS, OVERLAP, analyse, pass_through, synthesise
-from micmesh.dsp.units import BLOCK, FRAME_OFFSET, SLOT_S, Floats, Samples
+from micmesh.dsp.straddle import plain_frame
+from micmesh.dsp.units import BLOCK, SLOT_S, Floats, Samples
 from micmesh.dsp.wiener.filter import Separation, WienerFilter
 from micmesh.dsp.wiener.hearing import power_of
 from micmesh.dsp.wiener.levelling import Leveller
@@ -46,7 +46,6 @@ class Separator:
         self._light = False
         self._windows = np.zeros((0, 2, BLOCK), np.float32)
         self._arrived = np.zeros((0, 2), bool)
-        self._last_heard: dict[int, Samples] = {}  # by stream, at its reference
         self._unheard_slots = np.zeros(0, int)
         self._parts: dict[int, _Part] = {}
         self._slot = self._changed_at = 0
@@ -66,7 +65,6 @@ class Separator:
         if channels == self._arranged and talkers == self._talkers:
             return
         unmoved = {stream for stream, reference in talkers.items() if self._talkers.get(stream) == reference}
-        self._last_heard = {stream: block for stream, block in self._last_heard.items() if stream in unmoved}
         self._referenced_at = {s: self._referenced_at[s] if s in unmoved else self._slot for s in talkers}
         self._dropped_at = {
             c: self._dropped_at.get(c, self._slot) for c in self._channels if not light and c not in channels
@@ -125,7 +123,7 @@ class Separator:
         """Lets slots go by unheard."""
         if slots > 0:
             self._slot += slots
-            self._arrived[:], self._parts, self._last_heard = False, {}, {}
+            self._arrived[:], self._parts = False, {}
 
     def is_mature(self, stream: int) -> bool:
         """Whether this talker has been heard for long enough to be filtered well."""
@@ -211,13 +209,8 @@ class Separator:
         return list(self._talkers).index(stream)
 
     def _plain(self, stream: int) -> Samples | None:
-        before, window = self._last_heard.pop(stream, None), self._reference_window(stream)
-        if window is None:
-            return None
-        behind, frame, ahead = np.split(window, [FRAME_OFFSET, FRAME_OFFSET + BLOCK])
-        self._last_heard[stream] = frame
-        before = np.concatenate([behind[::-1], behind]) if before is None else before
-        return without_rumble(before, frame, np.concatenate([ahead, ahead[::-1]]))
+        window = self._reference_window(stream)
+        return None if window is None else plain_frame(window[:BLOCK], window[BLOCK:])
 
     def _reference_window(self, stream: int) -> Samples | None:
         row = self._channels.index(self._talkers[stream])
