@@ -12,6 +12,7 @@ from audit.truth import RATE_HZ, Sound, Truth, decibels, energy, in_band
 _SEARCH = 2400  # samples to either side of the time that a frame claims
 _TAPS = np.arange(-15, 17)
 _FINER = 4
+_RINGING = 10  # samples from either end, within which `resample_poly` overshoots
 _MARGIN = 20
 _SHIFTS = np.linspace(-2, 2, 33)
 _PHASES = 512
@@ -93,8 +94,8 @@ def talker_of(stream: list[Placed], truth: Truth) -> int | None:
 
 def _find(sound: Sound, mic: Sound, near: int) -> float:
     """Where `sound` lies in `mic`, or NaN unless one place fits well, and far better than any other."""
-    first = max(0, near - _SEARCH)
-    window = mic[first : max(0, near + _SEARCH + len(sound))].astype(np.float64)
+    first = max(0, near - _SEARCH - _RINGING)
+    window = mic[first : max(0, near + _SEARCH + _RINGING + len(sound))].astype(np.float64)
     if len(window) < len(sound) + 3:
         return np.nan
     running = np.concatenate([[0], np.cumsum(window**2)])
@@ -102,6 +103,7 @@ def _find(sound: Sound, mic: Sound, near: int) -> float:
     fit = signal.correlate(window, sound, "valid", "fft") / np.sqrt(power * energy(sound))
     fit = signal.resample_poly(fit, _FINER, 1)  # the peak of a hiss is narrower than a sample
     peaks = signal.find_peaks(fit)[0]
+    peaks = peaks[(peaks >= _RINGING * _FINER) & (peaks < len(fit) - _RINGING * _FINER)]
     if len(peaks) < 2:
         return np.nan
     second, best = peaks[np.argsort(fit[peaks])[-2:]]

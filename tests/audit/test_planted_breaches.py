@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 from scipy import signal
 
+from audit.placing import _find
 from audit.record import Frame, Reading, Record
 from audit.truth import RATE_HZ, Sound, Truth, in_band
 from audit.verdict import judge
@@ -114,3 +115,15 @@ def test_witnesses_that_disagree_are_caught(promise: str, plant: Callable[[Recor
     record = record_with({})
     plant(record)
     assert promise in broken(record)
+
+
+def test_a_held_note_is_not_found_at_the_edge_of_the_search() -> None:
+    """Its likeness 150 ms away is cut off by the window, and interpolating across that cut overshot to above 1."""
+    note = np.sin(2 * np.pi * np.arange(RATE_HZ) / 80) + 0.05 * np.random.default_rng(1).normal(size=RATE_HZ)
+    mic = in_band(note)
+    assert not abs(_find(mic[8000 : 8000 + SAMPLES], mic, 8000) - 8000) > 0.1
+
+
+@pytest.mark.parametrize("away", [-2400, 2400])
+def test_a_frame_that_really_is_at_the_edge_of_the_search_is_found_there(away: int) -> None:
+    assert _find(MICS[0, 8000 : 8000 + SAMPLES], MICS[0], 8000 + away) == pytest.approx(8000, abs=0.1)
