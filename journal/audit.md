@@ -77,7 +77,7 @@ four because fixes kept coming. The load was 6 to 20 on 32 cores. **Every one of
 | E | 32 of the 50 misses of 1 dB are at a seam: a change of reference, a mute, or a stream's last frame. Over 80% of the error is in the 4 ms at either end. The worst is 15.1 dB. | **Open.** All 7 of the last run are of this kind. |
 | L | 15 misses, and one degraded frame that matched its microphone by 7.5 dB, came while a node's clock slewed by 130 to 1,050 ppm, mostly just after its reboot. The audit allows a stream one rate. With a rate of its own, each is within 1 dB, and that frame matches by 17.5. | **Open**, and counted. |
 | | The other 3 misses are two filtered frames (8.4 and 2.9 dB) and a muted one (4.2 dB). | **Open.** |
-| M | A frame "150 ms out of place". The audit's search had stopped at the edge of its window; at its stamped time the frame correlates with its microphone by 0.995. | The audit's mistake. Not mended. |
+| M | A frame "150 ms out of place". The audit's search had stopped at the edge of its window; at its stamped time the frame correlates with its microphone by 0.995. | The audit's mistake: interpolation overshot at the window's edge. Mended, and the search reaches as far as before. |
 
 One of the five B of seed 812504 is named `late_on_arrival` in its verdict: it was emitted just over 0.1 s before the kill.
 With 14 to 21% of frames degraded and late ones counted as silence, the mean gain was -0.7, -3.1, -2.6 and -0.5 dB.
@@ -90,7 +90,7 @@ room had as many streams as talkers, and no ghost.
 
 | Change | As strict? Does its reason hold? | Now |
 |---|---|---|
-| `test_gathering.py`: the lost block was node 14's, and became node 8's | **No.** A lost block of nodes 12 to 15 of 15 is never asked for, though the new test's name says that a minor node's is fetched. That costs gain, and breaks no promise. | Node 14 is back, **fails**, and is marked as a strict expected failure. The slowed radio's blocks are checked in all 20 slots, not just the last. |
+| `test_gathering.py`: the lost block was node 14's, and became node 8's | **No.** A lost block of nodes 12 to 15 of 15 is never asked for, though the new test's name says that a minor node's is fetched. That costs gain, and breaks no promise. | Node 14 is back. It failed, until heads came to ask for such a block with the next slot. The slowed radio's blocks are checked in all 20 slots, not just the last. |
 | `test_real_servers.py`: the killed leader returns after 10 s | **No**: nothing showed any more that a wiped server is ever of use. The reason holds: with the leader left dead, nothing was written in 60 s, and an empty server ought not to vote. | Two tests added, which pass. A wiped server that has caught up carries on with the leader gone for good; and an empty server and one that is behind elect nobody. |
 | `test_explore.py`: hand-aimed schedules ran first | **No.** They could pass the test even if drawn schedules found nothing. | Drawn schedules only. All six sabotages are caught by seed 11. |
 | The same: a new sabotage of the fence; duels added to seeds | Yes. The old sabotage is still caught, at seed 32. Duels are drawn last, so no seed lost a blow. | Left. |

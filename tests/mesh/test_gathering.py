@@ -85,10 +85,7 @@ def test_only_the_lost_are_asked_for() -> None:
     assert {*outcome.asks} == {(3, (air.slot,)), (8, (air.slot,))}
 
 
-NEVER_ASKED = pytest.mark.xfail(strict=True, reason="the head goes ahead before the last turns' blocks are overdue")
-
-
-@pytest.mark.parametrize("node", [10, pytest.param(14, marks=NEVER_ASKED)])
+@pytest.mark.parametrize("node", [10, 14])
 def test_a_minor_node_is_not_waited_for_but_is_fetched_for_the_next_window(node: int) -> None:
     air = Air()
     assert air.play(lost=[node]).waited_s < 0.025

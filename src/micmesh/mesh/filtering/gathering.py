@@ -69,7 +69,8 @@ class Gatherer:
 
         spent = self._repairs < 1 and room_s > self._last_ask_at_s + arrivals.round_trip_s
         if since_s >= give_up_s or (spent and all(usual_s[node] < due_s for node in missing)):
-            self._lacking = {(node, slot) for node in missing if node in major}
+            can_spare = self._repairs > _REPAIRS_SAVED / 2  # where loss is heavy, the major nodes need every repair
+            self._lacking = {(node, slot) for node in missing if node in major or can_spare}
             return None
         likely_s = max(usual_s[node] for node in missing) + arrivals.spread_s
         return end_s + min(max(since_s + max(_LOOK_EVERY_S, arrivals.spread_s), likely_s), give_up_s) + 1e-4
