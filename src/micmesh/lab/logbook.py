@@ -46,6 +46,9 @@ class Logbook:
         for start_s, offered, dropped in periods:
             self._write("air", start_s, [{"bytes": offered, "dropped_bytes": dropped}])
 
+    def footprints(self, entries: Iterable[dict[str, object]], true_s: float) -> None:
+        self._write("footprints", true_s, entries)
+
     def close(self) -> None:
         while self._files:
             os.close(self._files.popitem()[1])

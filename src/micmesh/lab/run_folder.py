@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from micmesh.errors import InputError
 
-_LOGS = ("events", "plans", "clocks", "syncs", "air", "notes", "offsets")
+_LOGS = ("events", "plans", "clocks", "syncs", "air", "notes", "offsets", "footprints")
 _TREES = ("streams", "archive", "logs")
 
 

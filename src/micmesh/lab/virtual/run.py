@@ -24,11 +24,14 @@ from micmesh.lab.microphone import LabMicrophone
 from micmesh.lab.orphans import die_with_parent
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.run_folder import Crash, Manifest
+from micmesh.lab.virtual.footprint import footprints
 from micmesh.lab.virtual.room import VirtualRoom
 from micmesh.lab.virtual.world import STARTED_AT, World
 from micmesh.mesh.node import Node
 from micmesh.mesh.station import Effect, Note
 from micmesh.scenario import Room
+
+_FOOTPRINT_EVERY_S = 300
 
 
 def run_virtual(job: Job) -> Manifest:
@@ -77,6 +80,8 @@ def _run_room(job: Job, room: Room, progress_line: int) -> Manifest:
         for second in range(1, seconds + 1):
             world.run_until(second)
             logbook.air(world.channel.read_meter(second))
+            if second % _FOOTPRINT_EVERY_S == 0:
+                logbook.footprints(footprints(world), second)
             bar.update()
         rig.run()
         logbook.air(world.channel.read_meter())
