@@ -1,9 +1,16 @@
 """One run on several machines, which here are several launchers on loopback."""
 
+from collections import Counter
 from pathlib import Path
 
+import pytest
+
 from micmesh.cli import main
+from micmesh.errors import InputError
+from micmesh.lab.outages import Outage, entries
+from micmesh.lab.real.dealing import deal
 from micmesh.lab.real.placement import Machine, on_one_machine, on_several_machines
+from micmesh.lab.run_folder import Manifest
 from micmesh.scenario import Scenario, parse
 from tests.lab.tiny_runs import launched, log, manifest, wait_for_line, write_scenario
 
@@ -16,10 +23,40 @@ def test_rooms_nodes_and_archive_servers_are_dealt_to_the_machines() -> None:
     scenario = parse({"room": [{"copies": 4, "nodes": 5, "talkers": 2}]})
     machines = [free_machine(scenario) for _ in range(4)]
     placement = on_several_machines(scenario, machines, 3, None, rooms_on=(0, 1), splits={"aspen-2": (2, 3)})
-    assert placement.hosts == {"aspen-1": (0,), "aspen-2": (2, 3), "aspen-3": (1,), "aspen-4": (0,)}
+    assert placement.hosts == {"aspen-1": (1,), "aspen-2": (2, 3), "aspen-3": (0,), "aspen-4": (1,)}
     assert placement.rooms_here == ["aspen-2"]
     assert placement.nodes_on(3, scenario.rooms[1]) == [1, 3]
     assert placement.archive_hosts == (3, 2, 1)
+
+
+def test_a_babble_gets_a_machine_to_itself_where_meetings_share_one() -> None:
+    rooms = parse({"room": [{"name": "meeting", "copies": 4}, {"name": "babble", "at_once": 6.5}]}).rooms
+    hosts = deal(rooms, range(3), {}, ())
+    assert [list(hosts.values()).count(machine) for machine in hosts.values()] == [2, 2, 2, 2, 1]
+
+
+def test_a_machine_that_is_named_thrice_takes_three_times_the_rooms() -> None:
+    rooms = parse({"room": [{"copies": 8}]}).rooms
+    assert Counter(deal(rooms, (1, 2, 2, 2), {}, ()).values()) == {(1,): 2, (2,): 6}
+
+
+def test_a_declared_outage_strikes_only_what_ran_on_that_machine() -> None:
+    scenario = parse({"room": [{"copies": 3, "nodes": 4, "talkers": 2}]})
+    splits = {"aspen-1": (0,), "aspen-2": (0, 1), "aspen-3": (1,)}
+    machines = [free_machine(scenario) for _ in range(2)]
+    share = on_several_machines(scenario, machines, 1, None, archive_on=(0, 0, 1), splits=splits).share(scenario.rooms)
+    part = Manifest(100.0, False, {"duration_s": 60}, 0, {}, machines={"1": share})
+    faults = entries(Outage("pause", 1, 20, 30), [part])
+    assert {(fault["do"], fault["at"], fault["until"]) for fault in faults} == {("pause", 120, 130)}
+    assert [(fault["room"], fault["target"], fault.get("servers", fault["nodes"])) for fault in faults] == [
+        ("aspen-2", "any", [1, 3]),
+        ("aspen-3", "any", [0, 1, 2, 3]),
+        ("aspen-3", "gateway", []),
+        (None, "archive", [2]),
+    ]
+    for wrong in (Outage("pause", 0, 20, 30), Outage("pause", 1, 30, 20), Outage("kill", 1, 1.8e9, 1.9e9)):
+        with pytest.raises(InputError):
+            entries(wrong, [part])
 
 
 def test_a_split_room_goes_on_when_a_machine_dies_and_rejoins(tmp_path: Path) -> None:
@@ -44,3 +81,10 @@ def test_a_split_room_goes_on_when_a_machine_dies_and_rejoins(tmp_path: Path) ->
     assert offsets
     assert all(abs(entry["host_ahead_s"] - 0.3) <= entry["within_s"] + 0.001 for entry in offsets)
     assert any(event["type"] == "saved" for event in log(run, "events"))
+
+    told = tmp_path / "told"
+    assert main(["merge", *map(str, parts), "--out", str(told), "--fault", "kill", "1", "1.5", "inf"]) == 0
+    assert [(fault["nodes"], fault["until"]) for fault in manifest(told)["faults"][1:]] == [
+        ([1, 3, 5], None),
+        ([], None),
+    ]

@@ -17,7 +17,7 @@ from micmesh.check.summary import summary
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("folder", metavar="RUN", type=Path, help="the --out folder of a run")
     parser.add_argument("--words", action="store_true", help="add word error rates, which takes a few times as long")
-    parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count() or 1), help="rooms to check at once")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count() or 1, help="rooms to check at once")
 
 
 def run(arguments: argparse.Namespace) -> int:

@@ -40,7 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--machine", type=int, metavar="N", help="which of them this is")
     add("--rooms-on", type=_numbers, default=(), metavar="N,...", help="where whole rooms go (default: on all)")
     add("--archive-on", type=_numbers, default=(), metavar="N,N,N", help="its servers (default: on the last three)")
-    add("--split", action="append", default=[], metavar="ROOM:N,...", help="deal one room's nodes to these machines")
+    add("--split", action="append", default=[], metavar="ROOM:N,...", help="put a room on this machine, or these")
 
 
 def run(arguments: argparse.Namespace) -> int:

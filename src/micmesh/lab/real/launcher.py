@@ -131,7 +131,7 @@ class _Launcher:
         if manifest.started_at != started_at:
             raise InputError(f"{job.folder} holds another run; choose another --out or remove it")
         if len(placement.machines) > 1:
-            machine = {"host": placement.here.host, "rooms": placement.rooms_here, "joined_at": []}
+            machine = placement.share(job.scenario.rooms) | {"joined_at": []}
             manifest.machines.setdefault(str(placement.me), machine)["joined_at"].append(self._lab.unix_s())
         manifest.save(job.folder)
         return manifest

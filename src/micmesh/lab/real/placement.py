@@ -13,6 +13,7 @@ from micmesh.errors import InputError
 from micmesh.gateway.serving.access import is_loopback
 from micmesh.lab.archive_servers import ServerAddress
 from micmesh.lab.faults import ARCHIVE_SERVERS
+from micmesh.lab.real.dealing import deal
 from micmesh.scenario import Room, Scenario
 
 LOOPBACK = "127.0.0.1"
@@ -57,6 +58,15 @@ class Placement:
     def nodes_on(self, machine: int, room: Room) -> list[int]:
         hosts = self.hosts[room.name]
         return [node for node in range(room.nodes) if hosts[node % len(hosts)] == machine]
+
+    def share(self, rooms: Sequence[Room]) -> dict[str, object]:
+        """What runs on this machine, for run.json."""
+        return {
+            "host": self.here.host,
+            "nodes": {room.name: self.nodes_on(self.me, room) for room in rooms if room.name in self.rooms_here},
+            "gateways": [room for room in self.hosts if self.home(room) == self.me],
+            "servers": [server for server, host in enumerate(self.archive_hosts) if host == self.me],
+        }
 
     def room_address(self, room: str) -> tuple[str, int]:
         home = self.machines[self.home(room)]
@@ -121,7 +131,7 @@ def on_several_machines(
     archive_on: Sequence[int] = (),
     splits: Mapping[str, Sequence[int]] = {},
 ) -> Placement:
-    """Unless told otherwise, rooms are dealt to all machines in turn and the archive goes on the last three."""
+    """Unless told otherwise, rooms are dealt to all machines by their cost, and the archive goes on the last three."""
     count = len(machines)
     for number in (me, *rooms_on, *archive_on, *(number for hosts in splits.values() for number in hosts)):
         if not 0 <= number < count:
@@ -135,15 +145,11 @@ def on_several_machines(
             socket.gethostbyname(machine.host)
         except (OSError, UnicodeError):
             raise InputError(f"--machines: {machine.host!r} has no IPv4 address") from None
-    names = [room.name for room in scenario.rooms]
-    if unknown := splits.keys() - names:
+    if unknown := splits.keys() - {room.name for room in scenario.rooms}:
         raise InputError(f"--split: no room is called {min(unknown)}")
-    turns = rooms_on or range(count)
-    hosts: dict[str, tuple[int, ...]] = {name: tuple(numbers) for name, numbers in splits.items()}
-    whole = [name for name in names if name not in splits]
-    hosts |= {name: (turns[index % len(turns)],) for index, name in enumerate(whole)}
     archive = tuple(archive_on) or tuple((-1 - server) % count for server in range(ARCHIVE_SERVERS))
-    placement = Placement(tuple(machines), {name: hosts[name] for name in names}, archive, me, token)
+    hosts = deal(scenario.rooms, rooms_on or range(count), splits, archive)
+    placement = Placement(tuple(machines), hosts, archive, me, token)
     if (port := placement.busy_port()) is not None:
         raise InputError(f"port {port} is in use or not allowed; give this machine another port in --machines")
     return placement
