@@ -36,6 +36,13 @@ def test_only_what_no_living_node_recorded_is_lost() -> None:
     assert all(frame.lost for frame in frames)
 
 
+def test_a_long_gap_that_nobody_recorded_is_not_asked_about_slot_by_slot() -> None:
+    played = trial(blow(1, "kill", "any", 8, count=99), nodes=30)
+    lost = [frame for frame in frames_of(played, 1.1, 8.9) if frame.lost]
+    assert len(lost) > 200
+    assert max(frame.emitted_at for frame in lost) - min(frame.emitted_at for frame in lost) < 1.5
+
+
 def test_a_node_that_is_only_cut_off_is_waited_for() -> None:
     others = [blow(1, "kill", node, 0.5) for node in range(1, 6)]
     frames = frames_of(trial(blow(0.9, "partition", 0, 3), *others), 1.1, 1.4)

@@ -179,10 +179,14 @@ class SignalsWanted(Wire, frozen=True, tag=22):
     slots: tuple[Slot, ...]
 
 
-class Unrecorded(Wire, frozen=True, tag=23):
-    """The slots of a `SignalsWanted` that are past, and that this node never recorded or has let go."""
+LONGEST_GAP_SLOTS = 256
 
-    slots: tuple[Slot, ...]
+
+class Unrecorded(Wire, frozen=True, tag=23):
+    """A wanted slot that this node never recorded or has let go, and as many past ones after it as it also lacks."""
+
+    first: Slot
+    count: Annotated[int, Meta(ge=1, le=LONGEST_GAP_SLOTS)]
 
 
 class FrameWanted(Wire, frozen=True, tag=24):

@@ -51,7 +51,7 @@ class Earshot:
         elif isinstance(message, Sketches):
             self._sent_kbps[heard.sender] = message.sent_kbps
         elif isinstance(message, Unrecorded):
-            for slot in message.slots:
+            for slot in range(message.first, message.first + message.count):
                 self.slots[slot].unrecorded.add(heard.sender)
 
     def know_of(self, nodes: Iterable[int]) -> None:

@@ -9,7 +9,15 @@ from micmesh.dsp import codec
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Excerpt, Signal, SignalsWanted, Unrecorded, inbox_topic, signal_topic
+from micmesh.mesh.messages import (
+    LONGEST_GAP_SLOTS,
+    Excerpt,
+    Signal,
+    SignalsWanted,
+    Unrecorded,
+    inbox_topic,
+    signal_topic,
+)
 from micmesh.mesh.plan import GATEWAY_ID, Plan
 from micmesh.mesh.sending.fusing import Fuser
 from micmesh.mesh.sending.tape import Tape
@@ -73,14 +81,15 @@ class Member:
         self._asked.clear()
 
     def _replay(self, slots: Sequence[int], cut_before: int) -> None:
-        unrecorded = []
+        """A gap is told whole: the gateway must hear it from every node, which is slow if done slot by slot."""
+        told_until = 0
         for slot in slots:
             if (block := self._tape.replay(slot)) is not None:
                 self._link.send(inbox_topic(GATEWAY_ID), Excerpt(slot, self._code(slot, block).coded))
-            elif slot < cut_before:
-                unrecorded.append(slot)
-        if unrecorded:
-            self._link.send(inbox_topic(GATEWAY_ID), Unrecorded(tuple(unrecorded)))
+            elif told_until <= slot < cut_before:
+                later = range(slot + 1, min(slot + LONGEST_GAP_SLOTS, cut_before))
+                told_until = next((one for one in later if self._tape.replay(one) is not None), later.stop)
+                self._link.send(inbox_topic(GATEWAY_ID), Unrecorded(slot, told_until - slot))
 
     def _repair(self, slots: Sequence[int], room_s: float) -> None:
         """One answer serves every head that asked, so that eight impatient heads cannot jam the channel."""
