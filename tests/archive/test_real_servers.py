@@ -1,87 +1,21 @@
 """Three real JetStream servers, killed, frozen and wiped."""
 
 import asyncio
-import json
-import shutil
 import signal
-import socket
-import subprocess
-from collections.abc import Iterator
-from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import Any
 
-import nats
 import pytest
 
 from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
-from micmesh.archive.log import Batch, Offer, Tip
+from micmesh.archive.log import Batch, Offer
 from micmesh.errors import InputError
 from micmesh.events import End
 from micmesh.lab.archive_servers import ServerAddress, server_command
-
-TOKEN = "let-me-in"
-
-
-class Servers:
-    def __init__(self, folder: Path) -> None:
-        with ExitStack() as stack:
-            ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(6)]
-        self._addresses = [ServerAddress("127.0.0.1", ports[index], ports[index + 3]) for index in range(3)]
-        self._folder = folder
-        self.urls = [address.url for address in self._addresses]
-        self.processes: dict[int, subprocess.Popen[bytes]] = {}
-
-    def start(self, index: int) -> None:
-        command = server_command(index, self._addresses, self._folder / str(index), TOKEN)
-        self.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
-
-    def kill(self, index: int, *, wipe: bool = False) -> None:
-        process = self.processes.pop(index)
-        process.kill()
-        process.wait()
-        if wipe:
-            shutil.rmtree(self._folder / str(index))
-
-    async def leader(self) -> int:
-        return int((await self._cluster())["leader"].removeprefix("archive-"))
-
-    async def first_leader(self) -> int:
-        """For before any fault. The first question about a new stream is now and then never answered."""
-        async with asyncio.timeout(30):
-            while True:
-                with suppress(TimeoutError):
-                    return await asyncio.wait_for(self.leader(), 2)
-
-    async def are_level(self) -> bool:
-        return all(it["current"] and not it.get("lag") for it in (await self._cluster())["replicas"])
-
-    async def _cluster(self) -> Any:
-        client = await nats.connect(self.urls[min(self.processes)], token=TOKEN)
-        info = json.loads((await client.request("$JS.API.STREAM.INFO.micmesh-fir", timeout=30)).data)
-        await client.close()
-        return info["cluster"]
-
-
-@pytest.fixture
-def servers(tmp_path: Path) -> Iterator[Servers]:
-    servers = Servers(tmp_path)
-    for index in range(3):
-        servers.start(index)
-    yield servers
-    for index in list(servers.processes):
-        servers.kill(index)
+from tests.archive.servers import TOKEN, Servers, settle
 
 
 def batch(number: int, writer: str = "first") -> Batch:
     return Batch(number, (End("fir", writer, number),), {}, b"")
-
-
-async def settle(archive: RoomArchive, offer: Offer) -> Tip:
-    """Offers until there is an answer, as a gateway does."""
-    while not isinstance(answer := await archive.exchange(offer), Tip):
-        await asyncio.sleep(0.2)
-    return answer
 
 
 async def append(archive: RoomArchive, numbers: range) -> None:

@@ -37,7 +37,7 @@ class RoomArchive:
         self._name = "micmesh-" + "".join(c if c.isascii() and c.isalnum() else f"_{ord(c):x}_" for c in room)
         self._client: Client | None = None
         self._everywhere = False
-        self._doubted: tuple[int, int] | None = None
+        self._found_shorter = False
         self._polled_at_s = time.monotonic()
 
     async def exchange(self, offer: Offer) -> Tip | NoAnswer:
@@ -64,6 +64,7 @@ class RoomArchive:
             expected = {api.Header.EXPECTED_LAST_SUBJECT_SEQUENCE.value: str(offer.after)}
             try:
                 ack = await jetstream.publish(self._name, pack(offer.batch), headers=expected)
+                self._found_shorter = False
                 return Tip(ack.seq, offer.batch, await self._is_everywhere(jetstream))
             except NoStreamResponseError:
                 pass  # either a leader is being elected, or every server has lost its disk
@@ -87,10 +88,11 @@ class RoomArchive:
         """A log that has not moved on is no reason for a refusal, so it settles nothing.
 
         Another write may be on its way into it, or this may be a leader that was frozen and does not yet know that it
-        was replaced. A log that is shorter than it was is believed once the next server says the same.
+        was replaced. A log that is shorter than it was is believed once the next server finds it so too, at whatever
+        length: another gateway may be refilling it.
         """
-        seen_before, self._doubted = self._doubted == (position, after), (position, after)
-        if position == after or (position < after and not seen_before):
+        self._found_shorter = position < after and not self._found_shorter
+        if position == after or self._found_shorter:
             raise TimeoutError("the offer is not settled yet")
 
     async def _numbered_batches(self, since: float | None) -> AsyncIterator[tuple[int, Batch]]:

@@ -43,7 +43,11 @@ class Tip:
 
 @dataclass(frozen=True, slots=True)
 class NoAnswer:
-    """The offer may or may not have been taken."""
+    """The offer may or may not have been taken.
+
+    Nor need the log be the same one any more: if it was lost and filled again, a position names another batch. So the
+    next offer should only ask.
+    """
 
 
 _encode = msgspec.msgpack.Encoder().encode

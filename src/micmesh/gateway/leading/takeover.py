@@ -50,7 +50,7 @@ class Takeover:
 
     def answered(self, answer: Tip | NoAnswer, now_s: float) -> None:
         if isinstance(answer, NoAnswer):
-            self._offer_at_s = now_s + _RETRY_ARCHIVE_S
+            self._seen, self._offer_at_s = None, now_s + _RETRY_ARCHIVE_S
             return
         self._seen, self._offer_at_s, last = answer, now_s, Checkpoint.at(answer)
         if last.writer == self._senses.link.boot and last.term > self._above_term:

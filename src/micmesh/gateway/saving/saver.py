@@ -59,7 +59,7 @@ class Saver:
         self._position = tip.position
         self._archived_number = self.checkpoint.number
         self._offered_at_s = self._added_at_s = self._told_groups_at_s = -math.inf
-        self._awaits_answer = False
+        self._awaits_answer = self._lost_touch = False
 
     @property
     def idle(self) -> bool:
@@ -91,6 +91,8 @@ class Saver:
 
     def offer(self, now_s: float, muster: Muster, nodes: tuple[int, ...]) -> Offer:
         self._awaits_answer, self._offered_at_s = True, now_s
+        if self._lost_touch:
+            return Offer()
         if self._archived_number == self.checkpoint.number:
             self._draft(now_s, muster, nodes)
         behind = min(self.checkpoint.number - self._archived_number, len(self._drafts))
@@ -101,7 +103,7 @@ class Saver:
 
     def answered(self, answer: Tip | NoAnswer, now_s: float) -> list[Event]:
         """The events that may now be published."""
-        self._awaits_answer = False
+        self._awaits_answer, self._lost_touch = False, isinstance(answer, NoAnswer)
         if isinstance(answer, NoAnswer):
             return []
         last = Checkpoint.at(answer)
