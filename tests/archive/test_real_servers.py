@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
-from micmesh.archive.log import Batch, Offer
+from micmesh.archive.log import Batch, Offer, Tail
 from micmesh.errors import InputError
 from micmesh.events import End
 from micmesh.lab.archive_servers import ServerAddress, server_command
@@ -116,6 +116,18 @@ def test_of_two_writers_only_one_is_taken_even_across_a_frozen_leader(servers: S
         for archive in archives.values():
             await archive.close()
         assert [each.at for each in await stored(servers)] == list(range(12))
+
+    asyncio.run(story())
+
+
+def test_the_tail_of_a_log_says_what_it_follows(servers: Servers) -> None:
+    async def story() -> None:
+        archive = RoomArchive(servers.urls, "fir", TOKEN)
+        await append(archive, range(5))
+        tip = await settle(archive, Offer())
+        assert await archive.tail(tip, 2) == Tail([batch(3), batch(4)], before=batch(2))
+        assert await archive.tail(tip, 5) == Tail([batch(number) for number in range(5)])
+        await archive.close()
 
     asyncio.run(story())
 

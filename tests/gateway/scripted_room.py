@@ -9,14 +9,14 @@ from random import Random
 import numpy as np
 
 from micmesh.archive.jetstream import ArchiveUnreachableError
-from micmesh.archive.log import Batch, Extent, NoAnswer, Offer, Tip
+from micmesh.archive.log import Batch, Extent, Tail
 from micmesh.dsp.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, Saved, digest, to_audio
 from micmesh.gateway.door.server import serve_door
 from micmesh.gateway.serving.access import Access
 from micmesh.gateway.serving.live import LiveApi
 from micmesh.gateway.serving.monitor import Monitor
-from micmesh.gateway.serving.recent import Recent, extent_up_to
+from micmesh.gateway.serving.recent import TAIL_BATCHES, Recent, extent_up_to
 from micmesh.gateway.serving.web import http_protocol, listening
 from micmesh.mesh.link import Link
 
@@ -35,6 +35,7 @@ class ScriptedRoom:
         self.now = now
         self.archive: list[Batch] = []
         self.archive_is_up = True
+        self.archive_is_frozen = False
         self.history: list[Event] = []
         self._next_seq: dict[str, int] = {}
         self._epoch = 0
@@ -46,7 +47,8 @@ class ScriptedRoom:
         self.recent = Recent()
         self.monitor = Monitor(self.name, Link(1023, bytes(16), Random(0)), self.recent)
         self.now += 0.001
-        self.recent.open(self.now)
+        before = self.archive[-TAIL_BATCHES - 1] if len(self.archive) > TAIL_BATCHES else None
+        self.recent.open(Tail(self.archive[-TAIL_BATCHES:], before), self.now)
         stored_groups = [event for batch in self.archive for event in batch.events if isinstance(event, Groups)]
         self.recent.extend(stored_groups[-1:], self.now)
         self._publish([event for event in self._unstored if isinstance(event, Frame)])
@@ -91,10 +93,9 @@ class ScriptedRoom:
         self.now += 0.001
         self._publish([event for event in events if not isinstance(event, Frame)])
 
-    async def exchange(self, offer: Offer) -> Tip | NoAnswer:
-        return Tip(len(self.archive), self.archive[-1] if self.archive else None) if self.archive_is_up else NoAnswer()
-
     async def batches(self, since: float | None = None) -> AsyncIterator[Batch]:
+        if self.archive_is_frozen:
+            await asyncio.Future()
         if not self.archive_is_up:
             raise ArchiveUnreachableError
         earlier = 0 if since is None else sum(batch.at < since for batch in self.archive)

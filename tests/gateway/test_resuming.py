@@ -141,6 +141,49 @@ def test_frames_flow_while_the_archive_is_away_and_the_missed_saves_follow() -> 
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_client_that_keeps_up_resumes_whole_while_the_archive_is_frozen(restart: bool) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.begin("2")
+        room.advance(10)
+        room.end("2")
+        room.advance(1200)
+        room.restart()
+        room.advance(1200)
+        room.regroup()
+        room.advance(8)
+        room.archive_is_up, room.archive_is_frozen = False, True
+        if restart:
+            room.restart()
+        async with connected(room, {"from": "1:2409,2:10", "saved": "1:2400,2:10", "epoch": "3"}) as received:
+            room.advance(10)
+        assert seqs(received, "1") == list(range(2409, 2428))
+        assert of_kind(received, Saved) == of_kind(room.history, Saved)[2410:]
+        assert of_kind(received, Groups) == [Groups("aspen", 4, {"1": (1,)})]
+
+    asyncio.run(story())
+
+
+def test_so_does_one_whose_frames_have_been_unsaved_for_longer_than_the_gateway_remembers() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(10)
+        room.store()
+        room.archive_is_up, room.archive_is_frozen = False, True
+        room.advance(1200)
+        async with connected(room, {"from": "1:1210", "saved": "1:10"}) as received:
+            room.advance(5)
+            await drain()
+            assert seqs(received, "1") == list(range(1210, 1215))
+            room.store()
+        assert [event.seq for event in received if isinstance(event, Saved)] == list(range(10, 1215))
+
+    asyncio.run(story())
+
+
 def test_a_client_can_rewind_a_stream_that_ended_under_an_earlier_gateway() -> None:
     async def story() -> None:
         room = ScriptedRoom()
@@ -160,7 +203,7 @@ def test_resuming_at_a_deleted_frame_is_refused_rather_than_skipped() -> None:
     async def story() -> None:
         room = ScriptedRoom()
         room.begin("1")
-        room.advance(100)
+        room.advance(300)
         room.restart()
         room.advance()
         del room.archive[:10]

@@ -63,3 +63,17 @@ def test_plans_that_waited_for_the_archive_are_told_with_frames_between_them() -
     frames_of(played)
     told = [[event for event in batch.events if isinstance(event, Groups)] for batch in played.promises.archive]
     assert sum(map(len, told)) >= 3 and max(map(len, told)) == 1
+
+
+def test_so_are_plans_that_were_made_while_no_frame_could_be_published() -> None:
+    """A client that says only which frames it has could not be told which of them it had missed."""
+    unheard = blow(0.5, "partition", "gateway", 5, one_way=True)
+    played = trial(unheard, blow(2, "kill", "head", 1), blow(3.5, "kill", "head", 1))
+    frames_of(played)
+    told = "".join(
+        "G" if isinstance(event, Groups) else "s"
+        for batch in played.promises.archive
+        for event in sorted(batch.events, key=lambda event: isinstance(event, Groups))
+        if isinstance(event, Groups | Saved)
+    ).strip("G")
+    assert told.count("G") >= 2 and "GG" not in told

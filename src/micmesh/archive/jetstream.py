@@ -11,7 +11,7 @@ from nats.aio.client import Client
 from nats.js import JetStreamContext, api
 from nats.js.errors import APIError, NoStreamResponseError, NotFoundError
 
-from micmesh.archive.log import Batch, NoAnswer, Offer, Tip, pack, unpack
+from micmesh.archive.log import Batch, NoAnswer, Offer, Tail, Tip, pack, unpack
 
 REPLICAS = 3
 _TIMEOUT_S = 1.5
@@ -52,6 +52,14 @@ class RoomArchive:
         """From the last batch before a Unix time, until the end is reached. Raises ArchiveUnreachableError."""
         async for _, batch in self._numbered_batches(since):
             yield batch
+
+    async def tail(self, tip: Tip, count: int) -> Tail:
+        """Up to that tip. Raises ArchiveUnreachableError."""
+        async with self._connected() as jetstream:
+            positions = range(max(tip.position - count, 1), tip.position + 1)
+            found = dict(await asyncio.gather(*(self._read(jetstream, position) for position in positions)))
+        batches = list(found.values())
+        return Tail(batches[1:], batches[0]) if tip.position > count and len(batches) > 1 else Tail(batches)
 
     async def close(self) -> None:
         client, self._client = self._client, None

@@ -1,6 +1,7 @@
 """What is stored in a room's log, and the one exchange by which a gateway adds to it."""
 
 import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -39,6 +40,14 @@ class Tip:
     position: int  # counts from 1; 0 is an empty log
     batch: Batch | None
     everywhere: bool = False  # every replica was up to date a few seconds ago
+
+
+@dataclass(frozen=True, slots=True)
+class Tail:
+    """The last batches of a log."""
+
+    batches: Sequence[Batch] = ()
+    before: Batch | None = None  # the one that they follow, unless they are all that there are
 
 
 @dataclass(frozen=True, slots=True)

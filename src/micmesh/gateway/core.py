@@ -78,6 +78,9 @@ class Gateway:
         outbox, self._outbox = self._outbox, Outbox()
         return outbox
 
+    def wins_term_by(self, tip: Tip) -> bool:
+        return self._term is None and self._takeover.is_won_by(tip)
+
     def answered(self, answer: Tip | NoAnswer) -> None:
         self._answer, self.wake_at_s = answer, -math.inf
 

@@ -8,15 +8,15 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from random import SystemRandom
 
-from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.log import Offer
+from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
+from micmesh.archive.log import NoAnswer, Offer, Tail, Tip
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
 from micmesh.gateway.core import Gateway
 from micmesh.gateway.serving.access import Access
 from micmesh.gateway.serving.live import LiveApi
 from micmesh.gateway.serving.monitor import Monitor
-from micmesh.gateway.serving.recent import Recent
+from micmesh.gateway.serving.recent import TAIL_BATCHES, Recent
 from micmesh.gateway.serving.web import http_protocol, listening
 
 _log = logging.getLogger(__name__)
@@ -67,6 +67,7 @@ class _Host:
         self._monitor = monitor
         self._loop = asyncio.get_running_loop()
         self._offers = asyncio.Queue[Offer]()
+        self._tail = Tail()
         self._stopped = self._loop.create_future()
         self._timer: asyncio.Handle = self._loop.call_soon(self._step)
 
@@ -85,8 +86,18 @@ class _Host:
 
     async def _take_offers_to_the_archive(self) -> None:
         while True:
-            self._core.answered(await self._archive.exchange(await self._offers.get()))
+            self._core.answered(await self._exchange(await self._offers.get()))
             self._step()
+
+    async def _exchange(self, offer: Offer) -> Tip | NoAnswer:
+        """The core hears that it has won its term only once all that its first clients will need is in memory."""
+        answer = await self._archive.exchange(offer)
+        if isinstance(answer, Tip) and self._core.wins_term_by(answer):
+            try:
+                self._tail = await self._archive.tail(answer, TAIL_BATCHES)
+            except ArchiveUnreachableError:
+                return NoAnswer()
+        return answer
 
     def _step(self) -> None:
         self._timer.cancel()
@@ -108,7 +119,8 @@ class _Host:
             self._stopped.set_result(None)
             return
         if core.caught_up and recent.opened_at is None:
-            recent.open(self._unix_s())
+            recent.open(self._tail, self._unix_s())
+            self._tail = Tail()
         if outbox.events:
             recent.extend(outbox.events, self._unix_s())
             self._monitor.count(outbox.events)

@@ -48,12 +48,16 @@ class Takeover:
             replace(last, term=term, writer=self._senses.link.boot, number=0).batch(now_s), self._seen.position
         )
 
+    def is_won_by(self, tip: Tip) -> bool:
+        last = Checkpoint.at(tip)
+        return last.writer == self._senses.link.boot and last.term > self._above_term
+
     def answered(self, answer: Tip | NoAnswer, now_s: float) -> None:
         if isinstance(answer, NoAnswer):
             self._seen, self._offer_at_s = None, now_s + _RETRY_ARCHIVE_S
             return
         self._seen, self._offer_at_s, last = answer, now_s, Checkpoint.at(answer)
-        if last.writer == self._senses.link.boot and last.term > self._above_term:
+        if self.is_won_by(answer):
             self.tip, self.checkpoint = answer, last
             self.recollection = Recollection(self._senses, last)
         elif 0 < self.checkpoint.term < last.term:

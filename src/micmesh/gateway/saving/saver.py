@@ -20,7 +20,6 @@ from micmesh.mesh.plan import Plan
 
 BATCH_EVERY_S = 0.25
 _LOOK_EVERY_S = 2.0
-_NO_FRAMES_S = 1.0
 _FRAMES_A_BATCH = 256  # half of the megabyte that a NATS message may hold
 _ENDED_REMEMBERED = 256
 _KEEPERS_HOLD_S = 180.0  # after every replica has a frame
@@ -58,7 +57,8 @@ class Saver:
         self._untold: _Draft | None = None
         self._position = tip.position
         self._archived_number = self.checkpoint.number
-        self._offered_at_s = self._added_at_s = self._told_groups_at_s = -math.inf
+        self._offered_at_s = -math.inf
+        self._told_groups_at_s = tip.batch.at if tip.batch else -math.inf  # a predecessor may just have
         self._awaits_answer = self._lost_touch = False
 
     @property
@@ -74,7 +74,6 @@ class Saver:
 
     def add(self, entry: Entry) -> None:
         self._waiting[entry.choice.stream].append(entry)
-        self._added_at_s = max(self._added_at_s, entry.choice.emitted_at)
 
     def end(self, stream: int) -> None:
         self._ending.append(stream)
@@ -139,7 +138,7 @@ class Saver:
                 notices.append(Saved(self._room, str(stream), choice.seq, choice.digest.hex(), on))
                 positions[stream] = positions.get(stream, Position(0, 0, 0, 0)).after(choice)
         plan = self.checkpoint.plan
-        if self._plans and self._may_tell_groups(choices, now_s):
+        if self._plans and self._may_tell_groups(choices, positions):
             plan = self._plans.pop(0)
             notices.insert(0, groups_event(self._room, plan))
         notices += self._ends(positions)
@@ -152,9 +151,10 @@ class Saver:
         self._untold = _Draft(now_s, self.checkpoint, choices, notices)
         self._drafts.append((now_s, msgspec.msgpack.encode(self._untold)))
 
-    def _may_tell_groups(self, choices: list[Choice], now_s: float) -> bool:
-        """A frame goes between any two, if frames flow at all: `from=` then shows which a resuming client has had."""
-        return now_s - self._added_at_s > _NO_FRAMES_S or any(it.emitted_at > self._told_groups_at_s for it in choices)
+    def _may_tell_groups(self, choices: list[Choice], positions: dict[int, Position]) -> bool:
+        """While a stream is open a frame goes between any two, so that `from=` shows which a client has had."""
+        no_stream = all(position.ended for position in positions.values()) and not any(self._waiting.values())
+        return no_stream or any(choice.emitted_at > self._told_groups_at_s for choice in choices)
 
     def _ends(self, positions: dict[int, Position]) -> list[End]:
         ends = []

@@ -13,7 +13,7 @@ from micmesh.archive.log import Extent
 from micmesh.dsp.units import SLOT_S
 from micmesh.events import End, Event, Frame, Groups, Saved
 from micmesh.gateway.serving.access import RefusalError
-from micmesh.gateway.serving.recent import extent_up_to, time_of
+from micmesh.gateway.serving.recent import Recent, extent_up_to, time_of
 
 YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
 _SLACK_S = 1.0
@@ -68,20 +68,22 @@ class Cursor:
         cursor._in_doubt, cursor._holds_groups = None, False
         return cursor
 
-    def look_back(self, extents: Mapping[str, Extent]) -> float:
+    def look_back(self, recent: Recent) -> float:
         """The time from which a resuming client must be shown the room's history."""
-        known = {stream: extents[stream] for stream in self.named if stream in extents}
+        known = {stream: recent.extents[stream] for stream in self.named if stream in recent.extents}
         if not known:  # it has nothing that this room ever sent
             self._whole_if_born_after, self.named = -math.inf, frozenset()
             return -math.inf
         left_at = max(time_of(min(self._next_seq[stream], e.frames), e) for stream, e in known.items())
-        self._whole_if_born_after = left_at - _SLACK_S
-        since = left_at
-        for stream in self.named:
-            first = min(self._next_seq[stream], self._next_saved.get(stream, self._next_seq[stream]))
-            if stream in known and first < known[stream].frames:
-                since = min(since, time_of(first, known[stream]))
-        return since - _SLACK_S
+        since = self._whole_if_born_after = left_at - _SLACK_S
+        for stream, extent in known.items():
+            if (next_seq := self._next_seq[stream]) < extent.frames:
+                since = min(since, time_of(next_seq, extent) - _SLACK_S)
+            if (unsaved := self._next_saved.get(stream, next_seq)) < min(next_seq, extent.frames):
+                # While the archive is away, a frame's `saved` may come minutes after it.
+                earliest = recent.trimmed_until if recent.holds_saved(stream, unsaved) else -math.inf
+                since = min(since, max(time_of(unsaved, extent) - _SLACK_S, earliest))
+        return since
 
     def show(self, event: Event, published_at: float) -> None:
         """Raises GapError."""
@@ -96,12 +98,6 @@ class Cursor:
         self._in_doubt.append((event, published_at))
         if named_frame or (isinstance(event, Frame) and not self.named) or len(self._in_doubt) > _MOST_IN_DOUBT:
             self._settle()
-
-    def show_early(self, frame: Frame, published_at: float) -> None:
-        """Ahead of events that came before it, so it says nothing of which `groups` the client has seen."""
-        holds_groups = self._holds_groups
-        self.show(frame, published_at)
-        self._holds_groups = holds_groups
 
     def reach_present(self) -> None:
         """Says that all that has happened so far has been shown. Raises GapError."""

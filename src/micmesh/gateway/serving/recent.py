@@ -1,4 +1,7 @@
-"""The last minute of a room's events. Clients share it and each reads at its own pace, so none can hold up another."""
+"""The last minute of a room's events. Clients share it and each reads at its own pace, so none can hold up another.
+
+A new gateway's begins with the archive's last batches, so that its predecessor's clients resume from memory alone.
+"""
 
 import asyncio
 import math
@@ -7,12 +10,14 @@ from collections.abc import AsyncGenerator, Iterable
 from operator import itemgetter
 from typing import TypeAlias
 
-from micmesh.archive.log import Extent
+from micmesh.archive.log import Extent, Tail
 from micmesh.dsp.units import SLOT_S
-from micmesh.events import End, Event, Frame, Groups
+from micmesh.events import End, Event, Frame, Groups, Saved
 from micmesh.gateway.serving.access import TOO_SLOW, DropError
 
 KEPT_S = 60.0
+TAIL_BATCHES = 48  # 12 s or more
+_MOST_DRIFT = 200e-6  # of room time against Unix time
 _TRIM_EVERY_S = 1.0
 _MOST_AT_ONCE = 128  # entries; the gateway's own work gets a turn between two such runs
 
@@ -29,18 +34,32 @@ def time_of(seq: int, extent: Extent) -> float:
     return extent.began_at + seq * SLOT_S
 
 
+def _at_earliest(extent: Extent) -> Extent:
+    """Counting slots from a stream's first frame goes wrong by seconds in a day; err toward looking further back."""
+    lasted_s = time_of(extent.frames, extent) - extent.began_at
+    return Extent(extent.began_at - lasted_s * _MOST_DRIFT, extent.frames, extent.ended)
+
+
 class Recent:
     def __init__(self) -> None:
-        self.opened_at: float | None = None  # when the gateway had caught up; what came before is in the archive
-        self.trimmed_until = -math.inf
+        self.opened_at: float | None = None  # when the gateway had caught up
+        self.trimmed_until = -math.inf  # what was published before is only in the archive
         self.extents: dict[str, Extent] = {}
         self.groups: Groups | None = None
         self.closed = False  # the room will say no more
         self._entries: list[Entry] = []
         self._trimmed = 0
+        self._saves_trimmed: dict[str, int] = {}
         self._changed = asyncio.Event()
 
-    def open(self, now: float) -> None:
+    def open(self, tail: Tail, now: float) -> None:
+        if tail.before is not None:
+            self.trimmed_until = tail.batches[0].at
+            self.extents = {stream: _at_earliest(extent) for stream, extent in tail.before.streams.items()}
+            self._saves_trimmed = {stream: extent.frames for stream, extent in self.extents.items()}
+        # A batch's notices were published, if ever, before the next batch was made.
+        for batch, published_by in zip(tail.batches, [*(it.at for it in tail.batches[1:]), now], strict=False):
+            self.extend(batch.events, published_by)
         self.opened_at = now
         self._wake()
 
@@ -56,15 +75,16 @@ class Recent:
                 case Groups():
                     self.groups = event
         if self._entries and self._entries[0][0] < now - KEPT_S - _TRIM_EVERY_S:
-            self.trimmed_until = now - KEPT_S
-            stale = self.position_at(self.trimmed_until) - self._trimmed
-            del self._entries[:stale]
-            self._trimmed += stale
+            self._trim(now - KEPT_S)
         self._wake()
 
     def close(self) -> None:
         self.closed = True
         self._wake()
+
+    def holds_saved(self, stream: str, seq: int) -> bool:
+        """Whether that frame's `saved` is here, or is yet to come."""
+        return seq >= self._saves_trimmed.get(stream, 0)
 
     def position_at(self, at: float) -> int:
         """Of the first entry made at or after that time. Positions count from the gateway's start."""
@@ -92,6 +112,13 @@ class Recent:
 
     async def changed(self) -> None:
         await self._changed.wait()
+
+    def _trim(self, until: float) -> None:
+        self.trimmed_until = until
+        stale = self.position_at(until) - self._trimmed
+        self._saves_trimmed |= {it.stream: it.seq + 1 for _, it in self._entries[:stale] if isinstance(it, Saved)}
+        del self._entries[:stale]
+        self._trimmed += stale
 
     def _wake(self) -> None:
         self._changed.set()
