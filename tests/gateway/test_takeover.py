@@ -1,14 +1,22 @@
 """What a client got live is what is saved, whatever becomes of the gateway that gave it."""
 
+from functools import partial
+from typing import Any
 from unittest.mock import patch
 
+import pytest
+
+from micmesh.events import Frame
 from micmesh.gateway.choices import Entry
 from micmesh.gateway.choosing.unseen import UnseenChoice
+from micmesh.gateway.core import Gateway, Outbox
+from micmesh.lab.explore.promises import ON_TIME_S
 from micmesh.lab.explore.schedule import Blow
+from micmesh.lab.explore.trial import Trial
 from micmesh.mesh.messages import Choice, Topic
 from micmesh.mesh.station import Effect, Send
 from micmesh.scenario import Fault
-from tests.gateway.stories import blow, frames_of, keepers, trial
+from tests.gateway.stories import blow, delay_s, frames_of, keepers, trial
 
 
 def test_a_successor_adopts_what_was_published_while_the_archive_was_away() -> None:
@@ -105,3 +113,44 @@ def test_a_successor_adopts_a_frame_that_was_chosen_unseen() -> None:
         frames_of(played)
     (choice,) = unseen
     assert played.promises.live[str(choice.stream), choice.seq].digest == choice.digest.hex()
+
+
+def unmarked_and_late(played: Trial) -> list[Frame]:
+    """Runs it, and returns the frames that first reached a client late and not degraded."""
+    late, see_frame = [], played.promises.see_frame
+
+    def watch(frame: Frame, now_s: float, since_s: float) -> None:
+        is_new = (frame.stream, frame.seq) not in played.promises.live
+        if is_new and not frame.degraded and now_s - frame.captured_at > ON_TIME_S:
+            late.append(frame)
+        see_frame(frame, now_s, since_s)
+
+    with patch.object(played.promises, "see_frame", watch):
+        frames_of(played)
+    return late
+
+
+@pytest.mark.parametrize(("disk", "any_late"), [("kept", False), ("empty", True)])
+def test_what_a_dead_gateway_had_only_announced_is_chosen_again_if_its_slate_survives(
+    disk: Any, any_late: bool
+) -> None:
+    played = trial(blow(3, "pause", "any", 0.01), loss=0)
+    world, kills = played.world, [Fault(do="kill", target="gateway", for_s=0.5, disk=disk)]
+
+    def kill_before_the_echoes(station: int, effect: Effect) -> None:
+        if kills and world.now_s > 1 and isinstance(effect, Send) and effect.topic == Topic.CHOICES:
+            world.at(world.now_s + 0.001, partial(played._strike_fault, kills.pop()))
+
+    world.before_effect.append(kill_before_the_echoes)
+    assert bool(unmarked_and_late(played)) == any_late
+
+
+def test_a_gateway_frozen_in_the_middle_of_a_step_does_not_then_publish_a_late_frame() -> None:
+    played, collect = trial(blow(3, "pause", "any", 0.01), loss=0), Gateway.collect
+
+    def collect_late(core: Gateway, now_s: float) -> Outbox:
+        return collect(core, now_s + 5 * (1 < played.world.now_s < 1.1))
+
+    with patch.object(Gateway, "collect", collect_late):
+        frames = frames_of(played, 0.5, 2)
+    assert all(delay_s(frame) < ON_TIME_S for frame in frames if not frame.degraded)

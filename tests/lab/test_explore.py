@@ -17,6 +17,7 @@ from micmesh.mesh.keeping.keeper import Keeper
 
 SCHEDULES = 24
 _exchange = MemoryArchive.exchange
+_a_frame_behind = property(lambda track: track.published.seq - 1)  # as if the slate were written after publishing
 
 
 def _follow_every_gateway(keeper: Keeper, term: int) -> bool:
@@ -41,6 +42,7 @@ SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = 
     "second copy": (lambda: patch.object(Entry, "is_kept", property(lambda it: it.holders)), "is on the disks of"),
     "epoch rule": (lambda: patch.object(Track, "_follows_on", lambda *_: True), "goes back in epoch"),
     "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda old, *_: old + 1), "two groups"),
+    "last word": (lambda: patch.object(Track, "withheld_from_seq", _a_frame_behind), "two versions"),
     "echo": (lambda: patch.object(Entry, "is_witnessed", True), "two versions"),
 }
 

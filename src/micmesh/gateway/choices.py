@@ -1,5 +1,6 @@
 """From a choice, as the mesh holds it, to the frame that clients and the archive get; and where a stream stands."""
 
+import math
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -53,6 +54,19 @@ class Entry:
     @property
     def is_kept(self) -> bool:
         return len(self.holders) >= COPIES
+
+
+class Withheld(Struct, array_like=True, frozen=True):
+    """A gateway's word, given before each publication, on the frames that neither it nor any before it has published.
+
+    Only its very last word is true. A successor that has that word may choose those frames afresh.
+    """
+
+    term: int = 0
+    from_seq: dict[int, int] = {}  # by stream
+
+    def covers(self, choice: Choice) -> bool:
+        return choice.term <= self.term and choice.seq >= self.from_seq.get(choice.stream, math.inf)
 
 
 def sealed(choice: Choice) -> Choice:

@@ -7,6 +7,7 @@ from random import Random
 
 from micmesh.archive.log import NoAnswer, Offer, Tip
 from micmesh.events import Event
+from micmesh.gateway.choices import Withheld
 from micmesh.gateway.leading.takeover import Takeover, adopt
 from micmesh.gateway.leading.term import Term
 from micmesh.gateway.saving.saver import groups_event
@@ -28,6 +29,7 @@ _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
 class Outbox:
     events: list[Event] = field(default_factory=list)
     offer: Offer | None = None
+    withheld: Withheld | None = None  # a host that passes this on to the next gateway must note it before the events go
 
 
 class Gateway:
@@ -38,12 +40,14 @@ class Gateway:
     published, unchanged. `saved`, `groups` and `end` are published only once they are in the archive.
     """
 
-    def __init__(self, room: str, key: bytes, random: Random) -> None:
+    def __init__(self, room: str, key: bytes, random: Random, withheld: Withheld | None = None) -> None:
+        """`withheld` is the last word of a gateway that is surely dead."""
         self.wake_at_s = -math.inf
         self.finished = False  # the sound has stopped, and every stream is ended and saved
         self.link = link = Link(GATEWAY_ID, key, random)
         self._room = room
         self._random = random
+        self._withheld = withheld or Withheld()
         self._senses = senses = Senses(link, Timekeeper(link, random), PlanFollower(link), Earshot(), Air())
         self.observers: list[Callable[[Heard], None]] = [
             senses.earshot.receive,
@@ -74,8 +78,12 @@ class Gateway:
         """Says when the sound stops, best in advance. Each stream then ends with its last whole frame."""
         self._sound_ends_s, self.wake_at_s = at_s, -math.inf
 
-    def collect(self) -> Outbox:
+    def collect(self, now_s: float) -> Outbox:
+        """Takes the time afresh, since the host may have been frozen during the step."""
         outbox, self._outbox = self._outbox, Outbox()
+        if self._term is not None and not self.deposed:
+            outbox.events += self._term.publish(now_s)
+            outbox.withheld = self._term.withheld() if outbox.events else None
         return outbox
 
     def wins_term_by(self, tip: Tip) -> bool:
@@ -103,7 +111,7 @@ class Gateway:
         if self._term is None:
             wake_at_s = min(wake_at_s, self._takeover.step(now_s))
         else:
-            wake_at_s = min(wake_at_s, self._term.step(now_s, self._sound_ends_s, self._outbox.events))
+            wake_at_s = min(wake_at_s, self._term.step(now_s, self._sound_ends_s))
             self.finished = now_s >= self._sound_ends_s and self._term.idle
         writer = self._term.saver if self._term else self._takeover
         if now_s >= writer.due_at_s():
@@ -145,7 +153,8 @@ class Gateway:
         if checkpoint.plan is not None:
             self._senses.plans.recall(checkpoint.plan)
             self._outbox.events.append(groups_event(self._room, checkpoint.plan))
-        adoptions = adopt(checkpoint, self._takeover.recollection.choices())
+        recalled = self._takeover.recollection.choices()
+        adoptions = adopt(checkpoint, [entry for entry in recalled if not self._withheld.covers(entry.choice)])
         self._term = Term(self._room, self._senses, self._random, tip)
         self._term.adopt(adoptions, self._takeover.recollection.keepers(), now_s)
         adopted = sum(len(entries) for _, entries in adoptions.values())

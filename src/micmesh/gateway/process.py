@@ -2,16 +2,21 @@
 
 import asyncio
 import gc
+import hashlib
 import logging
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from random import SystemRandom
 
+import msgspec
+
 from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
 from micmesh.archive.log import NoAnswer, Offer, Tail, Tip
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
+from micmesh.devices.slate import Slate
+from micmesh.gateway.choices import Withheld
 from micmesh.gateway.core import Gateway
 from micmesh.gateway.serving.access import Access
 from micmesh.gateway.serving.live import LiveApi
@@ -42,7 +47,9 @@ async def serve(
         finally:
             await asyncio.shield(archive.close())  # a client that hangs up cancels its feed
 
-    core = Gateway(room, key, SystemRandom())
+    slate = Slate("micmesh-" + hashlib.sha256(b"slate" + key + room.encode()).hexdigest()[:32])
+    last_word = slate.read()
+    core = Gateway(room, key, SystemRandom(), msgspec.msgpack.decode(last_word, type=Withheld) if last_word else None)
     if closing_at is not None:
         core.close(closing_at)
     recent = Recent()
@@ -51,18 +58,22 @@ async def serve(
     api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s)
     async with http_protocol(api.routes(), access) as protocol, listening(protocol, access), open_archive() as archive:
         gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
-        await _Host(core, devices, archive, recent, monitor).run()
+        await _Host(core, devices, archive, slate, recent, monitor).run()
+    slate.discard()
     _log.warning("another gateway has taken over", extra={"room": room})
 
 
 class _Host:
     """Steps the core from the event loop's callbacks, with no task switch between a datagram and its frame."""
 
-    def __init__(self, core: Gateway, devices: Devices, archive: RoomArchive, recent: Recent, monitor: Monitor) -> None:
+    def __init__(
+        self, core: Gateway, devices: Devices, archive: RoomArchive, slate: Slate, recent: Recent, monitor: Monitor
+    ) -> None:
         self._core = core
         self._driver = Driver(core, devices)
         self._unix_s: Callable[[], float] = devices.clock.now_s
         self._archive = archive
+        self._slate = slate
         self._recent = recent
         self._monitor = monitor
         self._loop = asyncio.get_running_loop()
@@ -114,17 +125,20 @@ class _Host:
 
     def _publish(self) -> None:
         core, recent = self._core, self._recent
-        outbox = core.collect()
         if core.deposed:
             self._stopped.set_result(None)
             return
         if core.caught_up and recent.opened_at is None:
             recent.open(self._tail, self._unix_s())
             self._tail = Tail()
+        outbox = core.collect(now := self._unix_s())
+        if outbox.withheld is not None:
+            self._slate.write(msgspec.msgpack.encode(outbox.withheld))
         if outbox.events:
-            recent.extend(outbox.events, self._unix_s())
+            recent.extend(outbox.events, now)
             self._monitor.count(outbox.events)
         if outbox.offer is not None:
             self._offers.put_nowait(outbox.offer)
         if core.finished and not recent.closed:
             recent.close()
+            self._slate.discard()

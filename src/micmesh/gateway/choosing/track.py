@@ -55,6 +55,10 @@ class Track:
     def done(self) -> bool:
         return not self._pending and self._next.slot >= self.stop_slot
 
+    @property
+    def withheld_from_seq(self) -> int:
+        return self.published.seq + sum(entry.adopted for entry in self._pending)
+
     def adopt(self, entry: Entry, now_s: float) -> None:
         self._unseen.settle(entry)
         self._pending.append(entry)
@@ -70,25 +74,18 @@ class Track:
             self._familiar = list(dict.fromkeys([*group.nodes, *self._familiar]))[:8]
 
     def publishable(self, now_s: float) -> list[Entry]:
-        """Choices that enough keepers have echoed. One that has missed its deadline meanwhile is taken back."""
+        """Choices that enough keepers have echoed in time."""
         ready = []
-        while self._pending:
-            entry = self._pending[0]
-            if now_s > _deadline_s(entry):
-                while self._pending:
-                    self._announcer.withdraw(self._pending.pop())
-                self._unseen.settle(None)
-                self._next = self.published
-            elif entry.is_witnessed:
-                if not entry.adopted:
-                    entry.choice = replace(entry.choice, emitted_at=now_s)
-                self.published = self.published.after(entry.choice)
-                ready.append(self._pending.popleft())
-            else:
-                break
+        while self._pending and (entry := self._pending[0]).is_witnessed and now_s <= _deadline_s(entry):
+            if not entry.adopted:
+                entry.choice = replace(entry.choice, emitted_at=now_s)
+            self.published = self.published.after(entry.choice)
+            ready.append(self._pending.popleft())
         return ready
 
     def step(self, now_s: float, sound_ends_s: float) -> float:
+        if self._pending and now_s > _deadline_s(self._pending[0]):
+            self._take_back()
         dozing_slot, until_s = self._dozing
         dozes = dozing_slot == self._next.slot and self.stream not in self._senses.earshot.slots[dozing_slot].frames
         wake_at_s = until_s if dozes else now_s
@@ -108,6 +105,12 @@ class Track:
                     self.stop_slot = self._next.slot + 1
                 wake_at_s = self._choose(captured_at, now_s)
         return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4) if self._pending else wake_at_s
+
+    def _take_back(self) -> None:
+        while self._pending:
+            self._announcer.withdraw(self._pending.pop())
+        self._unseen.settle(None)
+        self._next = self.published
 
     def _choose(self, captured_at: float, now_s: float) -> float:
         """Returns `now_s` if it got on, or else when to try again."""

@@ -4,7 +4,7 @@ from random import Random
 
 from micmesh.archive.log import Offer, Tip
 from micmesh.events import Event
-from micmesh.gateway.choices import Entry, Position, frame_event
+from micmesh.gateway.choices import Entry, Position, Withheld, frame_event
 from micmesh.gateway.choosing.streams import Streams
 from micmesh.gateway.saving.announcer import Announcer
 from micmesh.gateway.saving.roster import Roster
@@ -43,11 +43,16 @@ class Term:
                 self._announcer.kept(heard.sender, message, heard.at_s)
                 self._roster.reported(heard.sender, message, heard.at_s)
 
-    def step(self, now_s: float, sound_ends_s: float, events: list[Event]) -> float:
-        for track in self._streams.tracks.values():
-            for entry in track.publishable(now_s):
-                events.append(frame_event(self._room, entry.choice))
-                self.saver.add(entry)
+    def publish(self, now_s: float) -> list[Event]:
+        entries = [entry for track in self._streams.tracks.values() for entry in track.publishable(now_s)]
+        for entry in entries:
+            self.saver.add(entry)
+        return [frame_event(self._room, entry.choice) for entry in entries]
+
+    def withheld(self) -> Withheld:
+        return Withheld(self.number, {stream: it.withheld_from_seq for stream, it in self._streams.tracks.items()})
+
+    def step(self, now_s: float, sound_ends_s: float) -> float:
         if now_s >= self._roster.review_at_s:
             if gone := self._roster.review(now_s, self.saver.unsaved_since(now_s)):
                 self._announcer.lose_copies(gone, self.saver.unsaved())

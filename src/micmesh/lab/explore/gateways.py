@@ -7,6 +7,7 @@ from functools import partial
 from random import Random
 
 from micmesh.archive.log import NoAnswer, Tip
+from micmesh.gateway.choices import Withheld
 from micmesh.gateway.core import Gateway
 from micmesh.lab.equipment import Boot
 from micmesh.lab.explore.promises import Reader
@@ -31,7 +32,10 @@ class _Hosted:
 
 
 class Gateways:
-    def __init__(self, boot: Boot, world: World, archive: MemoryArchive, new_reader: Callable[[], Reader]) -> None:
+    def __init__(
+        self, boot: Boot, world: World, archive: MemoryArchive, new_reader: Callable[[], Reader], slate: Withheld | None
+    ) -> None:
+        self.slate = slate  # the first gateway's; rivals run on other machines
         self.wake_at_s = -math.inf
         self.sound_ends_s = math.inf
         self._boot = boot
@@ -39,7 +43,8 @@ class Gateways:
         self._archive = archive
         self._new_reader = new_reader
         self._hosted: list[_Hosted] = []
-        self.start_another()
+        self.start_another(slate)
+        self._first = self._hosted[0]
 
     @property
     def finished(self) -> bool:
@@ -49,8 +54,8 @@ class Gateways:
     def leading(self) -> bool:
         return all(hosted.core.caught_up for hosted in self._hosted)
 
-    def start_another(self) -> None:
-        core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)))
+    def start_another(self, withheld: Withheld | None = None) -> None:
+        core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)), withheld)
         core.close(self.sound_ends_s)
         self._hosted.append(_Hosted(core, self._new_reader()))
         self._world.wake(GATEWAY_ID)
@@ -89,7 +94,9 @@ class Gateways:
                 urgent = frozenset[int]().union(*(each.tune.urgent for each in self._hosted))
                 lazy = frozenset[int]().union(*(each.tune.lazy for each in self._hosted))
                 effects[index] = Tune(lazy - urgent, urgent)
-        outbox = hosted.core.collect()
+        outbox = hosted.core.collect(now_s)
+        if hosted is self._first:
+            self.slate = outbox.withheld or self.slate
         for event in outbox.events:
             hosted.reader.read(event, now_s)
         if outbox.offer is not None:

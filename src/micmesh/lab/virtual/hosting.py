@@ -5,6 +5,7 @@ from functools import partial
 
 from micmesh.archive.log import NoAnswer, Tip
 from micmesh.events import Event
+from micmesh.gateway.choices import Withheld
 from micmesh.gateway.core import Gateway
 from micmesh.lab.channel import Conditions
 from micmesh.lab.equipment import seeded
@@ -56,6 +57,7 @@ class HostedGateway:
     def __init__(self, core: Gateway, room: str, world: World, archive: MemoryArchive, client: VirtualClient) -> None:
         self.core = core
         self.wake_at_s = core.wake_at_s
+        self.withheld: Withheld | None = None  # its slate
         self._room = room
         self._world = world
         self._archive = archive
@@ -70,7 +72,8 @@ class HostedGateway:
             self._answer = None
         effects = self.core.step(now_s, inputs)
         self.wake_at_s = self.core.wake_at_s
-        outbox = self.core.collect()
+        outbox = self.core.collect(now_s)
+        self.withheld = outbox.withheld or self.withheld
         self._held += outbox.events
         if self.core.caught_up:
             self._serve()

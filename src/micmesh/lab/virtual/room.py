@@ -29,7 +29,7 @@ class VirtualRoom:
         """`receive` gets what the client does, with the Unix time of receipt."""
         self.world = World(scenario, room, self._make_station, make_microphone)
         self.archive = VirtualArchive(self.world, scenario)
-        self._gateway: Gateway | None = None
+        self._gateway: HostedGateway | None = None
         self._name = room.name
         self._duration_s = scenario.duration_s
         self._make_node = make_node
@@ -39,15 +39,16 @@ class VirtualRoom:
     def run(self) -> None:
         """To the end of the sound, and on until every stream has ended and is saved, or that has taken too long."""
         self.world.run_until(self._duration_s)
-        while self.world.now_s < self._duration_s + CLOSING_S and not (self._gateway and self._gateway.finished):
+        while self.world.now_s < self._duration_s + CLOSING_S and not (self._gateway and self._gateway.core.finished):
             self.world.run_until(self.world.now_s + 0.1)
 
     def _make_station(self, boot: Boot) -> Station:
         if boot.me != GATEWAY_ID:
             return self._make_node(boot)
-        self._gateway = Gateway(self._name, boot.key, boot.random)
-        self._gateway.close(STARTED_AT + self._duration_s)
-        return HostedGateway(self._gateway, self._name, self.world, self.archive.memory, self._client)
+        core = Gateway(self._name, boot.key, boot.random, self._gateway.withheld if self._gateway else None)
+        core.close(STARTED_AT + self._duration_s)
+        self._gateway = HostedGateway(core, self._name, self.world, self.archive.memory, self._client)
+        return self._gateway
 
     def _deliver(self, event: Event) -> None:
         self.world.havoc.witness.see_event(event)
