@@ -13,6 +13,13 @@ FLAGS = [f"-DLANES={LANES}", "-O3", "-fno-math-errno", "-fno-trapping-math", "-f
 SOURCES = {
     "micmesh.dsp._samples": "src/micmesh/dsp/_samples.c",
     "micmesh.dsp.wiener._spatial": "src/micmesh/dsp/wiener/_spatial.c",
+    "micmesh.dsp.wiener._cues": "src/micmesh/dsp/wiener/_cues.c",
 }
 
-setup(ext_modules=[Extension(name, [source], extra_compile_args=FLAGS) for name, source in SOURCES.items()])
+HEADERS = ["src/micmesh/dsp/wiener/_kernel.h"]
+
+setup(
+    ext_modules=[
+        Extension(name, [source], depends=HEADERS, extra_compile_args=FLAGS) for name, source in SOURCES.items()
+    ]
+)

@@ -24,12 +24,11 @@ def arguments(name: str, mics: int) -> list[Any]:
         return random.uniform(0.1, 1, shape).astype(np.float32)
 
     shapes, frame = matrices(CLASSES + 2), spectra(mics, BINS)
-    results = matrices(), frame.copy(), spectra(CLASSES, BINS), positive(5, CLASSES, BINS)
+    results = matrices(), frame.copy(), spectra(CLASSES, BINS), positive(6, CLASSES, BINS)
     classes = np.array([3, 0, 4], np.int32)
     references = random.integers(mics, size=CLASSES, dtype=np.int32)
     return {
         "fit": [shapes, classes, references, positive(CLASSES, BINS), frame, positive(mics), *results],
-        "smooth": [positive(3, 2, 1, _spatial.LANES), positive(2 * mics - 1), positive(3, 2, 1, _spatial.LANES)],
         "spread": [matrices(), frame, frame.copy()],
         "gather": [matrices(), matrices(), matrices(), frame, positive(BINS), positive(BINS)],
         "reshape": [matrices(), matrices() - matrices(), matrices(), positive(mics), positive(mics), positive(3)],
@@ -37,7 +36,7 @@ def arguments(name: str, mics: int) -> list[Any]:
 
 
 @pytest.mark.parametrize("mics", [1, 2, 7, 24])
-@pytest.mark.parametrize("name", ["fit", "smooth", "spread", "gather", "reshape"])
+@pytest.mark.parametrize("name", ["fit", "spread", "gather", "reshape"])
 def test_native_loop_matches_its_twin(name: str, mics: int) -> None:
     native, twin = arguments(name, mics), arguments(name, mics)
     getattr(_spatial, name)(*native)

@@ -1,214 +1,267 @@
 /* The hot loops of the spatial model: small Hermitian matrices, several frequency bins at a time.
- * spatial_twin.py says the same in numpy, documents each function, and describes the packing. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <math.h>
+ * spatial_twin.py says the same in numpy, documents each function, and describes the packing.
+ *
+ * The algebra is done on blocks of 2 by 2 entries, whose sums stay in registers and need half the loads. An odd
+ * number of mics is made even with one that nothing is coupled to. A Hermitian matrix is held as its lower triangle
+ * of blocks, and inverted in place, so that for 24 mics it stays in the first-level cache. */
+#include "_kernel.h"
 
-#ifndef LANES /* setup.py sets it to the width of this machine's registers */
-#define LANES 8
-#endif
-#define EACH(i, n) for (int i = 0; i < (n); i++)
-#define INLINE static inline __attribute__((always_inline))
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define PER_CPU __attribute__((target_clones("avx512f", "fma", "default")))
-#else
-#define PER_CPU
-#endif
+typedef struct { Complex at[2][2]; } Block;
+enum { PLAIN, ADJOINT };
+enum { AT_ONCE = 4 }; /* classes whose traces are summed together */
 
-typedef float Real __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
-typedef struct { Real re, im; } Complex;
-typedef struct { int stored, classes, tiles, mics; } Sizes;
+#define ENTRIES(i, j) UNROLLED(i, 2) UNROLLED(j, 2)
+#define LOWER(i, j) ((i) * ((i) + 1) / 2 + (j))
+#define ENTRY(blocks, i, j) (blocks)[LOWER((i) / 2, (j) / 2)].at[(i) % 2][(j) % 2]
+#define MATRIX(array) ((Real *)(array) + (size_t)t * m * m)
+#define SQUARE_VECTORS (2 * (n['m'] + 1) * (n['m'] + 1))
 
-/* The sum of a[k] conj(b[k]), in four chains that the processor can overlap. */
-INLINE Complex dot(const Complex *a, const Complex *b, int n) {
-    Real rr = {0}, ii = {0}, ir = {0}, ri = {0};
-    EACH(k, n) {
-        rr += a[k].re * b[k].re, ii += a[k].im * b[k].im;
-        ir += a[k].im * b[k].re, ri += a[k].re * b[k].im;
+INLINE void add_product(Block *sum, const Block *a, int a_is, const Block *b, int b_is) {
+    UNROLLED(k, 2) ENTRIES(i, j) {
+        const Complex left = a_is == ADJOINT ? conjugate(a->at[k][i]) : a->at[i][k];
+        sum->at[i][j] = plus_product(sum->at[i][j], left, b_is == ADJOINT ? conjugate(b->at[j][k]) : b->at[k][j]);
     }
-    return (Complex){rr + ii, ir - ri};
 }
 
-INLINE void raise_to(Real *value, const Real *least) {
-    EACH(l, LANES) (*value)[l] = (*value)[l] > (*least)[l] ? (*value)[l] : (*least)[l];
+/* One row of blocks times the adjoint of another. */
+INLINE Block dot(const Block *a, const Block *b, int count) {
+    Block sum = {0};
+    EACH(k, count) add_product(&sum, a + k, PLAIN, b + k, ADJOINT);
+    return sum;
 }
 
-INLINE void inverse_root(Real *value) { EACH(l, LANES) (*value)[l] = 1 / sqrtf((*value)[l]); }
-
-INLINE void read_row(const Real *packed, int i, int m, Complex *row) {
-    EACH(j, i) row[j] = (Complex){packed[i * i + 2 * j], packed[i * i + 2 * j + 1]};
-    row[i] = (Complex){packed[i * i + 2 * i], {0}};
-    for (int j = i + 1; j < m; j++) row[j] = (Complex){packed[j * j + 2 * i], -packed[j * j + 2 * i + 1]};
+INLINE Complex read_entry(const Real *packed, int m, int i, int j) {
+    if (i >= m || j >= m) return (Complex){0};
+    if (i == j) return (Complex){packed[i * i + 2 * i], {0}};
+    if (i > j) return (Complex){packed[i * i + 2 * j], packed[i * i + 2 * j + 1]};
+    return (Complex){packed[j * j + 2 * i], -packed[j * j + 2 * i + 1]};
 }
 
-INLINE void unpack(const Real *packed, int m, Complex *full) { EACH(i, m) read_row(packed, i, m, full + i * m); }
-
-INLINE void write_entry(Real *packed, int i, int j, const Complex *value) {
-    packed[i * i + 2 * j] = value->re;
-    if (j < i) packed[i * i + 2 * j + 1] = value->im;
+/* Of a block on or below the diagonal, the entries that a packed matrix has room for. */
+INLINE void write_block(Real *packed, int m, int row, int column, const Block *block) {
+    ENTRIES(down, across) {
+        const int i = 2 * row + down, j = 2 * column + across;
+        if (i < m && j <= i) packed[i * i + 2 * j] = block->at[down][across].re;
+        if (i < m && j < i) packed[i * i + 2 * j + 1] = block->at[down][across].im;
+    }
 }
 
-/* out = conj(A x). The conjugate is what `dot` wants on its right. */
-INLINE void apply_conjugated(const Real *packed, const Complex *x, int m, Complex *out) {
+INLINE void unpack(const Real *packed, int m, Block *square) {
+    const int half = (m + 1) / 2;
+    EACH(row, half) EACH(column, half) ENTRIES(i, j)
+        square[row * half + column].at[i][j] = read_entry(packed, m, 2 * row + i, 2 * column + j);
+}
+
+/* The lower triangle of a weighted sum of packed matrices. */
+INLINE void mix(const Real **packed, const Real *weights, int count, int m, Block *lower) {
+    if (m % 2) {
+        EACH(j, m) ENTRY(lower, m, j) = (Complex){0};
+        ENTRY(lower, m, m).re = (Real){0} + 1;
+    }
+    EACH(i, m) {
+        EACH(j, i) {
+            Complex sum = {0};
+            const int k = i * i + 2 * j;
+            EACH(c, count) sum.re += weights[c] * packed[c][k], sum.im += weights[c] * packed[c][k + 1];
+            ENTRY(lower, i, j) = sum;
+        }
+        Real diagonal = {0};
+        EACH(c, count) diagonal += weights[c] * packed[c][i * i + 2 * i];
+        ENTRY(lower, i, i).re = diagonal;
+    }
+}
+
+/* The inverse of the Cholesky factor of `whole` less `spent`. A pivot that rounding has eaten is held above zero. */
+INLINE Block pivot(const Block *whole, const Block *spent) {
+    const Real first = whole->at[0][0].re, second = whole->at[1][1].re;
+    const Real top = inverse_root(at_least(first - spent->at[0][0].re, 1e-6f * first));
+    const Complex left = {whole->at[1][0].re - spent->at[1][0].re, whole->at[1][0].im - spent->at[1][0].im};
+    const Complex below = scaled(left, top);
+    const Real bottom = inverse_root(at_least(second - spent->at[1][1].re - power_of(below), 1e-6f * second));
+    Block inverse = {0};
+    inverse.at[0][0].re = top, inverse.at[1][0] = scaled(below, -top * bottom), inverse.at[1][1].re = bottom;
+    return inverse;
+}
+
+/* Turns a matrix into its whitener: the lower triangular W for which W^H W is its inverse. */
+INLINE void whiten(Block *lower, int half) {
+    EACH(i, half) {
+        Block *row = lower + LOWER(i, 0);
+        EACH(j, i) {
+            Block rest = dot(row, lower + LOWER(j, 0), j);
+            ENTRIES(a, b) {
+                rest.at[a][b].re = row[j].at[a][b].re - rest.at[a][b].re;
+                rest.at[a][b].im = row[j].at[a][b].im - rest.at[a][b].im;
+            }
+            const Block *diagonal = lower + LOWER(j, j);
+            UNROLLED(a, 2) {
+                const Complex right = scaled(rest.at[a][1], diagonal->at[1][1].re);
+                row[j].at[a][0] = scaled(rest.at[a][0], diagonal->at[0][0].re);
+                row[j].at[a][1] = plus_product(right, rest.at[a][0], conjugate(diagonal->at[1][0]));
+            }
+        }
+        const Block spent = dot(row, row, i);
+        row[i] = pivot(row + i, &spent);
+    }
+    EACH(i, half) EACH(j, i) {
+        Block *row = lower + LOWER(i, 0), sum = {0};
+        for (int k = j; k < i; k++) add_product(&sum, row + k, PLAIN, lower + LOWER(k, j), PLAIN);
+        UNROLLED(b, 2) {
+            const Complex below = product(row[i].at[1][0], sum.at[0][b]);
+            row[j].at[0][b] = scaled(sum.at[0][b], -row[i].at[0][0].re);
+            row[j].at[1][b].re = -below.re - row[i].at[1][1].re * sum.at[1][b].re;
+            row[j].at[1][b].im = -below.im - row[i].at[1][1].re * sum.at[1][b].im;
+        }
+    }
+}
+
+INLINE void write_inverse(const Block *whitener, int m, Real *packed) {
+    const int half = (m + 1) / 2;
+    EACH(i, half) EACH(j, i + 1) {
+        Block sum = {0};
+        for (int k = i; k < half; k++)
+            add_product(&sum, whitener + LOWER(k, i), ADJOINT, whitener + LOWER(k, j), PLAIN);
+        write_block(packed, m, i, j, &sum);
+    }
+}
+
+INLINE void apply(const Real *packed, const Complex *x, int m, Complex *out) {
     EACH(i, m) {
         const Complex *row = (const Complex *)(packed + i * i);
-        Real re = row[i].re * x[i].re, im = row[i].re * x[i].im;
-        EACH(j, i) {
-            re += row[j].re * x[j].re - row[j].im * x[j].im;
-            im += row[j].re * x[j].im + row[j].im * x[j].re;
-            out[j].re += row[j].re * x[i].re + row[j].im * x[i].im;
-            out[j].im -= row[j].re * x[i].im - row[j].im * x[i].re;
-        }
-        out[i] = (Complex){re, -im};
+        Complex sum = scaled(x[i], row[i].re);
+        EACH(j, i) sum = plus_product(sum, row[j], x[j]), out[j] = plus_product(out[j], conjugate(row[j]), x[i]);
+        out[i] = sum;
     }
 }
 
-/* By Cholesky, which overwrites `packed`. A pivot that rounding has eaten is held above zero. */
-INLINE void invert(Real *packed, int m, Real *inverse, Complex *upper) {
+/* u^H R u and the trace of Q R, for AT_ONCE shapes. */
+INLINE void traces(const Real **shapes, const Real *precision, const Complex *u, int m, Real *seen, Real *expected) {
+    Real with_u[AT_ONCE] = {0}, with_q[AT_ONCE] = {0};
     EACH(i, m) {
-        Complex *row = (Complex *)(packed + i * i);
         EACH(j, i) {
-            const Complex *above = (const Complex *)(packed + j * j), sum = dot(row, above, j);
-            row[j] = (Complex){(row[j].re - sum.re) * above[j].re, (row[j].im - sum.im) * above[j].re};
-        }
-        Real pivot = row[i].re - dot(row, row, i).re, least = 1e-6f * row[i].re;
-        raise_to(&pivot, &least);
-        inverse_root(&pivot);
-        row[i].re = pivot;
-        upper[i * m + i] = (Complex){pivot, {0}};
-        EACH(j, i) {
-            const Complex sum = dot(row + j, upper + j * m + j, i - j);
-            upper[j * m + i] = (Complex){-pivot * sum.re, pivot * sum.im};
-        }
-    }
-    EACH(i, m) EACH(j, i + 1) {
-        const Complex entry = dot(upper + i * m + i, upper + j * m + i, m - i);
-        write_entry(inverse, i, j, &entry);
-    }
-}
-
-/* The packed u u^H, from conj(u). */
-INLINE void outer(const Complex *conjugate, int m, Real *packed) {
-    EACH(i, m) EACH(j, i + 1) {
-        const Complex entry = dot(conjugate + j, conjugate + i, 1);
-        write_entry(packed, i, j, &entry);
-    }
-}
-
-INLINE void read_bins(const float *interleaved, Complex *to) {
-    EACH(l, LANES) to->re[l] = interleaved[2 * l], to->im[l] = interleaved[2 * l + 1];
-}
-
-INLINE void write_conjugate_bins(const Complex *from, float *interleaved) {
-    EACH(l, LANES) interleaved[2 * l] = from->re[l], interleaved[2 * l + 1] = -from->im[l];
-}
-
-#define BINS(array, row) ((float *)(array) + 2 * LANES * ((row) * n.tiles + t))
-#define MATRIX(array) ((Real *)(array) + (size_t)t * m * m)
-#define SHAPE(c) (MATRIX(arrays[0]) + (size_t)(((uint32_t *)arrays[1])[c] % n.stored) * n.tiles * m * m)
-
-PER_CPU static void fit(Sizes n, void **arrays, Complex *work) {
-    const uint32_t *references = arrays[2];
-    const Real *powers = arrays[3], zero = {0}, tiny = zero + 1e-9f;
-    const float *doubt = arrays[5];
-    const int m = n.mics, each = n.classes * n.tiles;
-    Real *explained = arrays[9], *due = explained + each, *voiced = due + each, *error = voiced + each;
-    Real *level = error + each;
-    Complex *x = work, *u = x + m, *column = u + m, *upper = column + m;
-    Real *mix = (Real *)(upper + m * m);
-    EACH(t, n.tiles) {
-        Real *precision = MATRIX(arrays[6]);
-        EACH(k, m * m) mix[k] = zero;
-        EACH(c, n.classes) {
-            const Real *shape = SHAPE(c), power = powers[c * n.tiles + t];
-            EACH(k, m * m) mix[k] += power * shape[k];
-        }
-        EACH(i, m) mix[i * i + 2 * i] *= 1 + doubt[i], read_bins(BINS(arrays[4], i), x + i);
-        invert(mix, m, precision, upper);
-        apply_conjugated(precision, x, m, u);
-        EACH(i, m) write_conjugate_bins(u + i, BINS(arrays[7], i));
-        outer(u, m, mix);
-        EACH(c, n.classes) {
-            const int at = c * n.tiles + t, reference = references[c] % m;
-            const Real *shape = SHAPE(c), power = powers[at];
-            Real seen = zero, expected = zero, reach = zero;
-            read_row(shape, reference, m, column); /* a row of R is the conjugate of its column */
-            EACH(i, m) {
-                const int k = i * i, d = k + 2 * i;
-                const Complex *row = (const Complex *)(shape + k), *q = (const Complex *)(precision + k);
-                const Complex left = dot(q, column, i);
-                seen += 2 * dot(row, (const Complex *)(mix + k), i).re + shape[d] * mix[d];
-                expected += 2 * dot(row, q, i).re + shape[d] * precision[d];
-                reach += column[i].re * (2 * left.re + precision[d] * column[i].re);
-                reach += column[i].im * (precision[d] * column[i].im - 2 * left.im);
+            const int k = i * i + 2 * j;
+            const Complex outer = product(u[i], conjugate(u[j]));
+            UNROLLED(c, AT_ONCE) {
+                with_u[c] = with_u[c] + shapes[c][k] * outer.re + shapes[c][k + 1] * outer.im;
+                with_q[c] = with_q[c] + shapes[c][k] * precision[k] + shapes[c][k + 1] * precision[k + 1];
             }
-            Complex voice = dot(u, column, m);
-            voice.re *= power, voice.im *= power;
-            write_conjugate_bins(&voice, BINS(arrays[8], c));
-            explained[at] = power * seen, due[at] = power * expected, level[at] = column[reference].re;
-            voiced[at] = dot(&voice, &voice, 1).re, error[at] = power * (level[at] - power * reach);
-            const Real least = 1e-5f * power * level[at];
-            raise_to(explained + at, &tiny), raise_to(due + at, &tiny), raise_to(error + at, &least);
+        }
+        const int k = i * i + 2 * i; /* the diagonal counts once, and the rest twice */
+        const Real outer = power_of(u[i]) / 2, own = precision[k] / 2;
+        UNROLLED(c, AT_ONCE) with_u[c] += shapes[c][k] * outer, with_q[c] += shapes[c][k] * own;
+    }
+    UNROLLED(c, AT_ONCE) seen[c] = 2 * with_u[c], expected[c] = 2 * with_q[c];
+}
+
+LOOP(fit, "stpl c c cb *mb m tpl *mb *cb 6cb", 4 * SQUARE_VECTORS + 3 * (n['c'] + AT_ONCE)) {
+    const uint32_t *places = arrays[1], *references = arrays[2];
+    const float *doubt = arrays[5];
+    const int m = n['m'], half = (m + 1) / 2, classes = n['c'], tiles = n['t'], each = classes * tiles;
+    const Real zero = {0}, tiny = zero + 1e-9f, *shapes[classes + AT_ONCE];
+    Real *explained = arrays[9], *due = explained + each, *voiced = due + each, *error = voiced + each;
+    Real *level = error + each, *posterior = level + each;
+    Real *power = work, *seen = power + classes, *expected = seen + classes + AT_ONCE;
+    Complex *x = (Complex *)(expected + classes + AT_ONCE), *u = x + m;
+    Block *rows = (Block *)(u + m), *whitener = rows + half;
+    EACH(t, tiles) {
+        EACH(c, classes + AT_ONCE)
+            shapes[c] = MATRIX(arrays[0]) + (size_t)(places[lesser(c, classes - 1)] % n['s']) * tiles * m * m;
+        EACH(c, classes) power[c] = ((Real *)arrays[3])[c * tiles + t];
+        mix(shapes, power, classes, m, whitener);
+        EACH(i, m) ENTRY(whitener, i, i).re *= 1 + doubt[i], x[i] = read_bins(arrays[4], i * tiles + t);
+        whiten(whitener, half);
+        write_inverse(whitener, m, MATRIX(arrays[6]));
+        apply(MATRIX(arrays[6]), x, m, u);
+        EACH(i, m) write_bins(arrays[7], i * tiles + t, u[i]);
+
+        for (int first = 0; first < classes; first += 2) {
+            Real reach[2] = {0};
+            Complex voice[2] = {0};
+            UNROLLED(side, 2) {
+                const int c = lesser(first + side, classes - 1), reference = references[c] % m;
+                EACH(j, 2 * half) rows[j / 2].at[side][j % 2] = read_entry(shapes[c], m, reference, j);
+                EACH(j, m) voice[side] = plus_product(voice[side], rows[j / 2].at[side][j % 2], u[j]);
+            }
+            EACH(i, half) {
+                const Block white = dot(whitener + LOWER(i, 0), rows, i + 1);
+                ENTRIES(down, side) reach[side] += power_of(white.at[down][side]);
+            }
+            EACH(side, lesser(2, classes - first)) {
+                const int c = first + side, at = c * tiles + t, reference = references[c] % m;
+                const Complex estimate = scaled(voice[side], power[c]);
+                write_bins(arrays[8], at, estimate);
+                voiced[at] = power_of(estimate), level[at] = shapes[c][reference * (reference + 2)];
+                error[at] = power[c] * at_least(level[at] - power[c] * reach[side], 1e-5f * level[at]);
+            }
+        }
+        for (int c = 0; c < classes; c += AT_ONCE) traces(shapes + c, MATRIX(arrays[6]), u, m, seen + c, expected + c);
+        EACH(c, classes) {
+            const int at = c * tiles + t;
+            explained[at] = at_least(power[c] * seen[c], tiny), due[at] = at_least(power[c] * expected[c], tiny);
+            if (c < classes - 2) posterior[at] = (voiced[at] + error[at]) / level[at];
+            else posterior[at] = power[c] * -at_least(-explained[at] / due[at], zero - 10);
         }
     }
 }
 
-PER_CPU static void spread(Sizes n, void **arrays, Complex *work) {
-    const int m = n.mics;
-    Complex *u = work, *image = u + m;
-    EACH(t, n.tiles) {
-        EACH(i, m) read_bins(BINS(arrays[1], i), u + i);
-        apply_conjugated(MATRIX(arrays[0]), u, m, image);
-        EACH(i, m) write_conjugate_bins(image + i, BINS(arrays[2], i));
+LOOP(spread, "tpl *mb *mb", 4 * n['m']) {
+    const int m = n['m'];
+    Complex *u = (Complex *)work, *image = u + m;
+    EACH(t, n['t']) {
+        EACH(i, m) u[i] = read_bins(arrays[1], i * n['t'] + t);
+        apply(MATRIX(arrays[0]), u, m, image);
+        EACH(i, m) write_bins(arrays[2], i * n['t'] + t, image[i]);
     }
 }
 
-PER_CPU static void gather(Sizes n, void **arrays, Complex *work) {
-    const Real *weight = arrays[4], *keep = arrays[5];
-    const int m = n.mics;
-    Complex *u = work;
-    Real *seen = (Real *)(u + m);
-    EACH(t, n.tiles) {
+LOOP(gather, "tpl tpl tpl *mb b b", 2 * n['m']) {
+    const int m = n['m'];
+    Complex *u = (Complex *)work;
+    EACH(t, n['t']) {
         Real *gradient = MATRIX(arrays[0]), *evidence = MATRIX(arrays[1]), *precision = MATRIX(arrays[2]);
-        EACH(i, m) read_bins(BINS(arrays[3], i), u + i), u[i].im = -u[i].im;
-        outer(u, m, seen);
-        EACH(k, m * m) {
-            gradient[k] += weight[t] * (seen[k] - precision[k]);
-            evidence[k] = keep[t] * evidence[k] + weight[t] * precision[k];
+        const Real weight = ((Real *)arrays[4])[t], keep = ((Real *)arrays[5])[t];
+        EACH(i, m) u[i] = read_bins(arrays[3], i * n['t'] + t);
+        EACH(i, m) EACH(j, i + 1) {
+            const Complex outer = product(u[i], conjugate(u[j]));
+            UNROLLED(part, 2) if (j < i || !part) {
+                const int k = i * i + 2 * j + part;
+                gradient[k] += weight * ((part ? outer.im : outer.re) - precision[k]);
+                evidence[k] = keep * evidence[k] + weight * precision[k];
+            }
         }
     }
 }
 
-PER_CPU static void reshape(Sizes n, void **arrays, Complex *work) {
+LOOP(reshape, "tpl tpl tpl m m 3", 4 * SQUARE_VECTORS) {
     const float *anchor = arrays[3], *loading = arrays[4], *settings = arrays[5];
-    const float prior = settings[0], rate = settings[1], bound = settings[2];
-    const int m = n.mics;
-    Complex *left = work, *right = left + m * m, *step = right + m * m;
-    Real *sum = (Real *)(step + m * m), *inverse = sum + m * m;
-    EACH(t, n.tiles) {
+    const float rate = settings[1], bound = settings[2];
+    const int m = n['m'], half = (m + 1) / 2;
+    const Real one = (Real){0} + 1, weights[] = {one, settings[0] * one};
+    Block *left = (Block *)work, *right = left + half * half, *step = right + half * half;
+    Real *inverse = (Real *)step;
+    EACH(t, n['t']) {
         Real *shape = MATRIX(arrays[0]), *gradient = MATRIX(arrays[1]), *evidence = MATRIX(arrays[2]);
-        EACH(k, m * m) sum[k] = shape[k];
-        invert(sum, m, inverse, left);
-        EACH(k, m * m) sum[k] = evidence[k] + prior * inverse[k];
-        EACH(i, m) sum[i * i + 2 * i] *= 1.0001f;
-        invert(sum, m, inverse, left);
+        mix((const Real *[]){shape}, weights, 1, m, left);
+        whiten(left, half), write_inverse(left, m, inverse);
+        mix((const Real *[]){evidence, inverse}, weights, 2, m, left);
+        EACH(i, m) ENTRY(left, i, i).re *= 1.0001f;
+        whiten(left, half), write_inverse(left, m, inverse);
         unpack(inverse, m, left), unpack(gradient, m, right);
-        EACH(i, m) EACH(j, m) step[i * m + j] = dot(left + i * m, right + j * m, m);
+        EACH(i, half) EACH(j, half) step[i * half + j] = dot(left + i * half, right + j * half, half);
 
-        Real scale = {0}, least = scale + 1;
-        EACH(i, m) EACH(j, m) scale += step[i * m + j].re * step[j * m + i].re - step[i * m + j].im * step[j * m + i].im;
-        scale *= rate * rate / (bound * bound);
-        raise_to(&scale, &least);
-        inverse_root(&scale);
-        EACH(k, m * m) step[k].re *= rate * scale, step[k].im *= rate * scale;
-        EACH(i, m) step[i * m + i].re += 1;
+        Real size = {0};
+        EACH(i, half) EACH(j, half) ENTRIES(a, b)
+            size += product(step[i * half + j].at[a][b], step[j * half + i].at[b][a]).re;
+        const Real scale = rate * inverse_root(at_least(size * (rate * rate / (bound * bound)), one));
+        EACH(k, half * half) ENTRIES(a, b) step[k].at[a][b] = scaled(step[k].at[a][b], scale);
+        EACH(i, m) step[i / 2 * (half + 1)].at[i % 2][i % 2].re += 1;
 
         unpack(shape, m, right);
-        EACH(i, m) {
-            EACH(j, m) left[j] = dot(step + i * m, right + j * m, m);
+        EACH(i, half) {
+            EACH(j, half) left[j] = dot(step + i * half, right + j * half, half);
             EACH(j, i + 1) {
-                const Complex entry = dot(left, step + j * m, m);
-                write_entry(shape, i, j, &entry);
+                const Block entries = dot(left, step + j * half, half);
+                write_block(shape, m, i, j, &entries);
             }
         }
         Real mean = {0}, level = {0};
@@ -222,79 +275,7 @@ PER_CPU static void reshape(Sizes n, void **arrays, Complex *work) {
     }
 }
 
-PER_CPU static void smooth(Sizes n, void **arrays, Complex *work) {
-    const float *taps = arrays[1];
-    const int bins = n.tiles * LANES, reach = n.classes / 2;
-    float *padded = (float *)work;
-    EACH(row, n.stored) {
-        const float *values = (const float *)arrays[0] + row * bins;
-        memcpy(padded + reach, values, bins * sizeof(float));
-        EACH(k, reach) padded[k] = values[0], padded[reach + bins + k] = values[bins - 1];
-        EACH(t, n.tiles) {
-            Real sum = {0};
-            EACH(k, n.classes) sum += taps[k] * *(Real *)(padded + t * LANES + k);
-            ((Real *)arrays[2])[row * n.tiles + t] = sum;
-        }
-    }
-}
-
-/* How many 4-byte items an argument must hold, by its letter in a function's signature. */
-static Py_ssize_t items(char kind, Sizes n) {
-    const Py_ssize_t bins = (Py_ssize_t)n.tiles * LANES;
-    switch (kind) {
-    case 'S': return n.stored * bins * n.mics * n.mics;
-    case 'H': return bins * n.mics * n.mics;
-    case 'X': return 2 * n.mics * bins;
-    case 'V': return 2 * n.classes * bins;
-    case 'P': return n.classes * bins;
-    case 'F': return 5 * n.classes * bins;
-    case 'f': return bins;
-    case 'c': return n.classes;
-    case 'm': return n.mics;
-    default: return kind - '0';
-    }
-}
-
-/* Checks the arrays against the signature, then runs the loop without the interpreter's lock.
- * The sizes come from the first array, (class, tile, packed, lane) or (tile, packed, lane), and the second. */
-static PyObject *call(void (*loop)(Sizes, void **, Complex *), const char *signature, PyObject *arguments) {
-    Py_buffer views[10];
-    void *arrays[10];
-    const int count = (int)strlen(signature);
-    int held = 0, fits = PyTuple_Size(arguments) == count;
-    while (fits && held < count) {
-        fits = !PyObject_GetBuffer(PyTuple_GetItem(arguments, held), views + held, PyBUF_CONTIG);
-        held += fits;
-    }
-    Sizes n = {0};
-    if (fits && (fits = views[0].ndim >= 3)) {
-        const Py_ssize_t *last = views[0].shape + views[0].ndim - 1;
-        n = (Sizes){(int)views[0].shape[0], (int)(views[1].len / 4), (int)last[-2], (int)sqrt((double)last[-1])};
-    }
-    EACH(i, held) arrays[i] = views[i].buf, fits &= views[i].len == 4 * items(signature[i], n);
-    const size_t room = 4 * n.mics * (n.mics + 1) + n.tiles + n.classes; /* enough for any of the loops */
-    char *work = fits && n.stored && n.mics && n.tiles ? malloc(sizeof(Complex) * room) : NULL;
-    if (work) {
-        Py_BEGIN_ALLOW_THREADS
-        loop(n, arrays, (Complex *)(work + -(uintptr_t)work % sizeof(Real)));
-        Py_END_ALLOW_THREADS
-    }
-    EACH(i, held) PyBuffer_Release(views + i);
-    if (!work) return PyErr_Format(PyExc_ValueError, "expected contiguous arrays that match %s", signature);
-    free(work);
-    Py_RETURN_NONE;
-}
-
-#define WRAP(name, signature) \
-    static PyObject *call_##name(PyObject *module, PyObject *arguments) { return call(name, signature, arguments); }
-WRAP(fit, "SccPXmHXVF")
-WRAP(spread, "HXX")
-WRAP(gather, "HHHXff")
-WRAP(reshape, "HHHmm3")
-WRAP(smooth, "ScS")
-
-#define METHOD(name) {#name, call_##name, METH_VARARGS, NULL}
-static PyMethodDef methods[] = {METHOD(fit), METHOD(spread), METHOD(gather), METHOD(reshape), METHOD(smooth), {0}};
+static PyMethodDef methods[] = {METHOD(fit), METHOD(spread), METHOD(gather), METHOD(reshape), {0}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_spatial", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__spatial(void) {

@@ -12,16 +12,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.units import Floats, Spectra
-from micmesh.dsp.wiener.bearings import Bearings
-from micmesh.dsp.wiener.cues import View, bin_cues
-from micmesh.dsp.wiener.hearing import Hearing, power_of, smooth
+from micmesh.dsp.wiener import _cues
+from micmesh.dsp.wiener.bearings import MATCHED_BINS, Bearings
+from micmesh.dsp.wiener.cues import BEFORE, BIN_CUES, FLOOR, NOW, PITCH, TYPICAL, View
+from micmesh.dsp.wiener.hearing import Hearing, power_of
 from micmesh.dsp.wiener.perceptron import Perceptron
-from micmesh.dsp.wiener.shapes import NOISE, STRANGER, Fit, Former, Indices, Shapes, carry_over
+from micmesh.dsp.wiener.shapes import STRANGER, Fit, Former, Indices, Shapes, carry_over
 
 TRIM_SCALE = 0.2
 
 _COHERENCE_PER_STRENGTH = 1.35  # the survey sees only coarse phases, so it understates a path
-_MEMORY = 0.8  # how much of the first guess is the last frame's power
 _DOUBT, _DOUBT_IF_MISSING = 1e-4, 1e6
 _YOUNG_FRAMES = 60  # until then, a shape is updated twice as often
 
@@ -62,39 +62,28 @@ class Band:
 
     def aim(self, bearings: Bearings) -> None:
         """Starts the shapes of talkers who have not been learned from yet at their direct paths."""
-        phasors = bearings.phasors[self.bins][..., self.mics]
-        for index in np.flatnonzero(self.learned_frames[:STRANGER] == 0) if len(phasors) else ():
-            direct = np.zeros((len(self.mics), len(self._pitch)), np.complex64)
-            coherent = _COHERENCE_PER_STRENGTH * phasors[:, index].T
-            direct[:, : len(phasors)] = coherent / np.sqrt(np.maximum(1 - power_of(coherent), 0.2))
-            self.shapes.start(int(index), direct)
+        for index in np.flatnonzero(self.learned_frames[:STRANGER] == 0) if self.bins.start < MATCHED_BINS else ():
+            coherent = _COHERENCE_PER_STRENGTH * bearings.path(int(index), self.mics, self.bins)
+            self.shapes.start(int(index), coherent / np.sqrt(np.maximum(1 - power_of(coherent), 0.2)))
 
     def guess(self, hearing: Hearing, classes: Indices) -> None:
         """Starts on a frame. `classes` are those that may be sounding, in order, and end with stranger and noise."""
         self.frame = hearing.spectra[self.mics, self.bins]
         self._present = hearing.present[self.mics]
         self._doubt = np.where(self._present, _DOUBT, _DOUBT_IF_MISSING).astype(np.float32)
-        typical, references = smooth(hearing.typical[self.bins], 3), self.shapes.references[classes]
+        references, past = self.shapes.references[classes], self._past[classes]
         heard = hearing.power[np.take(self.mics, references), self.bins]
-        loudness = smooth(heard, 3)
-        loudness[STRANGER:] = 0.3 * typical
-        share = np.square(loudness / typical)
-        share /= share.sum(0)
-        self._view = View(
-            hearing=hearing,
-            bins=self.bins,
-            typical=typical,
-            pitch=self._pitch,
-            mics=max(int(self._present.sum()), 1),
-            rested=self.rested,
-            at_reference=self.frame[references],
-            heard=heard,
-            share=share,
-            past=self._past[classes],
-            learned_frames=self.learned_frames[classes],
-        )
-        power = (1 - _MEMORY) * loudness * share + _MEMORY * self._view.past[:, 0]
-        power[NOISE] = 0.5 * hearing.floor[self.bins]
+        room = np.empty((5, len(self._pitch)), np.float32)
+        room[FLOOR], room[BEFORE] = hearing.floor[self.bins], hearing.typical_before[self.bins]
+        room[NOW], room[PITCH] = hearing.typical[self.bins], self._pitch
+        share, power = np.empty((2, *heard.shape), np.float32)
+        _cues.guess(heard, room[NOW], room[FLOOR], past, room[TYPICAL], share, power)
+        steady = np.empty((4, len(classes)), np.float32)
+        steady[0], steady[1] = self.rested, np.count_nonzero(self._present) or 1
+        steady[2], steady[3] = self.schooling()[classes], hearing.matches.clarity[classes]
+        scores = hearing.matches.scores[classes, self.bins]
+        self._view = View(self.frame[references], heard, share, past, scores, room, steady)
+        self._bounds = 1e-6 * room[TYPICAL], 1e3 * room[TYPICAL]
         self._solve(classes, power)
 
     def narrow(self, rows: Indices) -> None:
@@ -104,11 +93,11 @@ class Band:
     def refine(self, net: Perceptron, opinions: Floats) -> Floats:
         """Solves the frame again with better powers. Returns two last gains (class, bin), for `voices`."""
         fit = self.fit
-        correction = smooth(fit.explained, 3) / smooth(fit.due, 3)
-        cues = bin_cues(fit, self._view, correction, opinions[:, fit.classes])
-        outputs = net(cues.reshape(len(cues), -1)).reshape(-1, *fit.power.shape)
-        correction[NOISE] = 1
-        self._solve(fit.classes, fit.power * correction * np.exp(np.minimum(outputs[0], 20)))
+        cues = np.empty((BIN_CUES + len(opinions), *fit.power.shape), np.float32)
+        power = np.empty_like(fit.power)
+        _cues.describe(fit.power, fit.voices, fit.figures, *self._view, opinions.take(fit.classes, 1), cues, power)
+        outputs = net(cues.reshape(len(cues), -1)).reshape(-1, *power.shape)
+        self._solve(fit.classes, power * np.exp(np.minimum(outputs[0], 20)))
         return TRIM_SCALE * outputs[1:]
 
     def voices(self, trims: Floats) -> Spectra:
@@ -128,8 +117,8 @@ class Band:
         echo *= 0.5
         echo += 0.5 * last
         last[:] = 0
-        last[fit.classes] = fit.posterior()
-        usual[fit.classes] += 0.03 * (last[fit.classes] - usual[fit.classes])
+        last[fit.classes] = fit.posterior
+        usual[fit.classes] += 0.03 * (fit.posterior - usual[fit.classes])
         self.rested = not refined
 
     def rest(self) -> None:
@@ -142,9 +131,13 @@ class Band:
         power = self.fit.power[self.fit.classes == index].sum(0)
         return np.asarray(self.shapes.spread(index, self.fit.whitened) * power, np.complex64)
 
+    def schooling(self) -> Floats:
+        """How much each class has been learned from, as a cue."""
+        return np.asarray(np.log1p(np.minimum(self.learned_frames, 200)) / 2 - 1.5)
+
     def activity(self) -> Floats:
         """Each class's share of what stands out from the noise."""
-        loud = np.log1p(self._view.typical / self._view.hearing.floor[self.bins])
+        loud = np.log1p(self._view.room[TYPICAL] / self._view.room[FLOOR])
         activity = np.zeros_like(self.learned_frames)
         activity[self.fit.classes] = self.fit.explained @ (loud / (loud.sum() * self.fit.explained.sum(0)))
         return activity
@@ -162,5 +155,5 @@ class Band:
                 self._pending[index] = 0
 
     def _solve(self, classes: Indices, power: Floats) -> None:
-        power = np.minimum(np.maximum(power, 1e-6 * self._view.typical), 1e3 * self._view.typical)
+        power = np.minimum(np.maximum(power, self._bounds[0]), self._bounds[1])
         self.fit = self.shapes.fit(self.frame, self._doubt, classes, power)

@@ -3,6 +3,8 @@
 import numpy as np
 
 from micmesh.dsp.units import Floats
+from micmesh.dsp.wiener import _cues
+from micmesh.dsp.wiener._spatial import LANES
 
 
 class Perceptron:
@@ -19,7 +21,11 @@ class Perceptron:
         return (inputs + hidden + outputs) * hidden + outputs * inputs
 
     def __call__(self, inputs: Floats) -> Floats:
-        return self.layers(inputs)[-1]
+        if inputs.shape[1] % LANES:  # the native loop takes whole tiles, as a band's bins always are
+            return self.layers(inputs)[-1]
+        outputs = np.empty((len(self.third), inputs.shape[1]), np.float32)
+        _cues.perceive(self.first, self.second, self.third, self.direct, inputs, outputs)
+        return outputs
 
     def layers(self, inputs: Floats) -> tuple[Floats, Floats, Floats]:
         early = self.first @ inputs

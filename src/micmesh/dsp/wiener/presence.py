@@ -96,7 +96,7 @@ class Presence:
         cues[23:] = (self._own_mean @ np.log(energy / quiet)).T / 4
 
     def _note_circumstances(self, cues: Floats, hearing: Hearing, band: Band) -> None:
-        ages, learned = np.log1p(self._age) / 3 - 1, np.log1p(np.minimum(band.learned_frames, 200)) / 2 - 1.5
+        ages, learned = np.log1p(self._age) / 3 - 1, band.schooling()
         cues[0], cues[1:4], cues[4], cues[5] = 2 * self.audible, 2 * self._mean_activity.T, ages, learned
         cues[6], cues[7:9] = self._own_mean @ (1 - self._present), 0
         cues[7, STRANGER] = cues[8, NOISE] = 1

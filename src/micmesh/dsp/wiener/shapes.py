@@ -35,24 +35,19 @@ class Fit(NamedTuple):
     precision: Floats  # packed; the next fit overwrites it
     whitened: Spectra  # (mic, bin)
     voices: Spectra  # the Wiener estimate at each class's reference
+    figures: Floats  # the six that follow, in one array
     explained: Floats  # how many mics' worth of the frame a class explains
     due: Floats  # and how many it would, if its power were right
     voiced: Floats  # the estimate's power
     error: Floats  # the power that the model expects it to be wrong by
     level: Floats  # the shape's diagonal at the reference
-
-    def posterior(self) -> Floats:
-        """Each class's power, given the frame. Those with no reference have it from all mics alike."""
-        power = (self.voiced + self.error) / self.level
-        power[STRANGER:] = self.power[STRANGER:] * np.minimum(self.explained[STRANGER:] / self.due[STRANGER:], 10)
-        return power
+    posterior: Floats  # the power, given the frame; the stranger and the noise have it from all mics alike
 
     def only(self, rows: Indices) -> "Fit":
         """Some of the classes, as they were in this fit."""
-        by_class = {
-            name: values[rows] for name, values in self._asdict().items() if name not in ("precision", "whitened")
-        }
-        return self._replace(**by_class)
+        figures = self.figures.take(rows, 1)
+        classes, power, voices = self.classes[rows], self.power[rows], self.voices[rows]
+        return Fit(classes, power, self.precision, self.whitened, voices, figures, *figures)
 
 
 class Shapes:
@@ -93,11 +88,11 @@ class Shapes:
 
     def fit(self, frame: Spectra, doubt: Floats, classes: Indices, power: Floats) -> Fit:
         results = self._precision, np.empty_like(frame), np.empty(power.shape, np.complex64)
-        figures = np.empty((5, *power.shape), np.float32)
+        figures = np.empty((6, *power.shape), np.float32)
         _spatial.fit(
             self._shape, self._places[classes], self.references[classes], power, frame, doubt, *results, figures
         )
-        return Fit(classes, power, *results, *figures)
+        return Fit(classes, power, *results, figures, *figures)
 
     def spread(self, index: int, spectra: Spectra) -> Spectra:
         """A class's shape times `spectra`. Of a whitened frame, and times its power, that is its image."""

@@ -11,7 +11,6 @@ from math import isqrt
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.ndimage import correlate1d
 
 from micmesh.dsp.units import Floats, Spectra
 from micmesh.dsp.wiener._spatial import LANES
@@ -59,7 +58,7 @@ def fit(
     full, rows = unpack(shapes[classes]), np.arange(len(classes))
     inverse = np.linalg.inv(np.einsum("cf,cfmn->fmn", power, full) * (1 + np.diag(doubt)))
     columns = full[rows, :, :, references]
-    explained, due, voiced, error, level = figures
+    explained, due, voiced, error, level, posterior = figures
     precision[:] = pack(inverse)
     whitened[:] = np.einsum("fmn,nf->mf", inverse, frame)
     voices[:] = power * np.einsum("cfm,mf->cf", columns.conj(), whitened)
@@ -68,6 +67,8 @@ def fit(
     voiced[:], level[:] = abs(voices) ** 2, columns[rows, :, references].real
     reach = np.einsum("cfm,fmn,cfn->cf", columns.conj(), inverse, columns).real
     error[:] = power * np.maximum(level - power * reach, 1e-5 * level)
+    posterior[:] = (voiced + error) / level
+    posterior[-2:] = power[-2:] * np.minimum(explained[-2:] / due[-2:], 10)
 
 
 def spread(shape: Floats, whitened: Spectra, images: Spectra) -> None:
@@ -105,8 +106,3 @@ def reshape(
     shape[:] = pack(full / level[:, None, None])
     evidence *= level.reshape(-1, 1, LANES)
     gradient[:] = 0
-
-
-def smooth(values: Floats, taps: Floats, smoothed: Floats) -> None:
-    """Filters each row of (row, tile, 1, lane) across its bins, the first and last of which go on for ever."""
-    smoothed[:] = correlate1d(values.reshape(len(values), -1), taps, mode="nearest").reshape(values.shape)
