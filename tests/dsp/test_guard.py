@@ -4,9 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from scipy import signal
 
 from micmesh.dsp.estimate import Estimate, Evidence
-from micmesh.dsp.guard import Guard
+from micmesh.dsp.guard import Guard, Verdict
+from micmesh.dsp.guard.edges import fragile_ends
 from micmesh.dsp.guard.features import Observer
 from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose, error_costs
 from micmesh.dsp.rumble import without_rumble
@@ -63,3 +65,14 @@ def test_rumble_goes_and_the_voice_keeps_its_phase() -> None:
     times_s = np.arange(3 * BLOCK, dtype=np.float32) / RATE_HZ
     voice, rumble = np.sin(2 * np.pi * 130 * times_s), 1 + np.sin(2 * np.pi * 21 * times_s)
     assert abs(without_rumble(*(voice + rumble).reshape(3, BLOCK)) - voice[BLOCK:-BLOCK]).max() < 0.01
+
+
+@pytest.mark.parametrize(("snr_db", "spoiled"), [(10, False), (30, True)])
+def test_an_end_is_fragile_if_a_cut_there_would_ring_through_the_frames_margin(snr_db: float, spoiled: bool) -> None:
+    vowel = np.cos(2 * np.pi * 140 * np.arange(-BLOCK // 2, BLOCK) / RATE_HZ + 1, dtype=np.float32)
+    frame, cut_off = np.append(np.zeros(BLOCK // 2, np.float32), vowel[: BLOCK // 2]), vowel[BLOCK // 2 :]
+    band = signal.butter(4, (100, 7000), "bandpass", fs=RATE_HZ, output="sos")
+    ring = signal.sosfiltfilt(band, np.append(np.zeros(BLOCK), cut_off))[:BLOCK]
+    noise_power = 0.5 / 10 ** (snr_db / 10)
+    assert (np.mean(ring**2) > 0.26 * noise_power) == spoiled
+    assert fragile_ends(Verdict(frame, noise_power=noise_power)) == (False, spoiled)

@@ -27,10 +27,13 @@ class Position(Struct, array_like=True, frozen=True):
     began_at: float = 0.0  # `captured_at` of the first frame and of the last
     reached_at: float = 0.0
     ended: bool = False
+    silent: bool = False
+    fragile_end: bool = False
 
     def after(self, choice: Choice) -> "Position":
         began_at = self.began_at or choice.captured_at
-        return Position(choice.seq + 1, choice.slot + 1, choice.epoch, choice.reference, began_at, choice.captured_at)
+        place = choice.seq + 1, choice.slot + 1, choice.epoch, choice.reference
+        return Position(*place, began_at, choice.captured_at, silent=not choice.coded, fragile_end=choice.fragile_end)
 
 
 @dataclass(slots=True, eq=False)

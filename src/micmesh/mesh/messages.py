@@ -171,6 +171,8 @@ class Frame(Wire, frozen=True, tag=21):
     nodes: tuple[NodeId, ...]
     borrowed: tuple[NodeId, ...]
     coded: bytes
+    fragile_start: bool = False  # it keeps the 1 dB promise only if the frame before is from the same microphone
+    fragile_end: bool = False  # and likewise the frame after
 
 
 class SignalsWanted(Wire, frozen=True, tag=22):
@@ -216,6 +218,7 @@ class Choice(Struct, array_like=True, frozen=True, gc=False):
     coded: bytes
     term: Serial = 0
     ticket: Serial = 0
+    fragile_end: bool = False  # as in `Frame`
 
     @property
     def rank(self) -> tuple[int, int]:

@@ -3,6 +3,7 @@
 No blind filter is never worse than its best microphone, so the 1 dB promise is kept by judging every block.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -25,6 +26,7 @@ class Verdict:
     samples: Samples | None  # None is silence
     step: float = 0.0  # the coarsest quantiser step that does the block no harm
     filtered: bool = False  # if not, the block is the reference's own signal, or silence
+    noise_power: float = math.inf  # of all at the reference but the talker; infinite if nothing is promised
 
 
 class Guard:
@@ -42,7 +44,7 @@ class Guard:
         self._blocks += 1
         plain_step = _STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
         if estimate.evidence is None:
-            return Verdict(reference, plain_step)
+            return Verdict(reference, plain_step, noise_power=self._floor.rms**2)
         if not self._caution and estimate.joint:
             return Verdict(estimate.voice, max(_STEP_PER_ERROR * estimate.error_rms, plain_step / 4), filtered=True)
         if not self._caution:
@@ -54,9 +56,10 @@ class Guard:
         self._worry += WORRY_RATE * (trouble(costs, opinion.risks) - self._worry)
         option = int(choose(costs, opinion.risks, self._worry, np.array([look.resting]), self._caution)[0])
         step = _STEP_PER_ERROR * float(np.sqrt(opinion.errors[0, option] * look.heard / BLOCK))
+        noise_power = float(opinion.errors[0, PLAIN] * look.heard / BLOCK)
         if option == SILENCE:
             return Verdict(None)
         if option == PLAIN:
-            return Verdict(reference, min(step, plain_step))
+            return Verdict(reference, min(step, plain_step), noise_power=noise_power)
         removed = idct(DEPTHS[option] * np.repeat(opinion.gains[0], BAND_WIDTHS) * look.removed)
-        return Verdict((reference - removed).astype(np.float32), step, filtered=True)
+        return Verdict((reference - removed).astype(np.float32), step, filtered=True, noise_power=noise_power)

@@ -74,9 +74,9 @@ class Streams:
             self._follow(group, plan, now_s, now_slot)
         for stream, track in self.tracks.items():
             if stream in plan.ended:
-                track.stop_slot = min(track.stop_slot, plan.from_slot, now_slot + 16)
+                track.stop_by(min(plan.from_slot, now_slot + 16))
             elif now_s - self._planned_at_s[stream] > _ABSENCE_S:
-                track.stop_slot = min(track.stop_slot, now_slot)
+                track.stop_by(now_slot)
         epoch = max((track.published.epoch for track in self.tracks.values()), default=0)
         if epoch > plan.epoch:
             # A stream has gone on under a plan that this coordinator never heard of, so its heads are being refused.

@@ -9,6 +9,7 @@ from micmesh.dsp.straddle import frame_start_s
 from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.choices import Entry, Position, sealed
 from micmesh.gateway.choosing.fetcher import Fetcher
+from micmesh.gateway.choosing.seams import Seams
 from micmesh.gateway.choosing.unseen import UnseenChoice
 from micmesh.gateway.saving.announcer import EMIT_BY_S, Announcer
 from micmesh.gateway.senses import Senses
@@ -41,6 +42,7 @@ class Track:
         self._senses = senses
         self._announcer = announcer
         self._fetcher = Fetcher(senses.link, senses.earshot, senses.air)
+        self._seams = Seams(senses, self._fetcher)
         self._unseen = UnseenChoice(announcer)
         self._pending: deque[Entry] = deque()
         self._next = position
@@ -64,6 +66,10 @@ class Track:
         self._pending.append(entry)
         self._next = self._next.after(entry.choice)
         self._announcer.announce(entry, now_s)
+
+    def stop_by(self, slot: int) -> None:
+        """Or one frame later, if the last has a fragile end."""
+        self.stop_slot = min(self.stop_slot, max(slot, self._next.slot + 1) if self._next.fragile_end else slot)
 
     def close(self) -> None:
         self._unseen.settle(None)
@@ -119,8 +125,12 @@ class Track:
         fall_back_at_s = captured_at + min(max(_FALLBACK_DUE_S - self._senses.air.patience_s, earliest_s), latest_s)
         last_chance = now_s >= fall_back_at_s
         hopeful = self._unseen.is_hopeful and age_s < EMIT_BY_S
-        if (hopeful or age_s < latest_s + _SLACK_S) and self._take_frame(captured_at, now_s, last_chance):
-            return now_s
+        for frame, arrived_at_s in self._versions(last_chance) if hopeful or age_s < latest_s + _SLACK_S else ():
+            look_at_s = self._seams.wait_for_sequel(frame, captured_at, now_s)
+            if look_at_s is not None and look_at_s < fall_back_at_s:
+                return look_at_s
+            if self._take_frame(frame, arrived_at_s, captured_at, now_s):
+                return now_s
         if hopeful or not last_chance:  # if even the unseen choice has no echo, nor would a fallback
             ask_at_s = self._ask_again(captured_at, now_s, captured_at + EMIT_BY_S if hopeful else fall_back_at_s)
             self._dozing = slot, min(ask_at_s, now_s + _LISTEN_EVERY_S if last_chance else fall_back_at_s)
@@ -130,26 +140,27 @@ class Track:
             return now_s
         return self._fall_back(captured_at, now_s)
 
-    def _take_frame(self, captured_at: float, now_s: float, last_chance: bool) -> bool:
-        versions = self._senses.earshot.slots[self._next.slot].frames.get(self.stream, [])
+    def _versions(self, last_chance: bool) -> list[tuple[Frame, float]]:
+        """Taking a rival plan's frame would shut out the head of the plan that most nodes follow."""
         newest = self._senses.plans.newest
-        for frame, arrived_at_s in versions:
-            # Taking a rival plan's frame would shut out the head of the plan that most nodes follow.
-            familiar = newest is not None and frame.epoch <= max(newest.epoch, self._next.epoch)
-            if self._follows_on(frame) and (familiar or last_chance):
-                labels = frame.epoch, frame.reference, frame.nodes, frame.borrowed
-                choice = self._choice(*labels, self._is_plain_at_a_cut(frame), captured_at, now_s, frame.coded)
-                if self._push(choice, True, now_s):
-                    later = arrived_at_s - captured_at > self._usual_age_s
-                    self._usual_age_s += 0.002 * (_USUAL_SHARE if later else _USUAL_SHARE - 1)
-                    self._fallbacks_in_a_row = 0
-                    return True
-        return False
+        familiar = max(newest.epoch, self._next.epoch) if newest else -1
+        versions = self._senses.earshot.slots[self._next.slot].frames.get(self.stream, [])
+        return [(it, at_s) for it, at_s in versions if self._follows_on(it) and (it.epoch <= familiar or last_chance)]
 
-    def _is_plain_at_a_cut(self, frame: Frame) -> bool:
-        """One microphone's signal has no margin over itself, and where a stream starts or stops, its rumble clicks."""
-        at_a_cut = self._next.seq == 0 or frame.slot + 1 >= self.stop_slot
-        return at_a_cut and bool(frame.coded) and len(frame.nodes) == 1 and not frame.borrowed
+    def _take_frame(self, frame: Frame, arrived_at_s: float, captured_at: float, now_s: float) -> bool:
+        if stand_in := self._seams.stand_in(frame, self._next, is_last=frame.slot + 1 >= self.stop_slot):
+            node, coded = stand_in
+            choice = self._choice(frame.epoch, node, (node,), (), True, captured_at, now_s, coded)
+        else:
+            labels = frame.epoch, frame.reference, frame.nodes, frame.borrowed
+            whole = self._choice(*labels, False, captured_at, now_s, frame.coded)
+            choice = replace(whole, fragile_end=frame.fragile_end)
+        if not self._push(choice, choice.reference == frame.reference, now_s):
+            return False
+        later = arrived_at_s - captured_at > self._usual_age_s
+        self._usual_age_s += 0.002 * (_USUAL_SHARE if later else _USUAL_SHARE - 1)
+        self._fallbacks_in_a_row = 0
+        return True
 
     def _follows_on(self, frame: Frame) -> bool:
         """The epoch rule: nothing takes a stream back."""
@@ -187,7 +198,8 @@ class Track:
 
     def _fall_back(self, captured_at: float, now_s: float) -> float:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
-        preferred = list(dict.fromkeys([*(group.nodes if group else ()), *self._familiar]))
+        owed = [self._next.reference] * self._next.fragile_end
+        preferred = list(dict.fromkeys([*owed, *(group.nodes if group else ()), *self._familiar]))
         if age_s < _LIVE_AGE_S:
             node = self._fetcher.best_heard(slot, preferred)
         else:

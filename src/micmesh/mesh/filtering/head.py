@@ -7,6 +7,7 @@ from random import Random
 from micmesh.dsp import codec
 from micmesh.dsp.finding.signature import paths_in
 from micmesh.dsp.guard import Guard, Verdict
+from micmesh.dsp.guard.edges import fragile_ends
 from micmesh.dsp.separator import Channel, Estimate, Separator
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.filtering.duties import Duties, duties_of
@@ -184,4 +185,5 @@ def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Ver
     coded = b"" if verdict.samples is None else codec.encode(verdict.samples, verdict.step)
     used = {group.reference, *(node for node, _ in estimate.channels if verdict.filtered)}
     nodes = tuple(node for node in group.nodes if node in used)
-    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, tuple(sorted(used - {*nodes})), coded)
+    borrowed = tuple(sorted(used - {*nodes}))
+    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *fragile_ends(verdict))

@@ -167,7 +167,8 @@ class Keeper:
             return None if coded is None else replace(choice, coded=coded)
         for it in self._frames:
             if (it.stream, it.slot, it.epoch) == (choice.stream, choice.slot, choice.epoch):
-                return replace(choice, reference=it.reference, nodes=it.nodes, borrowed=it.borrowed, coded=it.coded)
+                labelled = replace(choice, reference=it.reference, nodes=it.nodes, borrowed=it.borrowed)
+                return replace(labelled, coded=it.coded, fragile_end=it.fragile_end)
         return None
 
     def _answer(self, recall: Recall) -> None:

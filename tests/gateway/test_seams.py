@@ -1,0 +1,64 @@
+"""A fragile frame is never left beside another microphone, silence or the stream's end, and pays little for that."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+from statistics import median
+from typing import Any
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.events import Frame
+from micmesh.lab.explore import stubs
+from micmesh.lab.explore.schedule import Blow
+from micmesh.mesh import messages
+from tests.gateway.stories import blow, delay_s, frames_of, trial
+
+
+@pytest.fixture(autouse=True)
+def all_that_sounds_is_fragile() -> Iterator[None]:
+    def fragile(*fields: Any) -> messages.Frame:
+        return messages.Frame(*fields, fragile_start=bool(fields[-1]), fragile_end=bool(fields[-1]))
+
+    with patch.object(stubs, "Frame", fragile):
+        yield
+
+
+def streams_of(frames: list[Frame]) -> list[list[Frame]]:
+    return [[frame for frame in frames if frame.stream == stream] for stream in {frame.stream for frame in frames}]
+
+
+def is_vouched_for(frame: Frame) -> bool:
+    return bool(frame.audio) and not frame.degraded
+
+
+@pytest.mark.parametrize(
+    "blows",
+    [
+        [blow(at_s, "kill", "head", 0.5) for at_s in (1, 2.7, 4.4, 6.1)],
+        [blow(at_s, "partition", "head", 0.1) for at_s in (1, 1.7, 2.4, 3.1, 3.8, 4.5)],
+        [blow(1, "kill", "gateway", 0.5), blow(4, "pause", "group", 1)],
+    ],
+    ids=["dead heads", "brief silences", "a new gateway"],
+)
+def test_every_seam_lies_between_degraded_or_silent_frames(blows: list[Blow]) -> None:
+    streams = streams_of(frames_of(trial(*blows, loss=0)))
+    pairs = [pair for stream in streams for pair in pairwise(stream)]
+    changes = [(one, other) for one, other in pairs if one.reference != other.reference]
+    mutes = [(one, other) for one, other in pairs if bool(one.audio) != bool(other.audio)]
+    ends = [(stream[0], stream[-1]) for stream in streams]
+    assert changes and mutes
+    assert not [frame.seq for seam in changes + mutes + ends for frame in seam if is_vouched_for(frame)]
+
+
+def test_waiting_for_the_next_block_makes_no_frame_late_and_a_lost_one_is_asked_for() -> None:
+    frames = frames_of(trial(blow(6, "pause", "any", 0.01), loss=0.05), 0.5, 6)
+    amid_sound = [
+        frame
+        for stream in streams_of(frames)
+        for before, frame, after in zip(stream, stream[1:], stream[2:], strict=False)
+        if before.audio and frame.audio and after.audio
+    ]
+    assert sum(frame.degraded for frame in amid_sound) < 0.04 * len(amid_sound)
+    assert median(map(delay_s, amid_sound)) < 0.19
+    assert max(map(delay_s, amid_sound)) < 0.25
