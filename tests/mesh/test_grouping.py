@@ -1,6 +1,7 @@
 """Groups are disjoint, follow clear changes, ignore small ones, and never hand a stream to a cold filter needlessly."""
 
 from collections.abc import Collection, Mapping
+from dataclasses import replace
 
 from hypothesis import given
 from hypothesis import strategies as st
@@ -62,3 +63,10 @@ def test_the_nearest_other_head_stands_in_for_a_dead_one() -> None:
     duties = duties_of(18, Plan(1, 0, 0, groups))
     assert [group.stream for group in duties.emits] == [1, 2]
     assert {11, 30} <= set(duties.nodes)
+
+
+def test_a_node_that_has_just_rebooted_gets_its_stream_back_only_when_its_clock_is_steady() -> None:
+    back = along_a_table({1: 10.0})
+    [group] = improve(founded(along_a_table({1: 10.0}, dead=[10])), replace(back, unsteady=[10]))
+    assert group.reference != 10
+    assert improve([group], back)[0].reference == 10

@@ -25,12 +25,17 @@ VOICE = np.convolve(HISS, np.hanning(12), "same").astype(np.float32) / 20 + FLOO
 
 
 class Seat:
-    def __init__(self, nodes: tuple[int, ...], head: int, thrift: int = 0, first: Samples = FLOOR * HISS) -> None:
+    def __init__(
+        self, nodes: tuple[int, ...], head: int, thrift: int = 0, first: Samples = FLOOR * HISS, timed: bool = True
+    ) -> None:
         self.link = BareLink(ME)
         plans = PlanFollower(self.link)
         plans.recall(Plan(1, 0, 0, (Group(1, 0, nodes, head),)))
         plans.thrift = thrift
-        self.member = Member(self.link, plans, Tape(Timekeeper(BareLink(ME), Random(0))))
+        time = Timekeeper(BareLink(ME), Random(0))
+        for now_s in (0, 0.7) if timed else ():  # nobody answers, so it founds room time
+            time.step(now_s)
+        self.member = Member(self.link, plans, Tape(time))
         self.hear(9, first)
 
     def hear(self, slot: int, block: Samples, late_s: float = 0) -> list[Signal]:
@@ -84,6 +89,10 @@ def test_a_reference_that_another_node_filters_sends_all_its_detail_or_says_that
     assert error_power(signal, VOICE) < 0.03 * FLOOR**2
     assert not Seat((ME, 1), 1, MAX_THRIFT).hear(10, VOICE)[0].fine
     assert not Seat((ME, 1), 1).hear(10, HISS)[0].fine  # too loud for a datagram
+
+
+def test_a_signal_cut_on_an_unsteady_clock_is_not_fit_for_a_plain_frame() -> None:
+    assert not Seat((ME, 1), 1, timed=False).hear(10, VOICE)[0].fine
 
 
 def test_one_repair_serves_every_head_that_asks_at_once() -> None:

@@ -224,3 +224,18 @@ def test_the_two_ways_of_the_map_agree_and_its_past_is_kept() -> None:
     room.run_to(3)
     assert [life.keeper.room_s(local_s) for local_s in locals_s[5:]] == rooms_s
     assert [life.keeper.local_s(room_s) for room_s in rooms_s] == pytest.approx(locals_s[5:], abs=1e-9, rel=0)
+
+
+def test_a_rebooted_node_is_steady_within_seconds_but_not_while_it_slews() -> None:
+    room, rebooted = settled_room(seed=3), NODES[1:]
+    for node in rebooted:
+        room.boot(node)
+    errors_ppm: dict[bool, list[float]] = {False: [], True: []}
+    for to_s in np.arange(21.25, 26.1, READING_S).tolist():
+        steady = [room.lives[node].keeper.steady for node in rebooted]
+        room.run_to(to_s)
+        rooms_s = room.errors_s(to_s - READING_S, to_s, NODES)
+        for was_steady, error_s in zip(steady, np.diff(rooms_s[1:] - rooms_s[0]).ravel(), strict=True):
+            errors_ppm[was_steady].append(abs(error_s) / READING_S * 1e6)
+    assert all(life.keeper.steady for life in room.lives.values())
+    assert max(errors_ppm[True]) < 60 < max(errors_ppm[False]) / 2

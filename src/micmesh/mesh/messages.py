@@ -92,6 +92,7 @@ class Sketches(Wire, frozen=True, tag=11):
     follows: NodeId | None
     drift_ppm: Ppm
     sent_kbps: Kbps
+    steady: bool = True  # see `Timekeeper.steady`
 
 
 class Signature(Wire, frozen=True, tag=12):
@@ -150,7 +151,7 @@ class Signal(Wire, frozen=True, tag=20):
     slot: Slot
     coded: bytes
     fused: bool = False
-    fine: bool = False  # its coding noise is too faint to matter even in a plain frame
+    fine: bool = False  # neither its coding noise nor its clock's slew would matter, even in a plain frame
     repeated: bool = False  # so its time of arrival says nothing about the channel
 
 

@@ -171,7 +171,8 @@ class Coordinator:
         usable = self._roll.alive(now_s) - self._survey.faulty - {self._link.me}
         if len(usable) < 3 * len(scores_db):  # the survey would delay this node's signal, but it cannot be spared
             usable |= {self._link.me} - self._survey.faulty
-        return grouping.Situation(scores_db, usable, self._ready)
+        unsteady = {node for node, report in self._roll.reports.items() if not report.steady}
+        return grouping.Situation(scores_db, usable, self._ready, unsteady=unsteady)
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
         before, self._groups = self._groups, {group.stream: group for group in groups}

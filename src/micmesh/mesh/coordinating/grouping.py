@@ -19,6 +19,7 @@ _REFERENCE_MARGIN_DB = 1.5
 _MEMBER_MARGIN_DB = 3.0
 _STREAMS_PER_HEAD = 3
 _UNRANKED_DB = -100.0
+_UNSTEADY_DB = 10.0  # off the bid of a node whose clock still slews: no filter can use it, nor any frame be its signal
 
 
 @dataclass(frozen=True)
@@ -26,6 +27,7 @@ class Situation:
     scores_db: Mapping[int, Mapping[int, float]]  # by stream, then node: how well it hears that talker
     usable: Collection[int]  # nodes that are alive and sound
     ready: Collection[tuple[int, int]] = field(default=())  # (stream, understudy) that have learned enough
+    unsteady: Collection[int] = ()
 
 
 def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
@@ -58,6 +60,7 @@ class _Seating:
             best_db = max(scores_db.values(), default=0)
             for node in self._free:
                 bonus_db = margin_db * (node in incumbents[index]) + margin_db / 2 * (size > 1 and node in group.nodes)
+                bonus_db -= _UNSTEADY_DB * (node in self._situation.unsteady)
                 bids.append((best_db - scores_db.get(node, _UNRANKED_DB) - bonus_db, index, node))
         for _, index, node in sorted(bids):
             if len(self.nodes[index]) < size and node in self._free:

@@ -174,7 +174,9 @@ class Head:
                 self._link.emit(Note("estimate", {"stream": group.stream, "slot": slot, "estimate": estimate, **about}))
 
     def _may_send(self, group: Group, slot: int, verdict: Verdict) -> bool:
-        """Another node's coarse signal is worse than its microphone, so it may go out only as a degraded frame."""
+        """A coarse or stretched signal is worse than its microphone, so it may go out only as a degraded frame."""
+        if group.reference == self._link.me and not self._time.steady and any(fragile_ends(verdict)):
+            return False
         secondhand = verdict.samples is not None and not verdict.filtered and group.reference != self._link.me
         return RATIONS[self._plans.thrift].frames and (
             not secondhand or all(self._gatherer.is_fine(group.reference, each) for each in (slot, slot + 1))

@@ -16,6 +16,7 @@ _SURE_DRIFT = 1e-6  # from here on, dense beacons buy the filter nothing
 _FASTEST_SLEW = 1000e-6
 _SLEW_SHARE = 1.5  # an error is slewed away over this many times the span for which beacons have been heard
 _SLEW_SPAN_S = (0.5, 60.0)
+_STEADY_RATE, _UNSTEADY_RATE = 30e-6, 60e-6  # 30 ppm leaves a frame of hiss 37 dB from where its stream puts it
 _COAST_S = 8.0
 _HANDOVER_DOUBT_S = 100e-6
 _HANDOVER_DRIFT_DOUBT = 0.3e-6
@@ -30,6 +31,7 @@ class Follower:
         self.delay_s = None if beacon.delay_us is None else beacon.delay_us * 1e-6  # as the source last gave it
         self.edge = Edge(at_s, beacon.room_s - at_s)
         self.astray = False  # shown to be out by more than slewing can mend
+        self.steady = False  # its slew and the doubt about its drift are too small to stretch a frame
         self._link = link
         self._random = random
         self._born_s = math.inf  # when the first of the source's own beacons came
@@ -88,7 +90,9 @@ class Follower:
             self._above_edge_s -= error_s
             error_s = 0.0
         span_s = min(max(_SLEW_SHARE * (age_s - _YOUNG_FOR_S), _SLEW_SPAN_S[0]), _SLEW_SPAN_S[1])
-        clock.steer(now_s, self.edge.drift(now_s), max(-_FASTEST_SLEW, min(error_s / span_s, _FASTEST_SLEW)))
+        slew = max(-_FASTEST_SLEW, min(error_s / span_s, _FASTEST_SLEW))
+        clock.steer(now_s, self.edge.drift(now_s), slew)
+        self.steady = abs(slew) + self.edge.drift_doubt < (_UNSTEADY_RATE if self.steady else _STEADY_RATE)
         self.astray |= abs(error_s) > TOLERANCE_S
         self._audit(now_s)
 

@@ -46,6 +46,11 @@ class Timekeeper:
         link.keep_time(random.getrandbits(32), 0.0)  # a founding that nobody shares
         link.listen(self, lazy=(Topic.TIME, inbox_topic(link.me)))
 
+    @property
+    def steady(self) -> bool:
+        """Whether this clock keeps the room's rate, which takes some three seconds longer than to find its time."""
+        return self._source is not None or (self._follower is not None and self._follower.steady)
+
     def room_s(self, local_s: float) -> float:
         return self._clock.room_s(local_s)
 

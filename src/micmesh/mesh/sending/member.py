@@ -111,7 +111,7 @@ class Member:
             return self._code(slot, block)
         step = min(_FINE_STEP_PER_FLOOR * self._floor.rms, _FINE_STEP_PER_RMS * float(block.std()))
         coded = codec.encode(block, step)
-        return Signal(slot, coded, fine=codec.step_of(coded) <= step)
+        return Signal(slot, coded, fine=codec.step_of(coded) <= step and self._tape.steady)
 
     def _code(self, slot: int, block: Samples) -> Signal:
         aim_bytes = RATIONS[self._plans.thrift].signal_bytes

@@ -47,6 +47,7 @@ class Sketcher:
             follows=plan.coordinator if plan else None,
             drift_ppm=round(1e6 * (1 / (self._time.room_s(now_s + 1) - self._time.room_s(now_s)) - 1)),
             sent_kbps=round((self._link.sent_bytes - self._sent_bytes) * 8e-3 / span_s),
+            steady=self._time.steady,
         )
         self._blocks, self._sent_bytes = [], self._link.sent_bytes
         self._link.send(Topic.SKETCHES, message)

@@ -39,6 +39,11 @@ class Tape:
         self._earlier: list[_Cut] = []
         self._next_slot: int | None = None
 
+    @property
+    def steady(self) -> bool:
+        """Whether its blocks are cut at the room's rate."""
+        return self._time.steady
+
     def record(self, capture: Capture) -> None:
         if self._uncut.size and capture.first_sample == self._uncut_to:
             self._uncut = np.concatenate([self._uncut, capture.samples], axis=1)
