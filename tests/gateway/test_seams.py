@@ -7,6 +7,7 @@ from typing import Any
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.events import Frame
 from micmesh.lab.explore import stubs
@@ -18,7 +19,8 @@ from tests.gateway.stories import blow, delay_s, frames_of, trial
 @pytest.fixture(autouse=True)
 def all_that_sounds_is_fragile() -> Iterator[None]:
     def fragile(*fields: Any) -> messages.Frame:
-        return messages.Frame(*fields, fragile_start=bool(fields[-1]), fragile_end=bool(fields[-1]))
+        frame = messages.Frame(*fields)
+        return replace(frame, fragile_start=bool(frame.coded), fragile_end=bool(frame.coded))
 
     with patch.object(stubs, "Frame", fragile):
         yield
