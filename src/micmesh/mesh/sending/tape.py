@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -10,13 +10,14 @@ import numpy as np
 
 from micmesh.dsp.resample import REACH, read_at
 from micmesh.dsp.straddle import plain_frame
-from micmesh.dsp.units import BLOCK, RATE_HZ, SLOT_S, Samples
+from micmesh.dsp.units import BLOCK, FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
 from micmesh.mesh.roomtime.timekeeper import Timekeeper
 from micmesh.mesh.station import Capture
 
 KEPT_SLOTS = round(120 / SLOT_S)
 _WHOLE = 2e-3
 _RETRY_S = 0.002
+_STUBS_KEPT = 16
 _UNCUT_SAMPLES = 15 * RATE_HZ  # audio that waits for room time to be known, or for a paused node to wake
 
 
@@ -37,6 +38,7 @@ class Tape:
         self._uncut_from = 0
         self._kept: OrderedDict[int, _Cut] = OrderedDict()
         self._earlier: list[_Cut] = []
+        self._stubs: deque[tuple[int, Samples]] = deque(maxlen=_STUBS_KEPT)
         self._next_slot: int | None = None
 
     @property
@@ -48,6 +50,7 @@ class Tape:
         if self._uncut.size and capture.first_sample == self._uncut_to:
             self._uncut = np.concatenate([self._uncut, capture.samples], axis=1)
         else:
+            self._keep_stub()
             self._uncut, self._uncut_from, self._next_slot = capture.samples, capture.first_sample, None
         self._let_go(self._uncut_to - _UNCUT_SAMPLES)
 
@@ -70,6 +73,7 @@ class Tape:
         """Room time has had to step. What was cut before can now be found only by this node's own samples."""
         self._earlier = [*self._earlier, *self._kept.values()][-KEPT_SLOTS:]
         self._kept.clear()
+        self._stubs.clear()
         self._next_slot = None
 
     def next_block_at_s(self, now_s: float, turn_s: float) -> float:
@@ -82,6 +86,8 @@ class Tape:
     def replay(self, slot: int) -> Samples | None:
         """What the first microphone recorded during a past slot's frame."""
         earlier, later = self._block(slot), self._block(slot + 1)
+        if later is None:
+            later = dict(self._stubs).get(slot + 1)
         return None if earlier is None or later is None else plain_frame(earlier, later)
 
     def _block(self, slot: int) -> Samples | None:
@@ -109,6 +115,16 @@ class Tape:
         if len(self._kept) > KEPT_SLOTS:
             self._kept.popitem(last=False)
             self._earlier.clear()
+
+    def _keep_stub(self) -> None:
+        """The sound has broken off within a block. If half of it is there, that still completes the frame before."""
+        if (slot := self._next_slot) is None:
+            return
+        start, stop = self._sample_at(slot), self._sample_at(slot + 1)
+        step = (stop - start) / BLOCK
+        if (count := min(int((self._uncut_to - start) / step), BLOCK)) >= FRAME_OFFSET:
+            stub = read_at(self._uncut, start - self._uncut_from, step, count)[0]
+            self._stubs.append((slot, np.pad(stub, (0, BLOCK - count), "symmetric")))
 
     def _let_go(self, before_sample: int) -> None:
         if (count := min(before_sample, self._uncut_to) - self._uncut_from) > 0:
