@@ -8,12 +8,13 @@ from scipy import signal
 
 from micmesh.dsp.estimate import Estimate, Evidence
 from micmesh.dsp.guard import Guard, Verdict
-from micmesh.dsp.guard.edges import fragile_ends
+from micmesh.dsp.guard.fragility import fragile_ends, is_faint
 from micmesh.dsp.guard.features import Observer
 from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose, error_costs
 from micmesh.dsp.rumble import without_rumble
 from micmesh.dsp.stft import BINS
 from micmesh.dsp.units import BLOCK, RATE_HZ
+from micmesh.sound import to_pcm16
 
 ONE = np.ones(1)
 
@@ -76,3 +77,13 @@ def test_an_end_is_fragile_if_a_cut_there_would_ring_through_the_frames_margin(s
     noise_power = 0.5 / 10 ** (snr_db / 10)
     assert (np.mean(ring**2) > 0.26 * noise_power) == spoiled
     assert fragile_ends(Verdict(frame, noise_power=noise_power)) == (False, spoiled)
+
+
+@pytest.mark.parametrize(("noise_dbfs", "spoiled"), [(-88, False), (-96, True)])
+def test_a_plain_frame_is_faint_if_rounding_it_would_cost_a_decibel(noise_dbfs: float, spoiled: bool) -> None:
+    estimate = replace(estimate_at(10 ** (noise_dbfs / 20) / 2**0.5, 0), evidence=None)
+    guard = Guard(1)
+    verdict = guard.judge(estimate)
+    assert verdict.samples is not None
+    rounding = to_pcm16(verdict.samples) / 32768 - verdict.samples
+    assert (rounding.var() > 0.26 * verdict.samples.var()) == spoiled == is_faint(verdict, guard.floor_rms)

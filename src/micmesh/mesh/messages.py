@@ -174,6 +174,7 @@ class Frame(Wire, frozen=True, tag=21):
     coded: bytes
     fragile_start: bool = False  # it keeps the 1 dB promise only if the frame before is from the same microphone
     fragile_end: bool = False  # and likewise the frame after
+    faint: bool = False  # it would break that promise by being rounded to 16 bits
 
 
 class SignalsWanted(Wire, frozen=True, tag=22):

@@ -37,6 +37,10 @@ class Guard:
         self._blocks = 0
         self._worry = np.full(1, _FIRST_WORRY)
 
+    @property
+    def floor_rms(self) -> float:
+        return self._floor.rms
+
     def judge(self, estimate: Estimate) -> Verdict:
         reference = estimate.reference
         assert reference is not None

@@ -3,6 +3,7 @@
 A cut through a loud vowel clicks, and any filter that is run over the stream spreads the click to both sides. A frame
 that is little better than its microphone has no margin for that, and its head says at which of its ends this is so.
 Such an end must meet the same microphone. If it cannot, a degraded frame stands in, and the seam lies beside that.
+So does one for a frame that is too faint for 16 bits.
 """
 
 import math
@@ -35,7 +36,7 @@ class Seams:
         plain = bool(frame.coded) and len(frame.nodes) == 1 and not frame.borrowed
         cut_before = (moved and plain) or (frame.fragile_start and (moved or before.silent))
         at_an_end = bool(frame.coded) and (before.seq == 0 or is_last)
-        if not (cut_before or at_an_end or self._lacks_sequel(frame)):
+        if not (frame.faint or cut_before or at_an_end or self._lacks_sequel(frame)):
             return None
         node = frame.reference if plain else self._fetcher.best_heard(frame.slot, frame.nodes)
         return None if node is None else (node, frame.coded if plain else signals[node])
@@ -52,4 +53,5 @@ class Seams:
         return max(due_s, now_s + _LOOK_EVERY_S)
 
     def _lacks_sequel(self, frame: Frame) -> bool:
-        return frame.fragile_end and frame.reference not in self._senses.earshot.slots[frame.slot + 1].signals
+        needed = frame.fragile_end and not frame.faint
+        return needed and frame.reference not in self._senses.earshot.slots[frame.slot + 1].signals

@@ -7,7 +7,7 @@ from random import Random
 from micmesh.dsp import codec
 from micmesh.dsp.finding.signature import paths_in
 from micmesh.dsp.guard import Guard, Verdict
-from micmesh.dsp.guard.edges import fragile_ends
+from micmesh.dsp.guard.fragility import fragile_ends, is_faint
 from micmesh.dsp.separator import Channel, Estimate, Separator
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.filtering.duties import Duties, duties_of
@@ -165,7 +165,8 @@ class Head:
                 continue
             verdict = self._guards[group.stream].judge(estimate)
             if emits and not self._stamina.on_probation and self._may_send(group, slot, verdict):
-                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict)
+                faint = is_faint(verdict, self._guards[group.stream].floor_rms)
+                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict, faint)
                 self._link.send(Topic.FRAMES, frame)
             elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
@@ -183,9 +184,9 @@ class Head:
         )
 
 
-def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Verdict) -> Frame:
+def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Verdict, faint: bool) -> Frame:
     coded = b"" if verdict.samples is None else codec.encode(verdict.samples, verdict.step)
     used = {group.reference, *(node for node, _ in estimate.channels if verdict.filtered)}
     nodes = tuple(node for node in group.nodes if node in used)
     borrowed = tuple(sorted(used - {*nodes}))
-    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *fragile_ends(verdict))
+    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *fragile_ends(verdict), faint)
