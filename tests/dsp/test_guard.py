@@ -8,8 +8,8 @@ from scipy import signal
 
 from micmesh.dsp.estimate import Estimate, Evidence
 from micmesh.dsp.guard import Guard, Verdict
-from micmesh.dsp.guard.fragility import fragile_ends, is_faint
 from micmesh.dsp.guard.features import Observer
+from micmesh.dsp.guard.fragility import fragile_ends, is_faint
 from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose, error_costs
 from micmesh.dsp.rumble import without_rumble
 from micmesh.dsp.stft import BINS

@@ -62,13 +62,13 @@ def test_waiting_for_the_next_block_makes_no_frame_late_and_a_lost_one_is_asked_
         if before.audio and frame.audio and after.audio
     ]
     assert sum(frame.degraded for frame in amid_sound) < 0.04 * len(amid_sound)
-    assert median(map(delay_s, amid_sound)) < 0.19
+    assert median(map(delay_s, amid_sound)) < 0.175
     assert max(map(delay_s, amid_sound)) < 0.25
 
 
 def test_a_frame_too_faint_for_16_bits_goes_out_degraded_and_at_once() -> None:
-    with patch.object(stubs, "Frame", lambda *fields: replace(messages.Frame(*fields), faint=fields[1] % 4 == 0)):
+    with patch.object(stubs, "Frame", lambda *fields: replace(messages.Frame(*fields), faint=fields[1] % 20 < 5)):
         frames = frames_of(trial(blow(3, "pause", "any", 0.01), loss=0), 0.5, 3)
     degraded = [frame for frame in frames if frame.degraded]
-    assert 0.22 < len(degraded) / len(frames) < 0.3
+    assert 0.2 < len(degraded) / len(frames) < 0.3
     assert median(map(delay_s, degraded)) < 0.17

@@ -3,20 +3,27 @@
 A cut through a loud vowel clicks, and any filter that is run over the stream spreads the click to both sides. A frame
 that is little better than its microphone has no margin for that, and its head says at which of its ends this is so.
 Such an end must meet the same microphone. If it cannot, a degraded frame stands in, and the seam lies beside that.
-So does one for a frame that is too faint for 16 bits.
+One stands in too for a frame that is too faint for 16 bits.
+
+No death can be foreseen, so a frame with a fragile end is published only once its sequel is in hand: the same node's
+signal for the next frame. Ages count from a frame's first sample.
 """
 
 import math
 
+from msgspec.structs import replace
+
 from micmesh.dsp.units import SLOT_S
-from micmesh.gateway.choices import Position
+from micmesh.gateway.choices import Entry, Position
 from micmesh.gateway.choosing.fetcher import Fetcher
 from micmesh.gateway.senses import Senses
-from micmesh.mesh.messages import Frame
+from micmesh.mesh.messages import Choice, Frame
 
-_SEQUEL_AGE_S = 2.5 * SLOT_S  # of a frame, when the last block of the next has been recorded
-_TURN_S = 0.006  # by when the references have sent theirs
+_SEQUEL_AGE_S = 2.5 * SLOT_S  # when the sequel's last block has been recorded
+_TURNS_S = 0.006  # in which the references send theirs
+_GIVE_UP_AGE_S, _TOO_LATE_AGE_S = 0.21, 0.222  # between them, there is time to have a degraded frame echoed
 _LOOK_EVERY_S = 0.003
+_DEAF_S = 0.02
 
 
 class Seams:
@@ -27,31 +34,50 @@ class Seams:
         self._fetcher = fetcher
         self._ask_at_s = -math.inf
 
-    def stand_in(self, frame: Frame, before: Position, is_last: bool) -> tuple[int, bytes] | None:
-        """The node and the audio of a degraded frame to send in place of this one, if one is needed and at hand."""
+    def mended(self, choice: Choice, frame: Frame, before: Position, is_last: bool, now_s: float) -> Choice:
+        """`choice` is of a head's `frame`. Returns it, or a degraded one in its place if that is needed and at hand."""
         signals = self._senses.earshot.slots[frame.slot].signals
         moved = frame.reference != before.reference
         if before.fragile_end and (moved or not frame.coded) and before.reference in signals:
-            return before.reference, signals[before.reference]
+            return _degraded(choice, before.reference, signals[before.reference])
         plain = bool(frame.coded) and len(frame.nodes) == 1 and not frame.borrowed
         cut_before = (moved and plain) or (frame.fragile_start and (moved or before.silent))
         at_an_end = bool(frame.coded) and (before.seq == 0 or is_last)
-        if not (frame.faint or cut_before or at_an_end or self._lacks_sequel(frame)):
-            return None
+        if not (frame.faint or cut_before or at_an_end or self._is_forsaken(choice, now_s)):
+            return choice
         node = frame.reference if plain else self._fetcher.best_heard(frame.slot, frame.nodes)
-        return None if node is None else (node, frame.coded if plain else signals[node])
+        return choice if node is None else _degraded(choice, node, frame.coded if plain else signals[node])
 
-    def wait_for_sequel(self, frame: Frame, captured_at: float, now_s: float) -> float | None:
-        """When to look again, or None if whatever befalls the frame's node, its next frame can now be had."""
-        if not self._lacks_sequel(frame):
-            return None
-        round_trip_s = self._senses.air.round_trip_s
-        due_s = captured_at + _SEQUEL_AGE_S + round_trip_s / 2
-        if now_s >= max(self._ask_at_s, due_s + _TURN_S + round_trip_s / 2):
-            self._fetcher.ask_unless_heard(frame.slot + 1, [frame.reference], now_s)
+    def holds(self, entry: Entry, now_s: float) -> bool:
+        """Whether it may not be published yet."""
+        choice = entry.choice
+        return not entry.adopted and now_s < choice.captured_at + _GIVE_UP_AGE_S and self._lacks_sequel(choice)
+
+    def gives_up(self, entry: Entry, now_s: float) -> bool:
+        """Whether it should be taken back, to be chosen again degraded."""
+        choice = entry.choice
+        return not entry.adopted and now_s < choice.captured_at + _TOO_LATE_AGE_S and self._is_forsaken(choice, now_s)
+
+    def chase(self, entry: Entry, now_s: float) -> float:
+        """Asks for a sequel that is overdue, and returns when to look again."""
+        if not self.holds(entry, now_s):
+            return math.inf
+        choice, hop_s = entry.choice, self._senses.air.round_trip_s / 2
+        due_s = choice.captured_at + _SEQUEL_AGE_S + hop_s
+        if now_s >= max(self._ask_at_s, due_s + _TURNS_S + hop_s):
+            self._fetcher.ask_unless_heard(choice.slot + 1, [choice.reference], now_s)
             self._ask_at_s = now_s + self._senses.air.patience_s
-        return max(due_s, now_s + _LOOK_EVERY_S)
+        return min(max(due_s, now_s + _LOOK_EVERY_S), choice.captured_at + _GIVE_UP_AGE_S + 1e-4)
 
-    def _lacks_sequel(self, frame: Frame) -> bool:
-        needed = frame.fragile_end and not frame.faint
-        return needed and frame.reference not in self._senses.earshot.slots[frame.slot + 1].signals
+    def _lacks_sequel(self, choice: Choice) -> bool:
+        return choice.fragile_end and choice.reference not in self._senses.earshot.slots[choice.slot + 1].signals
+
+    def _is_forsaken(self, choice: Choice, now_s: float) -> bool:
+        """Its node has fallen silent. If all have, it is the gateway that is deaf, and could get no other echoed."""
+        earshot, age_s = self._senses.earshot, now_s - choice.captured_at
+        overdue = age_s >= _GIVE_UP_AGE_S and self._lacks_sequel(choice) and earshot.has_heard(now_s - _DEAF_S)
+        return overdue and not earshot.reaches(choice.reference, now_s, age_s - _SEQUEL_AGE_S - _TURNS_S)
+
+
+def _degraded(choice: Choice, node: int, coded: bytes) -> Choice:
+    return replace(choice, reference=node, nodes=(node,), borrowed=(), degraded=True, coded=coded, fragile_end=False)

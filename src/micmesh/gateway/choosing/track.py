@@ -83,6 +83,8 @@ class Track:
         """Choices that enough keepers have echoed in time."""
         ready = []
         while self._pending and (entry := self._pending[0]).is_witnessed and now_s <= _deadline_s(entry):
+            if self._seams.holds(entry, now_s):
+                break
             if not entry.adopted:
                 entry.choice = replace(entry.choice, emitted_at=now_s)
             self.published = self.published.after(entry.choice)
@@ -90,7 +92,7 @@ class Track:
         return ready
 
     def step(self, now_s: float, sound_ends_s: float) -> float:
-        if self._pending and now_s > _deadline_s(self._pending[0]):
+        if self._pending and (now_s > _deadline_s(self._pending[0]) or self._seams.gives_up(self._pending[0], now_s)):
             self._take_back()
         dozing_slot, until_s = self._dozing
         dozes = dozing_slot == self._next.slot and self.stream not in self._senses.earshot.slots[dozing_slot].frames
@@ -110,7 +112,10 @@ class Track:
                 if captured_at + (_SOUND_NEEDED_SLOTS + 1) * SLOT_S > sound_ends_s:
                     self.stop_slot = self._next.slot + 1
                 wake_at_s = self._choose(captured_at, now_s)
-        return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4) if self._pending else wake_at_s
+        if not self._pending:
+            return wake_at_s
+        looks_at_s = [self._seams.chase(entry, now_s) for entry in self._pending if entry.choice.fragile_end]
+        return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4, *looks_at_s)
 
     def _take_back(self) -> None:
         while self._pending:
@@ -126,9 +131,6 @@ class Track:
         last_chance = now_s >= fall_back_at_s
         hopeful = self._unseen.is_hopeful and age_s < EMIT_BY_S
         for frame, arrived_at_s in self._versions(last_chance) if hopeful or age_s < latest_s + _SLACK_S else ():
-            look_at_s = self._seams.wait_for_sequel(frame, captured_at, now_s)
-            if look_at_s is not None and look_at_s < fall_back_at_s:
-                return look_at_s
             if self._take_frame(frame, arrived_at_s, captured_at, now_s):
                 return now_s
         if hopeful or not last_chance:  # if even the unseen choice has no echo, nor would a fallback
@@ -148,13 +150,9 @@ class Track:
         return [(it, at_s) for it, at_s in versions if self._follows_on(it) and (it.epoch <= familiar or last_chance)]
 
     def _take_frame(self, frame: Frame, arrived_at_s: float, captured_at: float, now_s: float) -> bool:
-        if stand_in := self._seams.stand_in(frame, self._next, is_last=frame.slot + 1 >= self.stop_slot):
-            node, coded = stand_in
-            choice = self._choice(frame.epoch, node, (node,), (), True, captured_at, now_s, coded)
-        else:
-            labels = frame.epoch, frame.reference, frame.nodes, frame.borrowed
-            whole = self._choice(*labels, False, captured_at, now_s, frame.coded)
-            choice = replace(whole, fragile_end=frame.fragile_end)
+        labels = frame.epoch, frame.reference, frame.nodes, frame.borrowed
+        choice = replace(self._choice(*labels, False, captured_at, now_s, frame.coded), fragile_end=frame.fragile_end)
+        choice = self._seams.mended(choice, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
         if not self._push(choice, choice.reference == frame.reference, now_s):
             return False
         later = arrived_at_s - captured_at > self._usual_age_s
@@ -194,7 +192,8 @@ class Track:
 
     def _line_up_fallback(self, now_s: float) -> None:
         if group := self._group_in_force():
-            self._fetcher.ask_unless_heard(self._next.slot, group.nodes, now_s)
+            nodes = [self._next.reference] if self._next.fragile_end else group.nodes
+            self._fetcher.ask_unless_heard(self._next.slot, nodes, now_s)
 
     def _fall_back(self, captured_at: float, now_s: float) -> float:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
