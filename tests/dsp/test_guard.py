@@ -57,6 +57,15 @@ def test_a_slight_doubt_opens_a_stream_within_a_turn_but_not_between_turns(resti
     assert choose(costs, opinion.risks, ONE, np.array([resting]), 1) == [option]
 
 
+def test_a_resting_stream_is_not_muted_while_its_talker_may_be_speaking_elsewhere() -> None:
+    guard, heard = Guard(1e-6), estimate_at(0.1, 0)
+    assert heard.evidence
+    others = np.array([0, 1, 0, 0.1])
+    quiet = replace(heard, voice=0 * heard.voice, evidence=replace(heard.evidence, audible=others, activity=others))
+    assert [guard.judge(quiet) for _ in range(40)][-1].samples is not quiet.reference
+    assert guard.judge(quiet, elsewhere=True).samples is quiet.reference
+
+
 def test_with_no_evidence_the_reference_goes_out_as_it_is() -> None:
     estimate = replace(estimate_at(0.1, 0), evidence=None)
     assert Guard(1).judge(estimate).samples is estimate.reference

@@ -4,10 +4,13 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.finding.attribution import Part
+from micmesh.dsp.finding.chances import arrival_at, chances
 from micmesh.dsp.finding.delays import SAMPLES_PER_M
 from micmesh.dsp.finding.fingerprint import Fingerprint
-from micmesh.dsp.finding.identity import identify, stepper_to
+from micmesh.dsp.finding.identity import identify, is_shadow, stepper_to
 from micmesh.dsp.finding.place import SAME_M, Place
+from micmesh.dsp.finding.ranking import Mean
+from micmesh.dsp.finding.signature import Signature, sign
 from micmesh.dsp.finding.source import Sound, Source
 from micmesh.dsp.sketch import BANDS, BINS, LEVELS, Sketched
 
@@ -20,23 +23,39 @@ def place(x_m: float, y_m: float = 1.4) -> Place:
 
 
 def speak(
-    source: Source, x_m: float, hearings: int, pitch_hz: float = 120, is_echo: bool = False, faint: float = 1
+    source: Source,
+    x_m: float,
+    hearings: int,
+    pitch_hz: float = 120,
+    is_echo: bool = False,
+    faint: float = 1,
+    leads: bool = True,
+    lift_db: float = 10,
 ) -> Source:
     cells = np.ones((8, len(NODES_M), BANDS), np.float32)
-    levels_db = np.zeros((8, len(NODES_M), LEVELS), np.float32)
+    levels_db = cells[..., :1] * np.linspace(0, pitch_hz / 10, LEVELS, dtype=np.float32)
     sketched = Sketched(np.ones((BINS, 8, 0), np.complex64), levels_db, cells[..., 0], pitch_hz * cells[..., 0])
     for _ in range(hearings):
-        sound = Sound(source.last_heard_slot + 8, sketched, 20 * cells, 10 * place(x_m).strengths[:, None] * cells)
+        sound = Sound(source.last_heard_slot + 8, sketched, 20 * cells, lift_db * place(x_m).strengths[:, None] * cells)
         source.hear(
             Fingerprint.of(Place(place(x_m).delays, faint * place(x_m).strengths)),
             sound,
-            Part(cells[:, 0], np.ones(8, bool), 4, is_echo),
+            Part(cells[:, 0], np.full(8, leads), 4, is_echo),
         )
     return source
 
 
 def talker(x_m: float, hearings: int, pitch_hz: float = 120, slot: int = 0) -> Source:
     return speak(Source(Fingerprint.of(place(x_m)), slot), x_m, hearings, pitch_hz)
+
+
+def arrive(x_m: float, hearings: int, pitch_hz: float, slot: int, talkers: list[Source]) -> Source:
+    arrival = arrival_at(place(x_m), talkers, slot)
+    return speak(Source(Fingerprint.of(place(x_m)), slot, arrival), x_m, hearings, pitch_hz)
+
+
+def who(candidate: Source, talkers: list[Source]) -> Source | None:
+    return identify(candidate, talkers, chances(candidate, talkers))
 
 
 @pytest.mark.parametrize("apart_m", [0.1, 0.9, 3])
@@ -71,24 +90,63 @@ def test_someone_passing_a_seated_talker_does_not_carry_the_stream_away() -> Non
 
 
 def test_a_new_place_is_a_newcomer_early_on_and_a_known_voice_once_the_room_is_familiar() -> None:
-    low, high = talker(1, 200), talker(6, 200, pitch_hz=220)
-    early, late = talker(4, 3, 220, slot=300), talker(4, 3, 220, slot=1800)
-    assert identify(early, [talker(1, 10), talker(6, 10, 220)]) is early
-    assert identify(late, [low, high]) is high
+    fresh, (low, high) = [talker(1, 3), talker(6, 3, 220)], (talker(1, 200), talker(6, 200, pitch_hz=220))
+    early = arrive(4, 3, 220, 100, fresh)
+    assert who(early, fresh) is early
+    assert who(arrive(4, 3, 220, 1800, [low, high]), [low, high]) is high
+
+
+def test_a_voice_that_fits_two_silent_talkers_is_given_to_neither() -> None:
+    twins = [talker(1, 200), talker(6, 200)]
+    voice = arrive(3.5, 3, 120, 1800, twins)
+    assert who(voice, twins) is None
+    assert who(speak(voice, 3.5, 8), twins) is voice
+    assert chances(voice, twins)[twins[0]] > 0.3
+    assert who(voice, [twins[0], speak(twins[1], 6, 40)]) is twins[0]
+
+
+def test_a_successor_weighs_a_new_voice_as_its_predecessor_would() -> None:
+    known, nodes = talker(6, 200, pitch_hz=220), list(range(len(NODES_M)))
+    signature = Signature.read(sign(known, nodes))
+    assert signature
+    adopted = signature.source(nodes, len(nodes), known.last_heard_slot)
+    before, after = (chances(arrive(3, 2, 190, 1800, [each]), [each])[each] for each in (known, adopted))
+    assert 0.05 < before < 0.95
+    assert after == pytest.approx(before, abs=0.05)
+
+
+def test_a_place_beside_a_silent_talker_is_that_talker_only_if_the_voice_is() -> None:
+    seated = [talker(2, 10)]
+    assert who(arrive(2.3, 3, 120, 120, seated), seated) is seated[0]
+    assert who(arrive(2.3, 3, 220, 120, seated), seated) is not seated[0]
+
+
+def test_a_place_that_only_ever_sounds_under_its_neighbour_is_no_talker() -> None:
+    real, askew = talker(2, 4), speak(talker(2.3, 0), 2.3, 4, leads=False)
+    assert is_shadow(askew, [real, askew])
+    assert not is_shadow(real, [real, askew])
+    assert not is_shadow(speak(askew, 2.3, 1, leads=False), [real, askew])
+
+
+def test_a_young_talker_who_dominates_the_room_is_no_ghost_for_lifting_no_node() -> None:
+    young = talker(2, 3)
+    young.prominence = Mean(np.zeros(len(NODES_M), np.float32), np.full(len(NODES_M), 1e3, np.float32))
+    assert not speak(young, 2, 12, faint=0.8, lift_db=0).is_ghost
+    assert speak(young, 2, 12, faint=0.8, lift_db=0, leads=False).is_ghost
 
 
 def test_a_seat_that_was_left_long_ago_does_not_pass_its_stream_to_the_next_sitter() -> None:
     moved = talker(2, 10)
     moved.move_to(talker(6, 3, slot=100))
-    sitter = talker(2, 3, pitch_hz=220, slot=speak(moved, 6, 130).last_heard_slot)
-    assert identify(sitter, [moved]) is sitter
+    sitter = arrive(2, 3, 220, speak(moved, 6, 130).last_heard_slot, [moved])
+    assert who(sitter, [moved]) is sitter
 
 
 def test_a_talker_who_was_wrongly_moved_gets_the_seat_back_for_good() -> None:
     moved = talker(2, 200)
     moved.move_to(talker(4, 3, slot=1700))
-    back = talker(2, 3, slot=1800)
-    assert identify(back, [moved]) is moved
+    back = arrive(2, 3, 120, 1800, [moved])
+    assert who(back, [moved]) is moved
     moved.move_to(back)
-    other = talker(4, 3, slot=1900)
-    assert identify(other, [moved]) is other
+    other = arrive(4, 3, 120, 1900, [moved])
+    assert who(other, [moved]) is other

@@ -265,3 +265,15 @@ def test_a_stream_is_mature_only_once_its_own_talker_has_spoken() -> None:
     run(room(4, 8).mics, 4, ask)
     assert mature[20] == (False, False, False)
     assert mature[SLOTS - 1] == (True, False, False)
+
+
+def test_a_forgotten_talker_is_learned_afresh_and_the_others_are_kept() -> None:
+    def meddle(separator: Separator, slot: int, _: dict[Channel, Samples]) -> None:
+        if slot == 60:  # talker 1 is speaking
+            assert [separator.may_be_sounding(stream) for stream in (101, 102, 999)] == [True, False, True]
+        if slot == 160:
+            separator.forget(101)
+            separator.arrange(channels(6), references(3), [100])
+            assert [separator.is_mature(stream) for stream in (100, 101)] == [True, False]
+
+    assert np.isfinite(run(room().mics, meddle=meddle)[-1].voice).all()

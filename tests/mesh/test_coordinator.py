@@ -1,4 +1,4 @@
-"""A coordinator that has only just started keeps the streams that it inherits."""
+"""A coordinator keeps the streams that it inherits, and follows a talker who moves."""
 
 from collections.abc import Callable
 from random import Random
@@ -11,7 +11,7 @@ from micmesh.dsp.units import BLOCK, SLOT_S
 from micmesh.mesh.coordinating.coordinator import Coordinator
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard
-from micmesh.mesh.messages import SignaturesWanted, Sketches, inbox_topic
+from micmesh.mesh.messages import Heartbeat, SignaturesWanted, Sketches, inbox_topic
 from micmesh.mesh.plan import Group, Plan
 from micmesh.mesh.roomtime.timekeeper import Timekeeper
 from tests.mesh.bare_link import BareLink
@@ -36,6 +36,14 @@ def room() -> ToyRoom:
     return room
 
 
+def hear(coordinator: Coordinator, room: ToyRoom, slot: int) -> None:
+    now_s = (slot + 1) * SLOT_S
+    for node, sketched in enumerate(sketch(room.sound[:, slot * BLOCK :][:, :BLOCK].astype(np.float32))):
+        coordinator.receive(Heard(node, Sketches(slot, (sketched,), ME, 0, 0), now_s))
+    while coordinator.step(now_s) <= now_s:
+        pass
+
+
 def succeed(room: ToyRoom, reference: int, answer: Callable[[int], dict[int, bytes]]) -> set[frozenset[int]]:
     """The sets of streams in the plans of a successor that knows no signature. `answer` gives those of one inbox."""
     link, streams = BareLink(ME), set()
@@ -43,11 +51,7 @@ def succeed(room: ToyRoom, reference: int, answer: Callable[[int], dict[int, byt
     plans.recall(Plan(2, 0, 0, (Group(STREAM, 0, (reference, 1), reference),)))
     coordinator = Coordinator(link, plans, TrueTime(link), signatures, 30 * SLOT_S)
     for slot in range(30, 215):
-        now_s = (slot + 1) * SLOT_S
-        for node, sketched in enumerate(sketch(room.sound[:, slot * BLOCK :][:, :BLOCK].astype(np.float32))):
-            coordinator.receive(Heard(node, Sketches(slot, (sketched,), ME, 0, 0), now_s))
-        while coordinator.step(now_s) <= now_s:
-            pass
+        hear(coordinator, room, slot)
         for topic, message in link.said():
             if isinstance(message, SignaturesWanted):
                 signatures.update(answer(topic))
@@ -65,3 +69,16 @@ def test_it_asks_round_for_the_signatures_and_founds_nothing_meanwhile(room: Toy
 
 def test_if_nobody_has_the_signature_the_talker_at_the_reference_keeps_the_stream(room: ToyRoom) -> None:
     assert succeed(room, room.nearest(SEAT), lambda _: {}) == {frozenset({STREAM})}
+
+
+def test_a_silent_walker_s_stream_is_in_doubt_until_the_plan_that_moves_it() -> None:
+    room, there, link = ToyRoom(35), (3.0, 2.0), BareLink(ME)
+    room.talk(0.5, 25, SEAT)
+    room.talk(29, 35, there)
+    coordinator, beats = Coordinator(link, PlanFollower(link), TrueTime(link), {}, 0), []
+    for slot in range(545):
+        hear(coordinator, room, slot)
+        beats += [beat for _, beat in link.said() if isinstance(beat, Heartbeat) and slot * SLOT_S > 30]
+    (before,), (after,) = beats[0].plan.groups, beats[-1].plan.groups
+    assert (after.stream, after.reference, after.moves) == (before.stream, room.nearest(there), before.moves + 1)
+    assert all(beat.doubts == ((after.stream, None),) for beat in beats if beat.plan.groups[0].moves == before.moves)

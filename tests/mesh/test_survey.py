@@ -5,10 +5,11 @@ import pickle
 import numpy as np
 import pytest
 
+from micmesh.dsp.finding.tracker import Doubt
 from micmesh.dsp.sketch import SKETCH_BYTES
 from micmesh.dsp.units import RATE_HZ
 from micmesh.mesh.coordinating.survey import FAREWELL_SLOTS, MOST_TALKERS, REFRESH_SLOTS, Survey
-from tests.mesh.toy_room import ToyRoom, new_survey
+from tests.mesh.toy_room import Place, ToyRoom, new_survey
 
 LEFT, MIDDLE, RIGHT = (1.0, 1.0), (2.0, 1.0), (3.0, 2.0)
 
@@ -135,14 +136,28 @@ def test_a_talker_who_sets_off_in_silence_is_told_from_a_neighbour_by_voice() ->
     assert best_nodes(survey) == {1: room.nearest((4, 1)), 2: room.nearest((0, 2))}
 
 
-@pytest.mark.parametrize(("pitch_hz", "streams"), [(210, {2}), (110, {1, 2})])
-def test_a_silent_walker_leaves_no_mute_stream_behind_but_a_latecomer_ends_none(
-    pitch_hz: float, streams: set[int]
-) -> None:
-    room = ToyRoom(35)
+@pytest.mark.parametrize(("pitch_hz", "places"), [(210, [RIGHT]), (110, [LEFT, RIGHT])])
+def test_a_silent_walker_keeps_the_stream_but_a_latecomer_gets_another(pitch_hz: float, places: list[Place]) -> None:
+    room, survey = ToyRoom(35), new_survey()
     room.talk(0.5, 25, LEFT, pitch_hz=210)
     room.talk(29, 35, RIGHT, pitch_hz=pitch_hz)
-    assert room.feed(new_survey(), 0, 35)[-1] == streams
+    assert len(set().union(*room.feed(survey, 0, 35))) == len(places)
+    assert best_nodes(survey) == {stream: room.nearest(place) for stream, place in enumerate(places, 1)}
+
+
+def test_a_stream_is_in_doubt_while_a_voice_like_its_own_comes_from_elsewhere_until_its_talker_is_heard() -> None:
+    room, survey = ToyRoom(33), new_survey()
+    room.talk(0.5, 3, LEFT, pitch_hz=210)
+    room.talk(20, 27, RIGHT, pitch_hz=210)
+    room.talk(30, 33, LEFT, pitch_hz=210)
+    room.feed(survey, 0, 20)
+    assert not survey.doubts
+    room.feed(survey, 20, 21.1)
+    assert survey.doubts == (Doubt(1, None),)
+    assert room.feed(survey, 21.1, 30)[-1] == {1, 2}
+    assert survey.doubts == (Doubt(1, 2),)
+    assert room.feed(survey, 30, 33)[-1] == {1, 2}
+    assert not survey.doubts
 
 
 def test_neighbours_who_take_turns_are_not_one_talker_moving() -> None:

@@ -19,6 +19,7 @@ __all__ = ["Channel", "Estimate", "Paths", "Separator"]
 Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream, then node: see `signature.paths_in`
 
 _MATURE_FRAMES = 40
+_MAYBE = 0.03
 _LINGERING_SLOTS = round(10 / SLOT_S)  # a dropped channel stays in the model this long, in case it comes back
 _SILENCE = np.zeros(BLOCK + OVERLAP, np.float32)
 
@@ -124,6 +125,14 @@ class Separator:
         if slots > 0:
             self._slot += slots
             self._arrived[:], self._parts = False, {}
+
+    def forget(self, stream: int) -> None:
+        """Drops a talker and all that was learned of it. The next `arrange` may bring it back."""
+        if stream in self._talkers:
+            self._rearrange({each: reference for each, reference in self._talkers.items() if each != stream})
+
+    def may_be_sounding(self, stream: int) -> bool:
+        return stream not in self._talkers or bool(self._filter.presence.audible[self._class_of(stream)] > _MAYBE)
 
     def is_mature(self, stream: int) -> bool:
         """Whether this talker has been heard for long enough to be filtered well."""

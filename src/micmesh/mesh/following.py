@@ -20,6 +20,7 @@ class PlanFollower:
         self._protested_at_s = -math.inf
         self.heard_at_s = -math.inf  # when the newest plan's author last spoke
         self.thrift = 0
+        self.doubts: tuple[tuple[int, int | None], ...] = ()
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
 
     @property
@@ -40,7 +41,7 @@ class PlanFollower:
     def obey(self, beat: Heartbeat, at_s: float) -> None:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""
         self.recall(beat.plan)
-        self._following, self.thrift = beat.following, beat.thrift
+        self._following, self.thrift, self.doubts = beat.following, beat.thrift, beat.doubts
         self.heard_at_s = max(self.heard_at_s, at_s)
 
     def recall(self, plan: Plan) -> None:

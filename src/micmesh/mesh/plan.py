@@ -27,6 +27,7 @@ class Group(Struct, array_like=True, frozen=True):
     nodes: tuple[NodeId, ...]  # best first, and each sends its signal; empty if no node is left for this talker
     head: NodeId | None  # filters and emits the stream; another group's head while the understudy learns
     understudy: NodeId | None = None  # filters without emitting, until it has learned enough to be head
+    moves: Annotated[int, Meta(ge=0, le=255)] = 0  # changes when its talker turns up elsewhere, and must be relearned
 
     @property
     def reference(self) -> int:

@@ -11,10 +11,12 @@ from micmesh.dsp.finding.fingerprint import Fingerprint
 from micmesh.dsp.finding.place import Place
 from micmesh.dsp.finding.ranking import Mean
 from micmesh.dsp.finding.source import BEYOND_DOUBT, Source
-from micmesh.dsp.finding.voice import PITCHES, TILTS, Voice
+from micmesh.dsp.finding.voice import PITCHES, SHAPES, Voice
 
 _MOST_NODES = 120
-_VOICE = np.dtype([("pitches", "u1", PITCHES), ("tilts", "i1", TILTS), ("slots", "<u2")])
+_TALKER = np.dtype(
+    [("pitches", "u1", PITCHES), ("shape", "<i2", SHAPES), ("slots", "u1"), ("hearings", "<u4"), ("age_slots", "<u4")]
+)
 _NODE = np.dtype([("node", "<u2"), ("delay", "<i2"), ("strength", "u1"), ("prominence", "i1")])
 _STEPS_PER_SAMPLE, _STEPS_PER_DB = 16, 4
 _HEARSAY_CELLS = 40.0  # what another survey's levels weigh against this one's own
@@ -23,27 +25,31 @@ _HEARSAY_CELLS = 40.0  # what another survey's levels weigh against this one's o
 def sign(source: Source, nodes: Sequence[int]) -> bytes:
     delays, strengths = source.place
     columns = np.argsort(-strengths)[: min(_MOST_NODES, np.count_nonzero(strengths))]
-    voice = np.array((source.voice.pitches * 255, _signed_bytes(source.voice.tilts_db), source.voice.slots), _VOICE)
+    pitches, shape_db, slots = source.voice
+    age_slots = max(source.last_heard_slot - source.born_slot, 0) % 2**32
+    talker = np.array((pitches * 255, np.round(shape_db * _STEPS_PER_DB), slots, source.hearings, age_slots), _TALKER)
     signed = np.empty(len(columns), _NODE)
     signed["node"] = np.array(nodes)[columns]
     signed["delay"] = np.round(delays[columns] * _STEPS_PER_SAMPLE)
     signed["strength"] = np.ceil(np.minimum(strengths[columns], 1) * 255)
     signed["prominence"] = _signed_bytes(source.prominence.values_db[columns])
-    return voice.tobytes() + signed.tobytes()
+    return talker.tobytes() + signed.tobytes()
 
 
 class Signature(NamedTuple):
     voice: Voice
+    hearings: int
+    age_slots: int
     signed: NDArray[np.void]
 
     @classmethod
     def read(cls, signature: bytes) -> "Signature | None":
-        nodes, left_over = divmod(len(signature) - _VOICE.itemsize, _NODE.itemsize)
+        nodes, left_over = divmod(len(signature) - _TALKER.itemsize, _NODE.itemsize)
         if left_over or not 0 < nodes <= _MOST_NODES:
             return None
-        pitches, tilts, slots = np.frombuffer(signature, _VOICE, count=1)[0]
-        voice = Voice(pitches / 255, tilts / _STEPS_PER_DB, int(slots))
-        return cls(voice, np.frombuffer(signature, _NODE, offset=_VOICE.itemsize))
+        pitches, shape, slots, hearings, age_slots = np.frombuffer(signature, _TALKER, count=1)[0]
+        voice = Voice(pitches / 255, shape / _STEPS_PER_DB, float(slots))
+        return cls(voice, int(hearings), int(age_slots), np.frombuffer(signature, _NODE, offset=_TALKER.itemsize))
 
     @property
     def nodes(self) -> list[int]:
@@ -58,7 +64,8 @@ class Signature(NamedTuple):
         prominence.weights[columns] = _HEARSAY_CELLS
         source = Source(Fingerprint.of(place), slot)
         source.voice, source.prominence, source.seat = self.voice, prominence, place
-        source.proof, source.clocks_changed, source.is_adopted = BEYOND_DOUBT, True, True
+        source.hearings, source.born_slot = self.hearings, slot - self.age_slots
+        source.proof, source.clocks_changed = BEYOND_DOUBT, True
         return source
 
 

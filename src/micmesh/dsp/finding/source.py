@@ -11,7 +11,7 @@ from micmesh.dsp.finding.ranking import Mean, lift_db, lifts_its_nodes, scores_d
 from micmesh.dsp.finding.trail import Trail
 from micmesh.dsp.finding.voice import Voice
 from micmesh.dsp.sketch import Sketched
-from micmesh.dsp.units import Floats
+from micmesh.dsp.units import SLOT_S, Floats
 
 _LEAST_PROOF = 1.8  # two clear hearings, or more that are less clear
 RESET_CLOCKS_M = 0.8  # how far a place seems to move if many nodes restart, each up to 1 ms off
@@ -22,6 +22,7 @@ _OBVIOUS_CLARITY = 1.25
 _GREAT_LIFT_DB, _GREAT_LIFT_CREDIT = 3.5, 0.75
 _GHOST_HEARINGS = 8
 _SEAT_M = 0.15
+_VOICE_NODES = 3
 _NEW_SEAT_HEARINGS = 120  # a minute of speech
 _SEATED_CELLS, _WALKING_CELLS = 120.0, 2.0  # how much speech the ranking remembers: twenty seconds, or a syllable
 
@@ -35,8 +36,19 @@ class Sound(NamedTuple):
     prominence_db: Floats  # (slot, node, band): above the node's usual level
 
 
+class Arrival(NamedTuple):
+    """How a source was first heard."""
+
+    place: Place
+    room_age_s: float  # since its first talker
+    newcomers_per_s: float  # how common they were then
+
+
 class Source:
-    def __init__(self, fingerprint: Fingerprint, slot: int) -> None:
+    def __init__(self, fingerprint: Fingerprint, slot: int, arrival: Arrival | None = None) -> None:
+        self.arrival = arrival  # None once it cannot be anyone else
+        self.came_walking = False
+        self.has_led = False  # it has been the room's main sound
         self.fingerprint = fingerprint
         self.voice = Voice()
         self.prominence = Mean.empty(len(fingerprint.place.delays))
@@ -44,7 +56,6 @@ class Source:
         self.seat: Place | None = None  # where it first came to rest, or has since stayed for long
         self.disowned: Place | None = None  # where it was once thought to have gone, perhaps wrongly
         self.clocks_changed = False  # since it was last heard: nodes have restarted, or it is another survey's
-        self.is_adopted = False  # from another survey, so it is older than it seems
         self.born_slot = self.last_heard_slot = slot
         self.hearings = 0
         self.proof = 0.0  # hearings at which it sounded like a talker, each counting as far as it was clear
@@ -73,6 +84,12 @@ class Source:
     def is_ghost(self) -> bool:
         return self._failures > _GHOST_HEARINGS
 
+    def silence_s(self, slot: int) -> float:
+        return SLOT_S * (slot - self.last_heard_slot)
+
+    def disowns(self, place: Place) -> bool:
+        return self.disowned is not None and self.disowned.distance_m(place) < SAME_M
+
     def widen(self, nodes: int) -> None:
         self.fingerprint, self.prominence = self.fingerprint.widened(nodes), self.prominence.widened(nodes)
 
@@ -81,20 +98,29 @@ class Source:
         self.hearings += 1
         self.clocks_changed = False
         self.trail.add(self.place, sound.slot + part.middle)
+        self.came_walking |= self.trail.is_walking and self.seat is None
         if self.trail.has_settled:
             self._rests_away += 1
             if not self.seat or self.place.distance_m(self.seat) < _SEAT_M or self._rests_away > _NEW_SEAT_HEARINGS:
                 self.seat, self._rests_away = self.place, 0
         memory = _WALKING_CELLS if self.trail.is_walking else _SEATED_CELLS
         self.prominence = self.prominence.updated(sound.prominence_db, part.shares**3, memory)
+        self.has_led |= bool(part.leads.any())
         self._weigh(part)
         self._listen_at(int(self.place.strengths.argmax()), sound, part)
+        nodes, sketched = np.argsort(self.place.strengths)[-_VOICE_NODES:], sound.sketched
+        alone = part.shares.mean(axis=1) ** 2
+        self.voice = self.voice.learned(sketched.pitches_hz[:, nodes], sketched.levels_db[:, nodes], alone)
 
     def _weigh(self, part: Part) -> None:
         if credit := self._credit(part):
             self.proof, self._failures = self.proof + credit, 0
-        elif self.proof < BEYOND_DOUBT:
+        elif self.proof < BEYOND_DOUBT and not (self.is_speech and self._dominates(part)):
             self.proof, self._failures = self.proof * _PROOF_KEPT, self._failures + 1
+
+    def _dominates(self, part: Part) -> bool:
+        """In a young room, a talker may lift no node above the level that a neighbour has made usual."""
+        return part.leads.sum() > 1 and not part.is_echo and self.place.clarity > 0
 
     def _credit(self, part: Part) -> float:
         """How much one hearing sounded like a talker, from 0 to 1: clear, and lifting the nodes that it is near.
@@ -116,8 +142,6 @@ class Source:
         if arrived.any():
             rise_db = float(np.average(sound.excess_db[arrived, node], weights=part.shares[arrived] ** 4 + 1e-12))
             self._rise_db += (rise_db - self._rise_db) / min(self.hearings, 10)
-        own = part.leads & arrived
-        self.voice = self.voice.learned(sound.sketched.pitches_hz[own, node], sound.sketched.levels_db[own, node])
 
     def move_to(self, other: "Source") -> None:
         """Takes over all that is known of another source's place."""

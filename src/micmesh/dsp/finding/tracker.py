@@ -1,23 +1,25 @@
 """Follows the sources of speech in a room: hears the known ones again, and looks for new ones in what is left.
 
 A new place is only a candidate until fresh sound comes from it too. Then it is either a talker who has moved, or
-a new talker.
+a new talker. While that is in doubt, the streams of those who it may be must not be muted.
 """
 
 from collections.abc import Callable
 from itertools import combinations
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.finding.attribution import Attribution, Part
+from micmesh.dsp.finding.chances import arrival_at, chances, could_be
 from micmesh.dsp.finding.discovery import discover
 from micmesh.dsp.finding.fingerprint import Fingerprint
 from micmesh.dsp.finding.health import quantile
-from micmesh.dsp.finding.identity import identify, is_passed, left_behind, stepper_to
+from micmesh.dsp.finding.identity import identify, is_passed, is_shadow, stepper_to
 from micmesh.dsp.finding.place import SAME_M
 from micmesh.dsp.finding.ranking import UsualLevels
-from micmesh.dsp.finding.source import Sound, Source
+from micmesh.dsp.finding.source import RESET_CLOCKS_M, Sound, Source
 from micmesh.dsp.sketch import BINS_PER_BAND, Sketched
 from micmesh.dsp.units import Floats, Spectra
 
@@ -25,13 +27,27 @@ _AUDIBLE_DB = 8.0  # above the floor, at a few nodes
 _SIGHTING_CLARITY, _STEP_CLARITY = 0.5, 0.8
 _FEW_NODES = 8
 _DOUBLE_M = 0.12
-_CANDIDATE_SLOTS = 64  # how long one is kept unheard
+_SIGHTING_S, _CANDIDATE_S = 4.0, 30.0  # how long one is kept unheard: at first, and if it is speech at rest
+_POSSIBLE, _LEFT_BEHIND = 0.015, 0.9  # chances that a voice is a silent talker's
+_LEAST_PROOF = 0.5  # of a candidate, before it raises a doubt
+_SHADOW_HEARINGS = 4
+_SETTLED_HEARINGS = 120  # by then a voice has told all that it can
+
+
+class Doubt(NamedTuple):
+    """A silent talker may be speaking from somewhere else."""
+
+    stream: int
+    alias: int | None  # the stream that has that voice; None if it is speaking now
 
 
 class Tracker:
     def __init__(self, new_id: Callable[[], int]) -> None:
         self.talkers: dict[int, Source] = {}
+        self.moved: set[int] = set()  # at the last refresh
         self._new_id = new_id
+        self._chances: dict[Source, dict[Source, float]] = {}  # of who each source is, as of its last hearing
+        self._slot = 0
         self._usual = UsualLevels()
         self._candidates: list[Source] = []
         self._heard_from = np.zeros(0, bool)  # by node, at the last refresh
@@ -39,6 +55,17 @@ class Tracker:
     @property
     def _sources(self) -> list[Source]:
         return [*self.talkers.values(), *self._candidates]
+
+    @property
+    def doubts(self) -> list[Doubt]:
+        streams = {source: stream for stream, source in self.talkers.items()}
+        return [
+            Doubt(streams[talker], None if source.last_heard_slot == self._slot else streams[source])
+            for source, who in self._chances.items()
+            if source in streams or (source.proof > _LEAST_PROOF and source.last_heard_slot == self._slot)
+            for talker, chance in who.items()
+            if chance > _POSSIBLE and talker in streams and could_be(talker, source)
+        ]
 
     def widen(self, nodes: int) -> None:
         self._heard_from = np.pad(self._heard_from, (0, nodes - len(self._heard_from)))
@@ -55,10 +82,13 @@ class Tracker:
         heard = self._recognise(sketched.phasors, audible, slot)
         sighted = [] if _is_cut_off(heard_from) else _search(sketched.phasors, audible, list(heard.values()))
         self._credit(sound, Attribution(sketched.phasors, audible, [*heard.values(), *sighted]), list(heard))
+        self._slot, self.moved = slot, set()
+        self._reckon(slot)
         self._candidates = [candidate for candidate in self._candidates if not self._settle(candidate, slot)]
         self.talkers = {each: source for each, source in self.talkers.items() if not source.is_ghost}
         self._drop_doubles(slot)
-        self._drop_left_behind(slot)
+        self._drop_left_behind()
+        self._chances = {source: self._chances[source] for source in self._sources if source in self._chances}
         if np.count_nonzero(heard_from & ~self._heard_from) > 1:
             for talker in self.talkers.values():
                 talker.clocks_changed = True
@@ -88,19 +118,33 @@ class Tracker:
                 if is_later and fingerprint.place.clarity > _STEP_CLARITY:
                     latest[source] = fingerprint, part
             elif not part.is_echo:
-                self._candidates.append(Source(fingerprint, sound.slot))
+                arrival = arrival_at(fingerprint.place, self.talkers.values(), sound.slot)
+                self._candidates.append(Source(fingerprint, sound.slot, arrival))
                 latest[self._candidates[-1]] = fingerprint, part
         for source, (fingerprint, part) in latest.items():
             source.hear(fingerprint, sound, part)
 
+    def _reckon(self, slot: int) -> None:
+        for source in self._sources:
+            if source.last_heard_slot == slot and source.arrival:
+                self._chances[source] = who = chances(source, self.talkers.values())
+                if source not in self._candidates and (len(who) == 1 or source.hearings > _SETTLED_HEARINGS):
+                    source.arrival = None
+                    del self._chances[source]
+
     def _settle(self, candidate: Source, slot: int) -> bool:
         """Makes a talker of a candidate, old or new, or gives it up. False if it is better to hear more first."""
         if candidate.last_heard_slot < slot or not candidate.is_speech:
-            return candidate.is_ghost or slot - candidate.last_heard_slot >= _CANDIDATE_SLOTS
-        talker = identify(candidate, self.talkers.values())
+            kept_s = _CANDIDATE_S if candidate.is_speech and candidate.trail.is_still else _SIGHTING_S
+            return candidate.is_ghost or candidate.silence_s(slot) > kept_s
+        if is_shadow(candidate, self._sources):
+            return candidate.hearings > _SHADOW_HEARINGS
+        talker = identify(candidate, self.talkers.values(), chances(candidate, self.talkers.values()))
         if talker is candidate:
             self.talkers[self._new_id()] = candidate
         elif talker:
+            if talker.place.distance_m(candidate.place) > RESET_CLOCKS_M:
+                self.moved |= {stream for stream, source in self.talkers.items() if source is talker}
             talker.move_to(candidate)
         return talker is not None
 
@@ -112,9 +156,14 @@ class Tracker:
             if heard and earlier.place.distance_m(later.place) < _DOUBLE_M:
                 self.talkers.pop(double, None)
 
-    def _drop_left_behind(self, slot: int) -> None:
-        talkers = self.talkers.values()
-        gone = [old for new in talkers if new.last_heard_slot == slot for old in left_behind(new, talkers)]
+    def _drop_left_behind(self) -> None:
+        """Ends the stream of a talker who turns out to have been given another."""
+        gone = [
+            old
+            for new in self.talkers.values()
+            for old, chance in self._chances.get(new, {}).items()
+            if chance > _LEFT_BEHIND and could_be(old, new)
+        ]
         self.talkers = {each: source for each, source in self.talkers.items() if source not in gone}
 
 

@@ -41,7 +41,8 @@ class Guard:
     def floor_rms(self) -> float:
         return self._floor.rms
 
-    def judge(self, estimate: Estimate) -> Verdict:
+    def judge(self, estimate: Estimate, elsewhere: bool = False) -> Verdict:
+        """`elsewhere` says that the talker may be speaking from a place that the filter takes for another's."""
         reference = estimate.reference
         assert reference is not None
         self._floor.update(reference)
@@ -59,6 +60,8 @@ class Guard:
         costs = error_costs(opinion, np.array([look.heard / look.level]), np.array([estimate.joint]))
         self._worry += WORRY_RATE * (trouble(costs, opinion.risks) - self._worry)
         option = int(choose(costs, opinion.risks, self._worry, np.array([look.resting]), self._caution)[0])
+        if elsewhere and look.resting:
+            option = PLAIN
         step = _STEP_PER_ERROR * float(np.sqrt(opinion.errors[0, option] * look.heard / BLOCK))
         noise_power = float(opinion.errors[0, PLAIN] * look.heard / BLOCK)
         if option == SILENCE:

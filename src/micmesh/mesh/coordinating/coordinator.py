@@ -96,13 +96,24 @@ class Coordinator:
         if (sketched_slot := slot - BATCH_SLOTS - 1) >= self._surveyed_slot + REFRESH_SLOTS:
             self._surveyed_slot = max(self._surveyed_slot + REFRESH_SLOTS, sketched_slot - REFRESH_SLOTS)
             if all(now_s - since_s > _UNSURVEYED_S for since_s in self._unsigned_since_s.values()):
-                self._survey.refresh(self._surveyed_slot)
-                self._reclaim_unsigned(slot)
+                self._refresh(slot, now_s)
             return now_s
         return self._beat_at_s
 
     def resign(self) -> None:
         self._link.listen(self)
+
+    def _refresh(self, slot: int, now_s: float) -> None:
+        doubts = self._survey.doubts
+        self._survey.refresh(self._surveyed_slot)
+        self._reclaim_unsigned(slot)
+        for stream in self._survey.moved & self._groups.keys():
+            group = self._groups[stream]  # with no nodes, it is seated afresh
+            self._groups[stream] = Group(stream, group.born_slot, (), group.head, moves=(group.moves + 1) % 256)
+            self._to_sign.append(stream)
+            self._outbid = True
+        if self._survey.doubts != doubts:
+            self._beat_at_s = now_s
 
     def _new_serial(self) -> int:
         self._serial = next_serial(self._serial, self._link.me, self._link.boot)
@@ -192,7 +203,7 @@ class Coordinator:
     def _beat(self, now_s: float) -> None:
         """A new plan is announced three times, further apart than a spell of loss, before it begins."""
         assert self._plans.newest
-        beat = Heartbeat(self._plans.newest, self.following, self._thrift.level)
+        beat = Heartbeat(self._plans.newest, self.following, self._thrift.level, self._survey.doubts)
         self._plans.obey(beat, now_s)
         self._link.send(Topic.NEWS if self._news else Topic.HEARTBEATS, beat)
         self._news = max(self._news - 1, 0)

@@ -9,13 +9,14 @@ from micmesh.dsp.finding.health import Health
 from micmesh.dsp.finding.nearness import Nearness, embed
 from micmesh.dsp.finding.signature import Signature, sign
 from micmesh.dsp.finding.source import Source
-from micmesh.dsp.finding.tracker import Tracker
+from micmesh.dsp.finding.tracker import Doubt, Tracker
 from micmesh.dsp.sketch import SKETCH_BYTES, Sketched, unpack
 from micmesh.dsp.units import SLOT_S, Floats
 
 REFRESH_SLOTS = 8
 MOST_TALKERS = 12
 FAREWELL_SLOTS = round(15 * 60 / SLOT_S)  # a talker who is silent this long has left
+_MOST_DOUBTS = 24  # so that a heartbeat fits its datagram
 _HELD_SLOTS = 8 * REFRESH_SLOTS
 
 
@@ -29,6 +30,8 @@ class Survey:
     def __init__(self, new_stream: Callable[[], int]) -> None:
         self.talkers: Mapping[int, Talker] = {}
         self.faulty: frozenset[int] = frozenset()
+        self.doubts: tuple[Doubt, ...] = ()
+        self.moved: frozenset[int] = frozenset()  # the streams whose talkers the last refresh found somewhere else
         self._columns: dict[int, int] = {}  # each node's place in every array
         self._width = 0
         self._waiting: dict[int, dict[int, bytes]] = {}  # by slot, then node
@@ -53,7 +56,10 @@ class Survey:
         self.faulty = frozenset(node for node, column in self._columns.items() if faulty[column])
         sketched.phasors[:, :, faulty], sketched.levels_db[:, faulty] = 0, np.nan
         self._nearness.hear(sketched.phasors)
+        earlier = self._tracker.doubts  # they outlast a pause, and the making of the plan that settles them
         self._tracker.hear(sketched, self._health.floors_db, until_slot)
+        self.doubts = tuple(dict.fromkeys([*self._tracker.doubts, *earlier]))[:_MOST_DOUBTS]
+        self.moved = frozenset(self._tracker.moved)
         self._let_go(until_slot)
         self._publish()
 

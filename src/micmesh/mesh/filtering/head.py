@@ -42,6 +42,7 @@ class Head:
         self._gatherer = Gatherer(link)
         self._separator = Separator()
         self._guards: dict[int, Guard] = {}
+        self._moves: dict[int, int] = {}
         self._own: dict[int, Samples] = {}
         self._emitted: dict[tuple[int, int], Frame] = {}
         self._plan: Plan | None = None
@@ -146,12 +147,21 @@ class Head:
         me = self._link.me
         self._plan, self._duties, self._tuned_epoch = plan, duties_of(me, plan, self._light), -1
         wanted = [group.stream for group in self._duties.emits + self._duties.studies]
+        if wanted:
+            self._forget_the_moved(plan)
         self._guards = {stream: self._guards.get(stream) or Guard(self._settings.caution) for stream in wanted}
         if wanted:
             channels = [(me, microphone) for microphone in range(microphones)] + [(n, 0) for n in self._duties.nodes]
             talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
             self._separator.arrange(channels, talkers, wanted, self._light)
             self._aim()
+
+    def _forget_the_moved(self, plan: Plan) -> None:
+        before, self._moves = self._moves, {group.stream: group.moves for group in plan.groups}
+        for stream, moves in self._moves.items():
+            if before.get(stream, moves) != moves:
+                self._separator.forget(stream)
+                self._guards.pop(stream, None)
 
     def _aim(self) -> None:
         streams = [group.stream for group in self._plan.groups] if self._plan else []
@@ -163,7 +173,7 @@ class Head:
             estimate, emits = estimates[group.stream], group.head == self._link.me
             if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
                 continue
-            verdict = self._guards[group.stream].judge(estimate)
+            verdict = self._guards[group.stream].judge(estimate, self._may_be_elsewhere(group.stream))
             if emits and not self._stamina.on_probation and self._may_send(group, slot, verdict):
                 faint = is_faint(verdict, self._guards[group.stream].floor_rms)
                 self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict, faint)
@@ -173,6 +183,10 @@ class Head:
             if self._settings.explain:
                 about = {"guard": self._guards[group.stream], "reference": group.reference, "emitted": emits}
                 self._link.emit(Note("estimate", {"stream": group.stream, "slot": slot, "estimate": estimate, **about}))
+
+    def _may_be_elsewhere(self, stream: int) -> bool:
+        aliases = [alias for doubted, alias in self._plans.doubts if doubted == stream]
+        return any(alias is None or self._separator.may_be_sounding(alias) for alias in aliases)
 
     def _may_send(self, group: Group, slot: int, verdict: Verdict) -> bool:
         """A coarse or stretched signal is worse than its microphone, so it may go out only as a degraded frame."""
