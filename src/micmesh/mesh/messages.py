@@ -144,6 +144,10 @@ class SignaturesWanted(Wire, frozen=True, tag=17):
     streams: tuple[Serial, ...]
 
 
+class Starved(Wire, frozen=True, tag=19):
+    """A head is kept waiting for a processor, and its frames are close to being late."""
+
+
 # Sound: tags 20 to 29.
 
 
@@ -319,6 +323,7 @@ Message: TypeAlias = (
     | Signature
     | SignaturesWanted
     | Ready
+    | Starved
     | Closed
     | Signal
     | Excerpt

@@ -18,7 +18,7 @@ from micmesh.mesh.sending.member import Member
 from micmesh.mesh.sending.sketching import Sketcher
 from micmesh.mesh.sending.tape import Tape
 from micmesh.mesh.settings import NodeSettings
-from micmesh.mesh.station import Arrival, Capture, Effect, Input, Note, Synced
+from micmesh.mesh.station import Arrival, Capture, Effect, GiveWay, Input, Note, Overslept, Synced
 
 _UNTIMED_STEP_S = 0.1
 _SIGNATURES_KEPT = 64
@@ -37,6 +37,7 @@ class Node:
         self._coordinator: Coordinator | None = None
         self._head: Head | None = None
         self._on_call: bool | None = None  # whether a question must wake it
+        self._gives_way = False
         self._start_era()
         self.wake_at_s = -math.inf
 
@@ -53,7 +54,15 @@ class Node:
         if self._coordinator:
             wakes_s.append(self._coordinator.step(now_s))
         self.wake_at_s = min(wakes_s)
+        self._pace(now_s)
         return self._link.flush()
+
+    def _pace(self, now_s: float) -> None:
+        """A late filter costs one degraded frame, but a late echo or plan can hold up every stream."""
+        in_office = self._coordinator is not None or self._keeper.is_named(now_s)
+        if self._gives_way != (self._head is not None and self._head.is_busy and not in_office):
+            self._gives_way = not self._gives_way
+            self._link.emit(GiveWay(self._gives_way))
 
     def _start_era(self) -> None:
         """All that is counted in slots starts again if room time has had to step."""
@@ -71,6 +80,8 @@ class Node:
                 self._tape.record(happened)
             case Synced():
                 self._keeper.synced(happened)
+            case Overslept() if self._head:
+                self._head.stamina.overslept()
 
     def _receive(self, heard: Heard) -> None:
         """Nearly all that a node hears is beacons and signals, so those go only to the roles that want them."""

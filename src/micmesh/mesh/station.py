@@ -35,6 +35,10 @@ class Synced(Struct, frozen=True):
     ok: bool
 
 
+class Overslept(Struct, frozen=True):
+    """The station was woken well after the time that it asked for, as when other programs have all the processors."""
+
+
 class Send(Struct, frozen=True):
     topic: int
     datagram: bytes
@@ -46,6 +50,12 @@ class Tune(Struct, frozen=True):
 
     lazy: frozenset[int]
     urgent: frozenset[int]
+
+
+class GiveWay(Struct, frozen=True):
+    """While `on`, the station's steps are long and can be done without, so any other work on its host goes first."""
+
+    on: bool
 
 
 class Append(Struct, frozen=True):
@@ -67,8 +77,8 @@ class Note(Struct, frozen=True):
     fields: Mapping[str, object]
 
 
-Input: TypeAlias = Arrival | Capture | Synced
-Effect: TypeAlias = Send | Tune | Append | Remove | Note
+Input: TypeAlias = Arrival | Capture | Synced | Overslept
+Effect: TypeAlias = Send | Tune | GiveWay | Append | Remove | Note
 
 
 class Station(Protocol):

@@ -6,6 +6,7 @@ from collections import deque
 from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.coordinating import grouping
 from micmesh.mesh.coordinating.roll import Roll
+from micmesh.mesh.coordinating.staffing import Staffing
 from micmesh.mesh.coordinating.survey import REFRESH_SLOTS, Survey
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
@@ -49,6 +50,7 @@ class Coordinator:
         self._signatures = signatures
         self._roll = Roll(now_s)
         self._thrift = Thrift(now_s, plans.thrift)
+        self._staffing = Staffing(plans.newest, now_s)
         self._survey = Survey(self._new_serial)
         self._serial = 0
         self._groups: dict[int, Group] = {}
@@ -67,6 +69,7 @@ class Coordinator:
     def receive(self, heard: Heard) -> None:
         if self._time.locked:
             self._roll.note(heard)
+            self._staffing.note(heard)
             self._thrift.note(heard, self._time.room_s(heard.at_s))
         match heard.message:
             case Sketches(first_slot=first_slot, sketches=sketches):
@@ -84,6 +87,8 @@ class Coordinator:
         slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
         self.following = self._roll.following(self._link.me, now_s)
         self._thrift.judge(now_s)
+        if self._plans.newest:
+            self._staffing.judge(self._plans.newest, now_s)
         self._roll.jammed = self._thrift.needed > 0
         self._adopt_signatures(slot, now_s)
         self._replan(slot, now_s)
@@ -183,7 +188,7 @@ class Coordinator:
         if len(usable) < 3 * len(scores_db):  # the survey would delay this node's signal, but it cannot be spared
             usable |= {self._link.me} - self._survey.faulty
         unsteady = {node for node, report in self._roll.reports.items() if not report.steady}
-        return grouping.Situation(scores_db, usable, self._ready, unsteady=unsteady)
+        return grouping.Situation(scores_db, usable, self._ready, unsteady=unsteady, self._staffing.most_heads)
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
         before, self._groups = self._groups, {group.stream: group for group in groups}

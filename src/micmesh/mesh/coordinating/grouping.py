@@ -5,13 +5,14 @@ keeps its stream until its successor has learned the room. When a head dies, a n
 its filter already knows every talker.
 """
 
+import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from micmesh.mesh.plan import Group
+from micmesh.mesh.plan import Group, filterers_of
 
 SENDERS = 24
 _GROUP_SIZES = (2, 6)
@@ -28,12 +29,16 @@ class Situation:
     usable: Collection[int]  # nodes that are alive and sound
     ready: Collection[tuple[int, int]] = field(default=())  # (stream, understudy) that have learned enough
     unsteady: Collection[int] = ()
+    most_heads: int | None = None  # understudies included, while processors are short
 
 
 def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
-    """Only what cannot wait: a reference and a head for every talker."""
+    """Only what cannot wait: a reference and a head for every talker, and no more heads than can be carried."""
     broken = any(not group.nodes or not {group.reference, group.head} <= {*situation.usable} for group in groups)
-    return improve(groups, situation) if broken else tuple(groups)
+    if broken:
+        return improve(groups, situation)
+    too_many = situation.most_heads and len(filterers_of(groups)) > situation.most_heads
+    return _appoint_heads(groups, situation) if too_many else tuple(groups)
 
 
 def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
@@ -80,20 +85,29 @@ class _Seating:
 
 def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     seated = {node for group in groups for node in group.nodes}
-    load = Counter(group.head for group in groups if group.head is not None and group.head in seated)
-    appointed = []
+    most_heads = situation.most_heads or 2 * len(groups)
+    serving = Counter(group.head for group in groups if group.head is not None and group.head in seated)
+    load = Counter(dict(serving.most_common(most_heads)))
+    most_streams = max(_STREAMS_PER_HEAD, math.ceil(len(groups) / max(most_heads, 1)))
+    heads: list[int | None] = []
     for group in groups:
         if not group.nodes:
             head = None
-        elif group.head is None or (group.stream, group.reference) in situation.ready:
+        elif len(load) < most_heads and (group.head is None or (group.stream, group.reference) in situation.ready):
             head = group.reference
-        elif group.head in seated:
+            load[head] += 1
+        elif group.head in load:
             head = group.head
         else:
             scores_db = situation.scores_db.get(group.stream, {})
             able = [(load[node], -scores_db.get(node, _UNRANKED_DB), node) for node in load]
-            head = min((bid for bid in able if bid[0] < _STREAMS_PER_HEAD), default=(0, 0, group.reference))[-1]
-            load[head] += head != group.reference
-        understudy = group.reference if group.nodes and head != group.reference else None
-        appointed.append(replace(group, head=head, understudy=understudy))
+            head = min((bid for bid in able if bid[0] < most_streams), default=(0, 0, group.reference))[-1]
+            load[head] += 1
+        heads.append(head)
+    filterers = {*heads} - {None}
+    appointed = []
+    for group, head in zip(groups, heads, strict=True):
+        studies = group.nodes and head != group.reference and len(filterers | {group.reference}) <= most_heads
+        appointed.append(replace(group, head=head, understudy=group.reference if studies else None))
+        filterers |= {group.reference} if studies else set()
     return tuple(appointed)

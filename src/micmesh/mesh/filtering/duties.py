@@ -25,5 +25,6 @@ def duties_of(me: int, plan: Plan, light: bool = False) -> Duties:
     # Every talker's reference, then this node's own group, then the other groups a rank at a time.
     references = [group.reference for group in (*emits, *studies, *staffed)]
     own = [node for group in staffed if me in group.nodes for node in group.nodes]
+    own += [node for group in emits for node in group.nodes[1:2]]
     wanted = list(dict.fromkeys([me, *references, *own, *by_rank(plan)]))
     return Duties(emits, studies, tuple(wanted[1 : max(_LIGHT_NODES if light else _NODES, 1 + len(staffed))]))

@@ -15,7 +15,7 @@ from micmesh.mesh.filtering.gathering import Gatherer
 from micmesh.mesh.filtering.stamina import Stamina
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Frame, FrameWanted, Ready, Topic, inbox_topic
+from micmesh.mesh.messages import Frame, FrameWanted, Ready, Starved, Topic, inbox_topic
 from micmesh.mesh.plan import Group, Plan
 from micmesh.mesh.roomtime.timekeeper import Timekeeper
 from micmesh.mesh.settings import NodeSettings
@@ -26,6 +26,7 @@ from micmesh.mesh.timetable import by_rank, signal_turns_s
 _STALE_S = 0.13  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
 _DUE_S = 0.112  # and one that is finished later has no time left for a busy radio or gateway
 _READY_EVERY_SLOTS = 16
+_COMPLAIN_EVERY_S = 0.25
 
 
 class Head:
@@ -49,10 +50,15 @@ class Head:
         self._duties = Duties()
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
-        self._stamina = Stamina(Random(link.boot))
+        self.stamina = Stamina(Random(link.boot))
         self._light = False
-        self._began_s = 0.0
+        self._began_s = self._complained_s = 0.0
         self._due_s: float | None = None  # when the slot that was filtered in the last step had to be done
+
+    @property
+    def is_busy(self) -> bool:
+        """From hearing a block until it has learned from it."""
+        return bool(self._own) or self._due_s is not None
 
     def hear(self, slot: int, block: Samples) -> None:
         self._own[slot] = block
@@ -66,8 +72,9 @@ class Head:
 
     def step(self, now_s: float) -> float:
         room_s = self._time.room_s(now_s)
-        self._tune()
+        self._tune(room_s)
         self._shed(room_s)
+        self._complain(room_s)
         if self._own:
             slot = min(self._own)
             if (look_at_s := self._wait(slot, room_s)) is not None:
@@ -75,7 +82,7 @@ class Head:
             self._filter(slot, self._own.pop(slot))
             self._began_s, self._due_s = room_s, (slot + 1) * SLOT_S + _DUE_S
             return now_s  # the frames go out before the filter learns from them
-        if not self._stamina.rests(room_s):
+        if not self.stamina.rests(room_s):
             self._separator.learn()
             self._aim()
         return math.inf
@@ -86,27 +93,33 @@ class Head:
     def _shed(self, room_s: float) -> None:
         """Goes light if it is slow. Drops the slots that it is too late for, and all of them while it rests."""
         if self._due_s is not None:
-            self._stamina.worked(room_s - self._began_s, room_s)
-        if self._light != self._stamina.goes_light(room_s):
+            self.stamina.worked(room_s - self._began_s, room_s)
+        if self._light != self.stamina.goes_light(room_s):
             self._light, self._plan = not self._light, None
             self._link.emit(Note("light", {"on": self._light}))
         stale = [slot for slot in self._own if room_s > (slot + 1) * SLOT_S + _STALE_S]
         misses = len(stale) + (self._due_s is not None and room_s > self._due_s)
-        if misses and not self._stamina.rests(room_s):
-            self._stamina.missed(misses, room_s)
-            if self._stamina.rests(room_s):
+        if misses and not self.stamina.rests(room_s):
+            self.stamina.missed(misses, room_s)
+            if self.stamina.rests(room_s):
                 self._link.emit(Note("rest", {"streams": [str(group.stream) for group in self._duties.emits]}))
         elif self._due_s is not None:
-            self._stamina.kept_up()
+            self.stamina.kept_up()
         self._due_s = None
-        for slot in [*self._own] if self._stamina.rests(room_s) else stale:
+        for slot in [*self._own] if self.stamina.rests(room_s) else stale:
             del self._own[slot]
             self._gatherer.move_on(slot, repairs=0)
 
-    def _tune(self) -> None:
+    def _complain(self, room_s: float) -> None:
+        if self.stamina.is_starved(room_s) and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
+            self._complained_s = room_s
+            self._link.send(inbox_topic(self._plans.newest.coordinator), Starved())
+
+    def _tune(self, room_s: float) -> None:
         """Listens for a coming plan's signals as soon as it is known."""
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
+            self.stamina.shares_with(len(newest.filterers), room_s)
             nodes, turns_s = (
                 {*self._duties.nodes, *duties_of(self._link.me, newest, self._light).nodes},
                 signal_turns_s(newest),
@@ -174,7 +187,7 @@ class Head:
             if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
                 continue
             verdict = self._guards[group.stream].judge(estimate, self._may_be_elsewhere(group.stream))
-            if emits and not self._stamina.on_probation and self._may_send(group, slot, verdict):
+            if emits and not self.stamina.on_probation and self._may_send(group, slot, verdict):
                 faint = is_faint(verdict, self._guards[group.stream].floor_rms)
                 self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict, faint)
                 self._link.send(Topic.FRAMES, frame)

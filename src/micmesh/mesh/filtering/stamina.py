@@ -4,7 +4,8 @@ A frame that is made late is thrown away, and a filter that hears only some of t
 nodes share processors, the effort also makes everyone else late. So the head rests, and the gateway sends its streams
 degraded. Those that were keeping up before it came back outlast it, so the load settles at what the processors carry.
 
-Before it comes to that, a head that finds the work slow does less of it, with fewer microphones and rounds.
+Before it comes to that, a head that finds the work slow does less of it, with fewer microphones and rounds. And before
+that, one that is slow because it has to queue for a processor says so, and the room makes do with fewer heads.
 """
 
 import math
@@ -19,6 +20,8 @@ _FORGIVEN_AFTER_S = 20.0
 _SLOW_S = 0.042  # to filter one slot: any longer, and there is no time left to repair a loss
 _TOO_SLOW_SHARE = 0.3
 _LIGHT_FOR_S = 120.0
+_STRAINED_SHARE = 0.1  # of slots, slow or late
+_OVERSLEPT_SHARE = 0.1  # a slow processor that is all its own wakes it on time, and more streams would only harm it
 
 
 class Stamina:
@@ -28,6 +31,8 @@ class Stamina:
         self._unproven_slots = 0
         self._slow_share = 0.0
         self._light_until_s = -math.inf
+        self._overslept_share = 0.0
+        self._heads = 0
         self._rest_s = 0.0
         self._rests_until_s = -math.inf
 
@@ -41,7 +46,23 @@ class Stamina:
     def goes_light(self, room_s: float) -> bool:
         return room_s < self._light_until_s
 
+    def is_starved(self, room_s: float) -> bool:
+        strained = max(self._slow_share, self._late_share) > _STRAINED_SHARE or self.rests(room_s)
+        return strained and self._overslept_share > _OVERSLEPT_SHARE
+
+    def shares_with(self, heads: int, room_s: float) -> None:
+        """If it was kept waiting, and there are fewer heads to wait for now, it starts afresh."""
+        if heads < self._heads and self._overslept_share > _OVERSLEPT_SHARE:
+            self._slow_share = self._late_share = self._overslept_share = 0.0
+            self._light_until_s, self._rests_until_s = -math.inf, min(self._rests_until_s, room_s)
+            self._unproven_slots = 0
+        self._heads = heads
+
+    def overslept(self) -> None:
+        self._overslept_share += (1 - self._overslept_share) / _MEMORY_SLOTS
+
     def worked(self, for_s: float, room_s: float) -> None:
+        self._overslept_share -= self._overslept_share / _MEMORY_SLOTS
         self._slow_share += ((for_s > _SLOW_S) - self._slow_share) / _MEMORY_SLOTS
         if self._slow_share > _TOO_SLOW_SHARE:
             self._light_until_s = room_s + _LIGHT_FOR_S

@@ -79,10 +79,13 @@ class Keeper:
         self._wish: tuple[bool, bool, tuple[int, ...]] | None = None
         self._listen(named=False)
 
+    def is_named(self, now_s: float) -> bool:
+        return now_s < self._named_until_s
+
     def receive(self, heard: Heard) -> None:
         message = heard.message
         if isinstance(message, Frame | Signal | Excerpt):
-            if heard.at_s < self._named_until_s:
+            if self.is_named(heard.at_s):
                 self._overhear(heard.sender, message)
         elif heard.sender == GATEWAY_ID:
             if isinstance(message, Chosen):
@@ -106,8 +109,7 @@ class Keeper:
             self._echo_owed = False
             self._link.send(Topic.RECEIPTS, Held(self._term, self._held.newest, self._held.mask))
         wake_at_s = self._shelf.step(now_s)
-        named = now_s < self._named_until_s
-        self._listen(named)
+        self._listen(self.is_named(now_s))
         if now_s >= self._reports_until_s:
             return wake_at_s
         if now_s >= self._report_at_s:
@@ -152,7 +154,7 @@ class Keeper:
             del self._overheard[next(iter(self._overheard))]
 
     def _keep(self, chosen: Chosen, at_s: float) -> None:
-        if at_s >= self._named_until_s or not self._follows(chosen.term):
+        if not self.is_named(at_s) or not self._follows(chosen.term):
             return
         self._held.reach(chosen.last_ticket)
         self._echo_owed = True
