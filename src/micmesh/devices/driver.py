@@ -75,7 +75,7 @@ class Driver:
 
 def _give_way() -> None:
     """On Linux, a priority is a thread's own."""
-    if (policy := os.environ.get("POLICY", "idle")) == "idle":
+    if (policy := os.environ.get("POLICY", "5")) == "idle":
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     else:
         os.nice(int(policy))
