@@ -139,7 +139,7 @@ class Gateway:
         self._plan, self._retune_at_s = self._senses.plans.newest, now_s + _RETUNE_EVERY_S
         self._senders.update(dict.fromkeys(self._plan.senders if self._plan else (), now_s))
         self._senders = {node: at_s for node, at_s in self._senders.items() if now_s - at_s < 3}
-        lazy = [Topic.SKETCHES, *map(signal_topic, self._senders)]
+        lazy = [Topic.SKETCHES, Topic.REPORTS, *map(signal_topic, self._senders)]
         self.link.listen(self, lazy=lazy, urgent=[Topic.FRAMES, Topic.RECEIPTS, inbox_topic(GATEWAY_ID)])
         earshot = self._senses.earshot
         self._senses.air.measure(earshot.nodes_kbps(now_s), self.link.sent_bytes, now_s)

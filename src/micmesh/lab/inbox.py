@@ -23,10 +23,19 @@ def on_wake_grid(arrives_s: float) -> float:
 class Inbox:
     def __init__(self, dial: Dial) -> None:
         self.deliveries: list[Delivery] = []
+        self.patience_s = 0.0
         self._dial = dial
+        self._taken_at_s = -math.inf
+
+    def is_patient_at(self, true_s: float) -> bool:
+        """Whether a step at that time would get nothing, unless something urgent has come."""
+        return true_s < self._taken_at_s + self.patience_s
 
     def take(self, true_s: float) -> list[Arrival]:
         """Those that have arrived by then, stamped on the station's clock."""
+        if self.is_patient_at(true_s) and true_s < self.rings_at_s():
+            return []
+        self._taken_at_s = true_s
         self.deliveries.sort(key=_arrival_s)
         count = bisect_right(self.deliveries, true_s, key=_arrival_s)
         if not count:

@@ -54,6 +54,7 @@ class Link:
         self._dated, self._undated = ReplayFilter(), ReplayFilter()
         self._effects: list[Effect] = []
         self._wishes: dict[object, Tune] = {}
+        self._patience_s = 0.0
 
     def keep_time(self, founding: int, room_s: float) -> None:
         """Dates what is sent from now on. Only what is dated by the same founding, and recently, is heard."""
@@ -116,9 +117,18 @@ class Link:
         if self._wishes.get(role) == wish:
             return
         self._wishes[role] = wish
+        self._tune()
+
+    def be_patient(self, patience_s: float) -> None:
+        """See `Tune`."""
+        if patience_s != self._patience_s:
+            self._patience_s = patience_s
+            self._tune()
+
+    def _tune(self) -> None:
         all_urgent = frozenset[int]().union(*(tune.urgent for tune in self._wishes.values()))
         all_lazy = frozenset[int]().union(*(tune.lazy for tune in self._wishes.values()))
-        self.emit(Tune(all_lazy - all_urgent, all_urgent))
+        self.emit(Tune(all_lazy - all_urgent, all_urgent, self._patience_s))
 
     def emit(self, effect: Effect) -> None:
         self._effects.append(effect)

@@ -19,7 +19,7 @@ class Topic(IntEnum):
     CHOICES = 5
     REPORTS = 6
     SIGNATURES = 7
-    RECEIPTS = 8  # from keepers, who need not hear each other's
+    RECEIPTS = 8  # echoes from keepers, who need not hear each other's
 
 
 def signal_topic(node: int) -> int:

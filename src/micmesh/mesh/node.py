@@ -22,6 +22,7 @@ from micmesh.mesh.station import Arrival, Capture, Effect, GiveWay, Input, Note,
 
 _UNTIMED_STEP_S = 0.1
 _SIGNATURES_KEPT = 64
+_PATIENCE_S = 3.2 * SLOT_S  # so that a member listens about as often as a spare does
 
 
 class Node:
@@ -63,6 +64,8 @@ class Node:
         if self._gives_way != (self._head is not None and self._head.is_busy and not in_office):
             self._gives_way = not self._gives_way
             self._link.emit(GiveWay(self._gives_way))
+        only_sends = self._on_call and not (in_office or self._head or self._member.fuser) and self._time.only_follows
+        self._link.be_patient(_PATIENCE_S if only_sends else 0.0)
 
     def _start_era(self) -> None:
         """All that is counted in slots starts again if room time has had to step."""

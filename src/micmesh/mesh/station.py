@@ -46,10 +46,15 @@ class Send(Struct, frozen=True):
 
 
 class Tune(Struct, frozen=True):
-    """Replaces the subscriptions. An urgent topic wakes the station; a lazy one waits for its next step."""
+    """Replaces the subscriptions. An urgent topic wakes the station; a lazy one waits for its next step.
+
+    With `patience_s`, lazy datagrams may also be passed over by steps that come sooner than that after the last to
+    get any. Opening ten at once costs hardly more than opening one.
+    """
 
     lazy: frozenset[int]
     urgent: frozenset[int]
+    patience_s: float = 0.0
 
 
 class GiveWay(Struct, frozen=True):

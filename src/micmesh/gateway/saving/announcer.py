@@ -19,13 +19,14 @@ from micmesh.mesh.link import Link
 from micmesh.mesh.messages import Choice, Chosen, Held, Kept, Topic
 
 EMIT_BY_S = 0.246  # after capture; the rest of 250 ms is for reaching the client
-_COMPANY_S = 0.02  # a frame that is silent, or late anyway, waits this long for others to share a datagram with
-_SILENCE_AGE_S = 0.146  # any later, and its echoes would queue behind the signals that go out at 160 ms
+_COMPANY_S = 0.02  # a frame that is late anyway waits this long for others to share a datagram with
+# A silent frame waits for company until one of these ages. In between, its echoes would queue behind the signals.
+_SILENCE_AGES_S = (0.146, 0.182)
 _LIVE_AGE_S = 0.3
 _POLL_S = 0.007
 _SPACING_S = 0.002  # choices made this close together share a datagram, and its echoes
 _TRIES_WITHOUT_AUDIO = 3
-_COPY_AGAIN_S = 0.45
+_COPY_AGAIN_S = 0.5
 _COPIED_AT_ONCE = 96
 _TICKETS_REMEMBERED = 1000
 _DATAGRAM_BYTES = 1330
@@ -56,7 +57,8 @@ class Announcer:
         elif choice.coded or choice.degraded or not choice.digest:
             self._unechoed[entry] = now_s
         else:
-            self._unechoed[entry] = min(now_s + _COMPANY_S, choice.captured_at + _SILENCE_AGE_S)
+            times_s = (choice.captured_at + age_s for age_s in _SILENCE_AGES_S)
+            self._unechoed[entry] = next((at_s for at_s in times_s if at_s > now_s), now_s)
 
     def withdraw(self, entry: Entry) -> None:
         self._unechoed.pop(entry, None)

@@ -46,6 +46,26 @@ class RunTime:
         return self._latest_s
 
 
+class Tangent:
+    """A dial that follows another by straight lines. Over a second they part by nanoseconds, and it costs far less."""
+
+    def __init__(self, dial: Dial) -> None:
+        self._dial = dial
+        self._touch(0.0)
+
+    def local_s(self, true_s: float) -> float:
+        if not -1 < true_s - self._true_s < 1:
+            self._touch(true_s)
+        return self._local_s + self._rate * (true_s - self._true_s)
+
+    def true_s(self, local_s: float) -> float:
+        return self._true_s + (local_s - self._local_s) / self._rate
+
+    def _touch(self, true_s: float) -> None:
+        self._true_s, self._local_s = true_s, self._dial.local_s(true_s)
+        self._rate = self._dial.local_s(true_s + 1) - self._local_s
+
+
 class StationClock:
     def __init__(self, run_time: RunTime, dial: Dial) -> None:
         self._run_time = run_time

@@ -25,7 +25,7 @@ from micmesh.lab.inbox import RECEIVE_BUFFER_BYTES
 from micmesh.lab.job import Job
 from micmesh.lab.logbook import Logbook
 from micmesh.lab.microphone import LabMicrophone
-from micmesh.lab.real.labtime import RunTime, StationClock
+from micmesh.lab.real.labtime import RunTime, StationClock, Tangent
 from micmesh.lab.real.placement import Placement
 from micmesh.lab.real.radio import LabRadio
 from micmesh.lab.real.relay import Relay
@@ -63,7 +63,7 @@ class RoomPrograms:
         clock = Clock(job.scenario, self.room, me, life)
         sound = open_sound(self.room, job.scenes.get(self.room.name))
         microphone = SoundCard(LabMicrophone(sound, me, clock, job.scenario.duration_s))
-        devices = self._devices(me, clock, disk, RECEIVE_BUFFER_BYTES, microphone)
+        devices = self._devices(me, Tangent(clock), disk, RECEIVE_BUFFER_BYTES, microphone)
         Driver(Node(me, self.key, SystemRandom(), job.settings, devices.disk.load()), devices).run()
 
     def run_gateway(self, disk: Path) -> None:

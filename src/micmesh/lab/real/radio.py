@@ -30,22 +30,25 @@ class LabRadio:
         return self._bell.socket.fileno()
 
     def receive(self) -> list[Arrival]:
-        for port in (self._bell, self._quiet):
+        now_s = self._run_time.now_s()
+        for port in (self._bell,) if self._inbox.is_patient_at(now_s) else (self._bell, self._quiet):
             for deliveries, _ in port.drain(DOWNLINK):
                 self._inbox.deliveries += deliveries
-        return self._inbox.take(self._run_time.now_s())
+        return self._inbox.take(now_s)
 
     def send(self, send: Send) -> None:
         self._outgoing.append(Sent(self._me, self._run_time.now_s(), send.topic, send.datagram))
 
     def tune(self, tune: Tune) -> None:
         self._tune = tune
+        self._inbox.patience_s = tune.patience_s
 
     def rest(self, until_s: float) -> float:
         if self._told != (until_s, self._tune):
             self._told = (until_s, self._tune)
-            until_true_s = self._dial.true_s(until_s)
-            self._outgoing.append(Resting(self._me, until_true_s, self._quiet_port, self._tune.lazy, self._tune.urgent))
+            listens_s = self._dial.true_s(until_s)
+            listens_s += self._tune.patience_s * self._inbox.is_patient_at(listens_s)
+            self._outgoing.append(Resting(self._me, listens_s, self._quiet_port, self._tune.lazy, self._tune.urgent))
         if self._outgoing:
             self._bell.send(self._outgoing, self._relay)
             self._outgoing.clear()

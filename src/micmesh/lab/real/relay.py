@@ -16,7 +16,7 @@ from micmesh.lab.real.wire import UPLINK, Address, Port, RelayContact, Resting, 
 from micmesh.mesh.station import Tune
 
 _LOOK_EVERY_S = 0.002
-_EARLY_S = 0.02  # most lazy datagrams go this long before a step, so that a late relay costs the station only a few
+_EARLY_S = 0.008  # most lazy datagrams go this long before a step, so that a late relay costs the station only a few
 _LATE_S = 0.05  # a station that has not spoken this long after its step was due is paused or dead
 _UNHURRIED_S = 0.1
 _METER_LAG_S = 0.3
@@ -29,12 +29,16 @@ class _Listener:
         self.quiet: Address = ("", 0)
         self.steps_at_s = math.inf
         self.outbox: list[Delivery] = []
+        self.first_arrives_s = math.inf  # of those
 
     def lazy_due_s(self, now_s: float) -> float:
         ahead_s = self.steps_at_s - now_s
         if ahead_s < -_LATE_S:
             return now_s + _UNHURRIED_S
-        return self.steps_at_s - (_EARLY_S if ahead_s > _EARLY_S else _LOOK_EVERY_S)
+        if ahead_s > _EARLY_S:
+            return self.steps_at_s - _EARLY_S
+        # What that step cannot use waits for the station to say when its next is, unless it is slow to.
+        return self.steps_at_s + (_EARLY_S if self.first_arrives_s > self.steps_at_s else -_LOOK_EVERY_S)
 
 
 class Relay:
@@ -87,8 +91,9 @@ class Relay:
         receptions = self._channel.transmit(sent.station, sent.topic, len(sent.datagram), sent.at_s)
         for receiver, arrives_s, stamp_s, urgent in receptions:
             listener = self._listeners[receiver]
-            if not listener.outbox:
-                self._lazy_due_s[listener] = listener.lazy_due_s(now_s)
+            if arrives_s < listener.first_arrives_s:
+                listener.first_arrives_s = arrives_s
+                self._lazy_due_s[listener] = min(self._lazy_due_s.get(listener, math.inf), listener.lazy_due_s(now_s))
             listener.outbox.append((arrives_s, stamp_s, urgent, sent.datagram))
             if urgent:
                 self._urgent_due_s[listener] = min(self._urgent_due_s.get(listener, math.inf), on_wake_grid(arrives_s))
@@ -98,3 +103,4 @@ class Relay:
         rings = self._urgent_due_s.pop(listener, None) is not None
         self._port.send(listener.outbox, listener.bell if rings else listener.quiet)
         listener.outbox.clear()
+        listener.first_arrives_s = math.inf

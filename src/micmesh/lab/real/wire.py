@@ -6,7 +6,6 @@ A packet is the run's mark, then a MessagePack array of items. Times in it are t
 import select
 import socket
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import TypeAlias, TypeVar
 
@@ -69,14 +68,16 @@ class Port:
         self._poller.register(self.socket, select.POLLIN)
 
     def send(self, items: Sequence[object], address: Address) -> None:
-        limit = _LOOPBACK_BYTES if address[0].startswith("127.") else _ETHERNET_BYTES
         packet = self._mark + _encode(items)
-        if len(packet) > limit and (half := len(items) // 2):
+        fits = len(packet) <= _ETHERNET_BYTES or (len(packet) <= _LOOPBACK_BYTES and address[0].startswith("127."))
+        if not fits and (half := len(items) // 2):
             self.send(items[:half], address)
             self.send(items[half:], address)
-        else:
-            with suppress(OSError):
-                self.socket.sendto(packet, address)
+            return
+        try:
+            self.socket.sendto(packet, address)
+        except OSError:
+            return
 
     def drain(self, decoder: msgspec.msgpack.Decoder[list[_Item]]) -> Iterator[tuple[list[_Item], Address]]:
         while self._poller.poll(0):

@@ -31,11 +31,11 @@ class Seat:
         self._on_due = on_due
         self._due_s = math.inf
         self._timer = (math.inf, math.inf)  # when the station asked to be woken: in true time, and by its own clock
-        self._inbox = Inbox(clock)
+        self.inbox = Inbox(clock)
         self._synced: list[Synced] = []
 
     def hear(self, arrives_s: float, stamp_s: float, urgent: bool, datagram: bytes) -> None:
-        self._inbox.deliveries.append((arrives_s, stamp_s, urgent, datagram))
+        self.inbox.deliveries.append((arrives_s, stamp_s, urgent, datagram))
         if urgent:
             self.wake(on_wake_grid(arrives_s))
 
@@ -54,7 +54,7 @@ class Seat:
         self.paused = paused
         self._due_s = math.inf
         if not paused:
-            self._inbox.overflow()
+            self.inbox.overflow()
             self.wake(self._timeline.now_s)
 
     def gather(self) -> tuple[float, list[Input]]:
@@ -63,7 +63,7 @@ class Seat:
         now_s = self.clock.local_s(true_s)
         if true_s >= self._timer[0]:
             now_s = max(now_s, self._timer[1])  # rounding must not wake it a hair early
-        inputs: list[Input] = [*self._inbox.take(true_s), *self._synced]
+        inputs: list[Input] = [*self.inbox.take(true_s), *self._synced]
         self._synced.clear()
         if self._microphone is not None and (capture := self._microphone.read(now_s)) is not None:
             inputs.append(capture)
@@ -72,7 +72,7 @@ class Seat:
     def sleep(self, stepped_s: float) -> None:
         until_s = min(max(self.station.wake_at_s, stepped_s + _SHORTEST_SLEEP_S), stepped_s + LONGEST_SLEEP_S)
         self._timer = (self.clock.true_s(until_s), until_s)
-        self.wake(min(self._timer[0], self._inbox.rings_at_s()))
+        self.wake(min(self._timer[0], self.inbox.rings_at_s()))
 
     def _ring(self) -> None:
         if self._due_s <= self._timeline.now_s:

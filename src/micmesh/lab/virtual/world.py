@@ -135,6 +135,7 @@ class World(Timeline):
                     self.seats[receiver].hear(arrives_s, stamp_s, urgent, datagram)
             case Tune():
                 self.channel.tune(me, effect)
+                self.seats[me].inbox.patience_s = effect.patience_s
             case Append() | Remove():
                 self.disks[me].submit(effect)
             case Note("plan", fields) if me != GATEWAY_ID:

@@ -209,8 +209,9 @@ class Coordinator:
         """A new plan is announced three times, further apart than a spell of loss, before it begins."""
         assert self._plans.newest
         beat = Heartbeat(self._plans.newest, self.following, self._thrift.level, self._survey.doubts)
+        is_news = self._news or beat.thrift != self._plans.thrift
         self._plans.obey(beat, now_s)
-        self._link.send(Topic.NEWS if self._news else Topic.HEARTBEATS, beat)
+        self._link.send(Topic.NEWS if is_news else Topic.HEARTBEATS, beat)
         self._news = max(self._news - 1, 0)
         self._beat_at_s = now_s + (SLOT_S if self._news else _BEAT_EVERY_S)
 

@@ -39,7 +39,7 @@ MUSTER_EVERY_S = 0.5
 REPORT_EVERY_S = 0.2
 _QUARANTINE_S = 2.4 * MUSTER_EVERY_S  # after a boot: its disk may have forgotten a term, so it listens first
 _LAPSE_S = 20.0  # long enough to be at work still when a gateway comes back
-_OVERHEARD = 3000  # blocks of audio: ten seconds or more
+_OVERHEARD = 1500  # slots of one reference: ten seconds or more
 _PAGE = 32
 _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 
@@ -69,7 +69,7 @@ class Keeper:
         self._shelf = Shelf(link, files)
         self._enter(self._shelf.highest_term)
         self._muster: Muster | None = None
-        self._overheard: dict[int, bytes] = {}
+        self._overheard: dict[tuple[int, int], list[bytes]] = {}  # by slot and reference
         self._fallbacks = Fallbacks()
         self._frames = deque[Frame](maxlen=64)
         self._booted_at_s = math.inf
@@ -115,7 +115,7 @@ class Keeper:
         if now_s >= self._report_at_s:
             self._report_at_s = now_s + REPORT_EVERY_S
             mask = self._on_disk.mask.to_bytes(16, "little")
-            self._link.send(Topic.RECEIPTS, Kept(self._term, self._on_disk.newest, mask, self._shelf.is_sound(now_s)))
+            self._link.send(Topic.REPORTS, Kept(self._term, self._on_disk.newest, mask, self._shelf.is_sound(now_s)))
         return min(wake_at_s, self._report_at_s)
 
     def _follows(self, term: int) -> bool:
@@ -148,8 +148,11 @@ class Keeper:
     def _overhear(self, sender: int, sound: Frame | Signal | Excerpt) -> None:
         if isinstance(sound, Frame):
             self._frames.append(sound)
-        heard = [(sound.slot, sound.coded)] if isinstance(sound, Frame) else self._fallbacks.hear(sender, sound)
-        self._overheard.update((records.mark(coded), coded) for _, coded in heard)
+            if sound.coded:
+                self._overheard.setdefault((sound.slot, sound.reference), []).append(sound.coded)
+        else:
+            for slot, coded in self._fallbacks.hear(sender, sound):
+                self._overheard.setdefault((slot, sender), []).append(coded)
         while len(self._overheard) > _OVERHEARD:
             del self._overheard[next(iter(self._overheard))]
 
@@ -164,8 +167,11 @@ class Keeper:
 
     def _complete(self, choice: Choice, mark: int) -> Choice | None:
         """Fills in what the gateway left out, if it was overheard."""
+        if choice.digest and not mark:
+            return choice
         if choice.digest:
-            coded = self._overheard.get(mark, self._recalled_audio.get(mark)) if mark else choice.coded
+            heard = reversed(self._overheard.get((choice.slot, choice.reference), ()))
+            coded = next((it for it in heard if records.mark(it) == mark), self._recalled_audio.get(mark))
             return None if coded is None else replace(choice, coded=coded)
         for it in self._frames:
             if (it.stream, it.slot, it.epoch) == (choice.stream, choice.slot, choice.epoch):

@@ -15,7 +15,8 @@ from micmesh.mesh.station import Append, Remove, Synced
 
 CAPACITY_BYTES = 24 << 20  # about ten minutes of a lively room
 _SEGMENT_BYTES = 256 << 10
-_SYNC_EVERY_S = 0.1
+_SYNC_EVERY_S = 0.15
+_SYNC_SLACK_S = 0.04  # by then the next choices have usually woken the node anyway
 _STUCK_AFTER_S = 2.0
 _RETRY_AFTER_S = 10.0
 _FILE = re.compile(r"choices-(\d+)")
@@ -74,7 +75,7 @@ class Shelf:
         if not self._waiting or self._syncing:
             return math.inf
         if now_s < (due_s := self._appended_at_s + _SYNC_EVERY_S):
-            return due_s
+            return due_s + _SYNC_SLACK_S
         data = self._segments[self._open].data
         self._token += 1
         self._link.emit(Append(_name(self._open), bytes(data[-self._waiting_bytes :]), self._token))

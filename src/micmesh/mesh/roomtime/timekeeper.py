@@ -51,6 +51,10 @@ class Timekeeper:
         """Whether this clock keeps the room's rate, which takes some three seconds longer than to find its time."""
         return self._source is not None or (self._follower is not None and self._follower.steady)
 
+    @property
+    def only_follows(self) -> bool:
+        return self.locked and self._source is None
+
     def room_s(self, local_s: float) -> float:
         return self._clock.room_s(local_s)
 

@@ -27,6 +27,7 @@ from micmesh.mesh.timetable import signal_turns_s
 _STEP_PER_FLOOR = 0.7
 _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
 _FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has not yet heard its floor
+_FLOOR_HEARD_SLOTS = round(12 / SLOT_S)  # nobody talks for so long without a breath
 _REPAIR_EVERY_S = 0.008
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
@@ -40,6 +41,7 @@ class Member:
         self._asked: list[tuple[int, SignalsWanted]] = []
         self._repaired_at_s: dict[int, float] = {}  # by slot
         self._floor = codec.NoiseFloor()
+        self._slots_heard = 0
         self.fuser: Fuser | None = None  # only on a node with several microphones
 
     @property
@@ -53,6 +55,7 @@ class Member:
 
     def hear(self, slot: int, block: Samples, room_s: float) -> None:
         self._floor.update(block[0])
+        self._slots_heard += 1
         if len(block) > 1 and not self.fuser:
             self.fuser = Fuser(self._link, self._plans, len(block))
         if room_s / SLOT_S < slot + 1 + _FRESH_SLOTS and self.sends(slot):
@@ -109,7 +112,9 @@ class Member:
         lends = any(group.nodes[:1] == (me,) and group.head != me for group in groups)
         if not (lends and RATIONS[self._plans.thrift].fine_references):
             return self._code(slot, block)
-        step = min(_FINE_STEP_PER_FLOOR * self._floor.rms, _FINE_STEP_PER_RMS * float(block.std()))
+        step = _FINE_STEP_PER_FLOOR * self._floor.rms
+        if self._slots_heard < _FLOOR_HEARD_SLOTS:
+            step = min(step, _FINE_STEP_PER_RMS * float(block.std()))
         coded = codec.encode(block, step)
         return Signal(slot, coded, fine=codec.step_of(coded) <= step and self._tape.steady)
 

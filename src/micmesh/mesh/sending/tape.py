@@ -35,7 +35,9 @@ class Tape:
     def __init__(self, time: Timekeeper) -> None:
         self._time = time
         self._uncut: Samples = np.zeros((1, 0), np.float32)
-        self._uncut_from = 0
+        self._uncut_from = self._uncut_to = 0
+        self._fresh: list[Samples] = []  # follows on from `_uncut`, and is joined to it when there is a block to cut
+        self._whole_at = 0.0  # the sample that will complete the next block
         self._kept: OrderedDict[int, _Cut] = OrderedDict()
         self._earlier: list[_Cut] = []
         self._stubs: deque[tuple[int, Samples]] = deque(maxlen=_STUBS_KEPT)
@@ -48,16 +50,21 @@ class Tape:
 
     def record(self, capture: Capture) -> None:
         if self._uncut.size and capture.first_sample == self._uncut_to:
-            self._uncut = np.concatenate([self._uncut, capture.samples], axis=1)
+            self._fresh.append(capture.samples)
         else:
             self._keep_stub()
             self._uncut, self._uncut_from, self._next_slot = capture.samples, capture.first_sample, None
-        self._let_go(self._uncut_to - _UNCUT_SAMPLES)
+            self._fresh = []
+        self._uncut_to = capture.first_sample + capture.samples.shape[1]
+        if self._uncut_to - self._uncut_from > _UNCUT_SAMPLES:
+            self._join()
+            self._let_go(self._uncut_to - _UNCUT_SAMPLES)
 
     def cut(self) -> Iterator[tuple[int, Samples]]:
         """Each slot that has been wholly recorded since the last call, with its block, (microphone, sample)."""
-        if not self._uncut.size:
+        if not self._uncut.size or (self._next_slot is not None and self._uncut_to < self._whole_at):
             return
+        self._join()
         first_whole = math.ceil(self._time.room_s((self._uncut_from + REACH) / RATE_HZ) / SLOT_S)
         slot = max(first_whole, self._next_slot or 0)
         start = self._sample_at(slot)
@@ -66,7 +73,7 @@ class Tape:
             self._keep(slot, _Cut(start, stop, block[0].astype(np.float16).tobytes()))
             yield slot, block
             slot, start = slot + 1, stop
-        self._next_slot = slot
+        self._next_slot, self._whole_at = slot, stop + REACH
         self._let_go(int(start) - BLOCK)
 
     def start_over(self) -> None:
@@ -103,9 +110,9 @@ class Tape:
             return None
         return read_at(_joined(cuts), (start - cuts[0].start) / step, (stop - start) / BLOCK / step, BLOCK)
 
-    @property
-    def _uncut_to(self) -> int:
-        return self._uncut_from + int(self._uncut.shape[1])
+    def _join(self) -> None:
+        if self._fresh:
+            self._uncut, self._fresh = np.concatenate([self._uncut, *self._fresh], axis=1), []
 
     def _sample_at(self, slot: int) -> float:
         return self._time.local_s(slot * SLOT_S) * RATE_HZ
