@@ -20,6 +20,7 @@ class Topic(IntEnum):
     REPORTS = 6
     SIGNATURES = 7
     RECEIPTS = 8  # echoes from keepers, who need not hear each other's
+    DENSE_TIME = 9  # the beacons that only a station unsure of its rate has a use for
 
 
 def signal_topic(node: int) -> int:

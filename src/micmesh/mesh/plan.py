@@ -1,6 +1,5 @@
 """A plan says who does what in a room. Its coordinator is its only author, so a node has one group an epoch."""
 
-from collections.abc import Iterable
 from functools import cached_property
 from typing import Annotated, TypeAlias
 
@@ -54,9 +53,5 @@ class Plan(Struct, array_like=True, frozen=True, dict=True):
 
     @cached_property
     def filterers(self) -> frozenset[int]:
-        return filterers_of(self.groups)
-
-
-def filterers_of(groups: Iterable[Group]) -> frozenset[int]:
-    """Their heads and understudies."""
-    return frozenset(node for group in groups for node in (group.head, group.understudy) if node is not None)
+        """Its heads and understudies."""
+        return frozenset(node for group in self.groups for node in (group.head, group.understudy) if node is not None)

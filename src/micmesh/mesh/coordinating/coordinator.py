@@ -87,8 +87,8 @@ class Coordinator:
         slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
         self.following = self._roll.following(self._link.me, now_s)
         self._thrift.judge(now_s)
-        if self._plans.newest:
-            self._staffing.judge(self._plans.newest, now_s)
+        if self._plans.newest and self._staffing.judge(self._plans.newest, now_s):
+            self._improve_at_s = now_s
         self._roll.jammed = self._thrift.needed > 0
         self._adopt_signatures(slot, now_s)
         self._replan(slot, now_s)
@@ -188,7 +188,7 @@ class Coordinator:
         if len(usable) < 3 * len(scores_db):  # the survey would delay this node's signal, but it cannot be spared
             usable |= {self._link.me} - self._survey.faulty
         unsteady = {node for node, report in self._roll.reports.items() if not report.steady}
-        return grouping.Situation(scores_db, usable, self._ready, unsteady=unsteady, self._staffing.most_heads)
+        return grouping.Situation(scores_db, usable, self._ready, unsteady, self._staffing.limits)
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
         before, self._groups = self._groups, {group.stream: group for group in groups}

@@ -9,10 +9,11 @@ import math
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from micmesh.mesh.plan import Group, filterers_of
+from micmesh.mesh.plan import Group
 
 SENDERS = 24
 _GROUP_SIZES = (2, 6)
@@ -23,29 +24,35 @@ _UNRANKED_DB = -100.0
 _UNSTEADY_DB = 10.0  # off the bid of a node whose clock still slews: no filter can use it, nor any frame be its signal
 
 
+class Limits(NamedTuple):
+    """Tightened while processors are short."""
+
+    heads: int | None = None  # understudies included
+    senders: int = SENDERS
+
+
 @dataclass(frozen=True)
 class Situation:
     scores_db: Mapping[int, Mapping[int, float]]  # by stream, then node: how well it hears that talker
     usable: Collection[int]  # nodes that are alive and sound
     ready: Collection[tuple[int, int]] = field(default=())  # (stream, understudy) that have learned enough
     unsteady: Collection[int] = ()
-    most_heads: int | None = None  # understudies included, while processors are short
+    limits: Limits = Limits()
 
 
 def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
-    """Only what cannot wait: a reference and a head for every talker, and no more heads than can be carried."""
+    """Only what cannot wait: a reference and a head for every talker."""
     broken = any(not group.nodes or not {group.reference, group.head} <= {*situation.usable} for group in groups)
-    if broken:
-        return improve(groups, situation)
-    too_many = situation.most_heads and len(filterers_of(groups)) > situation.most_heads
-    return _appoint_heads(groups, situation) if too_many else tuple(groups)
+    return improve(groups, situation) if broken else tuple(groups)
 
 
 def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     seats = _Seating(groups, situation)
     seats.fill(1, _REFERENCE_MARGIN_DB, [group.nodes[:1] for group in groups])
     seats.keep_heads()
-    for size in range(2, min(max(SENDERS // max(len(groups), 1), _GROUP_SIZES[0]), _GROUP_SIZES[1]) + 1):
+    senders = situation.limits.senders
+    least = _GROUP_SIZES[0] if senders == SENDERS else 1
+    for size in range(2, min(max(senders // max(len(groups), 1), least), _GROUP_SIZES[1]) + 1):
         seats.fill(size, _MEMBER_MARGIN_DB, [group.nodes[:size] for group in groups])
     return _appoint_heads([replace(g, nodes=tuple(n)) for g, n in zip(groups, seats.nodes, strict=True)], situation)
 
@@ -85,7 +92,7 @@ class _Seating:
 
 def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     seated = {node for group in groups for node in group.nodes}
-    most_heads = situation.most_heads or 2 * len(groups)
+    most_heads = situation.limits.heads or 2 * len(groups)
     serving = Counter(group.head for group in groups if group.head is not None and group.head in seated)
     load = Counter(dict(serving.most_common(most_heads)))
     most_streams = max(_STREAMS_PER_HEAD, math.ceil(len(groups) / max(most_heads, 1)))

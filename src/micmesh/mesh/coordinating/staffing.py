@@ -1,45 +1,63 @@
-"""How many heads a room may have, where its nodes share too few processors.
+"""How many heads and senders a room may have, where its nodes share too few processors.
 
-Every head models every talker, so one that stands in for another's stream saves nearly all of that head's work. The
-coordinator halves their number when one says that it is starved, and adds one again after each spell of calm.
+Every head models every talker, so one that stands in for another's stream saves nearly all of that head's work, for
+little loss. Senders are dearer to give up, so they go only when the heads are down to two. Each spell of calm then
+gives something back, the senders first.
 """
 
 import math
 
+from micmesh.mesh.coordinating.grouping import SENDERS, Limits
 from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import Starved
 from micmesh.mesh.plan import Plan
 
 _FEWEST_HEADS = 2  # no node ever filters a whole room, or takes every stream with it when it dies
-_SETTLE_S = 1.5  # for a smaller crew to be heard of, and to show whether it copes
-_CALM_S = (20.0, 320.0)  # grows from the one to the other, since each try that fails degrades some frames
-_PROVEN_S = 15.0
+_FEWEST_SENDERS = _SENDERS_A_STEP = 8
+_SETTLE_S = 1.5  # for new limits to be heard of, and to show whether they are enough
+_CALM_S = (15.0, 240.0)  # grows from the one to the other, since each try that fails degrades some frames
+_PROVEN_S = 12.0
 
 
 class Staffing:
     def __init__(self, inherited: Plan | None, now_s: float) -> None:
-        self.most_heads: int | None = None
+        self.limits = Limits()
+        self._before_the_try = self.limits
         self._starved = False
         self._calm_s = _CALM_S[0]
         self._calm_since_s = now_s
-        self._cut_at_s = self._raised_at_s = -math.inf
+        self._cut_at_s = self._tried_at_s = -math.inf
         if inherited and any(it.nodes and it.reference not in (it.head, it.understudy) for it in inherited.groups):
-            self.most_heads = max(len(inherited.filterers), _FEWEST_HEADS)
+            self.limits = Limits(max(len(inherited.filterers), _FEWEST_HEADS))
 
     def note(self, heard: Heard) -> None:
         if isinstance(heard.message, Starved):
             self._calm_since_s = heard.at_s
             self._starved |= heard.at_s > self._cut_at_s + _SETTLE_S
 
-    def judge(self, plan: Plan, now_s: float) -> None:
-        starved, self._starved = self._starved, False
-        if starved and self.most_heads and now_s < self._raised_at_s + _PROVEN_S:
-            self.most_heads -= 1
-            self._cut_at_s, self._raised_at_s, self._calm_s = now_s, -math.inf, min(2 * self._calm_s, _CALM_S[1])
+    def judge(self, plan: Plan, now_s: float) -> bool:
+        """Returns whether the limits have changed."""
+        before, starved, self._starved = self.limits, self._starved, False
+        if starved and now_s < self._tried_at_s + _PROVEN_S:
+            self.limits, self._calm_s = self._before_the_try, min(2 * self._calm_s, _CALM_S[1])
+            self._cut_at_s, self._tried_at_s = now_s, -math.inf
         elif starved:
-            self.most_heads, self._cut_at_s = max(len(plan.filterers) // 2, _FEWEST_HEADS), now_s
-        elif self.most_heads and now_s > self._calm_since_s + self._calm_s:
-            if self._raised_at_s > self._cut_at_s:  # the last try held
+            self.limits, self._cut_at_s = self._tighter(plan), now_s
+        elif self.limits != Limits() and now_s > self._calm_since_s + self._calm_s:
+            if self._tried_at_s > self._cut_at_s:  # the last try held
                 self._calm_s = _CALM_S[0]
-            self.most_heads = self.most_heads + 1 if self.most_heads < len(plan.groups) else None
-            self._calm_since_s = self._raised_at_s = now_s
+            self.limits, self._before_the_try = self._looser(plan), before
+            self._calm_since_s = self._tried_at_s = now_s
+        return self.limits != before
+
+    def _tighter(self, plan: Plan) -> Limits:
+        heads, senders = self.limits
+        if heads == _FEWEST_HEADS:
+            return Limits(heads, max(senders - _SENDERS_A_STEP, _FEWEST_SENDERS))
+        return Limits(max(len(plan.filterers) // 2, _FEWEST_HEADS), senders)
+
+    def _looser(self, plan: Plan) -> Limits:
+        heads, senders = self.limits
+        if senders < SENDERS:
+            return Limits(heads, senders + _SENDERS_A_STEP)
+        return Limits(heads + 1 if heads and heads + 1 < len(plan.groups) else None)

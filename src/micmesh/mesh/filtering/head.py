@@ -119,7 +119,7 @@ class Head:
         """Listens for a coming plan's signals as soon as it is known."""
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
-            self.stamina.shares_with(len(newest.filterers), room_s)
+            self.stamina.shares_with(len(newest.filterers) + len(newest.senders), room_s)
             nodes, turns_s = (
                 {*self._duties.nodes, *duties_of(self._link.me, newest, self._light).nodes},
                 signal_turns_s(newest),

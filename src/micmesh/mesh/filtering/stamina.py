@@ -32,7 +32,7 @@ class Stamina:
         self._slow_share = 0.0
         self._light_until_s = -math.inf
         self._overslept_share = 0.0
-        self._heads = 0
+        self._staff = 0
         self._rest_s = 0.0
         self._rests_until_s = -math.inf
 
@@ -50,13 +50,13 @@ class Stamina:
         strained = max(self._slow_share, self._late_share) > _STRAINED_SHARE or self.rests(room_s)
         return strained and self._overslept_share > _OVERSLEPT_SHARE
 
-    def shares_with(self, heads: int, room_s: float) -> None:
-        """If it was kept waiting, and there are fewer heads to wait for now, it starts afresh."""
-        if heads < self._heads and self._overslept_share > _OVERSLEPT_SHARE:
+    def shares_with(self, staff: int, room_s: float) -> None:
+        """If it was kept waiting, and there are fewer heads and senders to wait for now, it starts afresh."""
+        if staff < self._staff and self._overslept_share > _OVERSLEPT_SHARE:
             self._slow_share = self._late_share = self._overslept_share = 0.0
             self._light_until_s, self._rests_until_s = -math.inf, min(self._rests_until_s, room_s)
             self._unproven_slots = 0
-        self._heads = heads
+        self._staff = staff
 
     def overslept(self) -> None:
         self._overslept_share += (1 - self._overslept_share) / _MEMORY_SLOTS

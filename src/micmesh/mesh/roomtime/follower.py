@@ -75,6 +75,11 @@ class Follower:
         slack_s = TOLERANCE_S * max(1, len(trips_s) / 6)  # under heavy jitter, no trip may be quick
         return abs(min(trips_s, default=math.inf) / 2 - self.delay_s) > slack_s
 
+    @property
+    def heeds_dense_beacons(self) -> bool:
+        """For a little longer than it would ask for them."""
+        return self.edge.drift_doubt > 0.8 * _SURE_DRIFT
+
     def is_ready(self, now_s: float) -> bool:
         steady = now_s - max(self._born_s, self.edge.moved_at_s) > _READY_AFTER_S
         return steady and self.delay_s is not None and not self.needs_answer

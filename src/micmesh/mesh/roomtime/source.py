@@ -39,6 +39,7 @@ class TimeSource:
         self.delay_s = delay_s
         self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
         self._due_s = now_s
+        self._topic = Topic.TIME  # of the next beacon
         self._delay_due_s = now_s
         # Several may stand in for a dead source at once, and must not fill the channel before they hear each other.
         self._rivalled_until_s = now_s + (0.0 if claim.doubt_ppb == 0 else 0.6)
@@ -57,18 +58,19 @@ class TimeSource:
     def step(self, now_s: float, clock: RoomClock) -> float:
         if now_s < self._due_s:
             return self._due_s
-        self._link.send_stamped(Topic.TIME, lambda at_s: self.claim.beacon(clock.room_s(at_s), self.delay_s), now_s)
+        self._link.send_stamped(self._topic, lambda at_s: self.claim.beacon(clock.room_s(at_s), self.delay_s), now_s)
         if now_s >= self._delay_due_s:
             self._delay_due_s = now_s + 2 * SLOT_S
             self._review_delay(now_s)
-        self._due_s = now_s + self._wait_s(now_s, clock.room_s(now_s) % SLOT_S)
+        self._schedule(now_s, clock.room_s(now_s) % SLOT_S)
         return self._due_s
 
-    def _wait_s(self, now_s: float, into_slot_s: float) -> float:
+    def _schedule(self, now_s: float, into_slot_s: float) -> None:
         count = _RIVALLED if now_s < self._rivalled_until_s else _DENSE if now_s < self._dense_until_s else _SPARSE
         gap_s = (SLOT_S - _QUIET_FROM_S) / count
         turn = max(0, math.floor((into_slot_s - _QUIET_FROM_S) / gap_s + 0.25) + 1)
-        return _QUIET_FROM_S + (turn * gap_s if turn < count else SLOT_S) - into_slot_s
+        self._due_s = now_s + _QUIET_FROM_S + (turn * gap_s if turn < count else SLOT_S) - into_slot_s
+        self._topic = Topic.TIME if turn >= count or turn * _SPARSE % count < _SPARSE else Topic.DENSE_TIME
 
     def _review_delay(self, now_s: float) -> None:
         """Half the quickest recent round trip. Every follower's time rests on it, so it changes only when it must."""

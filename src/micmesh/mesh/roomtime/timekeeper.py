@@ -44,7 +44,7 @@ class Timekeeper:
         self._stepped_s = self._awake_since_s = self._steer_due_s = self._note_due_s = -math.inf
         self._reluctance_s = random.uniform(0, 1)
         link.keep_time(random.getrandbits(32), 0.0)  # a founding that nobody shares
-        link.listen(self, lazy=(Topic.TIME, inbox_topic(link.me)))
+        self._listen(densely=True)
 
     @property
     def steady(self) -> bool:
@@ -90,6 +90,8 @@ class Timekeeper:
             self._link.keep_time(held.claim.founding, self.room_s(now_s))
             self._answer(now_s, held)
         self._challenges.clear()
+        if self._densely != (not self.locked or (self._follower is not None and self._follower.heeds_dense_beacons)):
+            self._listen(not self._densely)
         if self.locked and now_s >= self._note_due_s:
             self._note_due_s = now_s + 1
             self._link.emit(Note("clock", {"local_s": now_s, "room_s": self.room_s(now_s)}))
@@ -98,6 +100,10 @@ class Timekeeper:
     @property
     def _held(self) -> TimeSource | Follower | None:
         return self._source or self._follower
+
+    def _listen(self, densely: bool) -> None:
+        self._densely = densely
+        self._link.listen(self, lazy=[Topic.TIME, *[Topic.DENSE_TIME] * densely, inbox_topic(self._link.me)])
 
     def _start_over(self) -> None:
         """Somebody has set this station's clock back, so all that it meant to do soon now lies far ahead."""

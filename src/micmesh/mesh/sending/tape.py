@@ -127,6 +127,7 @@ class Tape:
         """The sound has broken off within a block. If half of it is there, that still completes the frame before."""
         if (slot := self._next_slot) is None:
             return
+        self._join()
         start, stop = self._sample_at(slot), self._sample_at(slot + 1)
         step = (stop - start) / BLOCK
         if (count := min(int((self._uncut_to - start) / step), BLOCK)) >= FRAME_OFFSET:
