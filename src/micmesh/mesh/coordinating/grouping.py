@@ -37,7 +37,7 @@ class Situation:
     usable: Collection[int]  # nodes that are alive and sound
     ready: Collection[tuple[int, int]] = field(default=())  # (stream, understudy) that have learned enough
     unsteady: Collection[int] = ()
-    limits: Limits = Limits()
+    limits: Limits = field(default_factory=Limits)
 
 
 def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:

@@ -38,7 +38,7 @@ class TimeSource:
         self._link = link
         self.delay_s = delay_s
         self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
-        self._due_s = now_s
+        self._began_s = self._due_s = now_s
         self._topic = Topic.TIME  # of the next beacon
         self._delay_due_s = now_s
         # Several may stand in for a dead source at once, and must not fill the channel before they hear each other.
@@ -80,5 +80,7 @@ class TimeSource:
         if len(halves_s) < 2:
             return
         spacing_s = (halves_s[len(halves_s) // 2] - halves_s[0]) / (len(halves_s) // 2)
-        if self.delay_s is None or not -_DELAY_SLACK_S < halves_s[0] - self.delay_s < _DELAY_SLACK_S + 5 * spacing_s:
+        # The first few trips may all have queued, which is no reason to doubt a predecessor's figure.
+        most_rise_s = _DELAY_SLACK_S + 5 * spacing_s if now_s > self._began_s + _TRIPS_FOR_S else math.inf
+        if self.delay_s is None or not -_DELAY_SLACK_S < halves_s[0] - self.delay_s < most_rise_s:
             self.delay_s = halves_s[0]
