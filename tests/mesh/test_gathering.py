@@ -138,3 +138,9 @@ def test_a_radio_that_has_slowed_is_not_taken_for_a_lossy_one_for_long() -> None
         after = air.play()
         assert before.got | {node for node, _ in air.gatherer.take(air.slot - 1)} == {*NODES}
         before = after
+
+
+def test_a_spell_of_loss_does_not_jam_the_next_slot_with_repairs() -> None:
+    air = Air()
+    air.play(dead=NODES[8:])
+    assert air.play().asks == [(NODES[8], (air.slot - 1,))]

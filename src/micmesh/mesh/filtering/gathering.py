@@ -62,14 +62,16 @@ class Gatherer:
         since_s = room_s - end_s
         give_up_s = self._give_up_s(missing.keys(), major, vital)
         usual_s, due_s = arrivals.usual_s, since_s - arrivals.margin_s
-        overdue = {node: slots for node, slots in missing.items() if slots[0] < slot or usual_s[node] < due_s}
+        late = {node: slots if usual_s[node] < due_s else slots[: slots[0] < slot] for node, slots in missing.items()}
+        overdue = {node: slots for node, slots in late.items() if slots}
         if sum(usual_s[node] < since_s for node in missing) > _MANY_NODES:  # so many answers would delay every frame
             overdue = {node: slots for node, slots in overdue.items() if node in major}
         self._ask(overdue, end_s, room_s)  # even if it goes ahead now, since the next window needs them too
 
         spent = self._repairs < 1 and room_s > self._last_ask_at_s + arrivals.round_trip_s
         if since_s >= give_up_s or (spent and all(usual_s[node] < due_s for node in missing)):
-            can_spare = self._repairs > _REPAIRS_SAVED / 2  # where loss is heavy, the major nodes need every repair
+            # Where loss is heavy the major nodes need every repair, and many answers at once would hold up the frames.
+            can_spare = self._repairs > _REPAIRS_SAVED / 2 and len(missing) <= _MANY_NODES
             self._lacking = {(node, slot) for node in missing if node in major or can_spare}
             return None
         likely_s = max(usual_s[node] for node in missing) + arrivals.spread_s
