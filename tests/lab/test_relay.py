@@ -114,3 +114,16 @@ def test_packets_for_another_machine_fit_an_ethernet_frame(monkeypatch: pytest.M
     Port(contact, 0).send([Sent(1023, 0.1, 3000, bytes(size)) for size in (1400, 600, 600, 600)], contact.address)
     assert len(sizes) == 3
     assert max(sizes) <= 1500 - 28
+
+
+def test_a_patient_listener_gets_lazy_datagrams_seldom_but_all_of_them_with_an_urgent_one(tmp_path: Path) -> None:
+    bench = Bench(tmp_path)
+    bench.listener.tune(Tune(frozenset({LAZY}), frozenset({URGENT}), patience_s=0.2))
+    counts = []
+    for step, topic in enumerate([LAZY] * 6 + [URGENT], 1):
+        bench.listener.rest(OFFSET_S + 0.064 * step)
+        bench.send(topic)
+        for before_s in (0.06, 0.001):
+            bench.turn_at(0.064 * step - before_s)
+        counts.append(len(bench.stamps_s()))
+    assert counts == [1, 0, 0, 0, 4, 0, 2]

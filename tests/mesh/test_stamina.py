@@ -65,3 +65,23 @@ def test_a_slow_head_goes_light_but_one_stall_does_not_make_it() -> None:
     assert stamina.goes_light(53)
     assert not stamina.rests(53)
     assert not stamina.goes_light(1000)
+
+
+def test_only_a_head_that_queues_for_its_processor_asks_for_fewer_heads_and_it_does_not_go_light() -> None:
+    alone, queueing = Stamina(Random(0)), Stamina(Random(0))
+    for slot in range(32):
+        queueing.overslept()
+        for head in (alone, queueing):
+            head.worked(0.05, slot)
+    assert (alone.is_starved(32), alone.goes_light(32)) == (False, True)
+    assert (queueing.is_starved(32), queueing.goes_light(32), queueing.loses_frames(32)) == (True, False, False)
+
+
+def test_a_head_that_rests_for_want_of_a_processor_goes_back_to_work_once_there_are_fewer() -> None:
+    head = Stamina(Random(0))
+    head.shares_with(32)
+    while not head.rests(0):
+        head.overslept()
+        head.missed(1, 0)
+    head.shares_with(28)
+    assert not (head.rests(0) or head.on_probation or head.is_starved(0))

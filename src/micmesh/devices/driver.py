@@ -10,6 +10,7 @@ from micmesh.mesh.station import Append, Effect, GiveWay, Input, Note, Overslept
 
 LONGEST_SLEEP_S = 1.0
 _OVERSLEPT_S = 0.003
+_GIVING_WAY_NICENESS = 3  # on Linux it is a thread's own
 
 
 class Driver:
@@ -28,7 +29,7 @@ class Driver:
 
         One thread always waits for the other: were both to run, the lowly one could stall with the interpreter's lock.
         """
-        with ThreadPoolExecutor(1, initializer=_give_way) as lowly:
+        with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_GIVING_WAY_NICENESS,)) as lowly:
             while True:
                 self._run_while(gives_way=False)
                 lowly.submit(self._run_while, gives_way=True).result()
@@ -71,11 +72,3 @@ class Driver:
                     devices.disk.remove(effect.file)
                 case Note():
                     devices.log(effect)
-
-
-def _give_way() -> None:
-    """On Linux, a priority is a thread's own."""
-    if (policy := os.environ.get("POLICY", "5")) == "idle":
-        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-    else:
-        os.nice(int(policy))

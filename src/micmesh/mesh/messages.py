@@ -148,6 +148,8 @@ class SignaturesWanted(Wire, frozen=True, tag=17):
 class Starved(Wire, frozen=True, tag=19):
     """A head is kept waiting for a processor, and its frames are close to being late."""
 
+    loses_frames: bool  # many already are
+
 
 # Sound: tags 20 to 29.
 

@@ -1,7 +1,7 @@
 """How many heads and senders a room may have, where its nodes share too few processors.
 
 Every head models every talker, so one that stands in for another's stream saves nearly all of that head's work, for
-little loss. Senders are dearer to give up, so they go only when the heads are down to two. Each spell of calm then
+little loss. Senders are dearer to give up, so they go only when two heads are losing frames. Each spell of calm then
 gives something back, the senders first.
 """
 
@@ -33,7 +33,8 @@ class Staffing:
     def note(self, heard: Heard) -> None:
         if isinstance(heard.message, Starved):
             self._calm_since_s = heard.at_s
-            self._starved |= heard.at_s > self._cut_at_s + _SETTLE_S
+            worth_a_cut = heard.message.loses_frames or self.limits.heads != _FEWEST_HEADS
+            self._starved |= worth_a_cut and heard.at_s > self._cut_at_s + _SETTLE_S
 
     def judge(self, plan: Plan, now_s: float) -> bool:
         """Returns whether the limits have changed."""

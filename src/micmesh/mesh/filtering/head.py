@@ -72,7 +72,7 @@ class Head:
 
     def step(self, now_s: float) -> float:
         room_s = self._time.room_s(now_s)
-        self._tune(room_s)
+        self._tune()
         self._shed(room_s)
         self._complain(room_s)
         if self._own:
@@ -113,13 +113,13 @@ class Head:
     def _complain(self, room_s: float) -> None:
         if self.stamina.is_starved(room_s) and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
             self._complained_s = room_s
-            self._link.send(inbox_topic(self._plans.newest.coordinator), Starved())
+            self._link.send(inbox_topic(self._plans.newest.coordinator), Starved(self.stamina.loses_frames(room_s)))
 
-    def _tune(self, room_s: float) -> None:
+    def _tune(self) -> None:
         """Listens for a coming plan's signals as soon as it is known."""
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
-            self.stamina.shares_with(len(newest.filterers) + len(newest.senders), room_s)
+            self.stamina.shares_with(len(newest.filterers) + len(newest.senders))
             nodes, turns_s = (
                 {*self._duties.nodes, *duties_of(self._link.me, newest, self._light).nodes},
                 signal_turns_s(newest),

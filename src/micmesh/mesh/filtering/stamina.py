@@ -4,8 +4,8 @@ A frame that is made late is thrown away, and a filter that hears only some of t
 nodes share processors, the effort also makes everyone else late. So the head rests, and the gateway sends its streams
 degraded. Those that were keeping up before it came back outlast it, so the load settles at what the processors carry.
 
-Before it comes to that, a head that finds the work slow does less of it, with fewer microphones and rounds. And before
-that, one that is slow because it has to queue for a processor says so, and the room makes do with fewer heads.
+Before it comes to that, a head that has to queue for a processor says so, and the room makes do with fewer heads and
+senders. One whose own processor is slow does less of the work, with fewer microphones and rounds.
 """
 
 import math
@@ -20,7 +20,8 @@ _FORGIVEN_AFTER_S = 20.0
 _SLOW_S = 0.042  # to filter one slot: any longer, and there is no time left to repair a loss
 _TOO_SLOW_SHARE = 0.3
 _LIGHT_FOR_S = 120.0
-_STRAINED_SHARE = 0.1  # of slots, slow or late
+_STRAINED_SHARE = 0.1  # of slots that are slow
+_LOSING_SHARE, _LOSING_MEMORY_SLOTS = 0.05, 128  # so many late frames cost as much gain as a third of the senders
 _OVERSLEPT_SHARE = 0.1  # a slow processor that is all its own wakes it on time, and more streams would only harm it
 
 
@@ -31,7 +32,7 @@ class Stamina:
         self._unproven_slots = 0
         self._slow_share = 0.0
         self._light_until_s = -math.inf
-        self._overslept_share = 0.0
+        self._overslept_share = self._lost_share = 0.0
         self._staff = 0
         self._rest_s = 0.0
         self._rests_until_s = -math.inf
@@ -46,15 +47,17 @@ class Stamina:
     def goes_light(self, room_s: float) -> bool:
         return room_s < self._light_until_s
 
-    def is_starved(self, room_s: float) -> bool:
-        strained = max(self._slow_share, self._late_share) > _STRAINED_SHARE or self.rests(room_s)
-        return strained and self._overslept_share > _OVERSLEPT_SHARE
+    def loses_frames(self, room_s: float) -> bool:
+        return self._lost_share > _LOSING_SHARE or self.rests(room_s)
 
-    def shares_with(self, staff: int, room_s: float) -> None:
+    def is_starved(self, room_s: float) -> bool:
+        return self._queues and (self._slow_share > _STRAINED_SHARE or self.loses_frames(room_s))
+
+    def shares_with(self, staff: int) -> None:
         """If it was kept waiting, and there are fewer heads and senders to wait for now, it starts afresh."""
-        if staff < self._staff and self._overslept_share > _OVERSLEPT_SHARE:
-            self._slow_share = self._late_share = self._overslept_share = 0.0
-            self._light_until_s, self._rests_until_s = -math.inf, min(self._rests_until_s, room_s)
+        if staff < self._staff and self._queues:
+            self._slow_share = self._late_share = self._lost_share = 0.0
+            self._light_until_s = self._rests_until_s = -math.inf
             self._unproven_slots = 0
         self._staff = staff
 
@@ -64,18 +67,24 @@ class Stamina:
     def worked(self, for_s: float, room_s: float) -> None:
         self._overslept_share -= self._overslept_share / _MEMORY_SLOTS
         self._slow_share += ((for_s > _SLOW_S) - self._slow_share) / _MEMORY_SLOTS
-        if self._slow_share > _TOO_SLOW_SHARE:
+        if self._slow_share > _TOO_SLOW_SHARE and not self._queues:
             self._light_until_s = room_s + _LIGHT_FOR_S
 
     def kept_up(self) -> None:
         self._late_share -= self._late_share / _MEMORY_SLOTS
+        self._lost_share -= self._lost_share / _LOSING_MEMORY_SLOTS
         self._unproven_slots -= self.on_probation
 
     def missed(self, slots: int, room_s: float) -> None:
         self._late_share += min(slots, _MISSES_AT_ONCE) * (1 - self._late_share) / _MEMORY_SLOTS
+        self._lost_share += min(slots, _MISSES_AT_ONCE) * (1 - self._lost_share) / _LOSING_MEMORY_SLOTS
         if self._late_share > _TOO_LATE_SHARE or self.on_probation:
             relapsed = room_s < self._rests_until_s + _FORGIVEN_AFTER_S
             self._rest_s = min(3 * self._rest_s, _REST_S[1]) if relapsed else _REST_S[0]
             self._rests_until_s = room_s + self._rest_s * self._random.uniform(0.5, 1.5)
             self._light_until_s = room_s + _LIGHT_FOR_S if relapsed else self._light_until_s
             self._late_share, self._unproven_slots = 0.0, _PROBATION_SLOTS
+
+    @property
+    def _queues(self) -> bool:
+        return self._overslept_share > _OVERSLEPT_SHARE
