@@ -63,7 +63,8 @@ class _ScriptedSurvey:
 
     def __init__(self, cast: Sequence[Speaker], true_s: Callable[[], float], new_stream: Callable[[], int]) -> None:
         self.talkers: Mapping[int, Talker] = {}
-        self.faulty = frozenset[int]()
+        self.faulty = self.moved = frozenset[int]()
+        self.doubts = ()
         self._cast = cast
         self._true_s = true_s
         self._new_stream = new_stream
