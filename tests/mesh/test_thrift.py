@@ -108,3 +108,11 @@ def test_a_gateway_that_is_behind_gets_the_air_only_while_it_asks() -> None:
     room.thrift.note(Heard(GATEWAY_ID, Muster(1, 1, (), (), (), 0.0, wants_air=True), SLOT_S), SLOT_S)
     assert room.play(0.5, 4000)[-1][0] > 0
     assert room.play(0.7, 4000)[-1][0] == 0
+
+
+def test_nodes_that_have_lost_the_gateway_leave_the_air_to_those_that_have_not_until_they_hear_it_again() -> None:
+    thrift, levels = Thrift(0), []
+    for now_s, mustered_at_s in ((5, None), (6, 5), (7, 5), (8, 7.9)):
+        thrift.judge(now_s, mustered_at_s)
+        levels.append(thrift.level)
+    assert levels == [0, 0, 3, 0]

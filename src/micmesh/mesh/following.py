@@ -4,7 +4,7 @@ import math
 from collections import deque
 
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Heartbeat, Outdated, Topic, inbox_topic
+from micmesh.mesh.messages import Heartbeat, Muster, Outdated, Topic, inbox_topic
 from micmesh.mesh.plan import Plan
 from micmesh.mesh.station import Note
 
@@ -19,6 +19,7 @@ class PlanFollower:
         self._following = 0
         self._protested_at_s = -math.inf
         self.heard_at_s = -math.inf  # when the newest plan's author last spoke
+        self.mustered_at_s: float | None = None  # when a gateway did, if one ever has
         self.thrift = 0
         self.doubts: tuple[tuple[int, int | None], ...] = ()
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
@@ -37,6 +38,8 @@ class PlanFollower:
     def receive(self, heard: Heard) -> None:
         if isinstance(beat := heard.message, Heartbeat) and beat.plan.coordinator == heard.sender:
             self._consider(beat, heard.at_s)
+        elif isinstance(heard.message, Muster):
+            self.mustered_at_s = heard.at_s
 
     def obey(self, beat: Heartbeat, at_s: float) -> None:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""

@@ -43,6 +43,8 @@ _STRAYS_A_SECOND = (70, 140)  # signals missed or repeated: loss is heavy from t
 _STRAYS_MEMORY_S = 1.5
 _CATCH_UP_THRIFT = 4
 _CATCH_UP_LAPSES_S = 0.8
+_ORPHAN_THRIFT = 3
+_ORPHANED_AFTER_S = 1.7  # three musters
 
 
 class _Loosening(NamedTuple):
@@ -86,7 +88,7 @@ class Thrift:
             self._slots[heard.sender], turn_s = message.slot, self._turns_s[heard.sender]
             self._delays_s.append((turn_s, room_s - (message.slot + 1) * SLOT_S - turn_s))
 
-    def judge(self, now_s: float) -> None:
+    def judge(self, now_s: float, mustered_at_s: float | None = None) -> None:
         if now_s - self._judged_at_s < _JUDGE_EVERY_S:
             return
         if self._delays_s or not self._turns_s:
@@ -98,6 +100,9 @@ class Thrift:
         self._judged_at_s, self._delays_s = now_s, []
         # While the gateway is behind, every frame is late however good it is, so its fetching gets the air.
         self.level = max(self.needed, int(self._lossy), _CATCH_UP_THRIFT * (now_s < self._catch_up_until_s))
+        # Nodes that have lost the gateway make frames for nobody, on a channel that its side of a partition needs.
+        if mustered_at_s is not None and now_s - mustered_at_s > _ORPHANED_AFTER_S:
+            self.level = max(self.level, _ORPHAN_THRIFT)
 
     def _queue_s(self, span_s: float) -> float:
         """The later turns meet the longest queue. Jitter and slow nodes hardly move their lower quartile."""

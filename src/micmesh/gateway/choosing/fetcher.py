@@ -47,6 +47,11 @@ class Fetcher:
                 return None
         return min(heard.signals, default=None)
 
+    def has_the_best(self, slot: int, group: Sequence[int], now_s: float) -> bool:
+        """For a live slot: whether the best node that is still sending has been heard."""
+        best = next((node for node in group if self._earshot.reaches(node, now_s, _SENDING_S)), None)
+        return best in self._earshot.slots[slot].signals
+
     def was_fetched(self, slot: int, node: int) -> bool:
         return node in self._asked.get(slot, ())
 

@@ -19,6 +19,7 @@ _PROBATION_S = 1.5  # a stream born out of earshot may be a duplicate, which the
 _BACK_TO_BIRTH_S = 30.0
 _ABSENCE_S = 8.0
 _CLOSING_S = 6.0
+_TALKING_SLOTS = 16
 
 
 class Streams:
@@ -62,6 +63,7 @@ class Streams:
         now_slot = int(self._senses.time.room_s(now_s) / SLOT_S)
         needed_from = min((track.published.slot for track in self.tracks.values()), default=now_slot)
         self._senses.earshot.keep_only(min(needed_from, now_slot - 40), now_slot + 16)
+        self._put_talking_first(now_slot)
         if now_s >= sound_ends_s:
             return
         self._saver.regroup(plan)
@@ -81,6 +83,13 @@ class Streams:
         if epoch > plan.epoch:
             # A stream has gone on under a plan that this coordinator never heard of, so its heads are being refused.
             self._senses.link.send(inbox_topic(plan.coordinator), Outdated(Plan(epoch, 0, plan.coordinator)))
+
+    def _put_talking_first(self, now_slot: int) -> None:
+        """The first tracks get the spare air, so after an outage whoever is talking is live again first."""
+        slots = self._senses.earshot.slots
+        lately = [slots[slot].frames for slot in range(now_slot - _TALKING_SLOTS, now_slot)]
+        talking = {stream for frames in lately for stream, versions in frames.items() if versions[0][0].coded}
+        self.tracks = dict(sorted(self.tracks.items(), key=lambda item: item[0] not in talking))
 
     def _follow(self, group: Group, plan: Plan, now_s: float, now_slot: int) -> None:
         if track := self.tracks.get(group.stream):

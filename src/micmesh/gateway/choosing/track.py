@@ -2,31 +2,27 @@
 
 import math
 from collections import deque
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from micmesh.dsp.straddle import frame_start_s
 from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.choices import Entry, Position, sealed
+from micmesh.gateway.choosing.chasing import FALL_BACK_AGES_S, LISTEN_EVERY_S, Chaser
 from micmesh.gateway.choosing.fetcher import Fetcher
 from micmesh.gateway.choosing.seams import Seams
 from micmesh.gateway.choosing.unseen import UnseenChoice
 from micmesh.gateway.saving.announcer import EMIT_BY_S, Announcer
 from micmesh.gateway.senses import Senses
-from micmesh.mesh.messages import Choice, Frame, FrameWanted, inbox_topic
+from micmesh.mesh.messages import Choice, Frame
 from micmesh.mesh.plan import Group
 
 WINDOW = 32  # at most this many of a stream's choices are announced and not yet published
 NODES_FORGET_S = 125.0
 # Each age is counted from the capture of a frame's first sample.
-_FALL_BACK_AGES_S = (0.2, 0.234)
-_FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
-_LATEST_ASK_AGE_S = 0.205
-_SLACK_S = 0.004
+_LATEST_FRAME_AGE_S = FALL_BACK_AGES_S[1] + 0.004
 _LIVE_AGE_S = 0.3
-_QUICK_ANSWER, _LAST_CALL, _ASK_EVERY = 0.9, 1.4, 1.8  # round trips
-_HEARING_S, _LISTEN_EVERY_S = 0.005, 0.003
-_USUAL_SHARE, _OVERDUE_S = 0.8, 0.005  # a frame is overdue so long after that share of frames would have come
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S, _MOST_SHIFT_S = 0.25, 0.0005
@@ -44,13 +40,11 @@ class Track:
         self._fetcher = Fetcher(senses.link, senses.earshot, senses.air)
         self._seams = Seams(senses, self._fetcher)
         self._unseen = UnseenChoice(announcer)
+        self._chaser = Chaser(stream, senses, self._fetcher, self._unseen)
         self._pending: deque[Entry] = deque()
         self._next = position
         self._familiar = [position.reference]  # nodes that have served this stream, the latest first
         self._grace_until_slot = position.slot + _GRACE_SLOTS
-        self._usual_age_s = 0.158
-        self._ask_at_s = -math.inf
-        self._fallbacks_in_a_row = 0
         self._dozing = -1, -math.inf  # for this slot, only its frame or this time can change anything
 
     @property
@@ -126,16 +120,15 @@ class Track:
     def _choose(self, captured_at: float, now_s: float) -> float:
         """Returns `now_s` if it got on, or else when to try again."""
         slot, age_s = self._next.slot, now_s - captured_at
-        earliest_s, latest_s = _FALL_BACK_AGES_S
-        fall_back_at_s = captured_at + min(max(_FALLBACK_DUE_S - self._senses.air.patience_s, earliest_s), latest_s)
+        fall_back_at_s = captured_at + self._chaser.fall_back_age_s(slot, age_s, self._stand_ins(), now_s)
         last_chance = now_s >= fall_back_at_s
         hopeful = self._unseen.is_hopeful and age_s < EMIT_BY_S
-        for frame, arrived_at_s in self._versions(last_chance) if hopeful or age_s < latest_s + _SLACK_S else ():
+        for frame, arrived_at_s in self._versions(last_chance) if hopeful or age_s < _LATEST_FRAME_AGE_S else ():
             if self._take_frame(frame, arrived_at_s, captured_at, now_s):
                 return now_s
         if hopeful or not last_chance:  # if even the unseen choice has no echo, nor would a fallback
-            ask_at_s = self._ask_again(captured_at, now_s, captured_at + EMIT_BY_S if hopeful else fall_back_at_s)
-            self._dozing = slot, min(ask_at_s, now_s + _LISTEN_EVERY_S if last_chance else fall_back_at_s)
+            ask_at_s = self._chase(captured_at, captured_at + EMIT_BY_S if hopeful else fall_back_at_s, now_s)
+            self._dozing = slot, min(ask_at_s, now_s + LISTEN_EVERY_S if last_chance else fall_back_at_s)
             return self._dozing[1]
         if self._next.seq == 0 and age_s < _LIVE_AGE_S and slot < self._grace_until_slot:
             self._next = self.published = replace(self._next, slot=slot + 1, reached_at=captured_at)
@@ -155,45 +148,23 @@ class Track:
         choice = self._seams.mended(choice, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
         if not self._push(choice, choice.reference == frame.reference, now_s):
             return False
-        later = arrived_at_s - captured_at > self._usual_age_s
-        self._usual_age_s += 0.002 * (_USUAL_SHARE if later else _USUAL_SHARE - 1)
-        self._fallbacks_in_a_row = 0
+        self._chaser.caught(arrived_at_s - captured_at)
         return True
 
     def _follows_on(self, frame: Frame) -> bool:
         """The epoch rule: nothing takes a stream back."""
         return frame.epoch >= self._next.epoch
 
-    def _ask_again(self, captured_at: float, now_s: float, needed_by_s: float) -> float:
-        """Asking hard gets through a spell of loss, but only adds to the trouble of a dead head or a full channel."""
-        if now_s + _QUICK_ANSWER * self._senses.air.round_trip_s > needed_by_s:  # it would only delay the fallback
-            return math.inf
-        ask_at_s = max(self._ask_at_s, captured_at + min(self._usual_age_s + _OVERDUE_S, _LATEST_ASK_AGE_S))
-        if now_s < ask_at_s:
-            return ask_at_s
-        self._choose_unseen(captured_at, now_s)
-        # While the gateway is deaf every head's answer would be lost, so it asks blind only at the last call.
-        last_call_s = needed_by_s - _LAST_CALL * self._senses.air.round_trip_s
-        if now_s < last_call_s and not self._senses.earshot.has_heard(now_s - _HEARING_S):
-            return min(now_s + _LISTEN_EVERY_S, last_call_s)
-        slot, group = self._next.slot, self._group_in_force()
-        if group is not None and group.head is not None:
-            self._senses.link.send(inbox_topic(group.head), FrameWanted(self.stream, slot))
-        self._line_up_fallback(now_s)
-        self._ask_at_s = now_s + (
-            _ASK_EVERY * self._senses.air.round_trip_s if self._fallbacks_in_a_row < 3 else SLOT_S
-        )
-        return self._ask_at_s
+    def _chase(self, captured_at: float, needed_by_s: float, now_s: float) -> float:
+        blank = self._choice(self._next.epoch, 0, (), (), False, captured_at, now_s, b"")
+        group = self._group_in_force()
+        stand_ins = () if self._next.silent else self._stand_ins()  # not worth the air, if it is to replace silence
+        return self._chaser.chase(blank, group.head if group else None, stand_ins, needed_by_s, now_s)
 
-    def _choose_unseen(self, captured_at: float, now_s: float) -> None:
-        plan = self._senses.plans.at(self._next.slot)
-        if plan and plan.epoch >= self._next.epoch and self._next.seq and self._fallbacks_in_a_row < 2:
-            self._unseen.send(self._choice(plan.epoch, 0, (), (), False, captured_at, now_s, b""), now_s)
-
-    def _line_up_fallback(self, now_s: float) -> None:
-        if group := self._group_in_force():
-            nodes = [self._next.reference] if self._next.fragile_end else group.nodes
-            self._fetcher.ask_unless_heard(self._next.slot, nodes, now_s)
+    def _stand_ins(self) -> Sequence[int]:
+        if self._next.fragile_end:
+            return [self._next.reference]
+        return group.nodes if (group := self._group_in_force()) else ()
 
     def _fall_back(self, captured_at: float, now_s: float) -> float:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
@@ -208,9 +179,7 @@ class Track:
             choice = self._choice(self._next.epoch, node, (node,), (), True, captured_at, now_s, heard.signals[node])
             overheard = self._fetcher.was_fetched(slot, node) or node == preferred[0]
             if self._push(choice, overheard, now_s):
-                self._fallbacks_in_a_row += 1
-                if age_s < _LIVE_AGE_S and not self._senses.air.is_crowded:
-                    self._line_up_fallback(now_s)
+                self._chaser.missed()
             else:
                 del heard.signals[node]
             return now_s
@@ -218,7 +187,7 @@ class Track:
             lost = self._choice(self._next.epoch, self._next.reference, (), (), True, captured_at, now_s, b"")
             self._push(lost, False, now_s)
             return now_s
-        overdue = min(max(int((age_s - _FALL_BACK_AGES_S[0]) / SLOT_S), 0) + 1, _FETCH_AHEAD, self.stop_slot - slot)
+        overdue = min(max(int((age_s - FALL_BACK_AGES_S[0]) / SLOT_S), 0) + 1, _FETCH_AHEAD, self.stop_slot - slot)
         senders = plan.senders if (plan := self._senses.plans.newest) else frozenset()
         again_at_s = self._fetcher.fetch(range(slot, slot + int(overdue)), preferred, senders, now_s)
         return min(max(again_at_s, now_s + 0.002), now_s + SLOT_S)
@@ -247,7 +216,6 @@ class Track:
         except ValueError:
             return False
         self._fetcher.forget(choice.slot)
-        self._ask_at_s = -math.inf
         self.adopt(entry, now_s)
         return True
 

@@ -22,6 +22,7 @@ EMIT_BY_S = 0.246  # after capture; the rest of 250 ms is for reaching the clien
 _COMPANY_S = 0.02  # a frame that is late anyway waits this long for others to share a datagram with
 # A silent frame waits for company until one of these ages. In between, its echoes would queue behind the signals.
 _SILENCE_AGES_S = (0.146, 0.182)
+_UNSEEN_COMPANY_S = 0.008  # frames are lost together, and each takes longer than this to come again
 _LIVE_AGE_S = 0.3
 _POLL_S = 0.007
 _SPACING_S = 0.002  # choices made this close together share a datagram, and its echoes
@@ -54,7 +55,9 @@ class Announcer:
         choice = entry.choice
         if not _is_urgent(entry, now_s):
             self._unechoed[entry] = now_s + _COMPANY_S
-        elif choice.coded or choice.degraded or not choice.digest:
+        elif not choice.digest:
+            self._unechoed[entry] = now_s + _UNSEEN_COMPANY_S
+        elif choice.coded or choice.degraded:
             self._unechoed[entry] = now_s
         else:
             times_s = (choice.captured_at + age_s for age_s in _SILENCE_AGES_S)

@@ -9,13 +9,14 @@ _CROWDED_KBPS = 150
 _REGAINED_KBPS_A_SECOND = 500
 _BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel
 _CROWDED_ROUND_TRIP_S = 0.06
-_NUDGE = 1.03
+_NUDGE, _SLOW_NUDGE = 1.03, 1.002
 _BYTES_PER_KBIT = 125
 
 
 class Air:
     def __init__(self) -> None:
         self.round_trip_s = 0.012  # the median
+        self.clear_round_trip_s = 0.012  # the lower tercile, over seconds: a passing queue does not move it
         self.is_short = False  # repairs have been using all that they may
         self._use = 0.0
         self._bearable_kbps = float(_MOST_KBPS)  # halves while there is a queue, since the channel may have shrunk
@@ -58,6 +59,7 @@ class Air:
 
     def timed(self, round_trip_s: float) -> None:
         self.round_trip_s *= _NUDGE if round_trip_s > self.round_trip_s else 1 / _NUDGE
+        self.clear_round_trip_s *= _SLOW_NUDGE ** (1 if round_trip_s > self.clear_round_trip_s else -2)
 
     @property
     def _bytes_per_s(self) -> float:

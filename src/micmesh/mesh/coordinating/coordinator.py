@@ -86,7 +86,7 @@ class Coordinator:
     def step(self, now_s: float) -> float:
         slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
         self.following = self._roll.following(self._link.me, now_s)
-        self._thrift.judge(now_s)
+        self._thrift.judge(now_s, self._plans.mustered_at_s)
         if self._plans.newest and self._staffing.judge(self._plans.newest, now_s):
             self._improve_at_s = now_s
         self._roll.jammed = self._thrift.needed > 0
