@@ -12,7 +12,7 @@ from pathlib import Path
 
 _MEMORY = Path("/dev/shm")
 _HEADER = struct.Struct(">II")  # length, CRC-32
-_MOST_BYTES = 1 << 16
+_MOST_BYTES = 4096
 
 
 class Slate:
