@@ -8,8 +8,9 @@ import pytest
 from micmesh.dsp.wiener import _cues, cues_twin
 from micmesh.dsp.wiener._spatial import LANES
 from micmesh.dsp.wiener.cues import BIN_CUES
+from micmesh.dsp.wiener.presence import OPINIONS
 
-MICS, CLASSES, OPINIONS = 7, 5, 8
+MICS, CLASSES, HIDDEN, CUES = 7, 5, 12, BIN_CUES + OPINIONS
 
 
 def arguments(name: str, bins: int) -> list[Any]:
@@ -29,18 +30,18 @@ def arguments(name: str, bins: int) -> list[Any]:
     frame, turns = spectra(MICS, bins) * present[:, None], np.exp(1j * signed(CLASSES, MICS))
     heard, share, past = positive(*by_class), positive(*by_class), positive(CLASSES, 3, bins)
     fit = positive(*by_class), spectra(*by_class), positive(6, *by_class)
-    view = spectra(*by_class), heard, share, past, signed(*by_class), positive(5, bins), positive(4, CLASSES)
+    view = spectra(*by_class), heard, share, past, signed(*by_class), positive(5, bins), 1 + abs(signed(4, CLASSES))
+    net = [signed(*shape) / 4 for shape in [(HIDDEN, CUES), (HIDDEN, HIDDEN), (3, HIDDEN), (3, CUES)]]
     return {
         "measure": [frame, present, signed(MICS, bins), signed(bins), signed(bins)],
         "steer": [frame, abs(frame) ** 2 + 0.1, spectra(CLASSES, MICS, LANES), turns, signed(CLASSES, min(bins, 464))],
         "guess": [heard, positive(bins), positive(bins), past, signed(bins), share, signed(*by_class)],
-        "describe": [*fit, *view, signed(OPINIONS, CLASSES), signed(BIN_CUES + OPINIONS, *by_class), signed(*by_class)],
-        "perceive": [signed(12, 9), signed(12, 12), signed(4, 12), signed(4, 9), signed(9, bins), signed(4, bins)],
+        "refine": [*fit, *view, signed(OPINIONS, CLASSES), *net, signed(3, *by_class), signed(*by_class)],
     }[name]
 
 
 @pytest.mark.parametrize("bins", [16, 192, 736])
-@pytest.mark.parametrize("name", ["measure", "steer", "guess", "describe", "perceive"])
+@pytest.mark.parametrize("name", ["measure", "steer", "guess", "refine"])
 def test_native_loop_matches_its_twin(name: str, bins: int) -> None:
     native, twin = arguments(name, bins), arguments(name, bins)
     getattr(_cues, name)(*native)
@@ -49,8 +50,9 @@ def test_native_loop_matches_its_twin(name: str, bins: int) -> None:
         np.testing.assert_allclose(got, expected, rtol=1e-4, atol=1e-4)
 
 
-@pytest.mark.parametrize("outputs", [np.zeros((4, 16)), np.zeros((16, 4), "f4").T, np.zeros((4, 15), "f4")])
-def test_an_array_of_the_wrong_type_order_or_size_is_refused(outputs: Any) -> None:
-    given = [*arguments("perceive", 16)[:-1], outputs]
+@pytest.mark.parametrize("layer", [np.zeros((3, CUES)), np.zeros((CUES, 3), "f4").T, np.zeros((3, CUES - 1), "f4")])
+def test_an_array_of_the_wrong_type_order_or_size_is_refused(layer: Any) -> None:
+    given = arguments("refine", 16)
+    given[-3] = layer
     with pytest.raises(ValueError, match="contiguous arrays"):
-        _cues.perceive(*given)
+        _cues.refine(*given)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pytest
+from numpy.typing import NDArray
 from scipy.signal import fftconvolve, lfilter
 
 from micmesh.dsp.separator import Channel, Estimate, Paths, Separator
@@ -118,6 +119,40 @@ def test_it_dozes_while_others_talk_and_never_through_its_own_talker() -> None:
     assert dozing[55:105].mean() > 0.4
     assert not dozing[energy > 0.01 * energy[LATE].mean()].any()
     assert not voices(undisturbed())[dozing].any()
+
+
+def asleep(estimates: list[Estimate]) -> NDArray[np.bool_]:
+    return np.array([estimate.dozing and estimate.evidence is None for estimate in estimates])
+
+
+def monologue() -> Samples:
+    """Talker 0 has a turn, and then talker 1 goes on for long enough to be known."""
+    mics = room(3, 12).mics
+    return np.concatenate([mics[:, :76], mics[:, 44:76], mics[:, 44:76]], axis=1)
+
+
+def test_between_turns_it_sleeps_through_many_frames_unless_told_to_stay_up() -> None:
+    assert asleep(run(monologue()))[85:].mean() > 0.3
+    assert not asleep(run(monologue(), meddle=lambda separator, *_: separator.stay_up())).any()
+
+
+def test_it_never_sleeps_without_its_talkers_path() -> None:
+    def unaim(separator: Separator, *_: object) -> None:
+        separator.aim({stream: path for stream, path in room(3, 12).paths.items() if stream != 100})
+
+    assert not asleep(run(monologue(), meddle=unaim)).any()
+
+
+@pytest.mark.parametrize("moved", [False, True])
+def test_it_does_not_sleep_through_the_first_frame_of_a_turn(moved: bool) -> None:
+    """If the talker has moved, neither its shape nor its path fits, and only its reference hears it."""
+    slots = np.flatnonzero(asleep(run(monologue()))) + 1
+    for slot in slots[:: len(slots) // 3]:
+        mics, burst = monologue()[:, : slot + 1], monologue()[:, 10:40].reshape(12, -1, 2, BLOCK)
+        burst = burst[:, burst[0].std((1, 2)).argmax()]
+        heard = slice(1 if moved else None)
+        mics[heard, slot - 1 :] += burst[heard]
+        assert not asleep(run(mics))[-1]
 
 
 @pytest.mark.parametrize("scale", [2**-12, 2**15])

@@ -35,8 +35,8 @@ class Estimate:
     reference: Samples | None  # what the reference did hear, less its rumble; None if either block was lost
     channels: tuple[Channel, ...]  # all that shaped `voice`
     error_rms: float  # how far the model expects `voice` to be from the truth
-    dozing: bool  # no wanted talker sounds, so only the sentinel ran and `voice` is silence
-    evidence: Evidence | None  # None if under two channels had a whole window, so that nothing could be filtered
+    dozing: bool  # no wanted talker sounds, so at most the sentinel ran, and `voice` is silence
+    evidence: Evidence | None  # None if nothing was fitted: the lookout passed it, or under two channels were whole
 
     @property
     def joint(self) -> bool:

@@ -21,6 +21,7 @@ Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream,
 _MATURE_FRAMES = 40
 _MAYBE = 0.03
 _LINGERING_SLOTS = round(10 / SLOT_S)  # a dropped channel stays in the model this long, in case it comes back
+_DOUBT_SLOTS = round(5 / SLOT_S)
 _SILENCE = np.zeros(BLOCK + OVERLAP, np.float32)
 
 
@@ -108,7 +109,7 @@ class Separator:
                 channels=tuple(sorted({self._talkers[stream], *earlier.channels, *part.channels})),
                 error_rms=(0.25 * earlier.error_power + 0.75 * part.error_power) ** 0.5,
                 dozing=found is not None and found.dozing and earlier.samples is _SILENCE,
-                evidence=found and self._evidence(stream, found, present),
+                evidence=self._evidence(stream, found, present) if found and found.fitted else None,
             )
         return estimates
 
@@ -119,6 +120,10 @@ class Separator:
         if lingering != self._dropped_at or (self._unheard_slots > _LINGERING_SLOTS).any():
             self._dropped_at = lingering
             self._rearrange(self._talkers)
+
+    def stay_up(self) -> None:
+        """Keeps the filter from sleeping for a while, as when the guard doubts that the talker is silent."""
+        self._filter.stay_up(_DOUBT_SLOTS)
 
     def skip(self, slots: int) -> None:
         """Lets slots go by unheard."""
@@ -175,6 +180,8 @@ class Separator:
         spectra[~present] = 0
         with np.errstate(all="ignore"):
             found = self._filter.separate(spectra, present, [*map(self._class_of, self._wanted)], self._light)
+        if not found.fitted:
+            return found
         if np.isfinite(found.misfit).all() and np.isfinite(found.voices.sum()):
             references = self._gains[self._references, None]
             return found._replace(voices=found.voices * (1 / references), error=found.error / references**2)

@@ -48,6 +48,8 @@ class Guard:
         self._floor.update(reference)
         self._blocks += 1
         plain_step = _STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
+        if estimate.evidence is None and estimate.dozing:
+            return Verdict(None)
         if estimate.evidence is None:
             return Verdict(reference, plain_step, noise_power=self._floor.rms**2)
         if not self._caution and estimate.joint:

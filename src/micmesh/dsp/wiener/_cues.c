@@ -1,8 +1,10 @@
 /* The hot loops between one fit of the model and the next: what each bin shows, and the net that reads it.
  * cues_twin.py says the same in numpy, and documents each function. */
+enum { LOGARITHMS = 29, BIN_CUES = 38, OPINIONS = 8, CUES = BIN_CUES + OPINIONS, OUTPUTS = 3 };
+#define FIXED_AXES ['i'] = CUES
 #include "_kernel.h"
 
-enum { BIN_CUES = 38, LOGARITHMS = 29, NEAR_BINS = 33, FAR_BINS = 129 };
+enum { NEAR_BINS = 33, FAR_BINS = 129 };
 enum { FLOOR, BEFORE, NOW, TYPICAL, PITCH }; /* the rows of `room` */
 enum { NEURONS = 8 };                        /* that are summed together */
 
@@ -91,7 +93,30 @@ LOOP(guess, "cb b b c3b b cb cb", PADDED_VECTORS) {
     }
 }
 
-/* The rows that `describe` works in: those of one class at a time, then those of all. */
+/* out = weights times in, for `together` rows at a time. `out` has room for a whole last batch. */
+INLINE void weigh(const float *weights, int rows, const Real *in, int columns, int together, Real *out) {
+    for (int first = 0; first < rows; first += together) {
+        Real sums[NEURONS] = {0};
+        EACH(k, columns) UNROLLED(row, together)
+            sums[row] += weights[lesser(first + row, rows - 1) * columns + k] * in[k];
+        UNROLLED(row, together) out[first + row] = sums[row];
+    }
+}
+
+INLINE void perceive(void **weights, int hidden, const Real *cues, Real *work, Real *outputs) {
+    const Real zero = {0};
+    Real *early = work, *late = early + hidden + NEURONS, straight[OUTPUTS];
+    weigh(weights[0], hidden, cues, CUES, NEURONS, early);
+    EACH(k, hidden) early[k] = at_least(early[k], zero);
+    early[0] = zero + 1;
+    weigh(weights[1], hidden, early, hidden, NEURONS, late);
+    EACH(k, hidden) late[k] = at_least(late[k], zero);
+    weigh(weights[2], OUTPUTS, late, hidden, OUTPUTS, outputs);
+    weigh(weights[3], OUTPUTS, cues, CUES, OUTPUTS, straight);
+    EACH(k, OUTPUTS) outputs[k] += straight[k];
+}
+
+/* The rows that `refine` works in: those of one class at a time, then those of all. */
 enum { EXPLAINED, DUE, HEARD, POSTERIOR, POOLED };
 enum { NEAR = 0, FAR = POOLED, CLOSE_EXPLAINED = 2 * POOLED, CLOSE_DUE, AROUND, SCORES, BELOW, ABOVE, OWN_ROWS };
 enum { NEAR_TYPICAL, FAR_TYPICAL, ALL_EXPLAINED, ALL_POWER, LOUDEST, BEST_SCORE, ROOM_ROWS };
@@ -99,14 +124,12 @@ enum { NEAR_TYPICAL, FAR_TYPICAL, ALL_EXPLAINED, ALL_POWER, LOUDEST, BEST_SCORE,
 static const float SCALES[LOGARITHMS] = {.2, .2, .2, .2, .2, .2, .2, .2, .2, .2, .2, .2, .5, .5, 1,
                                          1,  1,  .3, 1,  1,  .3, 1,  1,  .3, 1,  .3, 1,  1,  .5};
 
-LOOP(describe, "cb *cb 6cb *cb cb cb c3b cb 5b 4c oc kcb cb",
-     PADDED_VECTORS + (OWN_ROWS + ROOM_ROWS + n['c']) * n['t']) {
+LOOP(refine, "cb *cb 6cb *cb cb cb c3b cb 5b 4c 8c hi hh 3h 3i 3cb cb",
+     PADDED_VECTORS + (OWN_ROWS + ROOM_ROWS + n['c']) * n['t'] + 2 * (n['h'] + NEURONS)) {
     const int classes = n['c'], tiles = n['t'], each = classes * tiles, bins = n['b'];
     const Real *power = arrays[0], *explained = arrays[2], *due = explained + each, *voiced = due + each;
     const Real *error = voiced + each, *level = error + each, *posterior = level + each;
     const Real *heard = arrays[4], *share = arrays[5], *past = arrays[6], *scores = arrays[7], *room = arrays[8];
-    const int opinion_count = lesser(n['o'], n['k'] - BIN_CUES);
-    if (opinion_count < 0) return;
     const float *steady = arrays[9], *opinions = arrays[10];
     Real *own = work, *all = ROW(own, OWN_ROWS), *far_heard = ROW(all, ROOM_ROWS), *padded = ROW(far_heard, classes);
 
@@ -158,47 +181,20 @@ LOOP(describe, "cb *cb 6cb *cb cb cb c3b cb 5b 4c oc kcb cb",
                 ROW(room, PITCH)[t], zero + steady[c], zero + (mics / 12 - 1), zero + steady[2 * classes + c],
                 0.3f * scores[at], 0.3f * OWN(SCORES), 0.3f * ALL(BEST_SCORE), zero + 0.5f * steady[3 * classes + c],
             };
-            Real *cues = (Real *)arrays[11] + at;
+            Real cues[CUES], outputs[OUTPUTS];
             cues[0] = zero + 1;
-            EACH(k, LOGARITHMS) cues[(1 + k) * each] = SCALES[k] * logarithm(ratios[k] + 1e-6f);
-            EACH(k, BIN_CUES - LOGARITHMS - 1) cues[(1 + LOGARITHMS + k) * each] = rest[k];
-            EACH(k, opinion_count) cues[(BIN_CUES + k) * each] = zero + opinions[k * classes + c];
-            ((Real *)arrays[12])[at] = power[at] * correction;
+            EACH(k, LOGARITHMS) cues[1 + k] = SCALES[k] * logarithm(ratios[k] + 1e-6f);
+            EACH(k, BIN_CUES - LOGARITHMS - 1) cues[1 + LOGARITHMS + k] = rest[k];
+            EACH(k, OPINIONS) cues[BIN_CUES + k] = zero + opinions[k * classes + c];
+            perceive(arrays + 11, n['h'], cues, padded, outputs);
+            EACH(k, OUTPUTS) ((Real *)arrays[15])[k * each + at] = outputs[k];
+            ((Real *)arrays[16])[at] = power[at] * correction;
         }
     }
-    memcpy(ROW(arrays[12], classes - 1), ROW(power, classes - 1), 4 * bins);
+    memcpy(ROW(arrays[16], classes - 1), ROW(power, classes - 1), 4 * bins);
 }
 
-/* out = weights times in, for `together` rows at a time. `out` has room for a whole last batch. */
-INLINE void weigh(const float *weights, int rows, const Real *in, int columns, int together, Real *out) {
-    for (int first = 0; first < rows; first += together) {
-        Real sums[NEURONS] = {0};
-        EACH(k, columns) UNROLLED(row, together)
-            sums[row] += weights[lesser(first + row, rows - 1) * columns + k] * in[k];
-        UNROLLED(row, together) out[first + row] = sums[row];
-    }
-}
-
-LOOP(perceive, "hi hh oh oi ib ob", n['i'] + 2 * n['h'] + 2 * n['o'] + 4 * NEURONS) {
-    const int inputs = n['i'], hidden = n['h'], outputs = n['o'], tiles = n['t'];
-    const Real zero = {0};
-    Real *in = work, *early = in + inputs, *late = early + hidden + NEURONS, *deep = late + hidden + NEURONS;
-    Real *straight = deep + outputs + NEURONS;
-    EACH(t, tiles) {
-        EACH(k, inputs) in[k] = ROW(arrays[4], k)[t], __builtin_prefetch(ROW(arrays[4], k) + t + 1, 0, 2);
-        weigh(arrays[0], hidden, in, inputs, NEURONS, early);
-        EACH(k, hidden) early[k] = at_least(early[k], zero);
-        early[0] = zero + 1;
-        weigh(arrays[1], hidden, early, hidden, NEURONS, late);
-        EACH(k, hidden) late[k] = at_least(late[k], zero);
-        weigh(arrays[2], outputs, late, hidden, 3, deep), weigh(arrays[3], outputs, in, inputs, 3, straight);
-        EACH(k, outputs) ROW(arrays[5], k)[t] = deep[k] + straight[k];
-    }
-}
-
-static PyMethodDef methods[] = {
-    METHOD(measure), METHOD(steer), METHOD(guess), METHOD(describe), METHOD(perceive), {0},
-};
+static PyMethodDef methods[] = {METHOD(measure), METHOD(steer), METHOD(guess), METHOD(refine), {0}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_cues", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__cues(void) { return PyModule_Create(&definition); }

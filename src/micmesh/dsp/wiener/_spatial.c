@@ -16,6 +16,15 @@ enum { AT_ONCE = 4 }; /* classes whose traces are summed together */
 #define MATRIX(array) ((Real *)(array) + (size_t)t * m * m)
 #define SQUARE_VECTORS (2 * (n['m'] + 1) * (n['m'] + 1))
 
+/* Matrices that will be needed next. They are too many for the caches, so they are fetched during the arithmetic. */
+typedef struct { const Real **packed; int count, next, stop; } Ahead;
+
+INLINE void fetch(Ahead *ahead) {
+    if (ahead->next >= ahead->stop) return;
+    EACH(c, ahead->count) __builtin_prefetch(ahead->packed[c] + ahead->next, 0, 2);
+    ahead->next += 64 / sizeof(Real);
+}
+
 INLINE void add_product(Block *sum, const Block *a, int a_is, const Block *b, int b_is) {
     UNROLLED(k, 2) ENTRIES(i, j) {
         const Complex left = a_is == ADJOINT ? conjugate(a->at[k][i]) : a->at[i][k];
@@ -84,10 +93,11 @@ INLINE Block pivot(const Block *whole, const Block *spent) {
 }
 
 /* Turns a matrix into its whitener: the lower triangular W for which W^H W is its inverse. */
-INLINE void whiten(Block *lower, int half) {
+INLINE void whiten(Block *lower, int half, Ahead *ahead) {
     EACH(i, half) {
         Block *row = lower + LOWER(i, 0);
         EACH(j, i) {
+            fetch(ahead);
             Block rest = dot(row, lower + LOWER(j, 0), j);
             ENTRIES(a, b) {
                 rest.at[a][b].re = row[j].at[a][b].re - rest.at[a][b].re;
@@ -105,6 +115,7 @@ INLINE void whiten(Block *lower, int half) {
     }
     EACH(i, half) EACH(j, i) {
         Block *row = lower + LOWER(i, 0), sum = {0};
+        fetch(ahead);
         for (int k = j; k < i; k++) add_product(&sum, row + k, PLAIN, lower + LOWER(k, j), PLAIN);
         UNROLLED(b, 2) {
             const Complex below = product(row[i].at[1][0], sum.at[0][b]);
@@ -115,10 +126,11 @@ INLINE void whiten(Block *lower, int half) {
     }
 }
 
-INLINE void write_inverse(const Block *whitener, int m, Real *packed) {
+INLINE void write_inverse(const Block *whitener, int m, Real *packed, Ahead *ahead) {
     const int half = (m + 1) / 2;
     EACH(i, half) EACH(j, i + 1) {
         Block sum = {0};
+        fetch(ahead);
         for (int k = i; k < half; k++)
             add_product(&sum, whitener + LOWER(k, i), ADJOINT, whitener + LOWER(k, j), PLAIN);
         write_block(packed, m, i, j, &sum);
@@ -135,12 +147,14 @@ INLINE void apply(const Real *packed, const Complex *x, int m, Complex *out) {
 }
 
 /* u^H R u and the trace of Q R, for AT_ONCE shapes. */
-INLINE void traces(const Real **shapes, const Real *precision, const Complex *u, int m, Real *seen, Real *expected) {
+INLINE void traces(const Real **shapes, const Real *precision, const Complex *u, int m, Real *seen, Real *expected,
+                   Ahead *ahead) {
     Real with_u[AT_ONCE] = {0}, with_q[AT_ONCE] = {0};
     EACH(i, m) {
         EACH(j, i) {
             const int k = i * i + 2 * j;
             const Complex outer = product(u[i], conjugate(u[j]));
+            if (j % 2) fetch(ahead);
             UNROLLED(c, AT_ONCE) {
                 with_u[c] = with_u[c] + shapes[c][k] * outer.re + shapes[c][k + 1] * outer.im;
                 with_q[c] = with_q[c] + shapes[c][k] * precision[k] + shapes[c][k + 1] * precision[k + 1];
@@ -153,7 +167,7 @@ INLINE void traces(const Real **shapes, const Real *precision, const Complex *u,
     UNROLLED(c, AT_ONCE) seen[c] = 2 * with_u[c], expected[c] = 2 * with_q[c];
 }
 
-LOOP(fit, "stpl c c cb *mb m tpl *mb *cb 6cb", 4 * SQUARE_VECTORS + 3 * (n['c'] + AT_ONCE)) {
+LOOP(fit, "stpl c c cb *mb m kpl *mb *cb 6cb", 4 * SQUARE_VECTORS + 3 * (n['c'] + AT_ONCE)) {
     const uint32_t *places = arrays[1], *references = arrays[2];
     const float *doubt = arrays[5];
     const int m = n['m'], half = (m + 1) / 2, classes = n['c'], tiles = n['t'], each = classes * tiles;
@@ -164,14 +178,19 @@ LOOP(fit, "stpl c c cb *mb m tpl *mb *cb 6cb", 4 * SQUARE_VECTORS + 3 * (n['c'] 
     Complex *x = (Complex *)(expected + classes + AT_ONCE), *u = x + m;
     Block *rows = (Block *)(u + m), *whitener = rows + half;
     EACH(t, tiles) {
-        EACH(c, classes + AT_ONCE)
-            shapes[c] = MATRIX(arrays[0]) + (size_t)(places[lesser(c, classes - 1)] % n['s']) * tiles * m * m;
+        Real *precision = (Real *)arrays[6] + (size_t)(t % n['k']) * m * m;
+        EACH(c, classes) {
+            const size_t tile = (size_t)(places[c] % n['s']) * tiles + (c == classes - 2 ? 0 : t);
+            shapes[c] = (Real *)arrays[0] + tile * m * m;
+        }
+        EACH(c, AT_ONCE) shapes[classes + c] = shapes[classes - 1];
         EACH(c, classes) power[c] = ((Real *)arrays[3])[c * tiles + t];
         mix(shapes, power, classes, m, whitener);
         EACH(i, m) ENTRY(whitener, i, i).re *= 1 + doubt[i], x[i] = read_bins(arrays[4], i * tiles + t);
-        whiten(whitener, half);
-        write_inverse(whitener, m, MATRIX(arrays[6]));
-        apply(MATRIX(arrays[6]), x, m, u);
+        Ahead ahead = {shapes, classes, m * m, t + 1 < tiles ? 2 * m * m : 0};
+        whiten(whitener, half, &ahead);
+        write_inverse(whitener, m, precision, &ahead);
+        apply(precision, x, m, u);
         EACH(i, m) write_bins(arrays[7], i * tiles + t, u[i]);
 
         for (int first = 0; first < classes; first += 2) {
@@ -183,6 +202,7 @@ LOOP(fit, "stpl c c cb *mb m tpl *mb *cb 6cb", 4 * SQUARE_VECTORS + 3 * (n['c'] 
                 EACH(j, m) voice[side] = plus_product(voice[side], rows[j / 2].at[side][j % 2], u[j]);
             }
             EACH(i, half) {
+                fetch(&ahead), fetch(&ahead);
                 const Block white = dot(whitener + LOWER(i, 0), rows, i + 1);
                 ENTRIES(down, side) reach[side] += power_of(white.at[down][side]);
             }
@@ -194,7 +214,8 @@ LOOP(fit, "stpl c c cb *mb m tpl *mb *cb 6cb", 4 * SQUARE_VECTORS + 3 * (n['c'] 
                 error[at] = power[c] * at_least(level[at] - power[c] * reach[side], 1e-5f * level[at]);
             }
         }
-        for (int c = 0; c < classes; c += AT_ONCE) traces(shapes + c, MATRIX(arrays[6]), u, m, seen + c, expected + c);
+        for (int c = 0; c < classes; c += AT_ONCE)
+            traces(shapes + c, precision, u, m, seen + c, expected + c, &ahead);
         EACH(c, classes) {
             const int at = c * tiles + t;
             explained[at] = at_least(power[c] * seen[c], tiny), due[at] = at_least(power[c] * expected[c], tiny);
@@ -241,11 +262,12 @@ LOOP(reshape, "tpl tpl tpl m m 3", 4 * SQUARE_VECTORS) {
     Real *inverse = (Real *)step;
     EACH(t, n['t']) {
         Real *shape = MATRIX(arrays[0]), *gradient = MATRIX(arrays[1]), *evidence = MATRIX(arrays[2]);
+        Ahead ahead = {(const Real *[]){evidence, gradient, t + 1 < n['t'] ? shape + m * m : shape}, 3, 0, m * m};
         mix((const Real *[]){shape}, weights, 1, m, left);
-        whiten(left, half), write_inverse(left, m, inverse);
+        whiten(left, half, &ahead), write_inverse(left, m, inverse, &ahead);
         mix((const Real *[]){evidence, inverse}, weights, 2, m, left);
         EACH(i, m) ENTRY(left, i, i).re *= 1.0001f;
-        whiten(left, half), write_inverse(left, m, inverse);
+        whiten(left, half, &ahead), write_inverse(left, m, inverse, &ahead);
         unpack(inverse, m, left), unpack(gradient, m, right);
         EACH(i, half) EACH(j, half) step[i * half + j] = dot(left + i * half, right + j * half, half);
 

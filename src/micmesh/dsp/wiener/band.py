@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from micmesh.dsp.units import Floats, Spectra
 from micmesh.dsp.wiener import _cues
 from micmesh.dsp.wiener.bearings import MATCHED_BINS, Bearings
-from micmesh.dsp.wiener.cues import BEFORE, BIN_CUES, FLOOR, NOW, PITCH, TYPICAL, View
+from micmesh.dsp.wiener.cues import BEFORE, FLOOR, NOW, PITCH, TYPICAL, View
 from micmesh.dsp.wiener.hearing import Hearing, power_of
 from micmesh.dsp.wiener.perceptron import Perceptron
 from micmesh.dsp.wiener.shapes import STRANGER, Fit, Former, Indices, Shapes, carry_over
@@ -84,20 +84,16 @@ class Band:
         scores = hearing.matches.scores[classes, self.bins]
         self._view = View(self.frame[references], heard, share, past, scores, room, steady)
         self._bounds = 1e-6 * room[TYPICAL], 1e3 * room[TYPICAL]
-        self._solve(classes, power)
+        self._solve(classes, power, last=False)
 
     def narrow(self, rows: Indices) -> None:
         """Goes on with only some of the fit's classes."""
         self._view, self.fit = self._view.only(rows), self.fit.only(rows)
 
-    def refine(self, net: Perceptron, opinions: Floats) -> Floats:
+    def refine(self, net: Perceptron, opinions: Floats, last: bool) -> Floats:
         """Solves the frame again with better powers. Returns two last gains (class, bin), for `voices`."""
-        fit = self.fit
-        cues = np.empty((BIN_CUES + len(opinions), *fit.power.shape), np.float32)
-        power = np.empty_like(fit.power)
-        _cues.describe(fit.power, fit.voices, fit.figures, *self._view, opinions.take(fit.classes, 1), cues, power)
-        outputs = net(cues.reshape(len(cues), -1)).reshape(-1, *power.shape)
-        self._solve(fit.classes, power * np.exp(np.minimum(outputs[0], 20)))
+        outputs, power = self._consult(net, opinions.take(self.fit.classes, 1))
+        self._solve(self.fit.classes, power * np.exp(np.minimum(outputs[0], 20)), last)
         return TRIM_SCALE * outputs[1:]
 
     def voices(self, trims: Floats) -> Spectra:
@@ -131,6 +127,13 @@ class Band:
         power = self.fit.power[self.fit.classes == index].sum(0)
         return np.asarray(self.shapes.spread(index, self.fit.whitened) * power, np.complex64)
 
+    def cancellers(self, wanted: Sequence[int]) -> Spectra:
+        """(wanted, mic, bin): each takes from a reference all that the other classes, as they lately were, foretell."""
+        others = np.array([index for index in range(len(self._past)) if index not in wanted], np.int32)
+        _, echo, usual = self._past[others].swapaxes(0, 1)
+        self.shapes.fit(self.frame, self._doubt, others, echo + 0.1 * usual + 1e-3 * self._view.room[FLOOR])
+        return np.array([self.shapes.canceller(self.shapes.references[index]) for index in wanted])
+
     def schooling(self) -> Floats:
         """How much each class has been learned from, as a cue."""
         return np.asarray(np.log1p(np.minimum(self.learned_frames, 200)) / 2 - 1.5)
@@ -154,6 +157,13 @@ class Band:
                 self.shapes.update(index, self._present)
                 self._pending[index] = 0
 
-    def _solve(self, classes: Indices, power: Floats) -> None:
+    def _consult(self, net: Perceptron, opinions: Floats) -> tuple[Floats, Floats]:
+        """The net's outputs (output, class, bin), and the powers that a round of plain EM would give."""
+        fit, layers = self.fit, (net.first, net.second, net.third, net.direct)
+        outputs, power = np.empty((len(net.third), *fit.power.shape), np.float32), np.empty_like(fit.power)
+        _cues.refine(fit.power, fit.voices, fit.figures, *self._view, opinions, *layers, outputs, power)
+        return outputs, power
+
+    def _solve(self, classes: Indices, power: Floats, last: bool) -> None:
         power = np.minimum(np.maximum(power, self._bounds[0]), self._bounds[1])
-        self.fit = self.shapes.fit(self.frame, self._doubt, classes, power)
+        self.fit = self.shapes.fit(self.frame, self._doubt, classes, power, last)

@@ -3,6 +3,8 @@
 Results go into the last arguments. `cues.View` and `shapes.Fit` say what the others are.
 """
 
+from typing import Any
+
 import numpy as np
 from scipy.ndimage import correlate1d
 
@@ -49,6 +51,18 @@ def guess(
     power[NOISE] = 0.5 * floor
 
 
+def refine(*arrays: Any) -> None:
+    """`describe`, then a `Perceptron` on each bin of each class.
+
+    It takes the arguments of the one, the four layers of the other, and room for the net's outputs and the powers.
+    """
+    *described, first, second, third, direct, outputs, corrected = arrays
+    cues, corrected[:] = describe(*described)
+    early = np.maximum(np.tensordot(first, cues, 1), 0)
+    early[0] = 1
+    outputs[:] = np.tensordot(third, np.maximum(np.tensordot(second, early, 1), 0), 1) + np.tensordot(direct, cues, 1)
+
+
 def describe(
     power: Floats,
     voices: Spectra,
@@ -61,14 +75,13 @@ def describe(
     room: Floats,
     steady: Floats,
     opinions: Floats,
-    cues: Floats,
-    corrected: Floats,
-) -> None:
+) -> tuple[Floats, Floats]:
     """A refining net's cues, (cue, class, bin), and the powers that a round of plain EM would give."""
     explained, due, voiced, error, level, posterior = figures
     (rested, mics, schooling, clarity), typical = steady[..., None], room[TYPICAL]
     correction = _smooth(explained, 3) / _smooth(due, 3)
-    corrected[:], corrected[NOISE] = power * correction, power[NOISE]
+    corrected = power * correction
+    corrected[NOISE] = power[NOISE]
 
     # The class's power by every account: now, lately, and in the bins around; and the room's.
     padded = np.pad(posterior, ((0, 0), (1, 1)), "edge")
@@ -83,17 +96,12 @@ def describe(
     fits += [far[1] / far[1].max(0), far[4] / typical]
 
     ratios = np.array(np.broadcast_arrays(*(each / typical for each in powers), *fits))
+    cues = np.empty((BIN_CUES + len(opinions), *power.shape), np.float32)
     cues[0], cues[1:30] = 1, _SCALES * np.log(ratios + 1e-6)
     cues[30], cues[31], cues[32], cues[33] = room[PITCH], rested, mics / 12 - 1, schooling
     cues[34], cues[35], cues[36], cues[37] = 0.3 * scores, 0.3 * _smooth(scores, 5), 0.3 * scores.max(0), 0.5 * clarity
     cues[BIN_CUES:] = opinions[..., None]
-
-
-def perceive(first: Floats, second: Floats, third: Floats, direct: Floats, inputs: Floats, outputs: Floats) -> None:
-    """A `Perceptron`'s outputs."""
-    early = np.maximum(first @ inputs, 0)
-    early[0] = 1
-    outputs[:] = third @ np.maximum(second @ early, 0) + direct @ inputs
+    return cues, corrected
 
 
 def _smooth(values: Floats, bins: int) -> Floats:

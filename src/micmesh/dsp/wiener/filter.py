@@ -2,6 +2,7 @@
 
 The low band holds most of speech's energy and is least upset by a talker's sway, so it gets the most mics. Its first
 fit is also the sentinel, and is all that runs while no wanted talker sounds, but for short spells of learning.
+Between turns not even that runs, in the frames that the lookout passes.
 """
 
 from collections.abc import Callable, Sequence
@@ -18,21 +19,23 @@ from micmesh.dsp.wiener.band import Band, Span
 from micmesh.dsp.wiener.bearings import Bearings
 from micmesh.dsp.wiener.cues import BIN_CUES
 from micmesh.dsp.wiener.hearing import Hearing, hear
+from micmesh.dsp.wiener.lookout import Lookout
 from micmesh.dsp.wiener.perceptron import Perceptron
 from micmesh.dsp.wiener.presence import CLASS_CUES, OPINIONS, Presence
 from micmesh.dsp.wiener.shapes import NOISE, STRANGER, Former
 
 WEIGHTS_FILE = "weights.npz"
 LOW = Span(range(8, 200), most_mics=24, frames_per_update=6, loading=7e-4)  # 62 Hz to 1.6 kHz
-HIGH = Span(range(200, 936), most_mics=13, frames_per_update=8, loading=2e-3)
+HIGH = Span(range(200, 936), most_mics=12, frames_per_update=8, loading=2e-3)  # odd costs as much as the next even
 
 _MISFIT_EDGES = [0, 200, 456]  # in bins
 _WAKING_CHANCE = 0.03  # of a wanted talker being audible; a muted onset costs far more than a wasted frame
 _LINGERING_FRAMES = 3
-_SOUNDING_CHANCE = 0.05  # below it, another talker is left out of the rest of the frame
+_PAUSE_FRAMES = 12  # of dozing, before the lookout takes over; so within a turn it never does
+_SOUNDING_CHANCE = 0.2  # below it, another talker is left out of the rest of the frame
 _LEARNING_ACTIVITY, _LEARNING_SHARE = 0.06, 0.2  # the least for a class to learn: outright, and of the most active
-_SCHOOLED_FRAMES = 50  # from then on, a dozing filter's band learns a talker only in short spells
-_LOW_SPELLS, _HIGH_SPELLS = (6, 12), (4, 24)  # frames, in every so many
+_SCHOOLED_FRAMES = 30  # from then on, a dozing filter's band learns a talker only in short spells
+_LOW_SPELLS, _HIGH_SPELLS = (4, 16), (4, 32)  # frames, in every so many
 _NOISE_EVERY = 2  # frames
 
 
@@ -66,20 +69,28 @@ class Separation(NamedTuple):
     error: Floats  # (talker, bin), the power that the model expects each voice to be wrong by
     misfit: Floats  # low, middle and high: 1 if the frame is as the model expects, and 0 if it was not fitted
     dozing: bool
+    fitted: bool = True  # if not, the lookout passed the frame, and the arrays are empty
+
+
+_ASLEEP = Separation(np.zeros(0, np.complex64), np.zeros(0), np.zeros(0), dozing=True, fitted=False)
 
 
 class WienerFilter:
-    def __init__(self, nets: Nets | None = None, bands: tuple[Band, Band] | None = None) -> None:
+    def __init__(self, nets: Nets | None = None, bands: tuple[Band, Band] | None = None, sleeps: bool = True) -> None:
         self.bands = bands or (Band(LOW), Band(HIGH))
         self.presence = Presence()
         self.hearing: Hearing | None = None
         self._nets = nets or trained_nets()
-        self._frames = self._awake_until = 0
+        self._lookout = Lookout(self.bands[0])
+        self._sleeps = sleeps
+        self._wanted: Sequence[int] = ()
+        self._frames = self._awake_until = self._watchful_until = 0
         self._lesson: list[Band] | None = None
 
     def rearrange(self, talkers: Former, mics: Former, references: Sequence[int]) -> None:
         self.learn()
         classes = [*talkers, *(range(len(self.presence.audible))[STRANGER:] or (None, None))]
+        self._lookout.stand_down()
         self.presence.rearrange(classes, mics, references)
         for band in self.bands:
             band.rearrange(classes, mics, references)
@@ -99,28 +110,31 @@ class WienerFilter:
         self._frames += 1
         self.hearing = hearing = hear(spectra, present, self._bearings, self.hearing)
         (low, high), presence, nets = self.bands, self.presence, self._nets
+        self._wanted = wanted
+        if self._lookout.sees_nothing(hearing, wanted, presence.quiet) and not self._has_lesson(low, _LOW_SPELLS):
+            low.rested = True
+            high.rest()
+            return _ASLEEP
         everyone = np.arange(len(presence.audible), dtype=np.int32)
         was_audible = presence.audible
         low.guess(hearing, everyone)
         opinions = presence.judge(nets.judge, hearing, low)
         if presence.audible[wanted].max() > _WAKING_CHANCE:
             self._awake_until = self._frames + _LINGERING_FRAMES
-        awake = self._frames < self._awake_until
+        if awake := self._frames < self._awake_until:
+            self.stay_up(_PAUSE_FRAMES)
 
         sounding = np.maximum(presence.audible, was_audible) > _SOUNDING_CHANCE
         sounding[wanted] |= awake
         sounding[STRANGER:] = True
         trims: dict[Band, Floats] = {}
+        rounds = 2 if awake and not light else 1
         if awake or self._has_lesson(low, _LOW_SPELLS):
             low.narrow(everyone[sounding])
-            trims[low] = low.refine(nets.first_low, opinions)
+            trims[low] = _refine(low, [nets.first_low, nets.second_low][:rounds], opinions)
         if awake or (trims and self._has_lesson(high, _HIGH_SPELLS)):
             high.guess(hearing, everyone[sounding])
-            trims[high] = high.refine(nets.first_high, opinions)
-        if awake and light:
-            trims = {band: np.zeros_like(trim) for band, trim in trims.items()}  # only the last nets' are trained
-        elif awake:
-            trims = {low: low.refine(nets.second_low, opinions), high: high.refine(nets.second_high, opinions)}
+            trims[high] = _refine(high, [nets.first_high, nets.second_high][:rounds], opinions)
         self._lesson = [*trims]
         return self._collect(trims, awake)
 
@@ -140,6 +154,13 @@ class WienerFilter:
             high.learn(learning)
         else:
             high.rest()
+        if self._sleeps and self._frames >= self._watchful_until:
+            self._lookout.post(self._wanted)
+
+    def stay_up(self, frames: int) -> None:
+        """Has the judge hear every frame for a while."""
+        self._watchful_until = max(self._watchful_until, self._frames + frames)
+        self._lookout.stand_down()
 
     def _learning(self) -> NDArray[np.bool_]:
         activity = self.presence.activity
@@ -164,3 +185,10 @@ class WienerFilter:
             fits[:, band.bins] = fit.explained.sum(0), fit.due.sum(0)
         explained, due = np.add.reduceat(fits, _MISFIT_EDGES, 1)
         return Separation(voices[:STRANGER], error[:STRANGER], explained / (due + 1e-9), not awake)
+
+
+def _refine(band: Band, nets: Sequence[Perceptron], opinions: Floats) -> Floats:
+    """One band's rounds follow each other, while its shapes are still in the cache. Returns the trims."""
+    for net in nets:
+        trims = band.refine(net, opinions, last=net is nets[-1])
+    return trims if len(nets) > 1 else np.zeros_like(trims)  # only the second nets' are trained

@@ -3,8 +3,6 @@
 import numpy as np
 
 from micmesh.dsp.units import Floats
-from micmesh.dsp.wiener import _cues
-from micmesh.dsp.wiener._spatial import LANES
 
 
 class Perceptron:
@@ -21,11 +19,7 @@ class Perceptron:
         return (inputs + hidden + outputs) * hidden + outputs * inputs
 
     def __call__(self, inputs: Floats) -> Floats:
-        if inputs.shape[1] % LANES:  # the native loop takes whole tiles, as a band's bins always are
-            return self.layers(inputs)[-1]
-        outputs = np.empty((len(self.third), inputs.shape[1]), np.float32)
-        _cues.perceive(self.first, self.second, self.third, self.direct, inputs, outputs)
-        return outputs
+        return self.layers(inputs)[-1]
 
     def layers(self, inputs: Floats) -> tuple[Floats, Floats, Floats]:
         early = self.first @ inputs

@@ -35,13 +35,13 @@ class Presence:
         self._age: Floats = np.zeros(0, np.float32)  # in frames
         self._usual_levels: Floats = np.zeros((0, 0), np.float32)  # (class, mic), in the bins that it has claimed
         self._usual_matches: Floats = np.zeros((0, 2), np.float32)  # of those bins: to its own path, and to another's
-        self._quiet: Floats = np.zeros((0, 3), np.float32)  # (mic, range): each mic's own floor; 0 if not yet known
+        self.quiet: Floats = np.zeros((0, 3), np.float32)  # (mic, range): each mic's own floor; 0 if not yet known
 
     def rearrange(self, classes: Former, mics: Former, references: Sequence[int]) -> None:
         self.audible, self.activity = carry_over(self.audible, classes), carry_over(self.activity, classes)
         self._mean_activity, self._age = carry_over(self._mean_activity, classes), carry_over(self._age, classes)
         self._usual_levels = carry_over(carry_over(self._usual_levels, classes).T, mics).T
-        self._quiet, self._usual_matches = carry_over(self._quiet, mics), carry_over(self._usual_matches, classes)
+        self.quiet, self._usual_matches = carry_over(self.quiet, mics), carry_over(self._usual_matches, classes)
         # A talker's own mic is its reference. A stranger shows by how little the references stand out.
         own = np.zeros((len(classes), len(mics)), bool)
         own[range(len(references)), references] = own[STRANGER, references] = True
@@ -82,8 +82,8 @@ class Presence:
     def _note_levels(self, cues: Floats, hearing: Hearing, band: Band, claimed: Floats) -> None:
         """Whether a class's own mic is the loudest. The mics' floors hint at their unknown gains."""
         energy = np.add.reduceat(hearing.power, [band.bins.start, *_TREBLE_EDGES], axis=1)
-        quiet = np.where(self._quiet > 0, np.minimum(np.maximum(1.01 * self._quiet, 1e-6 * energy), energy), energy)
-        self._quiet = np.where(hearing.present[:, None], quiet, self._quiet)
+        quiet = np.where(self.quiet > 0, np.minimum(np.maximum(1.01 * self.quiet, 1e-6 * energy), energy), energy)
+        self.quiet = np.where(hearing.present[:, None], quiet, self.quiet)
         gains = self._centred(np.log(quiet).sum(1) / 3)
         levels = np.empty((8, *claimed.shape), np.float32)
         levels[:3], levels[3], levels[4] = self._centred(np.log(energy).T)[:, None], gains, self._usual_levels

@@ -86,8 +86,13 @@ class Shapes:
         shape[:, mics * (mics + 2)] += np.maximum(self._anchors[index], _ECHOES_ELSEWHERE)[:, None]
         shape /= shape[:, [self.references[index] * (self.references[index] + 2)]]
 
-    def fit(self, frame: Spectra, doubt: Floats, classes: Indices, power: Floats) -> Fit:
-        results = self._precision, np.empty_like(frame), np.empty(power.shape, np.complex64)
+    def fit(self, frame: Spectra, doubt: Floats, classes: Indices, power: Floats, last: bool = True) -> Fit:
+        """`classes` end with stranger and noise. Only the `last` fit of a frame can be learned from."""
+        results = (
+            self._precision if last else self._precision[:1],
+            np.empty_like(frame),
+            np.empty(power.shape, np.complex64),
+        )
         figures = np.empty((6, *power.shape), np.float32)
         _spatial.fit(
             self._shape, self._places[classes], self.references[classes], power, frame, doubt, *results, figures
@@ -99,6 +104,13 @@ class Shapes:
         product = np.empty_like(spectra)
         _spatial.spread(self._shape[self._places[index]], spectra, product)
         return product
+
+    def canceller(self, mic: int) -> Spectra:
+        """The weights (mic, bin) that leave least of the latest fit's model, among those that give this mic 1."""
+        alone, column = np.zeros((2, self._anchors.shape[1], self._bins), np.complex64)
+        alone[mic] = 1
+        _spatial.spread(self._precision, alone, column)
+        return np.asarray(column * (1 / column[mic].real))
 
     def gather(self, fit: Fit, row: int) -> None:
         """Notes how one of a fit's classes would have to change to explain the frame better."""

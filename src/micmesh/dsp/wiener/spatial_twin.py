@@ -54,12 +54,17 @@ def fit(
     """Solves the model with only the listed `classes` of `shapes`. `shapes.Fit` says what the results mean.
 
     `doubt` is each mic's own noise as a share of its power. A huge one takes that mic out of the frame.
+
+    Fetching matrices from memory is half of the cost. So the stranger's shape, which is the same in every bin, is
+    read from its first tile alone. And `precision` may be a single tile, if it is not wanted.
     """
-    full, rows = unpack(shapes[classes]), np.arange(len(classes))
+    listed = shapes[classes]
+    listed[-2] = listed[-2, 0]
+    full, rows = unpack(listed), np.arange(len(classes))
     inverse = np.linalg.inv(np.einsum("cf,cfmn->fmn", power, full) * (1 + np.diag(doubt)))
     columns = full[rows, :, :, references]
     explained, due, voiced, error, level, posterior = figures
-    precision[:] = pack(inverse)
+    precision[:] = pack(inverse)[-len(precision) :]
     whitened[:] = np.einsum("fmn,nf->mf", inverse, frame)
     voices[:] = power * np.einsum("cfm,mf->cf", columns.conj(), whitened)
     explained[:] = np.maximum(power * np.einsum("mf,cfmn,nf->cf", whitened.conj(), full, whitened).real, 1e-9)

@@ -146,6 +146,8 @@ class Head:
         self._pushed_slot = slot
 
         blocks = self._blocks(slot) | {(self._link.me, microphone): block for microphone, block in enumerate(own)}
+        if any(doubted in self._guards for doubted, _ in self._plans.doubts):  # the lookout knows only the old place
+            self._separator.stay_up()
         estimates = self._separator.push(blocks, self._blocks(slot - 1))
         self._gatherer.move_on(slot, RATIONS[self._plans.thrift].repairs)
         self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - 4}
@@ -187,6 +189,8 @@ class Head:
             if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
                 continue
             verdict = self._guards[group.stream].judge(estimate, self._may_be_elsewhere(group.stream))
+            if estimate.dozing and verdict.samples is not None:
+                self._separator.stay_up()
             if emits and not self.stamina.on_probation and self._may_send(group, slot, verdict):
                 faint = is_faint(verdict, self._guards[group.stream].floor_rms)
                 self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict, faint)

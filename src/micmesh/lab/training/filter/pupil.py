@@ -8,6 +8,7 @@ import numpy as np
 from micmesh.dsp.units import Floats
 from micmesh.dsp.wiener.band import Band, Span
 from micmesh.dsp.wiener.cues import BIN_CUES
+from micmesh.dsp.wiener.cues_twin import describe
 from micmesh.dsp.wiener.filter import LOW, WienerFilter, nets_from
 from micmesh.dsp.wiener.perceptron import Perceptron
 from micmesh.dsp.wiener.presence import OPINION_SCALE, OPINIONS
@@ -44,17 +45,22 @@ class _WatchedBand(Band):
         super().__init__(span)
         self.rounds: list[tuple[Perceptron, Fit, Floats]] = []
 
-    def refine(self, net: Perceptron, opinions: Floats) -> Floats:
-        trim = super().refine(net, opinions)
+    def refine(self, net: Perceptron, opinions: Floats, last: bool) -> Floats:
+        trim = super().refine(net, opinions, last)
         self.rounds.append((net, self.fit, trim))
         return trim
+
+    def _consult(self, net: Perceptron, opinions: Floats) -> tuple[Floats, Floats]:
+        """In numpy, since the native loop keeps neither the cues nor the hidden layers."""
+        cues, power = describe(self.fit.power, self.fit.voices, self.fit.figures, *self._view, opinions)
+        return net(cues.reshape(len(cues), -1)).reshape(-1, *power.shape), power
 
 
 class Pupil(WienerFilter):
     def __init__(self, weights: Floats, high: Span) -> None:
         nets = nets_from(weights, _Tutored)
         self._watched = _WatchedBand(LOW), _WatchedBand(high)
-        super().__init__(nets, self._watched)
+        super().__init__(nets, self._watched, sleeps=False)
         self._tutored = [net for net in nets if isinstance(net, _Tutored)]
 
     def correct(self, truth: Truth) -> None:
