@@ -1,7 +1,9 @@
 """Three real JetStream servers, killed, frozen and wiped."""
 
 import asyncio
+import select
 import signal
+import socket
 from pathlib import Path
 
 import pytest
@@ -130,6 +132,13 @@ def test_the_tail_of_a_log_says_what_it_follows(servers: Servers) -> None:
         await archive.close()
 
     asyncio.run(story())
+
+
+def test_a_frozen_server_is_passed_over_within_one_offer() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as frozen, socket.create_server(("127.0.0.1", 0)) as second:
+        urls = [f"nats://127.0.0.1:{server.getsockname()[1]}" for server in (frozen, second)]
+        asyncio.run(RoomArchive(urls, "fir").exchange(Offer()))
+        assert select.select([second], [], [], 0)[0], "it was never dialled"
 
 
 def test_a_server_off_loopback_needs_a_token(tmp_path: Path) -> None:

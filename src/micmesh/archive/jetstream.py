@@ -15,6 +15,7 @@ from micmesh.archive.log import Batch, NoAnswer, Offer, Tail, Tip, pack, unpack
 
 REPLICAS = 3
 _TIMEOUT_S = 1.5
+_HASTY_S = 0.15
 _CLOSE_WITHIN_S = 0.2
 _POLL_REPLICAS_EVERY_S = 5.0
 _WRONG_LAST_SEQUENCE = (10071, 10164)
@@ -134,18 +135,34 @@ class RoomArchive:
     @contextlib.asynccontextmanager
     async def _connected(self) -> AsyncIterator[JetStreamContext]:
         try:
-            if self._client is None:
-                self._client = Client()
-                connecting = self._client.connect(
-                    self._urls[0], token=self._token, allow_reconnect=False, max_reconnect_attempts=1,
-                    reconnect_time_wait=0, error_cb=_ignore,
-                )  # fmt: skip
-                await asyncio.wait_for(connecting, _TIMEOUT_S)
-            yield self._client.jetstream(timeout=_TIMEOUT_S)
+            client = self._client or await self._connect_to_any()
+            yield client.jetstream(timeout=_TIMEOUT_S)
         except _FAILURES as error:
-            await self.close()
-            self._urls.append(self._urls.pop(0))  # a frozen server keeps its connections open, so always move on
+            await self._move_on()
             raise ArchiveUnreachableError(f"the archive does not answer: {error!r}") from error
+
+    async def _connect_to_any(self) -> Client:
+        """Tries each in haste first, so that one frozen server holds up no gateway's start."""
+        for _ in range(len(self._urls)):
+            try:
+                return await self._connect(_HASTY_S)
+            except _FAILURES:
+                await self._move_on()
+        return await self._connect(_TIMEOUT_S)
+
+    async def _connect(self, within_s: float) -> Client:
+        client = self._client = Client()
+        connecting = client.connect(
+            self._urls[0], token=self._token, allow_reconnect=False, max_reconnect_attempts=1,
+            reconnect_time_wait=0, error_cb=_ignore,
+        )  # fmt: skip
+        await asyncio.wait_for(connecting, within_s)
+        return client
+
+    async def _move_on(self) -> None:
+        """A frozen server keeps its connections open, so any failure is a reason to try the next."""
+        await self.close()
+        self._urls.append(self._urls.pop(0))
 
 
 async def _ignore(error: Exception) -> None:
