@@ -239,3 +239,30 @@ def test_a_rebooted_node_is_steady_within_seconds_but_not_while_it_slews() -> No
             errors_ppm[was_steady].append(abs(error_s) / READING_S * 1e6)
     assert all(life.keeper.steady for life in room.lives.values())
     assert max(errors_ppm[True]) < 60 < max(errors_ppm[False]) / 2
+
+
+def true_rate_ppm(room: ClockRoom, node: int, from_s: float) -> float:
+    readings = room.lives[node].readings
+    return 1e6 * ((readings[room.now_s] - readings[from_s]) / (room.now_s - from_s) - 1)
+
+
+@pytest.mark.parametrize("source_dies_s", [1.0, 8.0])
+def test_room_time_runs_at_the_mean_of_the_crystals_and_not_at_the_founders(source_dies_s: float) -> None:
+    room = ClockRoom(seed=1, nodes=12)
+    crystals_ppm = [room.lives[node].clock.rate_ppm(10) for node in range(12)]
+    assert abs(crystals_ppm[0] - np.mean(crystals_ppm)) > 60
+    room.run_to(source_dies_s)
+    room.boot(0)
+    room.run_to(20)
+    assert_agreed(room)
+    assert_in_step(room, 2, list(range(1, 12)), within_s=200e-6)
+    assert true_rate_ppm(room, 0, 15) == pytest.approx(np.mean(crystals_ppm), abs=15)
+
+
+def test_a_node_that_was_cut_off_when_the_pace_was_set_takes_it_up_later() -> None:
+    room = ClockRoom(seed=1, nodes=12)
+    room.run_to(1)
+    room.lives[5].paused_until_s = 12
+    room.run_to(20)
+    assert_agreed(room)
+    assert true_rate_ppm(room, 5, 17) == pytest.approx(true_rate_ppm(room, 0, 17), abs=30)

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 from micmesh.mesh.plan import GATEWAY_ID, NodeId, Plan, Serial, Slot
 
 MAX_THRIFT = 5  # how far senders can be told to cut their rates, to fit a shrunken channel
+MOST_CRYSTAL_PPM = 2000
 
 
 class Topic(IntEnum):
@@ -39,6 +40,7 @@ RoomSeconds: TypeAlias = Annotated[float, Meta(ge=0, le=1e10)]
 Microseconds: TypeAlias = Annotated[int, Meta(ge=0, le=10**6)]
 UnixSeconds: TypeAlias = Annotated[float, Meta(ge=-1e10, le=1e10)]
 Ppm: TypeAlias = Annotated[int, Meta(ge=-(10**6), le=10**6)]
+CrystalPpm: TypeAlias = Annotated[int, Meta(ge=-MOST_CRYSTAL_PPM, le=MOST_CRYSTAL_PPM)]
 Kbps: TypeAlias = Annotated[int, Meta(ge=0, le=10**7)]
 Place: TypeAlias = Annotated[int, Meta(ge=-100, le=100)]
 
@@ -46,13 +48,21 @@ Place: TypeAlias = Annotated[int, Meta(ge=-100, le=100)]
 # Time: tags 0 to 9.
 
 
+class Pace(Struct, array_like=True, frozen=True):
+    """From this count on, room time runs so much faster than the count."""
+
+    from_s: Annotated[int, Meta(ge=0, le=10**10)]
+    ppm: CrystalPpm
+
+
 class Beacon(Wire, frozen=True, tag=0):
-    """The time source's reading of room time as it sent this."""
+    """The time source's count as it sent this. That is room time, but for the pace."""
 
     room_s: RoomSeconds
     founding: Annotated[int, Meta(ge=0, lt=2**32)]  # drawn by whoever began this count of time
     doubt_ppb: Annotated[int, Meta(ge=0, le=10**9)]  # how far its rate may be from the founder's; the least prevails
     delay_us: Microseconds | None  # the radio's least delay, once round trips have shown it
+    pace: Pace | None = None
 
 
 class Echo(Wire, frozen=True, tag=1):
@@ -60,6 +70,7 @@ class Echo(Wire, frozen=True, tag=1):
 
     room_s: RoomSeconds
     unsure: bool  # asks for dense beacons
+    drift_ppm: CrystalPpm = 0  # of the sender's crystal, against the count
 
 
 class TimeWanted(Wire, frozen=True, tag=2):

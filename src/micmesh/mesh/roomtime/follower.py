@@ -5,7 +5,7 @@ from collections import deque
 from random import Random
 
 from micmesh.mesh.link import Link
-from micmesh.mesh.messages import Beacon, Echo, inbox_topic
+from micmesh.mesh.messages import MOST_CRYSTAL_PPM, Beacon, Echo, inbox_topic
 from micmesh.mesh.roomtime.clock import RoomClock
 from micmesh.mesh.roomtime.edge import Edge
 from micmesh.mesh.roomtime.source import Claim
@@ -108,8 +108,9 @@ class Follower:
                 at_s, lead_s = self._quickest
                 lead_s += self.edge.drift(now_s) * (now_s - at_s)
                 unsure = self.edge.drift_doubt > _SURE_DRIFT
+                drift_ppm = max(-MOST_CRYSTAL_PPM, min(round(-1e6 * self.edge.drift(now_s)), MOST_CRYSTAL_PPM))
                 inbox = inbox_topic(self.claim.station)
-                self._link.send_stamped(inbox, lambda leaving_s: Echo(leaving_s + lead_s, unsure), now_s)
+                self._link.send_stamped(inbox, lambda leaving_s: Echo(leaving_s + lead_s, unsure, drift_ppm), now_s)
             self._quickest = None
             self._echo_due_s = now_s + (0.4 if now_s - self._born_s < _YOUNG_FOR_S else 2) * self._random.uniform(
                 0.5, 1.5

@@ -10,11 +10,12 @@ from random import Random
 
 from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Beacon, Echo, TimeGiven, TimeWanted, Topic, inbox_topic
+from micmesh.mesh.messages import Beacon, Echo, Pace, TimeGiven, TimeWanted, Topic, inbox_topic
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.roomtime.asking import Asker
 from micmesh.mesh.roomtime.clock import RoomClock
 from micmesh.mesh.roomtime.follower import TOLERANCE_S, Follower
+from micmesh.mesh.roomtime.pace import paced_s, unpaced_s
 from micmesh.mesh.roomtime.source import Claim, TimeSource
 from micmesh.mesh.station import Note
 
@@ -36,7 +37,8 @@ class Timekeeper:
         self.era = 0  # rises whenever room time is given up or has to step
         self._link = link
         self._random = random
-        self._clock = RoomClock(0.0, 0.0)
+        self._clock = RoomClock(0.0, 0.0)  # keeps the beacons' count
+        self._pace: Pace | None = None
         self._asker = Asker(link, random)
         self._source: TimeSource | None = None
         self._follower: Follower | None = None  # kept while standing in, for when the old source returns
@@ -56,17 +58,17 @@ class Timekeeper:
         return self.locked and self._source is None
 
     def room_s(self, local_s: float) -> float:
-        return self._clock.room_s(local_s)
+        return paced_s(self._clock.room_s(local_s), self._pace)
 
     def local_s(self, room_s: float) -> float:
-        return self._clock.local_s(room_s)
+        return self._clock.local_s(unpaced_s(room_s, self._pace))
 
     def receive(self, heard: Heard) -> None:
         match heard.message:
             case Beacon() as beacon:
                 self._take_beacon(beacon, Claim.of(heard.sender, beacon), heard.at_s)
             case Echo() as echo if self._source:
-                self._source.take(echo, heard.at_s, self._clock)
+                self._source.take(heard.sender, echo, heard.at_s, self._clock)
             case TimeWanted(challenge):
                 self._challenges[heard.sender] = challenge, heard.at_s
                 self._asker.overhear(heard.sender, heard.at_s)
@@ -85,9 +87,10 @@ class Timekeeper:
         due_s = self._follow(now_s, self._follower) if self._follower and not self._source else math.inf
         if self._source:
             due_s = self._source.step(now_s, self._clock)
+            self._pace = self._source.pace
         self._asker.step(now_s, needy=not self.locked and (not self._follower or self._follower.needs_answer))
         if held := self._held:
-            self._link.keep_time(held.claim.founding, self.room_s(now_s))
+            self._link.keep_time(held.claim.founding, self._clock.room_s(now_s))
             self._answer(now_s, held)
         self._challenges.clear()
         if self._densely != (not self.locked or (self._follower is not None and self._follower.heeds_dense_beacons)):
@@ -116,7 +119,7 @@ class Timekeeper:
         held = self._held
         if not held:
             return
-        room_s = self.room_s(at_s)
+        room_s = self._clock.room_s(at_s)
         delay_s = room_s - beacon.room_s
         if claim.founding != held.claim.founding:
             if delay_s < _TOO_CLOSE_S or self._is_stranded(at_s):
@@ -131,17 +134,20 @@ class Timekeeper:
             self._source = None
             self._link.keep_time(claim.founding, room_s)
             self._follower.take(beacon, claim, at_s)
+            if beacon.pace != self._pace:  # heard of late only by a node that was away in its room's first seconds
+                self.era += self.locked and abs(paced_s(room_s, beacon.pace) - self.room_s(at_s)) > TOLERANCE_S
+                self._pace = beacon.pace
 
     def _take_answer(self, answer: TimeGiven, heard: Heard, asked_s: float) -> None:
         held, claim = self._held, Claim.of(heard.sender, answer.beacon)
-        delay_s = self.room_s(heard.at_s) - answer.beacon.room_s
+        delay_s = self._clock.room_s(heard.at_s) - answer.beacon.room_s
         if held and claim.founding == held.claim.founding:
             if abs(delay_s) > _STALE_S and self._prevails(claim, held, heard.at_s):
                 self._start_following(answer.beacon, claim, heard.at_s)
         elif not held or delay_s < 0 or self._is_stranded(heard.at_s):
             self._start_following(answer.beacon, claim, heard.at_s)
         elif self._source and delay_s < _TOO_CLOSE_S and claim.founding < held.claim.founding:
-            self._found(self._stepped_s, self.room_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
+            self._found(self._stepped_s, self._clock.room_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
         if self._follower and not self.locked and self._follower.claim.founding == claim.founding:
             self._follower.make_do_with(answer.beacon, heard.at_s)
         if self._follower and self._follower.claim == claim:
@@ -163,19 +169,20 @@ class Timekeeper:
             held.hurry(now_s)
         elif now_s - held.heard_at_s < _SILENCE_S:
             return
-        beacon = held.claim.beacon(self.room_s(now_s), held.delay_s)
+        beacon = held.claim.beacon(self._clock.room_s(now_s), held.delay_s, self._pace)
         for asker, (challenge, at_s) in self._challenges.items():
-            self._link.send(inbox_topic(asker), TimeGiven(challenge, self.room_s(at_s), beacon))
+            self._link.send(inbox_topic(asker), TimeGiven(challenge, self._clock.room_s(at_s), beacon))
 
     def _start_following(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
         self._source, self._follower = None, Follower(self._link, self._random, claim, beacon, at_s)
         self._set(RoomClock(at_s, self._follower.room_s(at_s)), locked=False)
+        self._pace = beacon.pace
         self._link.keep_time(claim.founding, beacon.room_s)
 
     def _found(self, now_s: float, room_s: float) -> None:
         self._set(RoomClock(now_s, room_s), locked=True)
-        self._follower = None
-        self._source = TimeSource(self._link, Claim(0, self._link.me, self._random.getrandbits(32)), None, now_s)
+        self._follower = self._pace = None
+        self._source = TimeSource(self._link, Claim(0, self._link.me, self._random.getrandbits(32)), None, None, now_s)
 
     def _set(self, clock: RoomClock, locked: bool) -> None:
         self.era += self.locked
@@ -200,4 +207,4 @@ class Timekeeper:
         doubt_ppb = min(math.floor(math.hypot(follower.claim.doubt_ppb, follower.edge.drift_doubt * 1e9)) + 1, 10**9)
         self._clock.steer(now_s, follower.edge.drift(now_s), 0.0)
         claim = Claim(doubt_ppb, self._link.me, follower.claim.founding)
-        self._source = TimeSource(self._link, claim, follower.delay_s, now_s)
+        self._source = TimeSource(self._link, claim, follower.delay_s, self._pace, now_s)

@@ -1,0 +1,44 @@
+"""Brings room time to the mean rate of the nodes' crystals, which is far nearer the truth than the founder's alone.
+
+Beacons go on counting at the founder's rate, so no follower has a change to track. They also name a pace, chosen once
+and announced ahead, which every station lays over that count alike.
+"""
+
+import math
+from statistics import fmean
+
+from micmesh.mesh.messages import Pace
+
+_LISTEN_S = 4.5  # by when a follower knows its drift to about 15 ppm
+_NOTICE_S = 0.5
+_FEWEST_NODES = 4
+_LEAST_PPM = 10  # any less may be only the error of measuring it
+
+
+def paced_s(count_s: float, pace: Pace | None) -> float:
+    """Room time, from the beacons' count."""
+    return count_s if pace is None else count_s + max(count_s - pace.from_s, 0) * pace.ppm * 1e-6
+
+
+def unpaced_s(room_s: float, pace: Pace | None) -> float:
+    return room_s if pace is None else room_s - max(room_s - pace.from_s, 0) * pace.ppm / (1e6 + pace.ppm)
+
+
+class Poll:
+    """What the followers have told the source of their crystals."""
+
+    def __init__(self) -> None:
+        self._drifts_ppm: dict[int, int] = {}
+        self._quorate_at_s = math.inf
+
+    def note(self, node: int, drift_ppm: int, count_s: float) -> None:
+        self._drifts_ppm[node] = drift_ppm
+        if len(self._drifts_ppm) >= _FEWEST_NODES:
+            self._quorate_at_s = min(self._quorate_at_s, count_s)
+
+    def result(self, count_s: float) -> Pace | None:
+        """None while it is too soon to say."""
+        if count_s < self._quorate_at_s + _LISTEN_S:
+            return None
+        ppm = round(fmean(self._drifts_ppm.values()))
+        return Pace(math.ceil(count_s + _NOTICE_S), ppm if abs(ppm) >= _LEAST_PPM else 0)
