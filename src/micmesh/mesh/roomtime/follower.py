@@ -35,6 +35,7 @@ class Follower:
         self._link = link
         self._random = random
         self._born_s = math.inf  # when the first of the source's own beacons came
+        self._delay_fell_at_s = -math.inf  # a queue is draining, and the source's delay has further to fall
         self._settled = False
         self._above_edge_s = 0.0  # room time, over the edge
         self._agreed_at_s = at_s
@@ -52,6 +53,8 @@ class Follower:
         lead_s = beacon.room_s - at_s
         self.heard_at_s, self._born_s = at_s, min(self._born_s, at_s)
         if beacon.delay_us is not None:
+            if self.delay_s is not None and self.delay_s - beacon.delay_us * 1e-6 > TOLERANCE_S / 2:
+                self._delay_fell_at_s = at_s
             self.delay_s = beacon.delay_us * 1e-6
         if self._quickest is None or lead_s > self._quickest[1] + self.edge.drift(at_s) * (at_s - self._quickest[0]):
             self._quickest = at_s, lead_s
@@ -81,8 +84,8 @@ class Follower:
         return self.edge.drift_doubt > 0.8 * _SURE_DRIFT
 
     def is_ready(self, now_s: float) -> bool:
-        steady = now_s - max(self._born_s, self.edge.moved_at_s) > _READY_AFTER_S
-        return steady and self.delay_s is not None and not self.needs_answer
+        calm = now_s - max(self._born_s, self.edge.moved_at_s, self._delay_fell_at_s) > _READY_AFTER_S
+        return calm and self.delay_s is not None and not self.needs_answer
 
     def steer(self, now_s: float, clock: RoomClock) -> None:
         age_s = now_s - self._born_s
