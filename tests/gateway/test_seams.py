@@ -10,9 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.events import Frame
+from micmesh.lab.channel import Reception
 from micmesh.lab.explore import stubs
 from micmesh.lab.explore.schedule import Blow
 from micmesh.mesh import messages
+from micmesh.mesh.plan import GATEWAY_ID
 from tests.gateway.stories import blow, delay_s, frames_of, trial
 
 
@@ -72,3 +74,18 @@ def test_a_frame_too_faint_for_16_bits_goes_out_degraded_and_at_once() -> None:
     degraded = [frame for frame in frames if frame.degraded]
     assert 0.2 < len(degraded) / len(frames) < 0.3
     assert median(map(delay_s, degraded)) < 0.17
+
+
+@pytest.mark.parametrize("deaf_s", [1.5, 1.516, 1.532, 1.548])  # around one slot
+def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_were_heard(deaf_s: float) -> None:
+    played = trial(blow(deaf_s, "partition", "gateway", 1), loss=0)
+    channel, transmit = played.world.channel, played.world.channel.transmit
+
+    def lose_references(sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
+        references = {frame.reference for frame in played.promises.live.values()}
+        lost = 0 < deaf_s - at_s < 0.03 and sender in references
+        return [it for it in transmit(sender, topic, size, at_s) if not (lost and it[0] == GATEWAY_ID)]
+
+    with patch.object(channel, "transmit", lose_references):
+        pairs = [pair for stream in streams_of(frames_of(played)) for pair in pairwise(stream)]
+    assert not [one.seq for one, other in pairs if is_vouched_for(one) and one.reference != other.reference]

@@ -238,7 +238,7 @@ def test_a_rebooted_node_is_steady_within_seconds_but_not_while_it_slews() -> No
         for was_steady, error_s in zip(steady, np.diff(rooms_s[1:] - rooms_s[0]).ravel(), strict=True):
             errors_ppm[was_steady].append(abs(error_s) / READING_S * 1e6)
     assert all(life.keeper.steady for life in room.lives.values())
-    assert max(errors_ppm[True]) < 60 < max(errors_ppm[False]) / 2
+    assert max(errors_ppm[True]) < 40 < max(errors_ppm[False]) / 2
 
 
 def true_rate_ppm(room: ClockRoom, node: int, from_s: float) -> float:

@@ -170,7 +170,7 @@ class Track:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
         owed = [self._next.reference] * self._next.fragile_end
         preferred = list(dict.fromkeys([*owed, *(group.nodes if group else ()), *self._familiar]))
-        if age_s < _LIVE_AGE_S:
+        if age_s < _LIVE_AGE_S and not owed:
             node = self._fetcher.best_heard(slot, preferred)
         else:
             node = self._fetcher.best_to_be_had(slot, preferred, now_s)
