@@ -69,8 +69,8 @@ class Fetcher:
 
     def fetch(self, slots: range, preferred: Sequence[int], senders: frozenset[int], now_s: float) -> float:
         """Asks for as many of the slots as the air allows, and returns when to call again."""
-        if self._earshot.hearing_for_s(now_s) < _SETTLE_S:
-            return now_s + _SETTLE_S / 3
+        if self._earshot.hearing_for_s(now_s) < _SETTLE_S or not self._earshot.has_heard(now_s - _SETTLE_S):
+            return now_s + _SETTLE_S / 3  # an ask made while deaf would only use up the best node's tries
         if now_s < self._air.free_at_s:
             return self._air.free_at_s
         missing = [slot for slot in slots if self.best_to_be_had(slot, preferred, now_s) is None]
