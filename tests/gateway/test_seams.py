@@ -1,7 +1,9 @@
 """A fragile frame is never left beside another microphone, silence or the stream's end, and pays little for that."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
 from itertools import pairwise
+from random import Random
 from statistics import median
 from typing import Any
 from unittest.mock import patch
@@ -13,7 +15,9 @@ from micmesh.events import Frame
 from micmesh.lab.channel import Reception
 from micmesh.lab.explore import stubs
 from micmesh.lab.explore.schedule import Blow
+from micmesh.lab.explore.trial import Trial
 from micmesh.mesh import messages
+from micmesh.mesh.messages import signal_topic
 from micmesh.mesh.plan import GATEWAY_ID
 from tests.gateway.stories import blow, delay_s, frames_of, trial
 
@@ -26,6 +30,17 @@ def all_that_sounds_is_fragile() -> Iterator[None]:
 
     with patch.object(stubs, "Frame", fragile):
         yield
+
+
+def gateway_missing(played: Trial, misses: Callable[[int, int, float], bool]) -> AbstractContextManager[object]:
+    """`misses` picks datagrams by sender, topic and time."""
+    transmit = played.world.channel.transmit
+
+    def lossy(sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
+        lost = misses(sender, topic, at_s)
+        return [it for it in transmit(sender, topic, size, at_s) if not (lost and it[0] == GATEWAY_ID)]
+
+    return patch.object(played.world.channel, "transmit", lossy)
 
 
 def streams_of(frames: list[Frame]) -> list[list[Frame]]:
@@ -56,7 +71,9 @@ def test_every_seam_lies_between_degraded_or_silent_frames(blows: list[Blow]) ->
 
 
 def test_waiting_for_the_next_block_makes_no_frame_late_and_a_lost_one_is_asked_for() -> None:
-    frames = frames_of(trial(blow(6, "pause", "any", 0.01), loss=0.05), 0.5, 6)
+    played, random = trial(blow(6, "pause", "any", 0.01), loss=0), Random(0)
+    with gateway_missing(played, lambda sender, topic, _: topic == signal_topic(sender) and random.random() < 0.1):
+        frames = frames_of(played, 0.5, 6)
     amid_sound = [
         frame
         for stream in streams_of(frames)
@@ -64,8 +81,9 @@ def test_waiting_for_the_next_block_makes_no_frame_late_and_a_lost_one_is_asked_
         if before.audio and frame.audio and after.audio
     ]
     assert sum(frame.degraded for frame in amid_sound) < 0.04 * len(amid_sound)
+    assert not any(frame.degraded and delay_s(frame) > 0.21 for frame in amid_sound)  # none was given up
     assert median(map(delay_s, amid_sound)) < 0.175
-    assert max(map(delay_s, amid_sound)) < 0.25
+    assert max(map(delay_s, amid_sound)) < 0.235
 
 
 def test_a_frame_too_faint_for_16_bits_goes_out_degraded_and_at_once() -> None:
@@ -79,13 +97,10 @@ def test_a_frame_too_faint_for_16_bits_goes_out_degraded_and_at_once() -> None:
 @pytest.mark.parametrize("deaf_s", [1.5, 1.516, 1.532, 1.548])  # around one slot
 def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_were_heard(deaf_s: float) -> None:
     played = trial(blow(deaf_s, "partition", "gateway", 1), loss=0)
-    channel, transmit = played.world.channel, played.world.channel.transmit
 
-    def lose_references(sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
-        references = {frame.reference for frame in played.promises.live.values()}
-        lost = 0 < deaf_s - at_s < 0.03 and sender in references
-        return [it for it in transmit(sender, topic, size, at_s) if not (lost and it[0] == GATEWAY_ID)]
+    def references_just_before(sender: int, _: int, at_s: float) -> bool:
+        return 0 < deaf_s - at_s < 0.03 and any(frame.reference == sender for frame in played.promises.live.values())
 
-    with patch.object(channel, "transmit", lose_references):
+    with gateway_missing(played, references_just_before):
         pairs = [pair for stream in streams_of(frames_of(played)) for pair in pairwise(stream)]
     assert not [one.seq for one, other in pairs if is_vouched_for(one) and one.reference != other.reference]

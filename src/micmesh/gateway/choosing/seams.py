@@ -23,7 +23,6 @@ _SEQUEL_AGE_S = 2.5 * SLOT_S  # when the sequel's last block has been recorded
 _TURNS_S = 0.006  # in which the references send theirs
 _GIVE_UP_AGE_S, _TOO_LATE_AGE_S = 0.21, 0.222  # between them, there is time to have a degraded frame echoed
 _LOOK_EVERY_S = 0.003
-_DEAF_S = 0.02
 
 
 class Seams:
@@ -36,17 +35,19 @@ class Seams:
 
     def mended(self, choice: Choice, frame: Frame, before: Position, is_last: bool, now_s: float) -> Choice:
         """`choice` is of a head's `frame`. Returns it, or a degraded one in its place if that is needed and at hand."""
-        signals = self._senses.earshot.slots[frame.slot].signals
         moved = frame.reference != before.reference
-        if before.fragile_end and (moved or not frame.coded) and before.reference in signals:
-            return _degraded(choice, before.reference, signals[before.reference])
         plain = bool(frame.coded) and len(frame.nodes) == 1 and not frame.borrowed
         cut_before = (moved and plain) or (frame.fragile_start and (moved or before.silent))
         at_an_end = bool(frame.coded) and (before.seq == 0 or is_last)
         if not (frame.faint or cut_before or at_an_end or self._is_forsaken(choice, now_s)):
             return choice
         node = frame.reference if plain else self._fetcher.best_heard(frame.slot, frame.nodes)
-        return choice if node is None else _degraded(choice, node, frame.coded if plain else signals[node])
+        if node is None:
+            return choice
+        coded = frame.coded if plain else self._senses.earshot.slots[frame.slot].signals[node]
+        return replace(
+            choice, reference=node, nodes=(node,), borrowed=(), degraded=True, coded=coded, fragile_end=False
+        )
 
     def holds(self, entry: Entry, now_s: float) -> bool:
         """Whether it may not be published yet."""
@@ -74,10 +75,11 @@ class Seams:
 
     def _is_forsaken(self, choice: Choice, now_s: float) -> bool:
         """Its node has fallen silent. If all have, it is the gateway that is deaf, and could get no other echoed."""
-        earshot, age_s = self._senses.earshot, now_s - choice.captured_at
-        overdue = age_s >= _GIVE_UP_AGE_S and self._lacks_sequel(choice) and earshot.has_heard(now_s - _DEAF_S)
-        return overdue and not earshot.reaches(choice.reference, now_s, age_s - _SEQUEL_AGE_S - _TURNS_S)
+        earshot, due_s = self._senses.earshot, choice.captured_at + _SEQUEL_AGE_S + _TURNS_S
+        overdue = now_s >= choice.captured_at + _GIVE_UP_AGE_S and self._lacks_sequel(choice)
+        return overdue and earshot.has_heard(due_s) and not earshot.reaches(choice.reference, now_s, now_s - due_s)
 
 
-def _degraded(choice: Choice, node: int, coded: bytes) -> Choice:
-    return replace(choice, reference=node, nodes=(node,), borrowed=(), degraded=True, coded=coded, fragile_end=False)
+def cuts_short(frame: Frame, before: Position) -> bool:
+    """Whether this frame would put a seam at the fragile end of the one before, whose sequel must then go instead."""
+    return before.fragile_end and (frame.reference != before.reference or not frame.coded)

@@ -11,7 +11,7 @@ from micmesh.dsp.units import SLOT_S
 from micmesh.gateway.choices import Entry, Position, sealed
 from micmesh.gateway.choosing.chasing import FALL_BACK_AGES_S, LISTEN_EVERY_S, Chaser
 from micmesh.gateway.choosing.fetcher import Fetcher
-from micmesh.gateway.choosing.seams import Seams
+from micmesh.gateway.choosing.seams import Seams, cuts_short
 from micmesh.gateway.choosing.unseen import UnseenChoice
 from micmesh.gateway.saving.announcer import EMIT_BY_S, Announcer
 from micmesh.gateway.senses import Senses
@@ -124,6 +124,8 @@ class Track:
         last_chance = now_s >= fall_back_at_s
         hopeful = self._unseen.is_hopeful and age_s < EMIT_BY_S
         for frame, arrived_at_s in self._versions(last_chance) if hopeful or age_s < _LATEST_FRAME_AGE_S else ():
+            if cuts_short(frame, self._next):
+                return self._fall_back(captured_at, now_s)
             if self._take_frame(frame, arrived_at_s, captured_at, now_s):
                 return now_s
         if hopeful or not last_chance:  # if even the unseen choice has no echo, nor would a fallback
