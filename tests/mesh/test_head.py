@@ -1,0 +1,60 @@
+"""A head whose own processor is slow goes on filtering, with fewer nodes."""
+
+from random import Random
+
+import numpy as np
+
+from micmesh.dsp import codec
+from micmesh.dsp.units import SLOT_S
+from micmesh.mesh.filtering.head import Head
+from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.link import Heard
+from micmesh.mesh.messages import Frame, Signal
+from micmesh.mesh.plan import Group, Plan
+from micmesh.mesh.roomtime.timekeeper import Timekeeper
+from micmesh.mesh.settings import NodeSettings
+from tests.dsp.test_separator import LATE, SLOTS, frames_of, room
+from tests.mesh.bare_link import BareLink
+
+NODES, TALKERS = 12, 3
+
+
+class TrueTime(Timekeeper):
+    def room_s(self, local_s: float) -> float:
+        return local_s
+
+    def local_s(self, room_s: float) -> float:
+        return room_s
+
+
+def late_frames(filtering_s: float) -> list[Frame]:
+    """What node 0 sends for talker 0, unguarded, while everyone talks, if each slot takes it so long."""
+    link, mics = BareLink(0), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    groups = tuple(Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first) for first in range(TALKERS))
+    plans.recall(Plan(1, 0, 1, groups))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
+    for slot in range(SLOTS):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        head.step(now_s)
+        for node in range(1, NODES):
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
+        head.hear(slot, mics[:1, slot])
+        head.step(now_s)
+        head.step(now_s + filtering_s)
+    return [frame for _, frame in link.said() if isinstance(frame, Frame) and frame.slot in range(SLOTS)[LATE]]
+
+
+def gain_db(frames: list[Frame]) -> float:
+    scene = room(TALKERS, NODES)
+    before = frames_of(scene.mics[0])[LATE] - scene.voice[LATE]
+    after = np.array([codec.decode(frame.coded) for frame in frames]) - scene.voice[LATE]
+    return float(10 * np.log10(np.square(before).sum() / np.square(after).sum()))
+
+
+def test_a_slow_head_goes_light_and_still_filters_every_frame() -> None:
+    quick, slow = late_frames(0.01), late_frames(0.05)
+    assert [frame.slot for frame in slow] == [*range(SLOTS)[LATE]]
+    assert {len(frame.nodes + frame.borrowed) for frame in quick} == {NODES}
+    assert {len(frame.nodes + frame.borrowed) for frame in slow} == {10}
+    assert gain_db(quick) > gain_db(slow) > 6
