@@ -122,10 +122,16 @@ def test_a_place_beside_a_silent_talker_is_that_talker_only_if_the_voice_is() ->
 
 
 def test_a_place_that_only_ever_sounds_under_its_neighbour_is_no_talker() -> None:
-    real, askew = talker(2, 4), speak(talker(2.3, 0), 2.3, 4, leads=False)
+    real, askew = talker(2, 5), speak(talker(2.3, 0, slot=8), 2.3, 4, 220, leads=False)
     assert is_shadow(askew, [real, askew])
     assert not is_shadow(real, [real, askew])
-    assert not is_shadow(speak(askew, 2.3, 1, leads=False), [real, askew])
+    assert not is_shadow(speak(askew, 2.3, 2, leads=False), [real, askew])
+
+
+@pytest.mark.parametrize(("pitch_hz", "is_double"), [(120, True), (220, False)])
+def test_one_voice_from_two_places_by_the_same_nodes_is_one_talker(pitch_hz: float, is_double: bool) -> None:
+    real, second = talker(2, 6), talker(2.4, 3, pitch_hz, slot=24)
+    assert is_shadow(second, [real, second]) == is_double
 
 
 def test_a_young_talker_who_dominates_the_room_is_no_ghost_for_lifting_no_node() -> None:

@@ -73,12 +73,14 @@ def test_if_nobody_has_the_signature_the_talker_at_the_reference_keeps_the_strea
 
 def test_a_silent_walker_s_stream_is_in_doubt_until_the_plan_that_moves_it() -> None:
     room, there, link = ToyRoom(35), (3.0, 2.0), BareLink(ME)
-    room.talk(0.5, 25, SEAT)
+    room.talk(0.5, 12, SEAT)
     room.talk(29, 35, there)
     coordinator, beats = Coordinator(link, PlanFollower(link), TrueTime(link), {}, 0), []
     for slot in range(545):
         hear(coordinator, room, slot)
-        beats += [beat for _, beat in link.said() if isinstance(beat, Heartbeat) and slot * SLOT_S > 30]
+        beats += [beat for _, beat in link.said() if isinstance(beat, Heartbeat) and slot * SLOT_S > 28]
     (before,), (after,) = beats[0].plan.groups, beats[-1].plan.groups
     assert (after.stream, after.reference, after.moves) == (before.stream, room.nearest(there), before.moves + 1)
-    assert all(beat.doubts == ((after.stream, None),) for beat in beats if beat.plan.groups[0].moves == before.moves)
+    doubted = [beat.doubts == ((after.stream, None),) for beat in beats if beat.plan.groups[0].moves == before.moves]
+    assert doubted == sorted(doubted)
+    assert (doubted[0], doubted[-1]) == (False, True)

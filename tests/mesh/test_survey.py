@@ -42,6 +42,10 @@ def test_each_talker_is_found_within_two_seconds_and_once(trio: ToyRoom, trio_no
     assert not survey.faulty
 
 
+def test_an_obvious_newcomer_is_found_at_the_first_hearing(trio: ToyRoom) -> None:
+    assert trio.feed(new_survey(), 0, 1.1)[-1] == {1}
+
+
 def test_lost_sketches_and_late_nodes_change_nothing(trio: ToyRoom, trio_nodes: dict[int, int]) -> None:
     lost = np.random.default_rng(0).random((20, 40)) < 0.2
     survey = new_survey()

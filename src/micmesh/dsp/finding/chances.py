@@ -23,6 +23,7 @@ _SETTING_OFF = 0.3  # the chance that someone who had begun to stray has gone fu
 _ON_FOOT = 0.02  # the chance that a newcomer is first heard walking
 _WALK_S = 8.0
 _STEP_M, _M_PER_S, _ROOM_M = 0.5, 0.7, 5.0
+_MISMEASURED = 0.1  # a distance can be far out, when a mouth is right over one node
 _NUDGE_M, _SHIFT_ODDS = 0.45, 20.0  # no two mouths are closer, but along a row of nodes they can seem so
 _OPENING_S = 60.0  # people seldom get up as a meeting begins
 
@@ -57,6 +58,7 @@ def _rate_per_s(talker: Source, source: Source) -> float:
     reach_m = min(_STEP_M + _M_PER_S * silence_s, _ROOM_M)
     distance_m = min(talker.place.distance_m(source.arrival.place), 1.4 * _ROOM_M)
     nearness = 1.3 * (_ROOM_M / reach_m) ** 2 * math.exp(-((distance_m / reach_m) ** 2) / 2)  # 1 for anywhere
+    nearness = max(nearness, _MISMEASURED)
 
     turns_per_s = talker.hearings / _TURN_HEARINGS / (SLOT_S * max(source.born_slot - talker.born_slot, 0) + 10)
     if silence_s < MOMENT_S and (talker.trail.is_stirring or source.came_walking):
@@ -71,8 +73,10 @@ def _rate_per_s(talker: Source, source: Source) -> float:
 def _moved(talker: Source, source: Source, silence_s: float) -> float:
     """The chance that a talker has moved unheard, or is on the move."""
     assert source.arrival
-    if talker.trail.is_walking or talker.trail.is_leaving:
-        return 1.0 if talker.trail.is_walking else _SETTING_OFF
+    if talker.trail.is_walking:
+        return 1.0
+    if talker.trail.is_leaving or (talker.trail.is_stirring and source.came_walking and silence_s < MOMENT_S):
+        return _SETTING_OFF
     if source.came_walking:
         return _MOVES_PER_S * _WALK_S
     return _MOVES_PER_S * min(silence_s + 1, _LONGEST_SILENCE_S) * min(source.arrival.room_age_s / _OPENING_S, 1) ** 3

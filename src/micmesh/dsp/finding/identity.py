@@ -13,11 +13,12 @@ from micmesh.dsp.finding.source import RESET_CLOCKS_M, Source
 
 _STEP_M = 0.7  # between hearings, when just setting off
 _STRIDE_M = 1.1  # between hearings, when under way
-_UNLIKE = -2.0  # in the units of `Voice.likeness`
+_UNLIKE, _LIKE = -2.0, 0.5  # in the units of `Voice.likeness`
 
-_SURELY_MOVED, _SURELY_NEW = 0.8, 0.85
+_SURELY_MOVED, _SURELY_NEW, _BEYOND_QUESTION = 0.8, 0.85, 0.98
 _RESTLESS_HEARINGS = 5  # how long a newcomer is given to come to rest
-_PATIENCE = 10  # hearings of a candidate, before it gets a stream whoever it may be
+_LEFT_BEHIND = 0.9
+_PATIENCE = 8  # hearings of a candidate, before it gets a stream whoever it may be
 
 
 def stepper_to(place: Place, slot: int, sources: Iterable[Source]) -> Source | None:
@@ -49,12 +50,17 @@ def is_passed(source: Source, slot: int, sources: Iterable[Source]) -> bool:
 
 
 def is_shadow(candidate: Source, sources: Iterable[Source]) -> bool:
-    """A place that has never been the room's main sound, beside one that is sounding, may be that one seen askew."""
-    return not candidate.has_led and any(
-        each.has_led and each.last_heard_slot == candidate.last_heard_slot
-        for each in sources
-        if each.place.distance_m(candidate.place) < _STEP_M
-    )
+    """Whether a place may be a stronger one that is sounding too, seen askew or a pitch period out."""
+    for source in sources:
+        if source.last_heard_slot == candidate.last_heard_slot and source.voice.slots > candidate.voice.slots:
+            is_beside = not candidate.has_led and source.place.distance_m(candidate.place) < _STEP_M
+            if is_beside or (_share_nodes(source, candidate) and source.voice.likeness(candidate.voice) > _LIKE):
+                return True
+    return False
+
+
+def _share_nodes(source: Source, other: Source) -> bool:
+    return other.scores_db.argmax() in source.scores_db.argsort()[-2:]
 
 
 def identify(candidate: Source, talkers: Collection[Source], chances: Mapping[Source, float]) -> Source | None:
@@ -68,8 +74,24 @@ def identify(candidate: Source, talkers: Collection[Source], chances: Mapping[So
     if any(is_passing(talker, candidate.last_heard_slot) for talker in talkers):
         is_apart = candidate.trail.has_settled and is_restless  # or it is a walker's double
     else:
-        is_apart = candidate.trail.is_still or is_restless
+        is_apart = candidate.trail.is_still or is_restless or _stands_alone(candidate, talkers, chances)
     return candidate if is_apart and (chances[candidate] > _SURELY_NEW or candidate.hearings >= _PATIENCE) else None
+
+
+def left_behind(newcomer: Source, chances: Mapping[Source, float]) -> Source | None:
+    """The talker that a supposed newcomer has turned out to be. A long silence is not proof without a like voice."""
+    for talker, chance in chances.items():
+        if chance > _LEFT_BEHIND and could_be(talker, newcomer) and talker.voice.likeness(newcomer.voice) > _LIKE:
+            return talker
+    return None
+
+
+def _stands_alone(candidate: Source, talkers: Collection[Source], chances: Mapping[Source, float]) -> bool:
+    """An obvious voice that can be nobody else's need not be heard twice."""
+    places = [place for talker in talkers for place in (talker.place, talker.seat) if place]
+    is_far = all(place.distance_m(candidate.place) > _STRIDE_M for place in places)
+    is_strange = all(each.voice.likeness(candidate.voice) < _LIKE for each in chances if each is not candidate)
+    return candidate.is_obvious and is_far and is_strange and chances[candidate] > _BEYOND_QUESTION
 
 
 def _seated(candidate: Source, talkers: Collection[Source]) -> Source | None:

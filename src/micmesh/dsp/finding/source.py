@@ -16,7 +16,7 @@ from micmesh.dsp.units import SLOT_S, Floats
 _LEAST_PROOF = 1.8  # two clear hearings, or more that are less clear
 RESET_CLOCKS_M = 0.8  # how far a place seems to move if many nodes restart, each up to 1 ms off
 BEYOND_DOUBT = 8.0
-_LEAST_RISE_DB = 9.0
+_LEAST_RISE_DB, _LEAST_SLOTS = 9.0, 0.3
 _PROOF_KEPT = 0.7  # at a hearing that fails
 _OBVIOUS_CLARITY = 1.25
 _GREAT_LIFT_DB, _GREAT_LIFT_CREDIT = 3.5, 0.75
@@ -48,6 +48,7 @@ class Source:
     def __init__(self, fingerprint: Fingerprint, slot: int, arrival: Arrival | None = None) -> None:
         self.arrival = arrival  # None once it cannot be anyone else
         self.came_walking = False
+        self.is_obvious = False  # at its last hearing, it was the room's main sound and very clear
         self.has_led = False  # it has been the room's main sound
         self.fingerprint = fingerprint
         self.voice = Voice()
@@ -62,6 +63,7 @@ class Source:
         self._failures = 0  # hearings in a row at which it did not sound like a talker
         self._rests_away = 0  # hearings since it was last in its seat
         self._rise_db = 0.0
+        self._most_slots = 0.0  # that it has had to itself in one hearing
 
     @property
     def place(self) -> Place:
@@ -73,8 +75,9 @@ class Source:
 
     @property
     def is_speech(self) -> bool:
-        """Unlike an echo, speech is clear again and again. Unlike ventilation, it rises above the noise floor."""
-        return self.proof > _LEAST_PROOF and self._rise_db > _LEAST_RISE_DB
+        """Unlike an echo, speech is obvious, or clear again and again. Unlike ventilation, it comes to the fore."""
+        is_clear = self.is_obvious or self.proof > _LEAST_PROOF
+        return is_clear and self._rise_db > _LEAST_RISE_DB and self._most_slots > _LEAST_SLOTS
 
     @property
     def is_seated(self) -> bool:
@@ -106,20 +109,23 @@ class Source:
         memory = _WALKING_CELLS if self.trail.is_walking else _SEATED_CELLS
         self.prominence = self.prominence.updated(sound.prominence_db, part.shares**3, memory)
         self.has_led |= bool(part.leads.any())
+        self.is_obvious = self._dominates(part) and self.place.clarity > _OBVIOUS_CLARITY
         self._weigh(part)
         self._listen_at(int(self.place.strengths.argmax()), sound, part)
         nodes, sketched = np.argsort(self.place.strengths)[-_VOICE_NODES:], sound.sketched
         alone = part.shares.mean(axis=1) ** 2
+        self._most_slots = max(self._most_slots, float(alone.sum()))
         self.voice = self.voice.learned(sketched.pitches_hz[:, nodes], sketched.levels_db[:, nodes], alone)
 
     def _weigh(self, part: Part) -> None:
         if credit := self._credit(part):
             self.proof, self._failures = self.proof + credit, 0
-        elif self.proof < BEYOND_DOUBT and not (self.is_speech and self._dominates(part)):
+        elif self.is_speech and self._dominates(part):
+            pass  # in a young room, a talker may lift no node above the level that a neighbour has made usual
+        elif self.proof < BEYOND_DOUBT:
             self.proof, self._failures = self.proof * _PROOF_KEPT, self._failures + 1
 
     def _dominates(self, part: Part) -> bool:
-        """In a young room, a talker may lift no node above the level that a neighbour has made usual."""
         return part.leads.sum() > 1 and not part.is_echo and self.place.clarity > 0
 
     def _credit(self, part: Part) -> float:
@@ -134,8 +140,7 @@ class Source:
         credit = min(clarity, 1) ** 4
         if leads > 1 and lift_db(self.prominence, strengths) > _GREAT_LIFT_DB:
             return max(credit, _GREAT_LIFT_CREDIT)
-        is_obvious = leads > 2 and clarity > _OBVIOUS_CLARITY
-        return credit if is_obvious or lifts_its_nodes(self.prominence, strengths) else 0
+        return credit if self.is_obvious or lifts_its_nodes(self.prominence, strengths) else 0
 
     def _listen_at(self, node: int, sound: Sound, part: Part) -> None:
         arrived = np.isfinite(sound.excess_db[:, node]).all(axis=1)

@@ -16,7 +16,7 @@ from micmesh.dsp.finding.chances import arrival_at, chances, could_be
 from micmesh.dsp.finding.discovery import discover
 from micmesh.dsp.finding.fingerprint import Fingerprint
 from micmesh.dsp.finding.health import quantile
-from micmesh.dsp.finding.identity import identify, is_passed, is_shadow, stepper_to
+from micmesh.dsp.finding.identity import identify, is_passed, is_shadow, left_behind, stepper_to
 from micmesh.dsp.finding.place import SAME_M
 from micmesh.dsp.finding.ranking import UsualLevels
 from micmesh.dsp.finding.source import RESET_CLOCKS_M, Sound, Source
@@ -28,7 +28,7 @@ _SIGHTING_CLARITY, _STEP_CLARITY = 0.5, 0.8
 _FEW_NODES = 8
 _DOUBLE_M = 0.12
 _SIGHTING_S, _CANDIDATE_S = 4.0, 30.0  # how long one is kept unheard: at first, and if it is speech at rest
-_POSSIBLE, _LEFT_BEHIND = 0.015, 0.9  # chances that a voice is a silent talker's
+_POSSIBLE = 0.015  # the chance that a voice is a silent talker's
 _LEAST_PROOF = 0.5  # of a candidate, before it raises a doubt
 _SHADOW_HEARINGS = 4
 _SETTLED_HEARINGS = 120  # by then a voice has told all that it can
@@ -142,6 +142,8 @@ class Tracker:
         talker = identify(candidate, self.talkers.values(), chances(candidate, self.talkers.values()))
         if talker is candidate:
             self.talkers[self._new_id()] = candidate
+            if not candidate.seat and not candidate.trail.is_stirring:
+                candidate.seat = candidate.place  # or a neighbour's first words would seem to be its next step
         elif talker:
             if talker.place.distance_m(candidate.place) > RESET_CLOCKS_M:
                 self.moved |= {stream for stream, source in self.talkers.items() if source is talker}
@@ -158,13 +160,11 @@ class Tracker:
 
     def _drop_left_behind(self) -> None:
         """Ends the stream of a talker who turns out to have been given another."""
-        gone = [
-            old
-            for new in self.talkers.values()
-            for old, chance in self._chances.get(new, {}).items()
-            if chance > _LEFT_BEHIND and could_be(old, new)
-        ]
-        self.talkers = {each: source for each, source in self.talkers.items() if source not in gone}
+        for new in list(self.talkers.values()):
+            if old := left_behind(new, self._chances.get(new, {})):
+                self.talkers = {each: source for each, source in self.talkers.items() if source is not old}
+                new.arrival = None  # or the next likeliest would go too
+                del self._chances[new]
 
 
 def _is_cut_off(heard_from: NDArray[np.bool_]) -> bool:
