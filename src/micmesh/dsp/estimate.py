@@ -1,20 +1,11 @@
 """What the filter hands to the guard: one frame of one talker, and the evidence to judge it by."""
 
 from dataclasses import dataclass
-from typing import NamedTuple, TypeAlias
+from typing import TypeAlias
 
 from micmesh.dsp.units import Floats, Samples
 
 Channel: TypeAlias = tuple[int, int]  # (node, microphone); another node's signal is (node, 0)
-
-
-class Draft(NamedTuple):
-    """A frame as the Wiener filter left it, with a margin of 16 ms on either side."""
-
-    voice: Samples
-    reference: Samples
-    error_power: Floats  # (bin,), expected of the voice
-    chances: tuple[float, float]  # that this talker, and a stranger, can be heard
 
 
 @dataclass(frozen=True)
@@ -45,7 +36,6 @@ class Estimate:
     channels: tuple[Channel, ...]  # all that shaped `voice`
     error_rms: float  # how far the model expects `voice` to be from the truth
     dozing: bool  # no wanted talker sounds, so at most the sentinel ran, and `voice` is silence
-    draft: Draft | None  # what `voice` was polished from, if it was
     evidence: Evidence | None  # None if nothing was fitted: the lookout passed it, or under two channels were whole
 
     @property

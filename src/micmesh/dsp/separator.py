@@ -6,16 +6,13 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.estimate import Channel, Draft, Estimate, Evidence
-from micmesh.dsp.polish import polish
-from micmesh.dsp.polish.windows import MARGIN
-from micmesh.dsp.stft import BINS, OVERLAP, analyse, foresee, pass_through, synthesise
+from micmesh.dsp.estimate import Channel, Estimate, Evidence
+from micmesh.dsp.stft import BINS, OVERLAP, analyse, pass_through, synthesise
 from micmesh.dsp.straddle import plain_frame
-from micmesh.dsp.units import BLOCK, FRAME_OFFSET, SLOT_S, Floats, Samples
+from micmesh.dsp.units import BLOCK, SLOT_S, Floats, Samples
 from micmesh.dsp.wiener.filter import Separation, WienerFilter
 from micmesh.dsp.wiener.hearing import power_of
 from micmesh.dsp.wiener.levelling import Leveller
-from micmesh.dsp.wiener.shapes import STRANGER
 
 __all__ = ["Channel", "Estimate", "Paths", "Separator"]
 
@@ -106,10 +103,8 @@ class Separator:
             earlier = earlier_parts.get(stream, _Part())
             voice = part.samples[:BLOCK].copy()
             voice[:OVERLAP] += earlier.samples[BLOCK:]
-            draft = self._draft(stream, found, earlier, voice) if found and not found.dozing else None
             estimates[stream] = Estimate(
-                voice=polish(draft) if draft else voice,
-                draft=draft,
+                voice=voice,
                 reference=self._plain(stream),
                 channels=tuple(sorted({self._talkers[stream], *earlier.channels, *part.channels})),
                 error_rms=(0.25 * earlier.error_power + 0.75 * part.error_power) ** 0.5,
@@ -203,18 +198,6 @@ class Separator:
             return _Part()
         index = self._class_of(stream)
         return _Part(synthesise(found.voices[index]), float(found.error[index].sum()) / BINS, used)
-
-    def _draft(self, stream: int, found: Separation, earlier: _Part, voice: Samples) -> Draft | None:
-        if (window := self._reference_window(stream)) is None:
-            return None
-        index, audible = self._class_of(stream), self._filter.presence.audible
-        before, after = earlier.samples[BLOCK - MARGIN : BLOCK], foresee(self._parts[stream].samples, MARGIN)
-        return Draft(
-            voice=np.concatenate([before, voice, after]),
-            reference=window[FRAME_OFFSET - MARGIN : FRAME_OFFSET + BLOCK + MARGIN],
-            error_power=found.error[index],
-            chances=(audible[index], audible[STRANGER]),
-        )
 
     def _evidence(self, stream: int, found: Separation, present: NDArray[np.bool_]) -> Evidence:
         index, low, presence = self._class_of(stream), self._filter.bands[0], self._filter.presence

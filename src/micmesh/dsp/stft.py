@@ -35,11 +35,6 @@ def synthesise(spectrum: Spectra) -> Samples:
     return np.asarray(irfft(whole)[FRAME_OFFSET:] * _SYNTHESIS, np.float32)
 
 
-def foresee(part: Samples, samples: int) -> Samples:
-    """The first samples of the next frame, as far as one window's part can tell."""
-    return np.asarray(part[BLOCK : BLOCK + samples] / _SHARES[BLOCK : BLOCK + samples], np.float32)
-
-
 def pass_through(window: Samples) -> Samples:
     """The same for a window that is not filtered."""
     return np.asarray(window[FRAME_OFFSET:] * _SHARES, np.float32)

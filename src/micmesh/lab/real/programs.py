@@ -14,7 +14,6 @@ from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices, Microphone
 from micmesh.dsp.guard.policy import trained_policy
-from micmesh.dsp.polish import trained_polisher
 from micmesh.dsp.wiener.filter import trained_nets
 from micmesh.gateway.door.server import serve_door
 from micmesh.gateway.process import serve
@@ -38,7 +37,7 @@ from micmesh.scenario import Room
 
 _GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
 _NODE_NICENESS = 4  # on a full machine a late head costs a degraded frame, but a late relay or gateway a late one
-_WEIGHTS = trained_nets(), trained_polisher(), trained_policy()  # loaded before the fork, so that heads share one copy
+_WEIGHTS = trained_nets(), trained_policy()  # loaded before the fork, so that all heads share one copy
 
 
 @dataclass(frozen=True)
