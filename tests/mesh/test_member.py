@@ -8,6 +8,7 @@ import pytest
 from micmesh.dsp import codec
 from micmesh.dsp.units import BLOCK, SLOT_S, Samples
 from micmesh.mesh.following import PlanFollower
+from micmesh.mesh.keeping.fallbacks import Fallbacks
 from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import MAX_THRIFT, Signal, SignalsWanted, Sketches
 from micmesh.mesh.plan import Group, Plan
@@ -33,7 +34,7 @@ class Seat:
         plans.recall(Plan(1, 0, 0, (Group(1, 0, nodes, head),)))
         plans.thrift = thrift
         time = Timekeeper(BareLink(ME), Random(0))
-        for now_s in (0, 0.7) if timed else ():  # nobody answers, so it founds room time
+        for now_s in (0, 0.7, 8) if timed else ():  # nobody answers, so it founds room time
             time.step(now_s)
         self.member = Member(self.link, plans, Tape(time))
         self.hear(9, first)
@@ -75,6 +76,15 @@ def test_a_signal_keeps_to_its_ration_and_thrift_silences_the_last_of_a_group_fi
 def test_under_any_thrift_a_signal_is_fit_to_be_a_degraded_frame(block: Samples) -> None:
     (signal,) = Seat((ME, 1), ME, MAX_THRIFT).hear(10, block)
     assert error_power(signal, block) < 0.045 * block.var()
+
+
+@pytest.mark.parametrize(("rise_db", "usable"), [(15, True), (45, False)])
+def test_a_block_whose_onset_drowns_its_quiet_half_is_no_fallback(rise_db: float, usable: bool) -> None:
+    seat, quiet, fallbacks = Seat((ME, 1), ME), FLOOR * HISS, Fallbacks()
+    onset = np.append(quiet[: BLOCK // 2], quiet[BLOCK // 2 :] * 10 ** (rise_db / 20))
+    signals = [*seat.hear(10, quiet), *seat.hear(11, onset)]
+    assert (error_power(signals[1], onset) < 0.1 * FLOOR**2) == usable
+    assert bool([frame for signal in signals for frame in fallbacks.hear(ME, signal)]) == usable
 
 
 def test_a_node_that_has_heard_only_speech_since_it_booted_still_sends_a_quiet_block_faithfully() -> None:

@@ -52,6 +52,13 @@ def encode(block: Samples, step: float, aim_bytes: int = MAX_BYTES) -> bytes:
     raise ValueError("not a block of sound")
 
 
+def smears(block: Samples, coded: bytes) -> bool:
+    """Whether an onset was too much even for the most bytes, so that its coding noise drowns the block's quiet half."""
+    if len(coded) < _MOST_PAIRED_BYTES - 2 * _MOST_BYTES_SAVED:
+        return False
+    return step_of(coded) > 1.5 * _COARSEST_STEP_PER_RMS * _quieter_half_rms(dct(np.asarray(block, np.float32)))
+
+
 def decode(coded: bytes) -> Samples:
     """The block again; silence for no bytes. Raises ValueError if the bytes cannot have come from `encode`."""
     if blocks := decode_each({0: coded}):

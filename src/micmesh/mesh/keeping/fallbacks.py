@@ -18,7 +18,7 @@ class Fallbacks:
         """The slot and the coded audio of each frame that this message completes."""
         if isinstance(sound, Excerpt):
             frames = [(sound.slot, sound.coded)]
-        elif sound.fused:
+        elif sound.fused or sound.smeared:
             frames = []
         else:
             blocks = self._blocks[node]

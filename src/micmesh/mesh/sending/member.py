@@ -120,4 +120,5 @@ class Member:
 
     def _code(self, slot: int, block: Samples) -> Signal:
         aim_bytes = RATIONS[self._plans.thrift].signal_bytes
-        return Signal(slot, codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, aim_bytes))
+        coded = codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, aim_bytes)
+        return Signal(slot, coded, smeared=codec.smears(block, coded))
