@@ -266,3 +266,15 @@ def test_a_node_that_was_cut_off_when_the_pace_was_set_takes_it_up_later() -> No
     room.run_to(20)
     assert_agreed(room)
     assert true_rate_ppm(room, 5, 17) == pytest.approx(true_rate_ppm(room, 0, 17), abs=30)
+
+
+def test_no_clock_is_steady_before_the_pace_has_begun() -> None:
+    room = ClockRoom(seed=1, nodes=12)
+    while not any(life.keeper.steady for life in room.lives.values()):
+        room.run_to(room.now_s + READING_S)
+    steady_s = room.now_s
+    room.run_to(steady_s + 1)
+    first_ppm = true_rate_ppm(room, 0, steady_s)
+    room.run_to(15)
+    assert steady_s < 5
+    assert first_ppm == pytest.approx(true_rate_ppm(room, 0, 10), abs=2)

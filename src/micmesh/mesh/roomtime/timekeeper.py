@@ -20,6 +20,7 @@ from micmesh.mesh.roomtime.source import Claim, TimeSource
 from micmesh.mesh.station import Note
 
 _FOUNDED_AT_S = 1000.0
+_PACED_BY_S = _FOUNDED_AT_S + 7  # if there are nodes enough to set a pace
 _SILENCE_S = 3 * SLOT_S  # after which a source may be dead
 _STAND_IN_AFTER_S = 0.8
 _STEER_EVERY_S = 0.2
@@ -50,7 +51,9 @@ class Timekeeper:
 
     @property
     def steady(self) -> bool:
-        """Whether this clock keeps the room's rate, which takes some three seconds longer than to find its time."""
+        """Whether this clock keeps the room's lasting rate, which takes seconds longer than to find its time."""
+        if self._clock.room_s(self._stepped_s) < (self._pace.from_s if self._pace else _PACED_BY_S):
+            return False
         return self._source is not None or (self._follower is not None and self._follower.steady)
 
     @property
