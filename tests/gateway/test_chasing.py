@@ -55,6 +55,15 @@ def test_a_queue_that_has_passed_does_not_stop_it_from_asking() -> None:
     assert asks_ms(HEAD, range(140, 215), air) == [215]
 
 
+def test_a_standing_queue_does_until_one_answer_is_quick() -> None:
+    air = Air()
+    for _ in range(100):
+        air.timed(0.15)
+    assert asks_ms(HEAD, range(140, 190), air) == []
+    air.timed(0.012)
+    assert asks_ms(HEAD, range(140, 190), air) == [190]
+
+
 def test_once_a_head_has_fallen_silent_its_fallbacks_do_not_wait_for_the_last_moment() -> None:
     degraded = [frame for frame in frames_of(trial(blow(1, "kill", "head", 1), loss=0), 1, 2) if frame.degraded]
     assert len(degraded) > 4 and max(map(delay_s, degraded[2:])) < 0.21

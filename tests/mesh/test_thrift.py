@@ -116,3 +116,10 @@ def test_nodes_that_have_lost_the_gateway_leave_the_air_to_those_that_have_not_u
         thrift.judge(now_s, mustered_at_s)
         levels.append(thrift.level)
     assert levels == [0, 0, 3, 0]
+
+
+def test_a_jam_stops_the_sketches_at_once_and_they_are_not_tried_while_the_channel_is_plainly_narrow() -> None:
+    room = Room()
+    room.play(2, 4000)
+    levels = [level for level, _ in room.play(10, 1200) if level]
+    assert not any(RATIONS[level].sketches for level in levels)

@@ -36,6 +36,8 @@ _CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.0055, 0.008, 0.02, 0.06  # of que
 _BUSY_THRIFT = 3  # the most that a channel is spared when it only has no room for repairs
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
 _PROBATION_S = 5.0  # a queue this soon after loosening shows that the channel is still narrow
+# Sketches nearly double the thriftiest load, so they come back this soon only if even the signals meet no queue.
+_SKETCHES_WAIT_S, _WIDE_S = 12.0, 0.002
 _RETRY_AFTER_S = (6.0, 24.0, 96.0)  # each try that fails makes frames late, so they grow rarer
 _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
 _LONGEST_TRANSIT_S = 0.045  # or a judge that has only ever known a jam would take it for the radio's delay
@@ -72,6 +74,10 @@ class Thrift:
         self._mean_queue_s = 0.0  # over the last second or two at this level
         self._judged_at_s = self._changed_at_s = self._catch_up_until_s = now_s
         self._loosenings: dict[int, _Loosening] = {}  # by the level that was left: those on probation, or that failed
+
+    @property
+    def is_jammed(self) -> bool:
+        return self._queues_s[-1] > _JAMMED_S
 
     def follow(self, plan: Plan) -> None:
         self._turns_s = signal_turns_s(plan)
@@ -123,12 +129,14 @@ class Thrift:
         busy = self._mean_queue_s > _BUSY_S and needed < _BUSY_THRIFT
         if needed + 1 in self._loosenings and min(queues_s[-1], queues_s[-2]) > _BUSY_S:
             needed += 1
-        elif queues_s[-1] > _JAMMED_S and needed < MAX_THRIFT - 1:  # giving up the frames is the last resort
-            needed = min(needed + 3, MAX_THRIFT - 1)
+        elif self.is_jammed and needed < MAX_THRIFT - 1:  # giving up the frames is the last resort
+            needed = MAX_THRIFT - 1
         elif congested or busy:
             needed = min(needed + 1, MAX_THRIFT)
         elif needed and needed == self.level and self._may_loosen(queue_s := statistics.median(queues_s), now_s):
             failed = self._loosenings.get(needed)
+            # The level above has proved needless, and must not be blamed if this try fails.
+            self._loosenings.pop(needed + 1, None)
             self._loosenings[needed] = _Loosening(now_s, queue_s, failed.failures + 1 if failed else 0)
             needed -= 1
         if needed != self.needed:
@@ -137,7 +145,12 @@ class Thrift:
     def _may_loosen(self, queue_s: float, now_s: float) -> bool:
         """After a try that failed, only if the channel seems wider than it did then, or that was long ago."""
         failed = self._loosenings.get(self.needed)
+        if now_s < self._catch_up_until_s:
+            return False
         if failed is None:
+            brings_sketches = RATIONS[self.needed - 1].sketches > RATIONS[self.needed].sketches
+            if brings_sketches and now_s < self._changed_at_s + _SKETCHES_WAIT_S:
+                return queue_s < _WIDE_S
             return queue_s < (_CLEAR_S if now_s < self._changed_at_s + _PROBATION_S else _BUSY_S)
         retry_at_s = failed.at_s + _RETRY_AFTER_S[min(failed.failures, len(_RETRY_AFTER_S) - 1)]
         return queue_s < (0.6 * failed.queue_s if now_s < retry_at_s else _BUSY_S)

@@ -63,8 +63,8 @@ class Chaser:
     ) -> float:
         """Returns when to call again. `blank` has only the frame's place, and the least epoch that it may have."""
         earshot, round_trip_s = self._senses.earshot, self._senses.air.clear_round_trip_s
-        if now_s + _QUICK_ANSWER * round_trip_s > needed_by_s:  # it would only delay the fallback
-            return math.inf
+        if now_s + _QUICK_ANSWER * round_trip_s > needed_by_s or self._senses.air.is_crowded:
+            return math.inf  # it would only delay the fallback
         usual_at_s = blank.captured_at + min(self._usual_age_s, _LATEST_ASK_AGE_S - _OVERDUE_S)
         # Asking hard gets through a spell of loss, but only adds to the trouble of a dead head.
         again_at_s = self._asked_at_s + (_ASK_EVERY * round_trip_s if self._misses < 3 else SLOT_S)

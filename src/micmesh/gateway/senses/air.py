@@ -59,6 +59,8 @@ class Air:
 
     def timed(self, round_trip_s: float) -> None:
         self.round_trip_s *= _NUDGE if round_trip_s > self.round_trip_s else 1 / _NUDGE
+        # One quick answer shows that a jam is over.
+        self.round_trip_s = min(self.round_trip_s, max(2 * round_trip_s, _CROWDED_ROUND_TRIP_S / 2))
         self.clear_round_trip_s *= _SLOW_NUDGE ** (1 if round_trip_s > self.clear_round_trip_s else -2)
 
     @property

@@ -30,6 +30,7 @@ from micmesh.mesh.thrift import Thrift
 from micmesh.mesh.timetable import BATCH_SLOTS
 
 _BEAT_EVERY_S = 2 * SLOT_S
+_JAMMED_BEAT_EVERY_S = 0.027  # a jam drops whatever comes at the wrong time in a slot, and only a beat can end it
 _NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still
 _IMPROVE_EVERY_S = 6.0
 _UNSIGNED_S = 10.0  # how long an inherited stream may go without a signature before it is ended
@@ -92,7 +93,7 @@ class Coordinator:
         self._roll.jammed = self._thrift.needed > 0
         self._adopt_signatures(slot, now_s)
         self._replan(slot, now_s)
-        if now_s >= self._beat_at_s:
+        if now_s >= self._beat_at_s or self._thrift.level > self._plans.thrift:
             self._beat(now_s)
             self._sign(now_s)
             self._ask_for_signatures(now_s)
@@ -213,7 +214,8 @@ class Coordinator:
         self._plans.obey(beat, now_s)
         self._link.send(Topic.NEWS if is_news else Topic.HEARTBEATS, beat)
         self._news = max(self._news - 1, 0)
-        self._beat_at_s = now_s + (SLOT_S if self._news else _BEAT_EVERY_S)
+        every_s = SLOT_S if self._news else _BEAT_EVERY_S
+        self._beat_at_s = now_s + (_JAMMED_BEAT_EVERY_S if self._thrift.is_jammed else every_s)
 
     def _sign(self, now_s: float) -> None:
         if now_s < self._sign_at_s:
