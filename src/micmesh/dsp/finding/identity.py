@@ -88,6 +88,8 @@ def left_behind(newcomer: Source, chances: Mapping[Source, float]) -> Source | N
 
 def _stands_alone(candidate: Source, talkers: Collection[Source], chances: Mapping[Source, float]) -> bool:
     """An obvious voice that can be nobody else's need not be heard twice."""
+    if any(talker.clocks_changed for talker in talkers):  # their places are in doubt
+        return False
     places = [place for talker in talkers for place in (talker.place, talker.seat) if place]
     is_far = all(place.distance_m(candidate.place) > _STRIDE_M for place in places)
     is_strange = all(each.voice.likeness(candidate.voice) < _LIKE for each in chances if each is not candidate)
