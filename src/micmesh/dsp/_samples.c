@@ -12,10 +12,10 @@
 #define PER_CPU
 #endif
 
-enum { RUN = 16, PHASES = 32, TAPS = 41, TERMS = 4, SPAN = RUN + TAPS - 1 };
+enum { RUN = 16, PARTS = RUN / LANES, PHASES = 32, TAPS = 41, TERMS = 4, SPAN = RUN + TAPS - 1 };
 enum { BANDS = 32, WIDTH = 32, BLOCK = BANDS * WIDTH, SIZES = 26, PRECISION = 24, HINT_BITS = 8 };
 
-typedef float Run __attribute__((vector_size(4 * RUN), aligned(4), may_alias));
+typedef float Lanes __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 typedef float Expansion[TAPS][TERMS];
 
 /* Row 0 is for the changes of size from band to band, and row s for the levels in a band of size s. */
@@ -38,11 +38,17 @@ PER_CPU static void read_runs(const Expansion *expansions, const float *samples,
         const float *inputs = first >= 0 && first + SPAN <= length ? samples + first : padded;
         if (inputs == padded) EACH(i, SPAN) padded[i] = first + i >= 0 && first + i < length ? samples[first + i] : 0;
 
-        Run terms[TERMS] = {{0}}, swing, sum = {0};
-        EACH(tap, TAPS) EACH(term, TERMS) terms[term] += *(const Run *)(inputs + tap) * expansions[(int)phase][tap][term];
-        EACH(i, RUN) swing[i] = (float)(position - whole - phase / PHASES + 0.5) + (float)(step - 1) * (int)i;
-        EACH(term, TERMS) sum = sum * swing + terms[term];
-        memcpy(out + done, &sum, sizeof(float) * Py_MIN(count - done, RUN));
+        Lanes terms[PARTS][TERMS] = {{{0}}}, sums[PARTS] = {{0}};
+        EACH(tap, TAPS) EACH(part, PARTS) EACH(term, TERMS)
+            terms[part][term] += *(const Lanes *)(inputs + part * LANES + tap) * expansions[(int)phase][tap][term];
+        EACH(part, PARTS) {
+            const float first_swing = position - whole - phase / PHASES + 0.5;
+            Lanes swing;
+            EACH(i, LANES) swing[i] = first_swing + (float)(step - 1) * (int)(part * LANES + i);
+            EACH(term, TERMS) sums[part] = sums[part] * swing + terms[part][term];
+        }
+        if (count - done >= RUN) EACH(part, PARTS) ((Lanes *)(out + done))[part] = sums[part];
+        else memcpy(out + done, sums, sizeof(float) * (count - done));
     }
 }
 
