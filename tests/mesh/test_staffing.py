@@ -5,7 +5,7 @@ from collections import Counter
 from micmesh.mesh.coordinating.grouping import Limits, Situation, improve
 from micmesh.mesh.coordinating.staffing import Staffing
 from micmesh.mesh.link import Heard
-from micmesh.mesh.messages import Starved
+from micmesh.mesh.messages import Hunger, Starved
 from micmesh.mesh.plan import Group, Plan
 
 NODES = range(40)
@@ -22,14 +22,14 @@ class Room:
         self.plan = Plan(1, 0, 0, tuple(Group(stream, 0, (), None) for stream in SCORES_DB))
         self.play(1)
 
-    def play(self, seconds: int, most_heads: int = 8, most_senders: int = 24, loses_frames: bool = True) -> int:
+    def play(self, seconds: int, most_heads: int = 8, hunger: Hunger = Hunger.RESTING) -> int:
         """Its heads are starved while it has more than so many. Returns for how many seconds they were."""
         starved_s = 0
         for _ in range(seconds):
             self.now_s += 1
-            if len(self.plan.filterers) > most_heads or len(self.plan.senders) > most_senders:
+            if len(self.plan.filterers) > most_heads:
                 starved_s += 1
-                self.staffing.note(Heard(0, Starved(loses_frames), self.now_s))
+                self.staffing.note(Heard(0, Starved(hunger), self.now_s))
             self.staffing.judge(self.plan, self.now_s)
             ready = {(group.stream, group.understudy) for group in self.plan.groups if group.understudy is not None}
             situation = Situation(SCORES_DB, self.alive, ready, limits=self.staffing.limits)
@@ -44,7 +44,7 @@ class Room:
 def test_heads_are_halved_down_to_two_that_already_know_the_room_and_share_it_evenly() -> None:
     room = Room()
     heads = room.plan.filterers
-    room.play(6, most_heads=0, loses_frames=False)
+    room.play(6, most_heads=0, hunger=Hunger.SLOW)
     assert room.loads == [4, 4]
     assert room.plan.filterers < heads
     assert len(room.plan.senders) == 24
@@ -53,7 +53,9 @@ def test_heads_are_halved_down_to_two_that_already_know_the_room_and_share_it_ev
 def test_senders_go_only_when_frames_are_lost_and_every_talker_keeps_a_reference() -> None:
     room = Room()
     references = [group.reference for group in room.plan.groups]
-    room.play(12, most_heads=0)
+    room.play(12, most_heads=0, hunger=Hunger.LOSING_FRAMES)
+    assert len(room.plan.senders) == 16
+    room.play(2, most_heads=0)
     assert room.plan.senders == {*references}
     assert [group.reference for group in room.plan.groups] == references
 
@@ -81,6 +83,13 @@ def test_when_the_shortage_is_over_every_group_filters_for_itself_again() -> Non
     assert room.staffing.limits == Limits()
     assert all(group.head == group.reference for group in room.plan.groups)
     assert len(room.plan.senders) == 24
+
+
+def test_heads_that_are_merely_slow_get_their_senders_back() -> None:
+    room = Room()
+    room.play(12, most_heads=0)
+    room.play(30, most_heads=0, hunger=Hunger.SLOW)
+    assert room.staffing.limits == Limits(heads=2)
 
 
 def test_a_new_coordinator_does_not_put_every_head_back_to_work() -> None:

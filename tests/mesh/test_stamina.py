@@ -5,6 +5,7 @@ from random import Random
 
 from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.filtering.stamina import Stamina
+from micmesh.mesh.messages import Hunger
 
 
 def work(heads: int, capacity: int, seconds: float) -> list[list[bool]]:
@@ -73,8 +74,8 @@ def test_only_a_head_that_queues_for_its_processor_asks_for_fewer_heads_and_it_d
         queueing.overslept()
         for head in (alone, queueing):
             head.worked(0.05, slot)
-    assert (alone.is_starved(32), alone.goes_light(32)) == (False, True)
-    assert (queueing.is_starved(32), queueing.goes_light(32), queueing.loses_frames(32)) == (True, False, False)
+    assert (alone.hunger(32), alone.goes_light(32)) == (None, True)
+    assert (queueing.hunger(32), queueing.goes_light(32)) == (Hunger.SLOW, False)
 
 
 def test_a_head_that_rests_for_want_of_a_processor_goes_back_to_work_once_there_are_fewer() -> None:
@@ -84,4 +85,4 @@ def test_a_head_that_rests_for_want_of_a_processor_goes_back_to_work_once_there_
         head.overslept()
         head.missed(1, 0)
     head.shares_with(28)
-    assert not (head.rests(0) or head.on_probation or head.is_starved(0))
+    assert not (head.rests(0) or head.on_probation or head.hunger(0))

@@ -156,10 +156,16 @@ class SignaturesWanted(Wire, frozen=True, tag=17):
     streams: tuple[Serial, ...]
 
 
-class Starved(Wire, frozen=True, tag=19):
-    """A head is kept waiting for a processor, and its frames are close to being late."""
+class Hunger(IntEnum):
+    SLOW = 1
+    LOSING_FRAMES = 2
+    RESTING = 3
 
-    loses_frames: bool  # many already are
+
+class Starved(Wire, frozen=True, tag=19):
+    """A head is kept waiting for a processor."""
+
+    hunger: Hunger
 
 
 # Sound: tags 20 to 29.

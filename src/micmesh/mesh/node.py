@@ -18,7 +18,7 @@ from micmesh.mesh.sending.member import Member
 from micmesh.mesh.sending.sketching import Sketcher
 from micmesh.mesh.sending.tape import Tape
 from micmesh.mesh.settings import NodeSettings
-from micmesh.mesh.station import Arrival, Capture, Effect, GiveWay, Input, Note, Overslept, Synced
+from micmesh.mesh.station import Arrival, Capture, Effect, Input, Note, Overslept, Synced
 
 _UNTIMED_STEP_S = 0.1
 _SIGNATURES_KEPT = 64
@@ -38,7 +38,6 @@ class Node:
         self._coordinator: Coordinator | None = None
         self._head: Head | None = None
         self._on_call: bool | None = None  # whether a question must wake it
-        self._gives_way = False
         self._start_era()
         self.wake_at_s = -math.inf
 
@@ -55,16 +54,14 @@ class Node:
         if self._coordinator:
             wakes_s.append(self._coordinator.step(now_s))
         self.wake_at_s = min(wakes_s)
-        self._pace(now_s)
+        self._economise(now_s)
         return self._link.flush()
 
-    def _pace(self, now_s: float) -> None:
-        """A late filter costs one degraded frame, but a late echo or plan can hold up every stream."""
-        in_office = self._coordinator is not None or self._keeper.is_named(now_s)
-        if self._gives_way != (self._head is not None and self._head.is_busy and not in_office):
-            self._gives_way = not self._gives_way
-            self._link.emit(GiveWay(self._gives_way))
-        only_sends = self._on_call and not (in_office or self._head or self._member.fuser) and self._time.only_follows
+    def _economise(self, now_s: float) -> None:
+        """Most nodes have no use for an exact rate, or for news as soon as it comes."""
+        self._time.is_exacting = bool(self._on_call)
+        has_duties = self._coordinator or self._head or self._member.fuser or self._keeper.is_named(now_s)
+        only_sends = self._on_call and not has_duties and self._time.only_follows
         self._link.be_patient(_PATIENCE_S if only_sends else 0.0)
 
     def _start_era(self) -> None:

@@ -57,12 +57,6 @@ class Tune(Struct, frozen=True):
     patience_s: float = 0.0
 
 
-class GiveWay(Struct, frozen=True):
-    """While `on`, the station's steps are long and can be done without, so any other work on its host goes first."""
-
-    on: bool
-
-
 class Append(Struct, frozen=True):
     """Adds to a file in the station's folder and syncs it, off the audio path."""
 
@@ -83,7 +77,7 @@ class Note(Struct, frozen=True):
 
 
 Input: TypeAlias = Arrival | Capture | Synced | Overslept
-Effect: TypeAlias = Send | Tune | GiveWay | Append | Remove | Note
+Effect: TypeAlias = Send | Tune | Append | Remove | Note
 
 
 class Station(Protocol):

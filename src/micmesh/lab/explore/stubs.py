@@ -110,8 +110,6 @@ class _ScriptedSurvey:
 class _ScriptedHead:
     """Emits when and what a real head would, but its filtered audio is only a mark of who made it."""
 
-    is_busy = False
-
     def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, *_: object) -> None:
         self._link = link
         self._plans = plans

@@ -1,22 +1,23 @@
 """How many heads and senders a room may have, where its nodes share too few processors.
 
 Every head models every talker, so one that stands in for another's stream saves nearly all of that head's work, for
-little loss. Senders are dearer to give up, so they go only when two heads are losing frames. Each spell of calm then
-gives something back, the senders first.
+little loss. Senders are dearer to give up, so a third go only when two heads are losing frames, and another third
+when one has had to rest. Each spell of calm then gives something back, the senders first.
 """
 
 import math
 
 from micmesh.mesh.coordinating.grouping import SENDERS, Limits
 from micmesh.mesh.link import Heard
-from micmesh.mesh.messages import Starved
+from micmesh.mesh.messages import Hunger, Starved
 from micmesh.mesh.plan import Plan
 
 _FEWEST_HEADS = 2  # no node ever filters a whole room, or takes every stream with it when it dies
-_FEWEST_SENDERS = _SENDERS_A_STEP = 8
+_SENDERS_A_STEP = 8
+_KEPT_BY = {SENDERS - step * _SENDERS_A_STEP: hunger for step, hunger in enumerate(Hunger)}
 _SETTLE_S = 1.5  # for new limits to be heard of, and to show whether they are enough
-_CALM_S = (15.0, 240.0)  # grows from the one to the other, since each try that fails degrades some frames
-_PROVEN_S = 12.0
+_CALM_S = (8.0, 256.0)  # grows from the one to the other, since each try that fails degrades some frames
+_PROVEN_S = 8.0
 
 
 class Staffing:
@@ -31,9 +32,12 @@ class Staffing:
             self.limits = Limits(max(len(inherited.filterers), _FEWEST_HEADS))
 
     def note(self, heard: Heard) -> None:
-        if isinstance(heard.message, Starved):
-            self._calm_since_s = heard.at_s
-            worth_a_cut = heard.message.loses_frames or self.limits.heads != _FEWEST_HEADS
+        """A hunger that would have called for the present limits also keeps them from being loosened."""
+        if isinstance(message := heard.message, Starved):
+            heads, senders = self.limits
+            if message.hunger >= _KEPT_BY[senders]:
+                self._calm_since_s = heard.at_s
+            worth_a_cut = heads != _FEWEST_HEADS or message.hunger > _KEPT_BY[senders]
             self._starved |= worth_a_cut and heard.at_s > self._cut_at_s + _SETTLE_S
 
     def judge(self, plan: Plan, now_s: float) -> bool:
@@ -54,7 +58,7 @@ class Staffing:
     def _tighter(self, plan: Plan) -> Limits:
         heads, senders = self.limits
         if heads == _FEWEST_HEADS:
-            return Limits(heads, max(senders - _SENDERS_A_STEP, _FEWEST_SENDERS))
+            return Limits(heads, senders - _SENDERS_A_STEP)
         return Limits(max(len(plan.filterers) // 2, _FEWEST_HEADS), senders)
 
     def _looser(self, plan: Plan) -> Limits:

@@ -52,20 +52,17 @@ class Head:
         self._tuned_epoch = -1
         self.stamina = Stamina(Random(link.boot))
         self._light = False
+        self._rearranged = False  # for the last slot, which so says little about the next
         self._began_s = self._complained_s = 0.0
         self._due_s: float | None = None  # when the slot that was filtered in the last step had to be done
-
-    @property
-    def is_busy(self) -> bool:
-        """From hearing a block until it has learned from it."""
-        return bool(self._own) or self._due_s is not None
 
     def hear(self, slot: int, block: Samples) -> None:
         self._own[slot] = block
 
     def receive(self, heard: Heard) -> None:
         if isinstance(wanted := heard.message, FrameWanted):
-            if frame := self._emitted.get((wanted.stream, wanted.slot)):
+            crossed = self._due_s is not None and wanted.slot + 1 == self._pushed_slot  # asked while it was being made
+            if not crossed and (frame := self._emitted.get((wanted.stream, wanted.slot))):
                 self._link.send(Topic.FRAMES, frame)
         else:
             self._gatherer.receive(heard, self._time.room_s(heard.at_s))
@@ -92,13 +89,13 @@ class Head:
 
     def _shed(self, room_s: float) -> None:
         """Goes light if it is slow. Drops the slots that it is too late for, and all of them while it rests."""
-        if self._due_s is not None:
+        if self._due_s is not None and not self._rearranged:
             self.stamina.worked(room_s - self._began_s, room_s)
         if self._light != self.stamina.goes_light(room_s):
             self._light, self._plan = not self._light, None
             self._link.emit(Note("light", {"on": self._light}))
         stale = [slot for slot in self._own if room_s > (slot + 1) * SLOT_S + _STALE_S]
-        misses = len(stale) + (self._due_s is not None and room_s > self._due_s)
+        misses = len(stale) + (self._due_s is not None and room_s > self._due_s and not self._rearranged)
         if misses and not self.stamina.rests(room_s):
             self.stamina.missed(misses, room_s)
             if self.stamina.rests(room_s):
@@ -111,9 +108,10 @@ class Head:
             self._gatherer.move_on(slot, repairs=0)
 
     def _complain(self, room_s: float) -> None:
-        if self.stamina.is_starved(room_s) and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
+        hunger = self.stamina.hunger(room_s)
+        if hunger and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
             self._complained_s = room_s
-            self._link.send(inbox_topic(self._plans.newest.coordinator), Starved(self.stamina.loses_frames(room_s)))
+            self._link.send(inbox_topic(self._plans.newest.coordinator), Starved(hunger))
 
     def _tune(self) -> None:
         """Listens for a coming plan's signals as soon as it is known."""
@@ -139,7 +137,8 @@ class Head:
             plan = self._plans.newest  # not yet on duty: start early, so that the first frame has a whole window
         if plan is None:
             return
-        if plan is not self._plan:
+        self._rearranged = plan is not self._plan
+        if self._rearranged:
             self._arrange(plan, microphones=len(own))
         if self._pushed_slot is not None and slot > self._pushed_slot + 1:
             self._separator.skip(slot - self._pushed_slot - 1)

@@ -11,8 +11,10 @@ senders. One whose own processor is slow does less of the work, with fewer micro
 import math
 from random import Random
 
+from micmesh.mesh.messages import Hunger
+
 _MEMORY_SLOTS = 32
-_TOO_LATE_SHARE = 0.25
+_TOO_LATE_SHARE = 0.35
 _MISSES_AT_ONCE = 2  # one long stall, as from a pause, says little about the next slot
 _PROBATION_SLOTS = 12  # after a rest it must keep up for so many in a row, before its frames are sent again
 _REST_S = (1.0, 48.0)  # grows from the one to the other: a stream is better degraded steadily than by fits
@@ -21,7 +23,7 @@ _SLOW_S = 0.042  # to filter one slot: any longer, and there is no time left to 
 _TOO_SLOW_SHARE = 0.3
 _LIGHT_FOR_S = 120.0
 _STRAINED_SHARE = 0.1  # of slots that are slow
-_LOSING_SHARE, _LOSING_MEMORY_SLOTS = 0.05, 128  # so many late frames cost as much gain as a third of the senders
+_LOSING_SHARE, _LOSING_MEMORY_SLOTS = 0.07, 128  # so many late frames cost as much gain as a third of the senders
 _OVERSLEPT_SHARE = 0.1  # a slow processor that is all its own wakes it on time, and more streams would only harm it
 
 
@@ -47,11 +49,15 @@ class Stamina:
     def goes_light(self, room_s: float) -> bool:
         return room_s < self._light_until_s
 
-    def loses_frames(self, room_s: float) -> bool:
-        return self._lost_share > _LOSING_SHARE or self.rests(room_s)
-
-    def is_starved(self, room_s: float) -> bool:
-        return self._queues and (self._slow_share > _STRAINED_SHARE or self.loses_frames(room_s))
+    def hunger(self, room_s: float) -> Hunger | None:
+        """None unless it suffers from having to queue for a processor."""
+        if not self._queues:
+            return None
+        if self.rests(room_s):
+            return Hunger.RESTING
+        if self._lost_share > _LOSING_SHARE:
+            return Hunger.LOSING_FRAMES
+        return Hunger.SLOW if self._slow_share > _STRAINED_SHARE else None
 
     def shares_with(self, staff: int) -> None:
         """If it was kept waiting, and there are fewer heads and senders to wait for now, it starts afresh."""

@@ -13,6 +13,7 @@ from micmesh.mesh.roomtime.source import Claim
 _READY_AFTER_S = 0.4
 _YOUNG_FOR_S = 2.0
 _SURE_DRIFT = 1e-6  # from here on, dense beacons buy the filter nothing
+_SPARE_DRIFT = 5e-6
 _FASTEST_SLEW = 1000e-6
 _SLEW_SHARE = 1.5  # an error is slewed away over this many times the span for which beacons have been heard
 _SLEW_SPAN_S = (0.5, 60.0)
@@ -104,13 +105,13 @@ class Follower:
         self.astray |= abs(error_s) > TOLERANCE_S
         self._audit(now_s)
 
-    def echo(self, now_s: float) -> float:
+    def echo(self, now_s: float, exacting: bool) -> float:
         """Sends an echo if one is due, and returns when the next is. They are spread so that some meet no queue."""
         if now_s >= self._echo_due_s:
             if self._quickest is not None:
                 at_s, lead_s = self._quickest
                 lead_s += self.edge.drift(now_s) * (now_s - at_s)
-                unsure = self.edge.drift_doubt > _SURE_DRIFT
+                unsure = self.edge.drift_doubt > (_SURE_DRIFT if exacting else _SPARE_DRIFT)
                 drift_ppm = max(-MOST_CRYSTAL_PPM, min(round(-1e6 * self.edge.drift(now_s)), MOST_CRYSTAL_PPM))
                 inbox = inbox_topic(self.claim.station)
                 self._link.send_stamped(inbox, lambda leaving_s: Echo(leaving_s + lead_s, unsure, drift_ppm), now_s)

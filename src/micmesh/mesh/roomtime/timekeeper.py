@@ -21,6 +21,7 @@ from micmesh.mesh.station import Note
 
 _FOUNDED_AT_S = 1000.0
 _PACED_BY_S = _FOUNDED_AT_S + 7  # if there are nodes enough to set a pace
+_YOUNG_FOR_S = 30.0  # while talkers are being found, any node may be needed at once
 _SILENCE_S = 3 * SLOT_S  # after which a source may be dead
 _STAND_IN_AFTER_S = 0.8
 _STEER_EVERY_S = 0.2
@@ -35,6 +36,7 @@ _TOO_CLOSE_S = 0.25  # the radio's delay can hide which of two foundings is ahea
 class Timekeeper:
     def __init__(self, link: Link, random: Random) -> None:
         self.locked = False
+        self.is_exacting = True  # whether this station's signal is being filtered
         self.era = 0  # rises whenever room time is given up or has to step
         self._link = link
         self._random = random
@@ -204,7 +206,7 @@ class Timekeeper:
             follower.steer(now_s, self._clock)
         if standing_in:
             self._stand_in(now_s, follower)
-        return follower.echo(now_s)
+        return follower.echo(now_s, self.is_exacting or self._clock.room_s(now_s) < _FOUNDED_AT_S + _YOUNG_FOR_S)
 
     def _stand_in(self, now_s: float, follower: Follower) -> None:
         doubt_ppb = min(math.floor(math.hypot(follower.claim.doubt_ppb, follower.edge.drift_doubt * 1e9)) + 1, 10**9)
