@@ -112,10 +112,10 @@ def test_a_gateway_that_is_behind_gets_the_air_only_while_it_asks() -> None:
 
 def test_nodes_that_have_lost_the_gateway_leave_the_air_to_those_that_have_not_until_they_hear_it_again() -> None:
     thrift, levels = Thrift(0), []
-    for now_s, mustered_at_s in ((5, None), (6, 5), (7, 5), (8, 7.9)):
+    for now_s, mustered_at_s in ((5, None), (6, 5), (7, 5), (7.5, 7.4), (8, 7.9)):
         thrift.judge(now_s, mustered_at_s)
         levels.append(thrift.level)
-    assert levels == [0, 0, 3, 0]
+    assert levels == [0, 0, 3, 3, 0]
 
 
 def test_a_jam_stops_the_sketches_at_once_and_they_are_not_tried_while_the_channel_is_plainly_narrow() -> None:

@@ -72,7 +72,7 @@ class Thrift:
         self._slots: dict[int, int] = {}  # of each sender's last signal
         self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
         self._mean_queue_s = 0.0  # over the last second or two at this level
-        self._judged_at_s = self._changed_at_s = self._catch_up_until_s = now_s
+        self._judged_at_s = self._changed_at_s = self._catch_up_until_s = self._orphaned_until_s = now_s
         self._loosenings: dict[int, _Loosening] = {}  # by the level that was left: those on probation, or that failed
 
     @property
@@ -108,7 +108,8 @@ class Thrift:
         self.level = max(self.needed, int(self._lossy), _CATCH_UP_THRIFT * (now_s < self._catch_up_until_s))
         # Nodes that have lost the gateway make frames for nobody, on a channel that its side of a partition needs.
         if mustered_at_s is not None and now_s - mustered_at_s > _ORPHANED_AFTER_S:
-            self.level = max(self.level, _ORPHAN_THRIFT)
+            self._orphaned_until_s = now_s + _CATCH_UP_LAPSES_S  # and one that is back soon finds that it is behind
+        self.level = max(self.level, _ORPHAN_THRIFT * (now_s < self._orphaned_until_s))
 
     def _queue_s(self, span_s: float) -> float:
         """The later turns meet the longest queue. Jitter and slow nodes hardly move their lower quartile."""

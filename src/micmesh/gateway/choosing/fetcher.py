@@ -10,7 +10,7 @@ from micmesh.mesh.link import Link
 from micmesh.mesh.messages import SignalsWanted, inbox_topic
 
 _SLOTS_AN_ASK = 6
-_SIGNAL_BYTES = 460
+_ENVELOPE_BYTES = 70
 _ASK_BYTES = 100
 _SENDER_ANSWERS_S = 0.1
 _SPARE_ANSWERS_S = 0.3
@@ -85,7 +85,8 @@ class Fetcher:
                 self._due_s[slot] = now_s + answers_s + self._air.patience_s
         for node, its_slots in wanted.items():
             self._link.send(inbox_topic(node), SignalsWanted(tuple(its_slots)))
-        self._air.spend(len(wanted) * _ASK_BYTES + len(due) * _SIGNAL_BYTES, now_s)
+        answer_bytes = round(self._earshot.excerpt_bytes) + _ENVELOPE_BYTES
+        self._air.spend(len(wanted) * _ASK_BYTES + len(due) * answer_bytes, now_s)
         next_due_s = min((self._due_s.get(slot, now_s) for slot in missing), default=math.inf)
         return max(next_due_s, self._air.free_at_s)
 

@@ -4,7 +4,7 @@ import math
 
 _CEILING_KBPS = 3400  # of all traffic together
 _LEAST_KBPS = 400
-_MOST_KBPS = 1800
+_MOST_KBPS = 2400
 _CROWDED_KBPS = 150
 _REGAINED_KBPS_A_SECOND = 500
 _BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel

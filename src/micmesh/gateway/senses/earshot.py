@@ -28,6 +28,7 @@ class Earshot:
     def __init__(self) -> None:
         self.slots: defaultdict[int, SlotHeard] = defaultdict(SlotHeard)
         self.heard_at_s: dict[int, float] = {}  # every node that is known to exist
+        self.excerpt_bytes = 400.0  # lately: nodes code more coarsely while the gateway catches up
         self._hearing_since_s = math.inf
         self._last_heard_at_s = self._lull_ended_s = -math.inf
         self._fallbacks = Fallbacks()
@@ -42,6 +43,8 @@ class Earshot:
             self._hearing_since_s = heard.at_s
         self._last_heard_at_s = self.heard_at_s[heard.sender] = max(heard.at_s, self._last_heard_at_s)
         message = heard.message
+        if isinstance(message, Excerpt):
+            self.excerpt_bytes += (len(message.coded) - self.excerpt_bytes) / 16
         if isinstance(message, Signal | Excerpt):
             for slot, coded in self._fallbacks.hear(heard.sender, message):
                 self.slots[slot].signals.setdefault(heard.sender, coded)
