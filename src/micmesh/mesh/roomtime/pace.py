@@ -9,7 +9,7 @@ from statistics import fmean
 
 from micmesh.mesh.messages import Pace
 
-_LISTEN_S = 4.5  # by when a follower knows its drift to about 15 ppm
+_LISTEN_S = 3.5  # the mean of 20 is then known to 7 ppm; a second more would make that 5
 _NOTICE_S = 0.5
 _FEWEST_NODES = 4
 _LEAST_PPM = 10  # any less may be only the error of measuring it

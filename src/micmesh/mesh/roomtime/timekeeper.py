@@ -20,7 +20,7 @@ from micmesh.mesh.roomtime.source import Claim, TimeSource
 from micmesh.mesh.station import Note
 
 _FOUNDED_AT_S = 1000.0
-_PACED_BY_S = _FOUNDED_AT_S + 7  # if there are nodes enough to set a pace
+_PACED_BY_S = _FOUNDED_AT_S + 6  # if there are nodes enough to set a pace
 _YOUNG_FOR_S = 30.0  # while talkers are being found, any node may be needed at once
 _SILENCE_S = 3 * SLOT_S  # after which a source may be dead
 _STAND_IN_AFTER_S = 0.8
