@@ -16,6 +16,7 @@ they were measured on; the current ones are in the [README](../README.md).
 | [filter.md](filter.md) | Small nets, told each talker's direct path, take the place of EM in a time-varying Wiener filter. |
 | [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
 | [guard.md](guard.md) | A learned estimate of each frame's risk picks between the filter, a blend, the plain microphone and silence. |
+| [seams.md](seams.md) | A frame with no margin waits for its microphone's next, and room time runs at the mean of the crystals. |
 
 ## Faults
 

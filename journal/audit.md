@@ -25,7 +25,7 @@ unmarked frame emitted after 250 ms.
 | B | A frame announced just as its gateway is killed or paused arrives seconds late, not degraded. | **Stays.** A successor cannot know that no client got it, so it may not relabel it. `docs/api.md` says so. |
 | C | A freshly restarted coordinator founded a second stream for every talker, and the old ones went mute. | Fixed, e1642ea. |
 | D | With nodes scattered at random, a talker got two streams and another none (503). A reference moved to a neighbour's loudest node (501, 502). | **Not shown to be fixed.** Not seen in 504 or 505. |
-| E | A plain frame has no margin, and filters ring where it is cut: seq 0 of 10 streams in 27 missed 1 dB with no fault at all. | A stream's ends are now degraded, e58c6e2. A few plain frames in mid-stream **still miss**. |
+| E | A plain frame has no margin, and filters ring where it is cut: seq 0 of 10 streams in 27 missed 1 dB with no fault at all. | A stream's ends are now degraded, e58c6e2. Those in mid-stream were mended later ([seams.md](seams.md)). |
 | F | While a new gateway's archive was away, resuming clients got nothing for 8 s, then unmarked late frames. | Fixed, e58c6e2. |
 | G | A restarted node's degraded frames matched its microphone by only 4 to 8 dB. | Fixed, dcedd45 and cb033b9. |
 | H | Half of a degraded frame carried the coding noise of a loud onset outside it. | Fixed after the last run, 07016ca. |
@@ -74,8 +74,8 @@ four because fixes kept coming. The load was 6 to 20 on 32 cores. **Every one of
 | | What it found | State |
 |---|---|---|
 | K | A client that resumes at a new gateway, while an archive server is dead or frozen, waits for the archive's 1.5 s timeouts. Frames that are not degraded then reach it up to 2.6 s late. It is what is left of F. | **Open.** The last run did not show it, but nothing was fixed. `docs/api.md` had denied that it could happen, and now admits it. |
-| E | 32 of the 50 misses of 1 dB are at a seam: a change of reference, a mute, or a stream's last frame. Over 80% of the error is in the 4 ms at either end. The worst is 15.1 dB. | **Open.** All 7 of the last run are of this kind. |
-| L | 15 misses, and one degraded frame that matched its microphone by 7.5 dB, came while a node's clock slewed by 130 to 1,050 ppm, mostly just after its reboot. The audit allows a stream one rate. With a rate of its own, each is within 1 dB, and that frame matches by 17.5. | **Open**, and counted. |
+| E | 32 of the 50 misses of 1 dB are at a seam: a change of reference, a mute, or a stream's last frame. Over 80% of the error is in the 4 ms at either end. The worst is 15.1 dB. | All 7 of the last run are of this kind. Since mended: [seams.md](seams.md). |
+| L | 15 misses, and one degraded frame that matched its microphone by 7.5 dB, came while a node's clock slewed by 130 to 1,050 ppm, mostly just after its reboot. The audit allows a stream one rate. With a rate of its own, each is within 1 dB, and that frame matches by 17.5. | Counted. Since mended: [seams.md](seams.md). |
 | | The other 3 misses are two filtered frames (8.4 and 2.9 dB) and a muted one (4.2 dB). | **Open.** |
 | M | A frame "150 ms out of place". The audit's search had stopped at the edge of its window; at its stamped time the frame correlates with its microphone by 0.995. | The audit's mistake: interpolation overshot at the window's edge. Mended, and the search reaches as far as before. |
 

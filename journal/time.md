@@ -95,6 +95,8 @@ either, since nothing but time can be heard without room time (see security.md).
 When the edge jumps, because the source or the radio's delay has changed, a follower takes it that its own clock was
 right, and coasts for 8 s. Following the jump would move each node by its own error.
 
+Room time's rate is not the source's, but the mean of the nodes' crystals: see [seams.md](seams.md#clocks).
+
 ## Bugs, each now a test
 - A station that booted behind a queue locked 17 to 63 ms wrong: beacons alone cannot tell a queue from an offset. It
   now locks only when its own round trip matches the source's least delay, and gives up a time that is shown to be 3 ms
