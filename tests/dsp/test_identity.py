@@ -7,7 +7,7 @@ from micmesh.dsp.finding.attribution import Part
 from micmesh.dsp.finding.chances import arrival_at, chances
 from micmesh.dsp.finding.delays import SAMPLES_PER_M
 from micmesh.dsp.finding.fingerprint import Fingerprint
-from micmesh.dsp.finding.identity import identify, is_shadow, stepper_to
+from micmesh.dsp.finding.identity import identify, is_shadow, left_behind, stepper_to
 from micmesh.dsp.finding.place import SAME_M, Place
 from micmesh.dsp.finding.ranking import Mean
 from micmesh.dsp.finding.signature import Signature, sign
@@ -103,6 +103,13 @@ def test_a_voice_that_fits_two_silent_talkers_is_given_to_neither() -> None:
     assert who(speak(voice, 3.5, 8), twins) is voice
     assert chances(voice, twins)[twins[0]] > 0.3
     assert who(voice, [twins[0], speak(twins[1], 6, 40)]) is twins[0]
+
+
+def test_a_keen_talker_who_has_been_silent_all_through_a_newcomer_s_minutes_has_left_whatever_the_voice() -> None:
+    old = talker(6, 200)
+    new = arrive(2, 10, 220, 1800, [old])
+    assert left_behind(new, chances(new, [old])) is None
+    assert left_behind(speak(new, 2, 1000, 220), chances(new, [old])) is old
 
 
 def test_a_successor_weighs_a_new_voice_as_its_predecessor_would() -> None:

@@ -63,10 +63,11 @@ def _rate_per_s(talker: Source, source: Source) -> float:
     turns_per_s = talker.hearings / _TURN_HEARINGS / (SLOT_S * max(source.born_slot - talker.born_slot, 0) + 10)
     if silence_s < MOMENT_S and (talker.trail.is_stirring or source.came_walking):
         turns_per_s = 0.5  # it is the same turn
-    missed = 1 + turns_per_s * SLOT_S * (source.last_heard_slot - source.born_slot)  # why else so long a silence?
+    turns_missed = turns_per_s * SLOT_S * (source.last_heard_slot - source.born_slot)
+    absence = (1 + turns_missed / 2) ** 2  # the odds against so long a silence, from someone who is still there
     has_shifted = distance_m < _NUDGE_M and source.trail.is_still
     shifts_per_s = _SHIFT_ODDS * source.arrival.newcomers_per_s * has_shifted
-    walks_per_s = _moved(talker, source, silence_s) * nearness * turns_per_s * missed
+    walks_per_s = _moved(talker, source, silence_s) * nearness * turns_per_s * absence
     return (walks_per_s + shifts_per_s) * math.exp(talker.voice.likeness(source.voice))
 
 

@@ -18,6 +18,7 @@ _UNLIKE, _LIKE = -2.0, 0.5  # in the units of `Voice.likeness`
 _SURELY_MOVED, _SURELY_NEW, _BEYOND_QUESTION = 0.8, 0.85, 0.98
 _RESTLESS_HEARINGS = 5  # how long a newcomer is given to come to rest
 _LEFT_BEHIND = 0.9
+_OVERDUE, _OVERDUE_HEARINGS = 0.4, 50
 _PATIENCE = 8  # hearings of a candidate, before it gets a stream whoever it may be
 
 
@@ -79,9 +80,11 @@ def identify(candidate: Source, talkers: Collection[Source], chances: Mapping[So
 
 
 def left_behind(newcomer: Source, chances: Mapping[Source, float]) -> Source | None:
-    """The talker that a supposed newcomer has turned out to be. A long silence is not proof without a like voice."""
+    """The talker that a supposed newcomer has turned out to be. A stream in doubt leaks, so not for ever."""
     for talker, chance in chances.items():
-        if chance > _LEFT_BEHIND and could_be(talker, newcomer) and talker.voice.likeness(newcomer.voice) > _LIKE:
+        is_sure = chance > _LEFT_BEHIND and talker.voice.likeness(newcomer.voice) > _LIKE
+        is_overdue = chance > _OVERDUE and newcomer.hearings > _OVERDUE_HEARINGS
+        if (is_sure or is_overdue) and could_be(talker, newcomer):
             return talker
     return None
 

@@ -31,7 +31,6 @@ _SIGHTING_S, _CANDIDATE_S = 4.0, 30.0  # how long one is kept unheard: at first,
 _POSSIBLE = 0.015  # the chance that a voice is a silent talker's
 _LEAST_PROOF = 0.5  # of a candidate, before it raises a doubt
 _SHADOW_HEARINGS = 4
-_SETTLED_HEARINGS = 120  # by then a voice has told all that it can
 
 
 class Doubt(NamedTuple):
@@ -128,7 +127,7 @@ class Tracker:
         for source in self._sources:
             if source.last_heard_slot == slot and source.arrival:
                 self._chances[source] = who = chances(source, self.talkers.values())
-                if source not in self._candidates and (len(who) == 1 or source.hearings > _SETTLED_HEARINGS):
+                if source not in self._candidates and len(who) == 1:
                     source.arrival = None
                     del self._chances[source]
 
