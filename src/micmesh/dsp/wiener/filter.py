@@ -34,8 +34,9 @@ _LINGERING_FRAMES = 3
 _PAUSE_FRAMES = 12  # of dozing, before the lookout takes over; so within a turn it never does
 _SOUNDING_CHANCE = 0.2  # below it, another talker is left out of the rest of the frame
 _LEARNING_ACTIVITY, _LEARNING_SHARE = 0.06, 0.2  # the least for a class to learn: outright, and of the most active
-_SCHOOLED_FRAMES = 30  # from then on, a dozing filter's band learns a talker only in short spells
-_LOW_SPELLS, _HIGH_SPELLS = (4, 16), (4, 32)  # frames, in every so many
+_SCHOOLED_FRAMES = 50  # from then on, a dozing filter's band learns a talker only in short spells
+_LOW_SPELLS, _HIGH_SPELLS = (6, 12), (4, 24)  # frames, in every so many
+_SLEEPY_SPELLS = 4, 24  # what the lookout passes is well foretold, so there is less to learn from it
 _NOISE_EVERY = 2  # frames
 
 
@@ -111,7 +112,7 @@ class WienerFilter:
         self.hearing = hearing = hear(spectra, present, self._bearings, self.hearing)
         (low, high), presence, nets = self.bands, self.presence, self._nets
         self._wanted = wanted
-        if self._lookout.sees_nothing(hearing, wanted, presence.quiet) and not self._has_lesson(low, _LOW_SPELLS):
+        if self._lookout.sees_nothing(hearing, wanted, presence.quiet) and not self._has_lesson(low, _SLEEPY_SPELLS):
             low.rested = True
             high.rest()
             return _ASLEEP
