@@ -14,6 +14,9 @@ was listed with the labels of its neighbours, and with the share of its error th
 | 7104, fresh | 8b0c606 | 5,403 | 0 | 0 | 1 | 0 |
 | 7105, fresh | 3bd2cc4 | 8,543 | 0 | 1 | 0 | 2, see "What is left" |
 | 7106, fresh | 7cd8295 | 4,634 | 0 | 0 | 0 | 0 |
+| 7107, fresh, **real processes**, run once | 0d4497e | 10,203 | 0 | 0 | 0 | 0 |
+
+The last of these, with 85 faults, broke no promise at all. It was run by the author of these changes.
 
 ## Cuts
 
