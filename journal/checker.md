@@ -93,3 +93,10 @@ two `order_jump` alarms and a plain frame that read 25 dB too bad.
 Three more `labels_single_node` alarms in five rooms were false. Each was a plain frame that follows a filtered one, on a
 microphone whose rumble is louder than the speech. They go if the rumble is taken out of the error before it is cut at
 the frame's edge, because the cut turned sound below the judged band into a step within it. Only what is under 80 Hz is taken out.
+
+## A stray anchor beside a silence
+Now and then a run had an `order_jump` of 0.3 to 0.4 ms. The one that was traced was false. The last frame of
+a phrase was found 6.4 samples early, by a search that gives weak bins an equal say; its waveform fits the image by
+13.1 dB in its proper place, and by 7.6 there. A lone anchor is not believed, but this one was confirmed by the anchors
+2.6 s later, across which any slew is allowed. Now an anchor that is off its neighbour's clock is dropped if its own waveform has
+under half the error on that clock. No limit changed, and a frame that has really moved is still a jump.

@@ -19,7 +19,7 @@ late, and on average a room sounds as it does alone. These are all the runs with
 | 1,800, 16 | 9e224e3* | 1 `never_worse` in 90,286, 59 `order_emitted_at` | 8.5 | 1 | 0.93% | 4.0% | 169, 249 ms | 2.22 | 0.36 | 66 MB |
 | 1,020, 10 | 9e224e3* | 4 `never_worse` in 55,798, 282 `order_emitted_at` | 8.9 | 1 | 0.41% | 1.0% | 167, 234 ms | 2.31 | 0.38 | 67 MB |
 
-\* With the clock of 9636842. Only the first row has the guard's final weights. The `order_jump` was of 0.3 ms, and was not traced.
+\* With the clock of 9636842. Only the first row has the guard's final weights. The `order_jump` was of 0.3 ms, and was not traced; one like it was [the checker's mistake](checker.md#a-stray-anchor-beside-a-silence).
 
 **Against the same rooms alone** (69e4916; 16 of the 30, each on a machine of its own): 8.96 dB in the venue and 9.03
 alone. Twelve were within 1 dB, and the others differed by -2.0, -1.1, +1.6 and +2.6. Two runs of one room alone have
@@ -42,6 +42,8 @@ against the 65 that the checker adds up, and used 1.5 GB for each room.
    door: frames that were emitted on time, and so not degraded, came late. Pings ran beside two of these.
    In one they stopped at the same moment for three of the four machines, so that was the network. In the other (0.6 s, both
    rooms of one machine, at 60 s, as heads were killed and the lab measured memory) they did not, and **its cause is not known**.
+   It did not recur on one machine: measuring memory, with five rooms running, held no frame for over 11 ms. Both gateways
+   went on emitting, so neither was blocked. Two of TCP's timeouts in a row come to 0.6 s, so a loss too brief for the pings would fit.
    A gateway cannot know of a stall until it has sent the frame, and may not change it afterwards.
 4. **The archive's elections.** When a server is killed, the rooms whose logs it led wait 4 to 10 s for `saved`, against
    0.5 s otherwise. Live frames do not wait.

@@ -118,6 +118,21 @@ def test_a_spoiled_frame_is_caught(name: str, tmp_path: Path) -> None:
     assert set(broken) <= {promise} | ALSO.get(name, set())
 
 
+@pytest.mark.parametrize(("energy_moved", "jumps"), [(0.03, False), (1, True)])
+def test_the_last_frame_before_a_silence_is_a_jump_only_if_it_has_moved_as_a_whole(
+    energy_moved: float, jumps: bool, tmp_path: Path
+) -> None:
+    frames, last = stream(20), loud()
+    here, moved = (np.fft.rfft(each[last].waveform) for each in (frames, stream(20, offset=6.8)))
+    weakest_first = np.argsort(powers := np.abs(here) ** 2)
+    bins = weakest_first[np.cumsum(powers[weakest_first]) < 1.001 * energy_moved * powers.sum()]
+    here[bins] = moved[bins]
+    frames[last].waveform = np.fft.irfft(here)
+    for draft in frames[last + 1 : last + 9]:
+        draft.waveform = SILENCE
+    assert ("order_jump" in MadeUpRun(room(), frames).report(tmp_path)["broken"]) == jumps
+
+
 def test_a_frame_with_under_a_decibel_more_noise_is_allowed(tmp_path: Path) -> None:
     report = MadeUpRun(room(), change(stream(0), stream(-0.7))).report(tmp_path)
     assert report["broken"] == {}

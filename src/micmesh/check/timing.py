@@ -7,6 +7,7 @@ so it cannot invent errors either, even where a clock starts to slew.
 """
 
 from dataclasses import dataclass
+from itertools import permutations
 
 import numpy as np
 from scipy import interpolate
@@ -69,6 +70,7 @@ def place(stream: Stream, truth: Truth, talker: int | None, rough_offsets: Indic
         fastest = FASTEST_SLEW + truth.room.drift_ppm * 1e-6
         anchors = np.isfinite(variances)
         anchors &= exact | _confirmed(stream, anchors, offsets, fastest)
+        anchors &= ~_strays(stream, truth, talker, timing, anchors, offsets, fastest)
         if anchors.any():
             timing = _timing(stream, *_curve(stream, anchors, offsets, variances, fastest), anchors)
     for chunk in chunks(stream.edges, _CHUNK_S):
@@ -148,6 +150,25 @@ def _confirmed(stream: Stream, anchors: Mask, offsets: Floats, fastest: float) -
         clocks = np.cumsum([0, *~_agrees(positions[rows], offsets[rows], fastest)])
         confirmed[rows] = np.bincount(clocks)[clocks] >= 3
     return confirmed
+
+
+def _strays(
+    stream: Stream, truth: Truth, talker: int | None, timing: Timing, anchors: Mask, offsets: Floats, fastest: float
+) -> Mask:
+    """Anchors that are off a near neighbour's clock, though their waveform fits better on it.
+
+    Beside a silence, one that was found in the wrong place is confirmed by the anchors beyond, which allow any slew.
+    """
+    rows, strays = np.flatnonzero(anchors), np.zeros(len(stream), bool)
+    positions, references = middles(stream)[rows], stream.frames["reference"][rows]
+    near = (np.diff(positions) < _LONGEST_BRIDGE_S * RATE_HZ) & (np.diff(references) == 0)
+    for pair in np.flatnonzero(near & ~_agrees(positions, offsets[rows], fastest)):
+        for row, neighbour in permutations(rows[pair : pair + 2]):
+            match = Match(stream, truth, talker, *_audible_frames(stream, slice(row, row + 1)))
+            starts = timing.starts[row] - timing.offsets[row] + offsets[[row, neighbour]]
+            own, theirs = (match.fit(start[None], timing.slopes[[row]])[1][0] for start in starts)
+            strays[row] |= theirs < own / 2
+    return strays
 
 
 def _curve(stream: Stream, anchors: Mask, found: Floats, variances: Floats, fastest: float) -> tuple[Floats, Floats]:
