@@ -71,8 +71,8 @@ mean that a copy sent 20 ms later is lost with the first a third of the time.
 | 0 | all | 320 | |
 | 1 | 2 | 280 | also chosen when loss is heavy |
 | 2 | 2 | 200 | |
-| 3 | 1 | 200 | |
-| 4 | 1 | 200 | no sketches; also chosen while the gateway catches up |
+| 3 | 1 | 200 | also chosen by nodes that have lost the gateway |
+| 4 | 1 | 200 | no sketches; also chosen at a jam, and while the gateway catches up |
 | 5 | 1 | 200 | no sketches and no frames: every frame is degraded, but on time |
 
 **Wrong guess:** that loss is no reason for thrift, since it takes no air. At 10% loss, level 1 cut degraded frames from

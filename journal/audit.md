@@ -22,14 +22,14 @@ unmarked frame emitted after 250 ms.
 | | What it found | What became of it |
 |---|---|---|
 | A | A client that resumed with `from` alone saw `groups` go back an epoch. | Fixed, but see I. |
-| B | A frame announced just as its gateway is killed or paused arrives seconds late, not degraded. | **Stays.** A successor cannot know that no client got it, so it may not relabel it. `docs/api.md` says so. |
+| B | A frame announced just as its gateway is killed or paused arrives seconds late, not degraded. | **Narrowed** from 12 ms to a fraction of one, unless the machine dies too ([gateway-failover.md](gateway-failover.md)). `docs/api.md` says what is left. |
 | C | A freshly restarted coordinator founded a second stream for every talker, and the old ones went mute. | Fixed, e1642ea. |
 | D | With nodes scattered at random, a talker got two streams and another none (503). A reference moved to a neighbour's loudest node (501, 502). | **Not shown to be fixed.** Not seen in 504 or 505. |
 | E | A plain frame has no margin, and filters ring where it is cut: seq 0 of 10 streams in 27 missed 1 dB with no fault at all. | A stream's ends are now degraded, e58c6e2. Those in mid-stream were mended later ([seams.md](seams.md)). |
 | F | While a new gateway's archive was away, resuming clients got nothing for 8 s, then unmarked late frames. | Fixed, e58c6e2. |
 | G | A restarted node's degraded frames matched its microphone by only 4 to 8 dB. | Fixed, dcedd45 and cb033b9. |
 | H | Half of a degraded frame carried the coding noise of a loud onset outside it. | Fixed after the last run, 07016ca. |
-| I | With `from` alone, the first of two plans with no frame between them is never sent. | **Open** at the last run. |
+| I | With `from` alone, the first of two plans with no frame between them is never sent. | Fixed while any stream is open, a5cf9d1. |
 | J | An export trimmed 10 ms of silence to follow drift, though it claimed to be bit for bit. | Provenance now says what was `trimmed`. |
 
 **Gain on foreign rooms.** Seed 502, 8 rooms and 27 talkers, 70 s on virtual time with no faults, at a4f156b: a mean of
@@ -73,7 +73,7 @@ four because fixes kept coming. The load was 6 to 20 on 32 cores. **Every one of
 
 | | What it found | State |
 |---|---|---|
-| K | A client that resumes at a new gateway, while an archive server is dead or frozen, waits for the archive's 1.5 s timeouts. Frames that are not degraded then reach it up to 2.6 s late. It is what is left of F. | **Open.** The last run did not show it, but nothing was fixed. `docs/api.md` had denied that it could happen, and now admits it. |
+| K | A client that resumes at a new gateway, while an archive server is dead or frozen, waits for the archive's 1.5 s timeouts. Frames that are not degraded then reach it up to 2.6 s late. It is what is left of F. | Fixed, a5cf9d1: a new gateway starts with the archive's tail in memory. |
 | E | 32 of the 50 misses of 1 dB are at a seam: a change of reference, a mute, or a stream's last frame. Over 80% of the error is in the 4 ms at either end. The worst is 15.1 dB. | All 7 of the last run are of this kind. Since mended: [seams.md](seams.md). |
 | L | 15 misses, and one degraded frame that matched its microphone by 7.5 dB, came while a node's clock slewed by 130 to 1,050 ppm, mostly just after its reboot. The audit allows a stream one rate. With a rate of its own, each is within 1 dB, and that frame matches by 17.5. | Counted. Since mended: [seams.md](seams.md). |
 | | The other 3 misses are two filtered frames (8.4 and 2.9 dB) and a muted one (4.2 dB). | **Open.** |
@@ -117,7 +117,7 @@ That reviewer also read these changes, without running their tests:
 
 | Change | Finding |
 |---|---|
-| 6474054, a refusal by an archive that has not moved on settles nothing | No new way to stall for ever or lose a batch was found. **One risk is open, and was not reproduced:** if the log has been wiped and a rival gateway keeps refilling it, the old gateway may never see one position twice, and so not learn that it is deposed. Should the log reach its old position, its offer is taken, and batches could be doubled. The rule has no test of its own. |
+| 6474054, a refusal by an archive that has not moved on settles nothing | No new way to stall for ever or lose a batch was found. **One risk is open, and was not reproduced:** if the log has been wiped and a rival gateway keeps refilling it, the old gateway may never see one position twice, and so not learn that it is deposed. Should the log reach its old position, its offer is taken, and batches could be doubled. The rule had no test of its own. Since reproduced and fixed, 8ec8be0. |
 | The tests of 55586e5 | Stricter. Node 14's lost block remains a strict expected failure. |
 | `conftest.py` in 69e4916 | As strict. It stops hiding a failure to flush, and sets only the number of workers besides. |
 | `test_spatial_kernel.py`, `LANES` for 16 | Not a fault test; the tolerance is unchanged. It covers only the width that was built. |

@@ -38,7 +38,7 @@ In a real room of 60 nodes with the page open, emission to receipt was 1.5 ms at
 
 Clients have no queues. The gateway keeps one list of the last minute's events, and each client reads it from its own
 position, so a slow one costs no memory and is simply dropped when it stalls or falls off the end. Anything older, or
-from before this gateway started, is read from the archive. The two overlap, and a cursor lets through only what the
+from over 12 s before this gateway started, is read from the archive. The two overlap, and a cursor lets through only what the
 client lacks.
 
 The hard part is that `from=` names only frames, while the client is also owed the `saved`, `groups` and `end` that it
@@ -53,6 +53,12 @@ missed, and sending an old `groups` again would make an epoch go down.
   stream once it has ended could be sent that stream again. 900 such histories now pass; 36 run with the tests.
 - Real processes found what the script had not: a client that left before the room's first frame has nothing to put in
   `from=`, and was sent the early plans again, so its epochs went 1, 3, 1, 3. It now gets only the last of them.
+- At first a new gateway's list began empty, so every client of its predecessor needed the archive, and waited 1.5 s or more
+  if a server was frozen. Sending frames ahead of the missed notices was the first cure, and a bad one: it waited for the
+  timeout first, and a client that left again was taken to have had those notices. Now a gateway reads the last 48
+  batches as part of taking its term, when the archive has just answered, and there is no second path.
+- `from=` can place a client between two plans only if a frame lies between them. The gateway saw to that unless frames
+  had stopped for a second, which they do when it cannot be heard. It now does so while any stream is open.
 
 Four clients written from the wire format alone then followed a real room through two gateway kills with an empty disk, a
 5 s pause and the death of an archive server. One reconnected 82 times and one stayed away for 75 s. All four had the

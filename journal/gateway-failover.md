@@ -78,7 +78,42 @@ With one safeguard taken out, of the first 60 schedules this many catch it:
 At one point 100 schedules did not miss the keepers' fence at all, since the archive nearly always stops a replaced
 gateway first. Some schedules now stall the archive just as a rival has taken its term.
 
-## What remains
-A gateway can die, or freeze, after announcing a frame and before sending it. Nobody can then know whether a client has
-it, so it must come later unchanged: not degraded, and seconds late. It keeps the time of its announcement as
-`emitted_at`. The window is the 12 ms of the echo, so at most a frame or two of each stream is affected by one crash.
+## Frames that were announced and never published
+A gateway can die after announcing a frame and before publishing it. The audit found 2 to 13 such frames in every run:
+they came seconds late, and not degraded.
+
+**Over the radio this cannot be helped.** Take two runs. In one the gateway gets its echoes, publishes, and dies, and all
+that it sent after the announcement is lost. In the other it dies before the echoes. The keepers have heard the same in
+both, so a successor does the same in both, and in the first it must not change the frame. Any further round of messages
+only moves that moment. What is needed is a witness that cannot miss the gateway's last word.
+
+| Witness | Why not, or why |
+|---|---|
+| A "published" notice to the keepers | Its absence proves nothing. A one-way partition and then a kill would give two versions. |
+| The gateway's disk | An old copy looks just like the truth. |
+| The front door | It would have to read every frame, and be the only way to every client. Or it could hold a connection for the gateway's notes, and trust an orderly close; but a proxy in between can forge one. |
+| The resuming client | It does not know what other clients got. |
+| **Shared memory, under a lock** | It holds the last write or nothing, and the lock shows that its writer is dead. One write of a few dozen bytes for each publication. Chosen, and the only one that was built. |
+
+The slate only lets a successor drop choices. It survives the lab's `kill` with any `disk`, since that kills a process
+and not a machine. The explorer loses it together with the disk, so it plays both cases, and catches a slate that is a
+frame behind. A frozen gateway already took back what it had not published, but by the time at which its step had begun;
+it now reads the clock again just before publishing.
+
+Real processes, 16 nodes, 3 talkers, 200 s, with an archive server paused and another killed on the way. Of the stops that
+struck while frames were live, **0 of 34 kills and 2 of 33 pauses** left a late unmarked frame, one each. Those two fell
+between publishing and the write to the socket, which is the same two generals again, over a fraction of a millisecond.
+If the gateway's machine dies, the window is still the 12 ms of the echo.
+
+## Why a gateway does not start without the archive
+It would spare the live streams 4 to 9 s when a gateway restarts during an election. The keepers do fence terms, but
+only among themselves, and *which nodes are the keepers* changes without their consent: that is how a room survives losing
+them. So let keepers K1 be cut off, and replaced by K2, with whom the gateway publishes and saves for a minute. It dies,
+and its successor hears only the first side. All of K1 answer, none knows of K2, and it publishes other versions of frames
+that are saved. Only the archive's last batch names K2, as the configuration master does in Vertical Paxos. To do without
+it, a majority of the old keepers would have to agree to each change, and then a partition that took three of them would
+stop the room, which is far likelier than this coincidence. `end` has the same trouble, since no keeper is told of it.
+
+The slate could name the keepers for a successor on the same machine. But a word that only ever removes choices would
+become one that every promise rests on, and it would need the archive's tail as well. Not built. The frames of that wait
+come late, degraded and whole. What was mended is that a frozen *follower* cost a new gateway 1.5 s; it now costs 0.15.

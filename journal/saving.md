@@ -72,7 +72,8 @@ The four `order_degraded` were coarse fallbacks on the narrowed channel. After t
 28 s of that fault gave none. The gateway's process used 0.24 of a core, and each archive server 0.02.
 
 ## Known limits
-- A gateway cannot start while the archive is away, since it takes its term there.
+- A gateway cannot start while the archive is away, since it takes its term there
+  ([why it must](gateway-failover.md#why-a-gateway-does-not-start-without-the-archive)).
 - If all three servers lose their disks, the running gateway can restore only its own last five minutes. What a
   predecessor wrote comes back only if the gateway is lost at the same time, and its successor finds it on the keepers.
 - While the archive is away the gateway holds every unsaved frame in memory, still coded.
@@ -85,3 +86,10 @@ one batch further on. The adapter reported the log's end after any refusal, thou
 way into it, or the answer come from a leader that had just thawed. Which it was that time is not known. Now a log that
 has not moved on is no answer, and a shorter one must be seen twice. In 80 more runs that assertion held. Two of them
 ran into a timeout, which in the one that was traced was the test's own first question going unanswered before any fault.
+
+That rule had a hole, found by reading and then reproduced on real servers (`tests/archive/test_wiped_log.py`). If the
+whole log is lost and a successor refills it, a replaced gateway never saw the same length twice, and so never learned
+that it was replaced; and when the new log reached its old position, its offer was taken. Now any two shorter answers
+in a row are believed. The second half needed no such rule, only a gateway that slept through the refilling: compare-and-set on
+a position cannot tell one log from another. A log cannot be lost without breaking every connection, so after any
+unanswered offer a gateway now only asks, and sees whose batch is last, before it offers again.
