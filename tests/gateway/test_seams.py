@@ -17,7 +17,7 @@ from micmesh.lab.explore import stubs
 from micmesh.lab.explore.schedule import Blow
 from micmesh.lab.explore.trial import Trial
 from micmesh.mesh import messages
-from micmesh.mesh.messages import signal_topic
+from micmesh.mesh.messages import inbox_topic, signal_topic
 from micmesh.mesh.plan import GATEWAY_ID
 from tests.gateway.stories import blow, delay_s, frames_of, trial
 
@@ -102,5 +102,19 @@ def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_we
         return 0 < deaf_s - at_s < 0.03 and any(frame.reference == sender for frame in played.promises.live.values())
 
     with gateway_missing(played, references_just_before):
+        pairs = [pair for stream in streams_of(frames_of(played)) for pair in pairwise(stream)]
+    assert not [one.seq for one, other in pairs if is_vouched_for(one) and one.reference != other.reference]
+
+
+@pytest.mark.parametrize("dead_s", [1.5 + 0.016 * step for step in range(4)])
+def test_a_node_that_sent_half_of_a_sequel_and_then_died_is_not_taken_to_be_well(dead_s: float) -> None:
+    played = trial(blow(dead_s, "kill", "head", 2), loss=0)
+
+    def its_block_before_last_and_its_answers(sender: int, topic: int, at_s: float) -> bool:
+        early_s = dead_s - at_s - (0.064 if topic == signal_topic(sender) else 0)
+        heads = {frame.reference for frame in played.promises.live.values()}
+        return sender in heads and topic in (signal_topic(sender), inbox_topic(GATEWAY_ID)) and 0 < early_s < 0.064
+
+    with gateway_missing(played, its_block_before_last_and_its_answers):
         pairs = [pair for stream in streams_of(frames_of(played)) for pair in pairwise(stream)]
     assert not [one.seq for one, other in pairs if is_vouched_for(one) and one.reference != other.reference]

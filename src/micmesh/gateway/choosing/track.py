@@ -147,8 +147,8 @@ class Track:
     def _take_frame(self, frame: Frame, arrived_at_s: float, captured_at: float, now_s: float) -> bool:
         labels = frame.epoch, frame.reference, frame.nodes, frame.borrowed
         choice = replace(self._choice(*labels, False, captured_at, now_s, frame.coded), fragile_end=frame.fragile_end)
-        choice = self._seams.mended(choice, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
-        if not self._push(choice, choice.reference == frame.reference, now_s):
+        mended = self._seams.mended(choice, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
+        if mended is None or not self._push(mended, mended.reference == frame.reference, now_s):
             return False
         self._chaser.caught(arrived_at_s - captured_at)
         return True
