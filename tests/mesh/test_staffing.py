@@ -71,25 +71,25 @@ def test_a_dead_head_is_replaced_by_one_node_and_not_by_one_for_each_of_its_stre
 
 def test_a_room_settles_at_what_fits_and_tries_for_more_ever_less_often() -> None:
     room = Room()
-    room.play(600, most_heads=3)
-    assert len(room.plan.filterers) == 3
-    assert 0 < room.play(1000, most_heads=3) <= 5
+    room.play(600, most_heads=5)
+    assert len(room.plan.filterers) == 4
+    assert 0 < room.play(2000, most_heads=5) <= 2
 
 
 def test_when_the_shortage_is_over_every_group_filters_for_itself_again() -> None:
     room = Room()
     room.play(12, most_heads=0)
-    room.play(180)
+    room.play(220)
     assert room.staffing.limits == Limits()
     assert all(group.head == group.reference for group in room.plan.groups)
     assert len(room.plan.senders) == 24
 
 
-def test_heads_that_are_merely_slow_get_their_senders_back() -> None:
+def test_heads_that_are_merely_slow_get_some_senders_back_but_not_all() -> None:
     room = Room()
     room.play(12, most_heads=0)
-    room.play(30, most_heads=0, hunger=Hunger.SLOW)
-    assert room.staffing.limits == Limits(heads=2)
+    room.play(60, most_heads=0, hunger=Hunger.SLOW)
+    assert room.staffing.limits == Limits(heads=2, senders=16)
 
 
 def test_a_new_coordinator_does_not_put_every_head_back_to_work() -> None:

@@ -15,6 +15,7 @@ from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_topic
 
 _BUDGET_S = 0.102  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
+_USUAL_WORK_S = 0.018  # a head that takes longer to filter has that much less
 _MAJOR_NODES = 9  # the references and the head's own group; each of the rest is worth under 0.1 dB
 _FEW_NODES, _MANY_NODES = 2, 4
 _LOOK_EVERY_S = 0.003
@@ -26,6 +27,7 @@ class Gatherer:
     def __init__(self, link: Link) -> None:
         self._link = link
         self._arrivals = Arrivals()
+        self._work_s = 0.0
         self._signals: defaultdict[int, dict[int, Signal]] = defaultdict(dict)  # by slot, then node
         self._taken: defaultdict[int, set[int]] = defaultdict(set)
         self._newest: dict[int, Signal] = {}
@@ -77,6 +79,9 @@ class Gatherer:
         likely_s = max(usual_s[node] for node in missing) + arrivals.spread_s
         return end_s + min(max(since_s + max(_LOOK_EVERY_S, arrivals.spread_s), likely_s), give_up_s) + 1e-4
 
+    def worked(self, for_s: float) -> None:
+        self._work_s += (min(for_s, SLOT_S) - self._work_s) / 16
+
     def is_fine(self, node: int, slot: int) -> bool:
         """Whether that block has all the detail of a plain frame."""
         return node in self._signals[slot] and self._signals[slot][node].fine
@@ -101,9 +106,10 @@ class Gatherer:
         arrivals = self._arrivals
         if missing.isdisjoint(major):
             return arrivals.all_in_s + (arrivals.spread_s if len(missing) <= _FEW_NODES else arrivals.margin_s)
-        least_s = min(arrivals.all_in_s + 4.5 * arrivals.spread_s, _BUDGET_S - arrivals.transit_s)
+        budget_s = _BUDGET_S - max(self._work_s - _USUAL_WORK_S, 0)
+        least_s = min(arrivals.all_in_s + 4.5 * arrivals.spread_s, budget_s - arrivals.transit_s)
         patience = min(0.5 + self._repairs / _REPAIRS_SAVED * 2, 1)  # repairs run low where loss is heavy
-        most_s = least_s + patience * max(_BUDGET_S - 3 * (arrivals.transit_s + arrivals.spread_s) - least_s, 0)
+        most_s = least_s + patience * max(budget_s - 3 * (arrivals.transit_s + arrivals.spread_s) - least_s, 0)
         much_is_missing = len(missing & {*major}) > _FEW_NODES or not missing.isdisjoint(vital)
         one_repair_s = arrivals.all_in_s + arrivals.margin_s + arrivals.round_trip_s + 2 * _LOOK_EVERY_S
         return most_s if much_is_missing else min(most_s, one_repair_s)

@@ -91,6 +91,7 @@ class Head:
         """Goes light if it is slow. Drops the slots that it is too late for, and all of them while it rests."""
         if self._due_s is not None and not self._rearranged:
             self.stamina.worked(room_s - self._began_s, room_s)
+            self._gatherer.worked(room_s - self._began_s)
         if self._light != self.stamina.goes_light(room_s):
             self._light, self._plan = not self._light, None
             self._link.emit(Note("light", {"on": self._light}))

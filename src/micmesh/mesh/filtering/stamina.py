@@ -23,7 +23,7 @@ _SLOW_S = 0.042  # to filter one slot: any longer, and there is no time left to 
 _TOO_SLOW_SHARE = 0.3
 _LIGHT_FOR_S = 120.0
 _STRAINED_SHARE = 0.1  # of slots that are slow
-_LOSING_SHARE, _LOSING_MEMORY_SLOTS = 0.07, 128  # so many late frames cost as much gain as a third of the senders
+_LOSING_SHARE, _LOSING_MEMORY_SLOTS = 0.05, 128  # so many late frames cost as much gain as a third of the senders
 _OVERSLEPT_SHARE = 0.1  # a slow processor that is all its own wakes it on time, and more streams would only harm it
 
 
