@@ -32,7 +32,7 @@ a head after a talker who has walked.
 It has a price. The stand-in hears the reference over the radio, so a lost block costs it the frame, and its plain
 frames carry the sender's coding noise. The second bit us: in 3 of 10 runs of `crashes`, runs of plain frames missed
 the promise by 1 to 3 dB, because a node that had just rebooted into a busy room took speech for its noise floor.
-Such a reference now also ties its step to the block's own level.
+For its first 12 s, such a reference now also ties its step to the block's own level.
 
 **A wrong guess.** I assumed that a cold filter would be far worse than a warm one, as it was in the prototype. Once
 heads were given the survey's direct paths ([filter.md](filter.md)), a cold head did about as well as a warm stand-in.

@@ -52,6 +52,9 @@ timekeepers' own errors: 90 s, 8 LibriSpeech talkers swaying 3 cm, one scene eac
 | 219, with 10 ms of jitter | 141 | 1.4 to 1.7 | 13.80 | 15.11 |
 | a constant 1 ppm in each node, for scale | | 1.4 | 13.96 | 15.13 |
 
+The extra ones have a topic of their own, which a node leaves once it is sure; and after a room's first 30 s a spare asks
+for them only down to 5 ppm. Before that, one rebooted node made all 60 open 219 a second.
+
 Dense beacons matter at the start and nowhere else. Kept up, they buy 0.02 dB for 100 kbps and about 0.11 of a core a
 room (a beacon costs each receiver 12 us, lab included). Even 550 kbps does not reach 0.5 ppm, because the lab's
 crystals change their rate by about 0.02 ppm a second. The goal was set for talkers who sit still, for whom 1 ppm cost
@@ -103,6 +106,8 @@ Room time's rate is not the source's, but the mean of the nodes' crystals: see [
   out. A first fix matched an old round trip with an old delay, and was 41 ms wrong.
 - A full queue is a sharp edge too, but not the same both ways, and that unlocked nodes whose clocks were right.
 - A station that took up another founding spoke in it at once, but kept its old clock for half a second.
+- A new source took its first two round trips, both queued, for a delay of 11 ms, and a booting node stepped twice. It
+  now raises the delay only after 4 s of them.
 - A wrong first guess of drift could lose the edge, find it again, and keep the guess.
 
 ## What is still weak
