@@ -15,8 +15,11 @@ was listed with the labels of its neighbours, and with the share of its error th
 | 7105, fresh | 3bd2cc4 | 8,543 | 0 | 1 | 0 | 2, see "What is left" |
 | 7106, fresh | 7cd8295 | 4,634 | 0 | 0 | 0 | 0 |
 | 7107, fresh, **real processes**, run once | 0d4497e | 10,203 | 0 | 0 | 0 | 0 |
+| 7108, fresh | de7f619 | 8,300 | 1 | 0 | 0 | 0 |
 
-The last of these, with 85 faults, broke no promise at all. It was run by the author of these changes.
+Seed 7107, with 85 faults, broke no promise at all. It was run by the author of these changes. Another run of real
+processes, seed 929715 at d7fa29b, had one miss, at a seam: a node that had been heard but gave no sequel was trusted, and
+froze. Since de7f619 it is not trusted.
 
 ## Cuts
 
@@ -54,7 +57,7 @@ frame that it gave up no time for a lost echo. **The price is 9 ms of median del
 were from one microphone. With three talkers at once and faults it was 0 to 3 ms, even in the first form.
 
 With every audible frame made fragile, 120 of the explorer's schedules broke no promise, and left 56 fragile ends at
-1,757 seams. About half were starts of filtered frames, for which the gateway had heard no signal to send instead.
+1,757 seams (20 at 1,723 by de7f619). About half were starts of filtered frames, for which the gateway had heard no signal to send instead.
 Others were cut by a head's next frame while the sequel was still missing, which 3bd2cc4 mended. The rest came in long
 outages, where the sequel had died with a gateway or a node.
 
@@ -98,6 +101,8 @@ is now no fallback, and the gateway takes another node's or asks for the frame i
 
 ## What is left
 
+- A frame whose end is not judged fragile can still be spoiled, as 1 in 100 of the simulated cuts were. The miss of seed
+  7108 was one: 1.1 dB, in a frame only 7 dB above its noise.
 - A degraded frame from the *same* microphone is coded coarsely, and its noise can ring into a plain neighbour. That was
   one miss, of 1.3 dB, in a frame 40 dB above the noise.
 - A microphone that reaches full scale is clipped again after resampling. That seems to be the other miss, of 1.1 dB.
