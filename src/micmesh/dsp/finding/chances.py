@@ -61,7 +61,7 @@ def _rate_per_s(talker: Source, source: Source) -> float:
     nearness = max(nearness, _MISMEASURED)
 
     turns_per_s = talker.hearings / _TURN_HEARINGS / (SLOT_S * max(source.born_slot - talker.born_slot, 0) + 10)
-    if silence_s < MOMENT_S and (talker.trail.is_stirring or source.came_walking):
+    if silence_s < MOMENT_S and (talker.trail.is_stirring or (source.came_walking and nearness > 1)):
         turns_per_s = 0.5  # it is the same turn
     turns_missed = turns_per_s * SLOT_S * (source.last_heard_slot - source.born_slot)
     absence = (1 + turns_missed / 2) ** 2  # the odds against so long a silence, from someone who is still there

@@ -54,7 +54,9 @@ def is_shadow(candidate: Source, sources: Iterable[Source]) -> bool:
     """Whether a place may be a stronger one that is sounding too, seen askew or a pitch period out."""
     for source in sources:
         if source.last_heard_slot == candidate.last_heard_slot and source.voice.slots > candidate.voice.slots:
-            is_beside = not candidate.has_led and source.place.distance_m(candidate.place) < _STEP_M
+            is_blurred = source.trail.is_leaving or candidate.trail.is_leaving  # a walker is easily seen twice
+            reach_m = _STRIDE_M if is_blurred else 0 if candidate.has_led else _STEP_M
+            is_beside = source.place.distance_m(candidate.place) < reach_m
             if is_beside or (_share_nodes(source, candidate) and source.voice.likeness(candidate.voice) > _LIKE):
                 return True
     return False
@@ -69,14 +71,15 @@ def identify(candidate: Source, talkers: Collection[Source], chances: Mapping[So
     if candidate.trail.is_still and (owner := _seated(candidate, talkers)):
         return owner
     likeliest = max(chances, key=lambda source: chances[source])
+    is_restless, is_overdue = candidate.hearings > _RESTLESS_HEARINGS, candidate.hearings >= _PATIENCE
+    walkers = [talker for talker in talkers if is_passing(talker, candidate.last_heard_slot)]
+    if walkers and likeliest not in walkers and not (candidate.trail.has_settled and is_restless):
+        return None  # it may be a walker's double
     if likeliest is not candidate and chances[likeliest] > _SURELY_MOVED:
-        return likeliest
-    is_restless = candidate.hearings > _RESTLESS_HEARINGS
-    if any(is_passing(talker, candidate.last_heard_slot) for talker in talkers):
-        is_apart = candidate.trail.has_settled and is_restless  # or it is a walker's double
-    else:
-        is_apart = candidate.trail.is_still or is_restless or _stands_alone(candidate, talkers, chances)
-    return candidate if is_apart and (chances[candidate] > _SURELY_NEW or candidate.hearings >= _PATIENCE) else None
+        is_borne_out = likeliest.trail.is_stirring or likeliest.voice.likeness(candidate.voice) > _LIKE
+        return likeliest if is_borne_out or is_overdue else None
+    is_apart = candidate.trail.is_still or is_restless or _stands_alone(candidate, talkers, chances)
+    return candidate if is_apart and (chances[candidate] > _SURELY_NEW or is_overdue) else None
 
 
 def left_behind(newcomer: Source, chances: Mapping[Source, float]) -> Source | None:
