@@ -7,6 +7,7 @@ from itertools import pairwise
 from audit.record import Breach, Frame, Reading, Record
 
 _LONGEST_FRAME = 2048
+_SURELY_YOUNG_S = 9  # a fresh client is owed all of a stream that is under 10 s old
 
 
 def check_ledger(record: Record) -> Iterator[Breach]:
@@ -16,8 +17,10 @@ def check_ledger(record: Record) -> Iterator[Breach]:
         yield from _order(reading)
     for reading in record.live:
         yield from _saved(reading, record)
+        yield from _notices_in_order(reading)
         yield from _nothing_missed(reading, record)
     yield from _one_group_a_node(record)
+    yield from _own_group(record)
     yield from _one_content(record)
 
 
@@ -27,6 +30,7 @@ def _labels(frame: Frame) -> Iterator[Breach]:
     else:
         right = frame.reference in frame.nodes and len(frame.contributors) == len(frame.nodes) + len(frame.borrowed)
         right &= not frame.degraded or len(frame.contributors) == 1
+    right &= frame.stream.isdigit() and 0 <= frame.epoch < 2**53
     if not right or not 0 < frame.samples <= _LONGEST_FRAME or len(frame.pcm) != 2 * frame.samples:
         yield Breach("labels", f"{frame}: nodes {frame.nodes} + {frame.borrowed}, reference {frame.reference}")
 
@@ -40,9 +44,32 @@ def _order(reading: Reading) -> Iterator[Breach]:
                 yield Breach("order", f"{reading.name} got {frame} after {before}")
             elif frame.epoch < before.epoch:
                 yield Breach("epochs", f"{reading.name}: the epoch fell at {frame}")
+            elif frame.lost and frame.reference != before.reference:
+                yield Breach("labels", f"{reading.name}: {frame} is lost, and has not the last reference")
     for earlier, later in pairwise(reading.of("groups")):
         if later["epoch"] < earlier["epoch"]:
             yield Breach("epochs", f"{reading.name} got groups {later['epoch']} after {earlier['epoch']}")
+
+
+def _notices_in_order(reading: Reading) -> Iterator[Breach]:
+    """A `saved` may be repeated, but none may be passed over."""
+    next_seq: dict[str, int] = {}
+    for saved in reading.of("saved"):
+        stream, seq = saved["stream"], int(saved["seq"])
+        if seq > (due := next_seq.get(stream, seq)):
+            yield Breach("saved_in_order", f"{reading.name} was told of {stream}:{seq} before {due}")
+        next_seq[stream] = max(due, seq + 1)
+    got_at = {(frame.stream, frame.seq): frame.received_at for frame in reading.frames}
+    for end in reading.of("end"):
+        if (last_at := got_at.get((end["stream"], end["seq"]))) and last_at > end["received_at"]:
+            yield Breach("order", f"{reading.name} got the end of {end['stream']} before its last frame")
+
+
+def _own_group(record: Record) -> Iterator[Breach]:
+    groups = {plan["epoch"]: plan["groups"] for plan in (*record.plans, *record.live[0].of("groups"))}
+    for frame in record.live[0].frames:
+        if not frame.degraded and not {*frame.nodes} <= {*groups.get(frame.epoch, {}).get(frame.stream, ())}:
+            yield Breach("own_group", f"{frame}: no plan of epoch {frame.epoch} gives it nodes {frame.nodes}")
 
 
 def _one_group_a_node(record: Record) -> Iterator[Breach]:
@@ -103,6 +130,8 @@ def _nothing_missed(reading: Reading, record: Record) -> Iterator[Breach]:
             continue
         if not frames or frames[-1].seq != whole[-1].seq or {s for t, s in ends if t == stream} != {whole[-1].seq}:
             yield Breach("complete", f"{reading.name} lacks the end of {stream}, which is {whole[-1].seq}")
+        if frames and frames[0].seq and whole[0].captured_at > joined_at - _SURELY_YOUNG_S:
+            yield Breach("complete", f"{reading.name} joined a young stream at {frames[0]}")
         if unsaved := [frame.seq for frame in frames if (stream, frame.seq) not in saved]:
             yield Breach("complete", f"{reading.name} lacks {len(unsaved)} `saved` of {stream}, from {unsaved[0]}")
     epochs = {event["epoch"] for event in reading.of("groups")}

@@ -43,7 +43,8 @@ def record_with(changes: dict[int, dict[str, Any]]) -> Record:
     def reading(name: str) -> Reading:
         saved = [{"type": "saved", "on": [1, 2], "received_at": 9.0} | label for label in names]
         groups = [{"type": "groups", "epoch": epoch, "groups": {"7": [0, 1]}} for epoch in (4, 5)]
-        return Reading(name, list(frames), [*saved, *groups, {"type": "end", "stream": "7", "seq": FRAMES - 1}])
+        end = {"type": "end", "stream": "7", "seq": FRAMES - 1, "received_at": 9.0}
+        return Reading(name, list(frames), [*saved, *groups, end])
 
     syncs = [{"node": node, "at": 8.0} | label for label in names for node in (1, 2)]
     return Record(0.0, [reading("steady"), reading("restless")], Reading("archive", list(frames)), [], syncs, [])
@@ -64,7 +65,11 @@ _SKIPPED = {seq: {"audio": cut(IMAGES[0], seq, shift=40)} for seq in range(PLAIN
 BAD_FRAMES: list[tuple[str, dict[int, dict[str, Any]]]] = [
     ("labels", {6: {"nodes": (1, 2)}}),
     ("labels", {PLAIN: {"borrowed": (2,)}}),
+    ("labels", {FRAMES - 1: {"epoch": 2**53}}),
+    ("labels", {PLAIN: {"nodes": (), "lost": True, "audio": b"", "reference": 1}}),
     ("epochs", {6: {"epoch": 4}}),
+    ("own_group", {6: {"nodes": (0, 2)}}),
+    ("own_group", {FRAMES - 1: {"epoch": 6}}),
     ("continuous", _SKIPPED),
     ("captured_at", {6: {"captured_at": _AT + 0.05}}),
     ("emitted_at", {6: {"emitted_at": _AT + 0.22}}),
@@ -89,10 +94,15 @@ def _silence(reading: Reading) -> None:
     reading.frames[6] = replace(reading.frames[6], audio=b"")
 
 
+def _join_late(reading: Reading) -> None:
+    reading.from_start, reading.frames = False, reading.frames[6:]
+
+
 BAD_WITNESSES: list[tuple[str, Callable[[Record], object]]] = [
     ("order", lambda record: record.live[1].frames.pop(0)),
     ("order", lambda record: record.live[1].frames.pop(6)),
     ("order", lambda record: record.live[1].frames.insert(6, record.live[1].frames[6])),
+    ("order", lambda record: record.live[1].events[-1].update(received_at=1.0)),
     ("epochs", lambda record: record.live[1].events.append({"type": "groups", "epoch": 4, "groups": {}})),
     ("one_group", lambda record: record.plans.append({"epoch": 5, "groups": {"8": [1]}})),
     ("digest", lambda record: _silence(record.live[1])),
@@ -103,6 +113,8 @@ BAD_WITNESSES: list[tuple[str, Callable[[Record], object]]] = [
     ("two_disks", lambda record: record.syncs[3].update(at=9.5)),
     ("two_disks", lambda record: record.live[1].events[3].update(on=[1, 1])),
     ("saved_once", lambda record: record.live[1].events.append(record.live[1].events[3] | {"on": [2, 1]})),
+    ("saved_in_order", lambda record: record.live[1].events.insert(3, record.live[1].events.pop(4))),
+    ("complete", lambda record: _join_late(record.live[1])),
     ("complete", lambda record: record.live[1].events.pop(3)),
     ("complete", lambda record: record.live[1].events.pop(-2)),
     ("complete", lambda record: record.live[1].events.pop()),
