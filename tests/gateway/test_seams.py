@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from micmesh.events import Frame
 from micmesh.lab.channel import Reception
 from micmesh.lab.explore import stubs
-from micmesh.lab.explore.schedule import Blow
-from micmesh.lab.explore.trial import Trial
+from micmesh.lab.explore.schedule import Blow, draw
+from micmesh.lab.explore.trial import Trial, play
 from micmesh.mesh import messages
 from micmesh.mesh.messages import inbox_topic, signal_topic
 from micmesh.mesh.plan import GATEWAY_ID
@@ -118,3 +118,9 @@ def test_a_node_that_sent_half_of_a_sequel_and_then_died_is_not_taken_to_be_well
     with gateway_missing(played, its_block_before_last_and_its_answers):
         pairs = [pair for stream in streams_of(frames_of(played)) for pair in pairwise(stream)]
     assert not [one.seq for one, other in pairs if is_vouched_for(one) and one.reference != other.reference]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_frames_that_are_held_and_taken_back_break_no_promise_under_random_faults(seed: int) -> None:
+    verdict = play(draw(seed))
+    assert not verdict.broken, "\n".join(verdict.story + verdict.broken)

@@ -7,13 +7,14 @@ from unittest.mock import patch
 import pytest
 
 from micmesh.archive.log import NoAnswer, Offer, Tip
-from micmesh.gateway.choices import Entry
+from micmesh.gateway.choices import Entry, Withheld
 from micmesh.gateway.choosing.track import Track
 from micmesh.lab.explore.schedule import draw
 from micmesh.lab.explore.trial import play
 from micmesh.lab.memory_archive import MemoryArchive
 from micmesh.mesh.coordinating import coordinator
 from micmesh.mesh.keeping.keeper import Keeper
+from micmesh.scenario import Fault
 
 SCHEDULES = 24
 _exchange = MemoryArchive.exchange
@@ -52,6 +53,17 @@ def test_a_random_schedule_breaks_no_promise(seed: int) -> None:
     verdict = play(draw(seed))
     assert not verdict.broken, "\n".join(verdict.story + verdict.broken)
     assert verdict.counts["frames"] > 30
+
+
+def _leaves_a_slate(seed: int) -> bool:
+    faults = [blow.what for blow in draw(seed).blows if isinstance(blow.what, Fault)]
+    return any((fault.do, fault.target, fault.disk) == ("kill", "gateway", "kept") for fault in faults)
+
+
+@pytest.mark.parametrize("seed", [*filter(_leaves_a_slate, range(SCHEDULES))])
+def test_nor_does_it_if_no_successor_finds_a_slate(seed: int) -> None:
+    with patch.object(Withheld, "covers", lambda *_: False):
+        test_a_random_schedule_breaks_no_promise(seed)
 
 
 @pytest.mark.parametrize("safeguard", SABOTAGE)
