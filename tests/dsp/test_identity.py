@@ -128,6 +128,15 @@ def test_a_place_beside_a_silent_talker_is_that_talker_only_if_the_voice_is() ->
     assert who(arrive(2.3, 3, 220, 120, seated), seated) is not seated[0]
 
 
+@pytest.mark.parametrize(("nodes", "is_same"), [([30, 31], False), (list(range(0, 32, 2)), True)])
+def test_a_neighbour_is_not_taken_for_a_silent_talker_because_two_far_nodes_lost_their_sketches(
+    nodes: list[int], is_same: bool
+) -> None:
+    seated = talker(2, 10)
+    seated.note_restarts(nodes)
+    assert (who(arrive(2.4, 2, 130, 100, [seated]), [seated]) is seated) == is_same
+
+
 def test_a_place_that_only_ever_sounds_under_its_neighbour_is_no_talker() -> None:
     real, askew = talker(2, 5), speak(talker(2.3, 0, slot=8), 2.3, 4, 220, leads=False)
     assert is_shadow(askew, [real, askew])

@@ -15,6 +15,7 @@ from micmesh.dsp.units import SLOT_S, Floats
 
 _LEAST_PROOF = 1.8  # two clear hearings, or more that are less clear
 RESET_CLOCKS_M = 0.8  # how far a place seems to move if many nodes restart, each up to 1 ms off
+_RESTARTED_SHARE = 0.25
 BEYOND_DOUBT = 8.0
 _LEAST_RISE_DB, _LEAST_SLOTS = 9.0, 0.3
 _PROOF_KEPT = 0.7  # at a hearing that fails
@@ -56,12 +57,13 @@ class Source:
         self.trail = Trail()
         self.seat: Place | None = None  # where it first came to rest, or has since stayed for long
         self.disowned: Place | None = None  # where it was once thought to have gone, perhaps wrongly
-        self.clocks_changed = False  # since it was last heard: nodes have restarted, or it is another survey's
+        self.clocks_changed = False  # since it was last heard: its nodes have restarted, or it is another survey's
         self.born_slot = self.last_heard_slot = slot
         self.hearings = 0
         self.proof = 0.0  # hearings at which it sounded like a talker, each counting as far as it was clear
         self._failures = 0  # hearings in a row at which it did not sound like a talker
         self._rests_away = 0  # hearings since it was last in its seat
+        self._restarted: set[int] = set()  # nodes, since it was last heard
         self._rise_db = 0.0
         self._most_slots = 0.0  # that it has had to itself in one hearing
 
@@ -93,13 +95,19 @@ class Source:
     def disowns(self, place: Place) -> bool:
         return self.disowned is not None and self.disowned.distance_m(place) < SAME_M
 
+    def note_restarts(self, nodes: list[int]) -> None:
+        """A few do not move a place, and may only have lost their sketches."""
+        self._restarted.update(nodes)
+        weights = self.place.strengths**3
+        self.clocks_changed |= bool(weights[list(self._restarted)].sum() > _RESTARTED_SHARE * weights.sum())
+
     def widen(self, nodes: int) -> None:
         self.fingerprint, self.prominence = self.fingerprint.widened(nodes), self.prominence.widened(nodes)
 
     def hear(self, fingerprint: Fingerprint, sound: Sound, part: Part) -> None:
         self.fingerprint, self.last_heard_slot = fingerprint, sound.slot
         self.hearings += 1
-        self.clocks_changed = False
+        self.clocks_changed, self._restarted = False, set()
         self.trail.add(self.place, sound.slot + part.middle)
         self.came_walking |= self.trail.is_walking and self.seat is None
         if self.trail.has_settled:

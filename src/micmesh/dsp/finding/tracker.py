@@ -88,9 +88,9 @@ class Tracker:
         self._drop_doubles(slot)
         self._drop_left_behind()
         self._chances = {source: self._chances[source] for source in self._sources if source in self._chances}
-        if np.count_nonzero(heard_from & ~self._heard_from) > 1:
+        if len(returned := np.flatnonzero(heard_from & ~self._heard_from)) > 1:
             for talker in self.talkers.values():
-                talker.clocks_changed = True
+                talker.note_restarts(returned.tolist())
         self._heard_from = heard_from
 
     def _recognise(self, phasors: Spectra, audible: Floats, slot: int) -> dict[Source, Fingerprint]:
