@@ -90,8 +90,8 @@ def test_someone_passing_a_seated_talker_does_not_carry_the_stream_away() -> Non
 
 
 def test_a_new_place_is_a_newcomer_early_on_and_a_known_voice_once_the_room_is_familiar() -> None:
-    fresh, (low, high) = [talker(1, 3), talker(6, 3, 220)], (talker(1, 200), talker(6, 200, pitch_hz=220))
-    early = arrive(4, 3, 220, 100, fresh)
+    fresh, (low, high) = [talker(1, 10), talker(6, 10, 220)], (talker(1, 200), talker(6, 200, pitch_hz=220))
+    early = arrive(4, 3, 220, 300, fresh)
     assert who(early, fresh) is early
     assert who(arrive(4, 3, 220, 1800, [low, high]), [low, high]) is high
 

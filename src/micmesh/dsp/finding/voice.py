@@ -23,6 +23,7 @@ _CEPSTRUM = dct(np.eye(LEVELS, dtype=np.float32), norm="ortho")[:, 1:]  # withou
 _BETWEEN_PLACES = np.array([8.7, 6, 8, 3.6, 2.5, 1.9, 1.7, 1.7, 1.2])
 _BETWEEN_SLOTS = 3.5 * _BETWEEN_PLACES
 _BETWEEN_PEOPLE = np.array([50, 10, 7, 8, 6, 5, 4.5, 3, 2.3])
+_MOST_LIKE = 4.5  # two people can sound the same
 _FREEDOM = 10  # of Student's t: one odd syllable proves nothing
 _PITCH_WEIGHT, _PITCH_BIAS, _PITCH_DOUBT = 2.3, 1.0, 1.5  # by logistic regression on the same
 
@@ -52,7 +53,7 @@ class Voice(NamedTuple):
         shape = _log_density(squares, same) - _log_density(squares, same + _BETWEEN_PEOPLE)
         usual, heard = self.pitches * self.slots + _PITCH_DOUBT / PITCHES, sample.pitches * sample.slots
         fits = _PITCH_WEIGHT * np.log(0.1 + 0.9 * PITCHES * usual / usual.sum()) - _PITCH_BIAS
-        return float(shape + fits @ heard / (heard.sum() + _PITCH_DOUBT))
+        return min(float(shape + fits @ heard / (heard.sum() + _PITCH_DOUBT)), _MOST_LIKE)
 
 
 def _log_density(squares: Floats, variances: Floats) -> float:
