@@ -44,6 +44,8 @@ any choice; the others of one that only confirmed them.
    tells the two apart (0.5 ms at 4,000 kbps, and 3.3 to 7 at 1,500), so that try now waits 12 s unless it is under 2 ms.
 7. **Catching up left half the channel idle**, since a fetched block was counted at 460 bytes and takes about 300. Whoever is
    talking is now also served first. A 4 s outage is made good 1.2 s after the gateway's return, where it took 2.4.
+8. **A dead reference was asked for its signal for a second**, if the gateway had missed the others' too, and its stream
+   waited. A node that was sending is now given up after 0.3 s. This was found after the table was measured.
 
 ## Tried and not kept
 At 5% loss, 250 s each:
@@ -60,6 +62,9 @@ cannot hear a fallback's echoes either, and the frame that is given up would oft
 block at most every 20 ms, not 8, did nothing that the rig could measure.
 
 ## What is left in `partitions`
+On seed 311, on virtual time, late frames went from 9.9% to 7.0%, and the gain from 1.0 to 2.1 dB. The second run, at
+8e0e3b5, also has a slightly better filter.
+
 The scenario has no gateway for 9 s of its 200, which makes 4.5% of its frames late whatever is done, and so holds every
 stream under about 13 dB of SNR. At 25% loss the gateway is deaf a quarter of the time. And the first second of a jam is
 lost before anyone can know of it.

@@ -69,6 +69,11 @@ def test_once_a_head_has_fallen_silent_its_fallbacks_do_not_wait_for_the_last_mo
     assert len(degraded) > 4 and max(map(delay_s, degraded[2:])) < 0.21
 
 
+def test_a_head_that_dies_while_the_gateway_is_deaf_is_not_asked_for_its_signal_for_long() -> None:
+    played = trial(blow(1, "kill", "head", 3), blow(0.95, "partition", "gateway", 0.2), loss=0)
+    assert max(map(delay_s, frames_of(played, 0.5, 3))) < 0.65
+
+
 @pytest.mark.parametrize("talker", [min, max])
 def test_after_an_outage_whoever_is_talking_is_live_again_first(talker: Any, monkeypatch: pytest.MonkeyPatch) -> None:
     streams: set[int] = set()

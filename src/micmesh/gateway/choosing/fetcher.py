@@ -42,7 +42,7 @@ class Fetcher:
         for node in preferred:
             if node in heard.signals:
                 return node
-            may_answer = settling or self._earshot.reaches(node, now_s)
+            may_answer = settling or self._earshot.may_answer(node, now_s)
             if may_answer and node not in heard.unrecorded and self._asked[slot].count(node) < _TRIES_A_NODE:
                 return None
         return min(heard.signals, default=None)
@@ -101,7 +101,7 @@ class Fetcher:
         """One node at first, and more at once the more have said no."""
         unrecorded, asked = self._earshot.slots[slot].unrecorded, self._asked[slot]
         everyone = dict.fromkeys([*preferred, *sorted(senders), *self._earshot.heard_at_s])
-        hopeful = [node for node in everyone if node not in unrecorded and self._earshot.reaches(node, now_s)]
+        hopeful = [node for node in everyone if node not in unrecorded and self._earshot.may_answer(node, now_s)]
         hopeful.sort(key=lambda node: asked.count(node) // _TRIES_A_NODE)
         del asked[:-256]
         return hopeful[: max(1, 2 * (len(unrecorded) - 1))]

@@ -6,12 +6,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from micmesh.dsp.codec import MAX_BYTES
+from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.keeping.fallbacks import Fallbacks
 from micmesh.mesh.link import Heard
 from micmesh.mesh.messages import Excerpt, Frame, Signal, Sketches, Unrecorded
 from micmesh.mesh.plan import GATEWAY_ID
 
 _REACHABLE_S = 1.0
+_SENDER_REACHABLE_S = 0.3  # four signals; or its next sketches, if it has only stopped sending
 _PRESUMED_ALIVE_S = 15.0
 _DEAF_S = 0.4
 _LULL_S = 0.005
@@ -32,6 +34,7 @@ class Earshot:
         self._hearing_since_s = math.inf
         self._last_heard_at_s = self._lull_ended_s = -math.inf
         self._fallbacks = Fallbacks()
+        self._signalled_at_s: dict[int, float] = {}
         self._sent_kbps: dict[int, int] = {}
 
     def receive(self, heard: Heard) -> None:
@@ -43,11 +46,8 @@ class Earshot:
             self._hearing_since_s = heard.at_s
         self._last_heard_at_s = self.heard_at_s[heard.sender] = max(heard.at_s, self._last_heard_at_s)
         message = heard.message
-        if isinstance(message, Excerpt):
-            self.excerpt_bytes += (len(message.coded) - self.excerpt_bytes) / 16
         if isinstance(message, Signal | Excerpt):
-            for slot, coded in self._fallbacks.hear(heard.sender, message):
-                self.slots[slot].signals.setdefault(heard.sender, coded)
+            self._hear_sound(heard.sender, message)
         elif isinstance(message, Frame):
             if message.reference in message.nodes and len(message.coded) <= MAX_BYTES:
                 self.slots[message.slot].frames.setdefault(message.stream, []).append((message, heard.at_s))
@@ -63,6 +63,11 @@ class Earshot:
 
     def reaches(self, node: int, now_s: float, within_s: float = _REACHABLE_S) -> bool:
         return now_s - self.heard_at_s.get(node, -math.inf) < within_s
+
+    def may_answer(self, node: int, now_s: float) -> bool:
+        """A node that was sending when it was last heard is missed sooner."""
+        was_sending = self._signalled_at_s.get(node, -math.inf) > self.heard_at_s.get(node, math.inf) - 2 * SLOT_S
+        return self.reaches(node, now_s, _SENDER_REACHABLE_S if was_sending else _REACHABLE_S)
 
     def hearing_for_s(self, now_s: float) -> float:
         """How long the gateway has had ears. Only then does a node's silence say anything about that node."""
@@ -86,3 +91,11 @@ class Earshot:
     def keep_only(self, first_slot: int, last_slot: int) -> None:
         for slot in [slot for slot in self.slots if not first_slot <= slot <= last_slot]:
             del self.slots[slot]
+
+    def _hear_sound(self, node: int, sound: Signal | Excerpt) -> None:
+        if isinstance(sound, Signal):
+            self._signalled_at_s[node] = self._last_heard_at_s
+        else:
+            self.excerpt_bytes += (len(sound.coded) - self.excerpt_bytes) / 16
+        for slot, coded in self._fallbacks.hear(node, sound):
+            self.slots[slot].signals.setdefault(node, coded)
