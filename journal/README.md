@@ -17,6 +17,7 @@ they were measured on; the current ones are in the [README](../README.md).
 | [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
 | [guard.md](guard.md) | A learned estimate of each frame's risk picks between the filter, a blend, the plain microphone and silence. |
 | [seams.md](seams.md) | A frame with no margin waits for its microphone's next, and room time runs at the mean of the crystals. |
+| [guard-price.md](guard-price.md) | The guard is told where the removed sound came from; beyond that, only more rooms made it cheaper. |
 
 ## Faults
 

@@ -7,6 +7,8 @@ the mesh broke that in 3.3% of a meeting's frames, 0.6% of a lively room's and 0
 truth, so all it can do is estimate each frame's risk, and send something safer when the risk is too high. The prototype
 paid 9 dB to get no miss in 100,000 frames.
 
+This page is how the guard came to be. Its present features, weights and prices are in [guard-price.md](guard-price.md).
+
 ## What it is
 
 For each frame there are five options: the filter's estimate at three depths, silence, and the plain reference. Only
@@ -17,7 +19,7 @@ the last is free of risk, since it names one node and is that node.
   learns whether the margin was under 0.5, 2 and 4 dB.
 - The guard takes the least `log(1 + error / recent trouble) + caution x price x risk`.
 
-All 166 features are ratios, so level does not matter. Running it needs numpy; so does training it.
+Every feature is a ratio, so level does not matter. Running it needs numpy; so does training it.
 
 `micmesh train-guard` runs **the whole mesh** on virtual time in rooms that differ in layout, size, echo, noise, loss,
 number of nodes and microphones, walks and faults, and marks every estimate against the truth. The voices were 16
@@ -86,7 +88,7 @@ talker had been silent for over two seconds, and most wrong silences did not. Wi
 | 2,000 / 300 | 4 | -29 dB |
 | 2,000 / 300 only while a stranger speaks | 2 | -22 dB |
 
-The prices are now 3,000 and 500. This knowingly gives up about one more frame in 100,000 of the promise, for captions
+The prices became 3,000 and 500. That knowingly gave up about one more frame in 100,000 of the promise, for captions
 that beat the microphone; `--caution 4` buys it back.
 
 ## Misses that were not the filter's

@@ -14,6 +14,7 @@ from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose, error_cost
 from micmesh.dsp.rumble import without_rumble
 from micmesh.dsp.stft import BINS
 from micmesh.dsp.units import BLOCK, RATE_HZ
+from micmesh.dsp.wiener.origins import ORIGIN_CUES
 from micmesh.sound import to_pcm16
 
 ONE = np.ones(1)
@@ -22,8 +23,9 @@ ONE = np.ones(1)
 def estimate_at(level: float, seed: int) -> Estimate:
     voice, noise = level * np.random.default_rng(seed).standard_normal((2, BLOCK), np.float32)
     powers, classes = np.full(4, level**2), np.array([0.9, 0.5, 0, 0.1])
+    error, origins = np.full(BINS, level**2 / 9), np.zeros((ORIGIN_CUES, 2))
     evidence = Evidence(
-        np.full(BINS, level**2 / 9), 2 * powers, powers, powers, classes, classes, 99 * classes, np.ones(3), 0, 50, 50
+        error, 2 * powers, powers, powers, classes, classes, 99 * classes, origins, np.ones(3), 0, 50, 50
     )
     return Estimate(voice, voice + noise, ((1, 0), (2, 0)), level / 3, False, evidence)
 

@@ -1,6 +1,6 @@
 """Trains the guard again, as any change to the filter's behaviour requires.
 
-Each seed is a room of its own layout, size, noise, loss, faults and voices, and takes about five minutes of one core.
+Each seed is a room of its own layout, size, noise, loss, faults and voices, and takes about three minutes of one core.
 Lessons are kept in FOLDER, so machines can share the seeds between them. Every fifth room is held out for the score.
 
     micmesh train-guard FOLDER --seeds 20000 20600 --speech LibriSpeech

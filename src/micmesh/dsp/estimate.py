@@ -23,6 +23,7 @@ class Evidence:
     audible: Floats  # (class,), the chance that it can be heard at all
     activity: Floats  # (class,), the share of the spectrum in which it is the loudest
     learned_frames: Floats  # (class,)
+    origins: Floats  # see `wiener.origins`
     misfit: Floats  # at low, middle and high frequencies: 1 if the sound is as the model expects; 0 if not fitted
     missing_channels: int
     slots_since_change: int  # of the channels or talkers

@@ -13,6 +13,7 @@ from micmesh.dsp.units import BLOCK, SLOT_S, Floats, Samples
 from micmesh.dsp.wiener.filter import Separation, WienerFilter
 from micmesh.dsp.wiener.hearing import power_of
 from micmesh.dsp.wiener.levelling import Leveller
+from micmesh.dsp.wiener.origins import origins
 
 __all__ = ["Channel", "Estimate", "Paths", "Separator"]
 
@@ -207,6 +208,9 @@ class Separator:
         heard_power, talker_power, rest_power = (
             power_of(np.array([heard, image, heard - image])).sum(2) / self._gains[low.mics][rows] ** 2
         )
+        assert self._filter.hearing is not None
+        fitted = [low] if found.dozing else self._filter.bands
+        voice = found.voices[index] * self._gains[self._references[index]]
         return Evidence(
             error_power=found.error[index],
             heard_power=heard_power,
@@ -215,6 +219,7 @@ class Separator:
             audible=presence.audible[classes],
             activity=presence.activity[classes],
             learned_frames=low.learned_frames[classes],
+            origins=origins(self._filter.hearing, fitted, self._references, index, voice),
             misfit=found.misfit,
             missing_channels=len(self._arranged) - int(present.sum()),
             slots_since_change=self._slot - self._changed_at,

@@ -7,6 +7,7 @@ import numpy as np
 from micmesh.dsp.estimate import Estimate, Evidence
 from micmesh.dsp.fourier import dct
 from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples
+from micmesh.dsp.wiener.origins import ORIGIN_CUES
 
 _EDGES_HZ = np.array([0, 160, 240, 330, 440, 580, 760, 1000, 1400, 2000, 3000, 4500, RATE_HZ // 2])
 _EDGES = _EDGES_HZ * 2 * BLOCK // RATE_HZ
@@ -19,6 +20,7 @@ _PAUSE_SLOTS = 30
 _WINDOW_FEATURES = 26
 _TREND_FEATURES = 6
 _MEMORIES = np.array([[1.0], [0.3], [0.05]])  # the last frame, the last fifth of a second, and the last second
+_ORIGIN_MEMORIES = np.array([0.3, 0.02])[:, None, None]  # the last few loud frames, and the last fifty
 
 
 class Look(NamedTuple):
@@ -45,6 +47,8 @@ class Observer:
         self._last_window: Floats = np.zeros(_WINDOW_FEATURES)
         self._trends: Floats = np.zeros((len(_MEMORIES), _TREND_FEATURES))
         self._usual: Floats = np.array([-0.5, -0.5, 0.0, 0.0])
+        self._last_origins: Floats = np.zeros((ORIGIN_CUES, 2))
+        self._origin_sums = np.zeros((len(_ORIGIN_MEMORIES), ORIGIN_CUES + 1, 2))  # the last row sums the weights
 
     def look(self, estimate: Estimate) -> Look:
         assert estimate.reference is not None
@@ -78,6 +82,7 @@ class Observer:
                 self._usual,
                 window,
                 self._last_window,
+                self._follow_origins(evidence.origins, np.minimum(totals[1:3] / level, 1)),
             ],
             dtype=np.float32,
         )
@@ -96,6 +101,14 @@ class Observer:
         self._slots_silent = 0 if evidence.audible[0] > 0.9 else self._slots_silent + 1
         self._classes = evidence.audible.size
         return np.asarray(np.log1p(np.minimum([self._slots_with_classes, self._slots_silent], 600)) / 3)
+
+    def _follow_origins(self, origins: Floats, loudness: Floats) -> Floats:
+        """This frame's, the last one's, and their running means: a talker who is mistaken stays so for a while."""
+        sums = self._origin_sums
+        seen = np.concatenate([origins, self._last_origins, sums[:, :-1] / (sums[:, -1:] + 0.05)], axis=None)
+        sums += _ORIGIN_MEMORIES * loudness * (np.vstack([origins, np.ones(2)]) - sums)
+        self._last_origins = origins
+        return seen
 
     def _remember(self, trend: Floats, window: Floats, talking: bool) -> None:
         self._trends = self._trends + _MEMORIES * (trend - self._trends)

@@ -27,8 +27,8 @@ MARGINS_DB = np.array([-0.8, 0.5, 2.0, 4.0])  # misses are rare, so the jury als
 WORRY_RATE = 0.04  # a frame
 
 # Of a broken promise, by option. Between turns the alternative to silence is other people's words, in the captions.
-_PRICES = np.array([3e3, 3e3, 3e3, 3e3, 0])
-_PRICES_AT_REST = np.array([3e3, 3e3, 3e3, 500, 0])
+_PRICES = np.array([1e3, 1e3, 1e3, 3e3, 0])
+_PRICES_AT_REST = np.array([1e3, 1e3, 1e3, 500, 0])
 _TROUBLE_PRICE = 1e4
 _USUAL_ERROR = 0.02  # of a filtered frame, over the talker's mean power
 _LOUDEST = 5.0  # beyond this, it is likelier that the mean is wrong than that so much is at stake

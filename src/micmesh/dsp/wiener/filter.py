@@ -25,8 +25,8 @@ from micmesh.dsp.wiener.presence import CLASS_CUES, OPINIONS, Presence
 from micmesh.dsp.wiener.shapes import NOISE, STRANGER, Former
 
 WEIGHTS_FILE = "weights.npz"
-LOW = Span(range(8, 200), most_mics=24, frames_per_update=6, loading=7e-4)  # 62 Hz to 1.6 kHz
-HIGH = Span(range(200, 936), most_mics=12, frames_per_update=8, loading=2e-3)  # odd costs as much as the next even
+LOW = Span(range(8, 200), most_mics=24, frames_per_update=4, loading=7e-4)  # 62 Hz to 1.6 kHz
+HIGH = Span(range(200, 936), most_mics=12, frames_per_update=4, loading=2e-3)  # odd costs as much as the next even
 
 _MISFIT_EDGES = [0, 200, 456]  # in bins
 _WAKING_CHANCE = 0.03  # of a wanted talker being audible; a muted onset costs far more than a wasted frame

@@ -20,8 +20,8 @@ Former: TypeAlias = Sequence[int | None]  # for each thing, its index before a r
 
 STRANGER, NOISE = -2, -1  # the last two classes; talkers come before them
 
-_FORGETTING = 0.97  # for each frame learned from, so that silence forgets nothing
-_STEP = np.array([1, 1, 2], np.float32)  # prior, rate, bound
+_FORGETTING = 0.98  # for each frame learned from, so that silence forgets nothing
+_STEP = np.array([1, 0.7, 4], np.float32)  # prior, rate, bound
 _SPARE_PLACES = 4  # for talkers yet to be found; pages that are never written cost no memory
 _ELSEWHERE = 0.6  # a talker's first guessed power at other mics, over that at its reference
 _ECHOES_ELSEWHERE = 0.8  # the same for the echoes alone

@@ -15,8 +15,8 @@ Slope: TypeAlias = Callable[[Floats, Rows], Floats]  # of the loss, at these out
 
 _BATCH = 1024
 _PEAK_RATE = 3e-3
-_DECAY = 0.05
-_BLUR = 0.08  # noise on the features, in standard deviations: no verdict may hang on their fine detail
+_DECAY = 0.1
+_BLUR = 0.05  # noise on the features, in standard deviations: no verdict may hang on their fine detail
 
 
 def fit(features: Floats, rows: Rows, sizes: Sequence[int], slope: Slope, epochs: int, seed: int) -> list[Layer]:

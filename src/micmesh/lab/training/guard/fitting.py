@@ -31,7 +31,7 @@ from micmesh.lab.training.guard.marking import Lesson, Mask
 _BLENDER_SIZES = (160, 96, BANDS)
 _JUROR_SIZES = (160, 96, OPTIONS + PLAIN * len(MARGINS_DB))
 _JURORS = 6
-_EPOCHS = 8
+_EPOCHS = 8  # of a juror; the blender, whose every frame teaches it something, needs half
 _IDLE_SHARE = 0.25  # of dozing frames out of turn, which are many and alike
 _NEGLIGIBLE = 0.004  # an error this far below the talker's mean power hardly moves the gain
 _AUDIBLE = 0.01  # the promise covers frames no further than this below the talker's mean power
@@ -64,7 +64,7 @@ def train(lesson: Lesson) -> Policy:
     """
     blender = _train_blender(lesson, np.flatnonzero(lesson.joint))
     errors = _errors(lesson, np.concatenate([gains_from(activations(blender, x)[-1][0]) for x in _chunks(lesson)]))
-    first = Policy(blender, _train_jury(lesson, errors, np.ones(len(errors)), jurors=1, epochs=_EPOCHS // 3))
+    first = Policy(blender, _train_jury(lesson, errors, np.ones(len(errors)), jurors=1, epochs=_EPOCHS // 4))
     talkers = np.unique(lesson.talker, return_inverse=True)[1]
     misses = np.bincount(talkers, _outcome(lesson, _opinion(first, lesson), _SPELL_CAUTION).missed)
     weights = (_SPELL_MISSES / np.maximum(misses, _SPELL_MISSES))[talkers]
@@ -139,7 +139,7 @@ def _train_blender(lesson: Lesson, rows: Rows) -> list[Layer]:
         weight = 1 / (abs(error) + _NEGLIGIBLE) + 0.3 / (abs(error) / 30 + 10 * _NEGLIGIBLE)
         return np.asarray(np.clip(2 * (gains * rr - nr) * weight * gains * (1 - gains / 1.5), -10, 10))
 
-    return fit(lesson.features, rows, _BLENDER_SIZES, slope, _EPOCHS, seed=0)
+    return fit(lesson.features, rows, _BLENDER_SIZES, slope, _EPOCHS // 2, seed=0)
 
 
 def _chunks(lesson: Lesson) -> Iterator[Floats]:

@@ -1,0 +1,51 @@
+"""Where the sound that the filter kept of a reference, and the sound that it removed, seem to have come from.
+
+The guard's great fear is that the filter has taken its talker for someone else, and removed them. Direct paths and
+the mics' levels speak to that from outside the filter's own loop.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from micmesh.dsp.stft import BINS
+from micmesh.dsp.units import Floats, Spectra
+from micmesh.dsp.wiener.band import Band
+from micmesh.dsp.wiener.hearing import Hearing, power_of
+from micmesh.dsp.wiener.shapes import NOISE, STRANGER
+
+ORIGIN_CUES = 12
+
+_JUDGED = ((np.arange(BINS) >= 13) & (np.arange(BINS) < 896)).astype(np.float32)  # 100 Hz to 7 kHz
+
+
+def origins(hearing: Hearing, fitted: Sequence[Band], references: Sequence[int], talker: int, voice: Spectra) -> Floats:
+    """(cue, kept or removed). Each is a mean over the bins, weighted by the power kept or removed in them."""
+    reference = references[talker]
+    powers = (power_of(np.array([voice, hearing.spectra[reference] - voice])) + 1e-6 * hearing.typical) * _JUDGED
+    weights = (powers / powers.sum(1, keepdims=True)).T
+
+    scores, clarity = hearing.matches
+    own_path, paths = _apart(scores @ weights * (2 / (clarity[:, None] + 0.3)), talker, leaving=0)
+    own_level, levels = _apart(np.log(hearing.power / hearing.typical) @ weights, reference, leaving=-4)
+    shares: Floats = np.zeros((len(clarity), 2))
+    misfit = np.zeros(2)
+    for band in fitted:
+        explained = band.fit.explained.sum(0)
+        shares[band.fit.classes] += band.fit.explained / explained @ weights[band.bins]
+        misfit += np.log(explained / band.fit.due.sum(0)) @ weights[band.bins]
+    own_share, shares = _apart(shares, talker, leaving=0)
+    others, schooling = shares[:STRANGER], np.log1p(np.minimum(fitted[0].learned_frames[:STRANGER], 300)) / 5
+
+    cues = [
+        *(own_path, paths.max(0), (paths[:STRANGER] * others).sum(0)),
+        *(own_level, own_level - levels[references].max(0), own_level - levels.max(0)),
+        *(own_share, others.max(0), schooling @ others, shares[STRANGER], shares[NOISE], misfit),
+    ]
+    return np.array(cues, np.float32).clip(-8, 8)
+
+
+def _apart(rows: Floats, index: int, leaving: float) -> tuple[Floats, Floats]:
+    """Takes one row out."""
+    taken, rows[index] = rows[index].copy(), leaving
+    return taken, rows
