@@ -4,6 +4,7 @@ The full-rank spatial model of Duong, Vincent and Gribonval (2010), fitted onlin
 Axes are always in the order (class, mic, bin).
 """
 
+import mmap
 from collections.abc import Sequence
 from math import prod
 from typing import NamedTuple, TypeAlias
@@ -149,11 +150,10 @@ class Shapes:
         self._precision, self._places = self._matrices(mics=len(mics)), np.arange(len(places), dtype=np.int32)
 
     def _matrices(self, *leading: int, mics: int) -> Floats:
-        """They start on a cache line, so that no vector straddles two."""
+        """Zeros in pages of their own. The heap would keep those that a head has outgrown, some 15 MB of them."""
         shape = (*leading, self._bins // LANES, mics * mics, LANES)
-        spare = np.zeros(prod(shape) + LANES, np.float32)
-        start = -spare.ctypes.data // 4 % LANES
-        return spare[start : start + prod(shape)].reshape(shape)
+        pages = mmap.mmap(-1, 4 * prod(shape) or 1, flags=mmap.MAP_PRIVATE)
+        return np.frombuffer(pages, np.float32, prod(shape)).reshape(shape)
 
 
 def carry_over(values: Floats, former: Former) -> Floats:
