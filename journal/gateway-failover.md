@@ -103,7 +103,7 @@ it now reads the clock again just before publishing.
 Real processes, 16 nodes, 3 talkers, 200 s, with an archive server paused and another killed on the way. Of the stops that
 struck while frames were live, **0 of 34 kills and 2 of 33 pauses** left a late unmarked frame, one each. Those two fell
 between publishing and the write to the socket, which is the same two generals again, over a fraction of a millisecond.
-If the gateway's machine dies, the window is still the 12 ms of the echo.
+If the gateway's machine dies, the window is still the 12 ms of the echo, or up to about 75 ms for a fragile frame ([seams.md](seams.md)).
 
 ## Why a gateway does not start without the archive
 It would spare the live streams 4 to 9 s when a gateway restarts during an election. The keepers do fence terms, but
@@ -117,3 +117,7 @@ stop the room, which is far likelier than this coincidence. `end` has the same t
 The slate could name the keepers for a successor on the same machine. But a word that only ever removes choices would
 become one that every promise rests on, and it would need the archive's tail as well. Not built. The frames of that wait
 come late, degraded and whole. What was mended is that a frozen *follower* cost a new gateway 1.5 s; it now costs 0.15.
+
+It does start without the archive's *tail*. At first all 48 batches had to come within one timeout, so over a link of
+10 Mbit/s (batches of 45 kB), or behind one damaged batch, a new gateway never led. Now it keeps the newest that do come,
+26 to 28 on that link, and a client that needs more reads the archive.

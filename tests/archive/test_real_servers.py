@@ -6,10 +6,11 @@ import signal
 import socket
 from pathlib import Path
 
+import nats
 import pytest
 
 from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
-from micmesh.archive.log import Batch, Offer, Tail
+from micmesh.archive.log import Batch, Offer, Tail, Tip
 from micmesh.errors import InputError
 from micmesh.events import End
 from micmesh.lab.archive_servers import ServerAddress, server_command
@@ -132,6 +133,25 @@ def test_the_tail_of_a_log_says_what_it_follows(servers: Servers) -> None:
         await archive.close()
 
     asyncio.run(story())
+
+
+def test_a_tail_is_cut_short_by_a_damaged_batch(servers: Servers) -> None:
+    async def story() -> None:
+        archive = RoomArchive(servers.urls, "fir", TOKEN)
+        await append(archive, range(5))
+        async with await nats.connect(servers.urls[0], token=TOKEN) as vandal:
+            await vandal.jetstream(timeout=30).publish("micmesh-fir", b"rot")
+        await append(archive, range(6, 9))
+        assert await archive.tail(await settle(archive, Offer()), 48) == Tail([batch(7), batch(8)], before=batch(6))
+        await archive.close()
+
+    asyncio.run(story())
+
+
+def test_a_tail_that_does_not_come_in_time_is_done_without() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        archive = RoomArchive([f"nats://127.0.0.1:{frozen.getsockname()[1]}"], "fir")
+        assert asyncio.run(archive.tail(Tip(9, batch(8)), 48)) == Tail([], before=batch(8))
 
 
 def test_a_frozen_server_is_passed_over_within_one_offer() -> None:

@@ -42,13 +42,13 @@ class ScriptedRoom:
         self._unstored: list[Event] = []
         self.restart()
 
-    def restart(self) -> None:
+    def restart(self, tail_batches: int = TAIL_BATCHES) -> None:
         """A new gateway knows only the archive, and the frames that the nodes still hold."""
         self.recent = Recent()
         self.monitor = Monitor(self.name, Link(1023, bytes(16), Random(0)), self.recent)
         self.now += 0.001
-        before = self.archive[-TAIL_BATCHES - 1] if len(self.archive) > TAIL_BATCHES else None
-        self.recent.open(Tail(self.archive[-TAIL_BATCHES:], before), self.now)
+        first = max(len(self.archive) - tail_batches, 0)
+        self.recent.open(Tail(self.archive[first:], self.archive[first - 1] if first else None), self.now)
         stored_groups = [event for batch in self.archive for event in batch.events if isinstance(event, Groups)]
         self.recent.extend(stored_groups[-1:], self.now)
         self._publish([event for event in self._unstored if isinstance(event, Frame)])

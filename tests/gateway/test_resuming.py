@@ -184,6 +184,22 @@ def test_so_does_one_whose_frames_have_been_unsaved_for_longer_than_the_gateway_
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("tail_batches", [0, 1])
+def test_what_a_new_gateway_could_not_read_in_time_comes_from_the_archive(tail_batches: int) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(301)
+        room.restart(tail_batches)
+        async with connected(room, {"from": "1:290", "saved": "1:280"}) as received:
+            room.advance(10)
+            room.close()
+        assert seqs(received, "1") == list(range(290, 311))
+        assert of_kind(received, Saved) == of_kind(room.history, Saved)[280:]
+
+    asyncio.run(story())
+
+
 def test_a_client_can_rewind_a_stream_that_ended_under_an_earlier_gateway() -> None:
     async def story() -> None:
         room = ScriptedRoom()

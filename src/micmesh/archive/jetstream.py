@@ -55,12 +55,24 @@ class RoomArchive:
             yield batch
 
     async def tail(self, tip: Tip, count: int) -> Tail:
-        """Up to that tip. Raises ArchiveUnreachableError."""
-        async with self._connected() as jetstream:
-            positions = range(max(tip.position - count, 1), tip.position + 1)
-            found = dict(await asyncio.gather(*(self._read(jetstream, position) for position in positions)))
-        batches = list(found.values())
-        return Tail(batches[1:], batches[0]) if tip.position > count and len(batches) > 1 else Tail(batches)
+        """The last `count` batches up to that tip, or as many as come within one timeout. Never raises.
+
+        They only spare clients a visit to the archive, so neither a slow link nor a damaged batch is waited for.
+        """
+        if tip.batch is None:
+            return Tail()
+        found = {tip.position: tip.batch}
+        with contextlib.suppress(ArchiveUnreachableError):
+            async with self._connected() as jetstream:
+                backwards = range(tip.position - 1, max(tip.position - count, 1) - 1, -1)
+                reads = (self._read(jetstream, position) for position in backwards)
+                for outcome in await asyncio.gather(*reads, return_exceptions=True):
+                    if isinstance(outcome, BaseException):
+                        raise outcome
+                    position, batch = outcome
+                    found[position] = batch
+        batches = [found[position] for position in sorted(found)]
+        return Tail(batches) if len(batches) == tip.position <= count else Tail(batches[1:], before=batches[0])
 
     async def close(self) -> None:
         client, self._client = self._client, None

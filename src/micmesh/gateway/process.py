@@ -11,7 +11,7 @@ from random import SystemRandom
 
 import msgspec
 
-from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
+from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import NoAnswer, Offer, Tail, Tip
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
@@ -47,7 +47,7 @@ async def serve(
         finally:
             await asyncio.shield(archive.close())  # a client that hangs up cancels its feed
 
-    slate = Slate("micmesh-" + hashlib.sha256(b"slate" + key + room.encode()).hexdigest()[:32])
+    slate = open_slate(room, key)
     last_word = slate.read()
     core = Gateway(room, key, SystemRandom(), msgspec.msgpack.decode(last_word, type=Withheld) if last_word else None)
     if closing_at is not None:
@@ -61,6 +61,11 @@ async def serve(
         await _Host(core, devices, archive, slate, recent, monitor).run()
     slate.discard()
     _log.warning("another gateway has taken over", extra={"room": room})
+
+
+def open_slate(room: str, key: bytes) -> Slate:
+    """The one that this room's gateways use on this machine."""
+    return Slate("micmesh-" + hashlib.sha256(b"slate" + key + room.encode()).hexdigest()[:32])
 
 
 class _Host:
@@ -101,13 +106,10 @@ class _Host:
             self._step()
 
     async def _exchange(self, offer: Offer) -> Tip | NoAnswer:
-        """The core hears that it has won its term only once all that its first clients will need is in memory."""
+        """The core hears that it has won its term only once the tail, for its first clients, has been read."""
         answer = await self._archive.exchange(offer)
         if isinstance(answer, Tip) and self._core.wins_term_by(answer):
-            try:
-                self._tail = await self._archive.tail(answer, TAIL_BATCHES)
-            except ArchiveUnreachableError:
-                return NoAnswer()
+            self._tail = await self._archive.tail(answer, TAIL_BATCHES)
         return answer
 
     def _step(self) -> None:

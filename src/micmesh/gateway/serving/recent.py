@@ -53,12 +53,13 @@ class Recent:
         self._changed = asyncio.Event()
 
     def open(self, tail: Tail, now: float) -> None:
+        made_at = [*(batch.at for batch in tail.batches), now]
         if tail.before is not None:
-            self.trimmed_until = tail.batches[0].at
+            self.trimmed_until = made_at[0]
             self.extents = {stream: _at_earliest(extent) for stream, extent in tail.before.streams.items()}
             self._saves_trimmed = {stream: extent.frames for stream, extent in self.extents.items()}
         # A batch's notices were published, if ever, before the next batch was made.
-        for batch, published_by in zip(tail.batches, [*(it.at for it in tail.batches[1:]), now], strict=False):
+        for batch, published_by in zip(tail.batches, made_at[1:], strict=True):
             self.extend(batch.events, published_by)
         self.opened_at = now
         self._wake()

@@ -80,11 +80,11 @@ class _Launcher:
             manifest = self._manifest(started_at)
             self._status.started_at = started_at
             site = Site(job, placement, RunTime(self._lab, started_at), self._disks)
-            session = Session(site, manifest, self._crew, archive, peers)
-            session.boot()
-            print(f"Live at {placement.door_url}/ for {job.scenario.duration_s:g} s", flush=True)
-            service.director = session.director
-            recorded = await session.run()
+            with closing(Session(site, manifest, self._crew, archive, peers)) as session:
+                session.boot()
+                print(f"Live at {placement.door_url}/ for {job.scenario.duration_s:g} s", flush=True)
+                service.director = session.director
+                recorded = await session.run()
             service.director = None
             self._status.closed = True
 

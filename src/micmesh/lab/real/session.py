@@ -59,8 +59,12 @@ class Session:
             await self._await_the_recording()
             for chore in chores:
                 chore.cancel()
-        self._crew.dismiss("node", "gateway", "radio", "door", "recorder")
         return not self._recording_failed
+
+    def close(self) -> None:
+        self._crew.dismiss("node", "gateway", "radio", "door", "recorder")
+        for room in self._rooms:
+            room.discard_slate()
 
     async def _measure(self) -> None:
         """CPU counts only while the rooms sound, so that idle seconds before and after do not flatter it."""
