@@ -80,8 +80,8 @@ three rooms, late frames were 1.6 and 3.5% with them and 1.1% without on one mac
 ## What is left
 Heads are two thirds of the cost, and all eight solve nearly the same model of the same 24 signals. A head can already
 stand in for other streams, so fewer heads would be the largest saving by far. It was not tried: the design has each
-group filter for itself, and the busiest node would be busier still. After that come a cheaper sentinel for a dozing
-head, and the 60 beacons a second that every node opens.
+group filter for itself, and the busiest node would be busier still. After that comes a cheaper head
+([heads.md](heads.md)), and the 60 beacons a second that every node opens.
 
 ## Page faults, again
 

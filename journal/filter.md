@@ -82,6 +82,8 @@ These were a constant or a few lines changed in a working copy, so they have no 
 | weighting the loss toward frames that are near a miss | -0.3 to -0.5, and as many misses |
 
 ## Cost
+This is as it stood at 21a080e. [heads.md](heads.md) tells how it was nearly halved.
+
 The small matrices are solved in C, 16 bins to a vector. A head whose talker is silent runs one fit of the low band and
 the judge, which wakes the rest in the same frame; it learns other talkers in short spells. Learning for only a quarter
 of frames in the low band cost 0.05 dB. Shorter spells in both bands, with a deafer sentinel, cost 0.3 dB, and saved 15%.
