@@ -1,5 +1,6 @@
-"""A head whose own processor is slow goes on filtering, with fewer nodes."""
+"""A head whose own processor is slow goes on filtering, with fewer nodes; and a stand-in knows when not to filter."""
 
+import math
 from random import Random
 
 import numpy as np
@@ -58,3 +59,21 @@ def test_a_slow_head_goes_light_and_still_filters_every_frame() -> None:
     assert {len(frame.nodes + frame.borrowed) for frame in quick} == {NODES}
     assert {len(frame.nodes + frame.borrowed) for frame in slow} == {10}
     assert gain_db(quick) > gain_db(slow) > 6
+
+
+def test_a_stand_in_sends_the_plain_reference_when_a_spell_of_loss_takes_the_rest_of_its_group() -> None:
+    link, mics = BareLink(1), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    groups = [Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first or 1) for first in range(TALKERS)]
+    plans.recall(Plan(1, 0, 1, tuple(groups)))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
+    for slot in range(SLOTS):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        for node in {*range(TALKERS if SLOTS - 9 < slot < SLOTS - 5 else NODES)} - {1}:
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4), fine=True), now_s))
+        head.hear(slot, mics[1:2, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    frames = {frame.slot: frame for _, frame in link.said() if isinstance(frame, Frame) and frame.stream == 100}
+    assert len(frames[SLOTS - 12].nodes) > 1
+    assert (frames[SLOTS - 7].nodes, frames[SLOTS - 7].borrowed) == ((0,), ())

@@ -16,7 +16,8 @@ from micmesh.mesh.messages import Signal, SignalsWanted, inbox_topic, signal_top
 
 _BUDGET_S = 0.102  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
 _USUAL_WORK_S = 0.018  # a head that takes longer to filter has that much less
-_MAJOR_NODES = 9  # the references and the head's own group; each of the rest is worth under 0.1 dB
+# The references and the head's own group, and one more for each stream that it stands in for.
+_MAJOR_NODES = 9  # each of the rest is worth under 0.1 dB
 _FEW_NODES, _MANY_NODES = 2, 4
 _LOOK_EVERY_S = 0.003
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
@@ -60,7 +61,7 @@ class Gatherer:
         missing = {node: slots for node in nodes if (slots := self._missing(node, slot))}
         if not missing:
             return None
-        arrivals, end_s, major = self._arrivals, (slot + 1) * SLOT_S, nodes[:_MAJOR_NODES]
+        arrivals, end_s, major = self._arrivals, (slot + 1) * SLOT_S, nodes[: _MAJOR_NODES + max(len(vital) - 1, 0)]
         since_s = room_s - end_s
         give_up_s = self._give_up_s(missing.keys(), major, vital)
         usual_s, due_s = arrivals.usual_s, since_s - arrivals.margin_s
