@@ -27,7 +27,6 @@ from micmesh.mesh.timetable import by_rank, signal_turns_s
 _STALE_S = 0.13  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
 _DUE_S = 0.112  # and one that is finished later has no time left for a busy radio or gateway
 _READY_EVERY_SLOTS = 16
-_FEW_CHANNELS = 3
 _COMPLAIN_EVERY_S = 0.25
 
 
@@ -190,7 +189,7 @@ class Head:
             estimate, emits = estimates[group.stream], group.head == self._link.me
             if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
                 continue
-            if self._lacks_the_group(group, estimate):
+            if self._is_too_thin(group, estimate):
                 estimate = replace(estimate, evidence=None)
             verdict = self._guards[group.stream].judge(estimate, self._may_be_elsewhere(group.stream))
             if estimate.dozing and verdict.samples is not None:
@@ -205,12 +204,11 @@ class Head:
                 about = {"guard": self._guards[group.stream], "reference": group.reference, "emitted": emits}
                 self._link.emit(Note("estimate", {"stream": group.stream, "slot": slot, "estimate": estimate, **about}))
 
-    def _lacks_the_group(self, group: Group, estimate: Estimate) -> bool:
-        """A spell of loss has left a stand-in with only the reference. Such frames missed 1 dB once in 25."""
-        mates = {*group.nodes[1 : RATIONS[self._plans.thrift].depth]}.intersection(self._duties.nodes)
-        thin = estimate.evidence is not None and estimate.evidence.missing_channels > _FEW_CHANNELS
-        heard = any(node in group.nodes[1:] for node, _ in estimate.channels)
-        return thin and bool(mates) and not heard and group.reference != self._link.me
+    def _is_too_thin(self, group: Group, estimate: Estimate) -> bool:
+        """A spell of loss has left a stand-in with few of this talker's nodes, and the guard would miss the risk."""
+        missing = estimate.evidence.missing_channels if estimate.evidence else 0
+        all_send = RATIONS[self._plans.thrift].depth is None
+        return all_send and group.reference != self._link.me and missing > max(len(self._duties.nodes) / 3, 2)
 
     def _may_be_elsewhere(self, stream: int) -> bool:
         aliases = [alias for doubted, alias in self._plans.doubts if doubted == stream]
