@@ -7,10 +7,12 @@ between two streams, so the real one goes mute and breaks the 1 dB promise. Two 
 **The way it works** (`dsp/sketch.py`, `dsp/finding/`, `mesh/coordinating/survey.py`). Each node sends 60 bytes a slot, 7.5 kbps: 192
 phases of two bits, ten levels, a peak and a pitch. Twice a second the coordinator shares the bins among the known
 talkers' fingerprints, follows each one's delays as it sways, and searches all pairs of nodes for what is left. A new
-place is a candidate until fresh sound comes from it again. Factoring the matrix of coherences, the published way, was
+place is a candidate until fresh sound comes from it again, unless it is obvious. Factoring the matrix of coherences, the published way, was
 not built: in a prototype it found tables, not talkers.
 
-## Where it stands
+## Where it stood
+
+These figures, and the rules for walkers below, are from before [walking.md](walking.md), which replaced those rules.
 
 The survey alone, on 105 rooms (seeds from 9100) that nothing was tuned on but the clipping test: LibriSpeech, 2% of
 sketches lost, clocks off by 60 us rms and by up to 2.5 ms at one node in twenty. A stream is given to the talker whose
@@ -78,6 +80,8 @@ On the 60 fresh rooms the choice loses 0.13 dB, and coherence alone 0.35.
 
 ## Talkers who move
 
+The rules for silent walks in this section and the next are in 8b0c606; those for steps and distances remain.
+
 A walker is sighted afresh each half second, and linked to whoever was a step away. The hard case is a walk that starts
 in silence, or is wholly silent. Pitch and the balance of ten bands pick the right one of six to eight voices 70% of the
 time after a second and 79% after two. That is enough to choose among the silent when someone is heard walking, and far
@@ -128,7 +132,7 @@ promise in 100 frames or more, now do so in 1, 5, 6 and 124. The last has a ghos
 
 ## A new coordinator
 
-Every node keeps the latest signature of each stream (about 360 bytes), and a successor adopts them. With the survey
+Every node keeps the latest signature of each stream (about 380 bytes), and a successor adopts them. With the survey
 replaced every 19 s and 15% of sketches lost, 102 varied rooms had one ghost. What that trial missed, a run of real
 processes found: a node that has only just restarted can win the election with no signatures, and it founded every
 talker again. Now it asks the nodes in turn, surveys nothing for up to 4 s meanwhile, and failing that gives a stream to
@@ -136,7 +140,7 @@ the talker whom its reference hears best. A few nodes cut off from the room star
 
 Killing the coordinator and half of 24 nodes every 13 s then showed one more fault, in one run of nine. Restarted nodes
 come back up to 0.9 ms off, so a talker seemed to have moved and was founded again, and the old stream went mute: 70
-frames broke the 1 dB promise. Now a talker who has not been heard since nodes came back, or since a change of
+frames broke the 1 dB promise. Now a talker who has not been heard since its nodes came back, or since a change of
 coordinator, claims any new place within 0.8 m that has the same best nodes and a like voice. That run now has 1 such
 frame, and of 15 runs none changes a stream; one still has a ghost, born 6 s after a fault, whose cause is not known.
 The price: in the trial that replaces the survey every 19 s, 4 streams in 108 rooms held two talkers for a while, not 2.

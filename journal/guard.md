@@ -106,8 +106,7 @@ Changes of microphone, clocks and rounding are in [seams.md](seams.md).
 ## What is left
 
 The promise is kept statistically, not always; the README has the count. The worst case is a talker who walks off in
-silence in the first minute or two: they are taken for a newcomer and get a good new stream, but the old one is mute, and
-misses in every frame where they speak alone. The guard cannot know. The survey now ends such a stream, typically after
-1.8 s of the walker's speech where it was 32 s, but 5 of 20 such rooms still ended with one ([grouping](grouping.md)).
+silence. The survey keeps their stream from being muted once it has heard them, but the first word comes before that, and
+the guard may take it for a neighbour's ([walking](walking.md)).
 
 `--caution` multiplies the price. Each factor of three costs about 1.2 dB, and 0 turns the guard off.
