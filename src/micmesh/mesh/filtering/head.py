@@ -206,7 +206,7 @@ class Head:
 
     def _is_too_thin(self, group: Group, estimate: Estimate) -> bool:
         """A spell of loss has left a stand-in with few of this talker's nodes, and the guard would miss the risk."""
-        missing = estimate.evidence.missing_channels if estimate.evidence else 0
+        missing = estimate.evidence.missing_channels if estimate.evidence and not estimate.dozing else 0
         all_send = RATIONS[self._plans.thrift].depth is None
         return all_send and group.reference != self._link.me and missing > max(len(self._duties.nodes) / 3, 2)
 
