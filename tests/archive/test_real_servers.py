@@ -41,15 +41,21 @@ async def stored(servers: Servers) -> list[Batch]:
             return batches
 
 
+async def wipe_a_follower_midway(servers: Servers, archive: RoomArchive) -> int:
+    """Appends 40 batches, the last 20 without it, and then starts it empty. Returns the leader."""
+    await append(archive, range(20))
+    leader = await servers.first_leader()
+    follower = (leader + 1) % 3
+    servers.kill(follower, wipe=True)
+    await append(archive, range(20, 40))
+    servers.start(follower)
+    return leader
+
+
 def test_wiping_one_server_and_then_killing_the_leader_loses_nothing(servers: Servers) -> None:
     async def story() -> None:
         archive = RoomArchive(servers.urls, "fir", TOKEN)
-        await append(archive, range(20))
-        leader = await servers.first_leader()
-        follower = (leader + 1) % 3
-        servers.kill(follower, wipe=True)
-        await append(archive, range(20, 40))
-        servers.start(follower)
+        leader = await wipe_a_follower_midway(servers, archive)
         servers.kill(leader)  # at once, so that only one full copy is left
         # JetStream will not elect with the vote of an empty server, so it may wait for the leader to come back.
         appending = asyncio.create_task(append(archive, range(40, 50)))
@@ -65,12 +71,7 @@ def test_wiping_one_server_and_then_killing_the_leader_loses_nothing(servers: Se
 def test_a_wiped_server_that_has_caught_up_stands_in_for_a_leader_that_never_returns(servers: Servers) -> None:
     async def story() -> None:
         archive = RoomArchive(servers.urls, "fir", TOKEN)
-        await append(archive, range(20))
-        leader = await servers.first_leader()
-        follower = (leader + 1) % 3
-        servers.kill(follower, wipe=True)
-        await append(archive, range(20, 40))
-        servers.start(follower)
+        await wipe_a_follower_midway(servers, archive)
         await asyncio.sleep(5)  # until then, the leader may still speak of the follower as it was
         while not await servers.are_level():
             await asyncio.sleep(0.2)
