@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.finding.attribution import Part
-from micmesh.dsp.finding.chances import arrival_at, chances
+from micmesh.dsp.finding.chances import chances, debut_at
 from micmesh.dsp.finding.delays import SAMPLES_PER_M
 from micmesh.dsp.finding.fingerprint import Fingerprint
 from micmesh.dsp.finding.identity import identify, is_shadow, left_behind, stepper_to
@@ -50,8 +50,8 @@ def talker(x_m: float, hearings: int, pitch_hz: float = 120, slot: int = 0) -> S
 
 
 def arrive(x_m: float, hearings: int, pitch_hz: float, slot: int, talkers: list[Source]) -> Source:
-    arrival = arrival_at(place(x_m), talkers, slot)
-    return speak(Source(Fingerprint.of(place(x_m)), slot, arrival), x_m, hearings, pitch_hz)
+    debut = debut_at(place(x_m), talkers, slot)
+    return speak(Source(Fingerprint.of(place(x_m)), slot, debut), x_m, hearings, pitch_hz)
 
 
 def who(candidate: Source, talkers: list[Source]) -> Source | None:

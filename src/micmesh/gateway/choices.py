@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from micmesh import events
 from micmesh.dsp.straddle import decode_frame
 from micmesh.dsp.units import BLOCK
-from micmesh.mesh.messages import Choice
+from micmesh.mesh.messages import Choice, Frame
 
 WITNESSES = 2
 COPIES = 2
@@ -27,8 +27,8 @@ class Position(Struct, array_like=True, frozen=True):
     began_at: float = 0.0  # `captured_at` of the first frame and of the last
     reached_at: float = 0.0
     ended: bool = False
-    silent: bool = False
-    fragile_end: bool = False
+    silent: bool = False  # the last frame was
+    fragile_end: bool = False  # then the next must be from the same reference
 
     def after(self, choice: Choice) -> "Position":
         began_at = self.began_at or choice.captured_at
@@ -70,6 +70,17 @@ class Withheld(Struct, array_like=True, frozen=True):
 
     def covers(self, choice: Choice) -> bool:
         return choice.term <= self.term and choice.seq >= self.from_seq.get(choice.stream, math.inf)
+
+
+def of_frame(blank: Choice, frame: Frame) -> Choice:
+    """A head's version."""
+    labelled = replace(blank, epoch=frame.epoch, reference=frame.reference, nodes=frame.nodes, borrowed=frame.borrowed)
+    return replace(labelled, coded=frame.coded, fragile_end=frame.fragile_end)
+
+
+def of_signal(choice: Choice, node: int, coded: bytes) -> Choice:
+    """In the same place and epoch, a degraded version: one node's own signal."""
+    return replace(choice, reference=node, nodes=(node,), borrowed=(), degraded=True, coded=coded, fragile_end=False)
 
 
 def sealed(choice: Choice) -> Choice:

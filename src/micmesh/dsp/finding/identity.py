@@ -15,10 +15,10 @@ _STEP_M = 0.7  # between hearings, when just setting off
 _STRIDE_M = 1.1  # between hearings, when under way
 _UNLIKE, _LIKE = -2.0, 0.5  # in the units of `Voice.likeness`
 
-_SURELY_MOVED, _SURELY_NEW, _BEYOND_QUESTION = 0.8, 0.85, 0.98
+_SURELY_MOVED, _SURELY_NEW, _BEYOND_QUESTION = 0.8, 0.85, 0.98  # chances
 _RESTLESS_HEARINGS = 5  # how long a newcomer is given to come to rest
-_LEFT_BEHIND = 0.9
-_OVERDUE, _OVERDUE_HEARINGS = 0.4, 50
+_LEFT_BEHIND = 0.9  # the chance that a newcomer is a silent talker, at which that talker's stream is ended
+_OVERDUE, _OVERDUE_HEARINGS = 0.4, 50  # and the chance that will do, after so many hearings of the newcomer
 _PATIENCE = 8  # hearings of a candidate, before it gets a stream whoever it may be
 
 
@@ -26,7 +26,7 @@ def stepper_to(place: Place, slot: int, sources: Iterable[Source]) -> Source | N
     """The source that is no more than a step from a place. One that is already under way has the first claim."""
     claims = []
     for source in sources:
-        walking = is_passing(source, slot)
+        walking = _is_under_way(source, slot)
         if walking or (source.trail.is_leaving and source.silence_s(slot) < MOMENT_S):
             reach_m = _STRIDE_M
         elif source.is_seated or source.silence_s(slot) > MOMENT_S:
@@ -38,14 +38,14 @@ def stepper_to(place: Place, slot: int, sources: Iterable[Source]) -> Source | N
     return min(claims, key=lambda claim: claim[:2])[-1] if claims else None
 
 
-def is_passing(source: Source, slot: int) -> bool:
+def _is_under_way(source: Source, slot: int) -> bool:
     return source.trail.is_walking and source.silence_s(slot) < 2 * MOMENT_S
 
 
-def is_passed(source: Source, slot: int, sources: Iterable[Source]) -> bool:
+def is_being_passed(source: Source, slot: int, sources: Iterable[Source]) -> bool:
     """Whether a walker is so near a silent talker's seat that speech from it is more likely the walker's."""
     return source.silence_s(slot) > MOMENT_S and any(
-        each is not source and is_passing(each, slot) and each.place.distance_m(source.place) < _STEP_M
+        each is not source and _is_under_way(each, slot) and each.place.distance_m(source.place) < _STEP_M
         for each in sources
     )
 
@@ -72,7 +72,7 @@ def identify(candidate: Source, talkers: Collection[Source], chances: Mapping[So
         return owner
     likeliest = max(chances, key=lambda source: chances[source])
     is_restless, is_overdue = candidate.hearings > _RESTLESS_HEARINGS, candidate.hearings >= _PATIENCE
-    walkers = [talker for talker in talkers if is_passing(talker, candidate.last_heard_slot)]
+    walkers = [talker for talker in talkers if _is_under_way(talker, candidate.last_heard_slot)]
     if walkers and likeliest not in walkers and not (candidate.trail.has_settled and is_restless):
         return None  # it may be a walker's double
     if likeliest is not candidate and chances[likeliest] > _SURELY_MOVED:

@@ -13,10 +13,11 @@ from micmesh.dsp.finding.voice import Voice
 from micmesh.dsp.sketch import Sketched
 from micmesh.dsp.units import SLOT_S, Floats
 
-_LEAST_PROOF = 1.8  # two clear hearings, or more that are less clear
 RESET_CLOCKS_M = 0.8  # how far a place seems to move if many nodes restart, each up to 1 ms off
-_RESTARTED_SHARE = 0.25
-BEYOND_DOUBT = 8.0
+BEYOND_DOUBT = 8.0  # so much proof is never lost again
+
+_LEAST_PROOF = 1.8  # two clear hearings, or more that are less clear
+_RESTARTED_SHARE = 0.25  # of a place's nodes, by strength
 _LEAST_RISE_DB, _LEAST_SLOTS = 9.0, 0.3
 _PROOF_KEPT = 0.7  # at a hearing that fails
 _OBVIOUS_CLARITY = 1.25
@@ -37,7 +38,7 @@ class Sound(NamedTuple):
     prominence_db: Floats  # (slot, node, band): above the node's usual level
 
 
-class Arrival(NamedTuple):
+class Debut(NamedTuple):
     """How a source was first heard."""
 
     place: Place
@@ -46,8 +47,8 @@ class Arrival(NamedTuple):
 
 
 class Source:
-    def __init__(self, fingerprint: Fingerprint, slot: int, arrival: Arrival | None = None) -> None:
-        self.arrival = arrival  # None once it cannot be anyone else
+    def __init__(self, fingerprint: Fingerprint, slot: int, debut: Debut | None = None) -> None:
+        self.debut = debut  # None once it cannot be anyone else
         self.came_walking = False
         self.is_obvious = False  # at its last hearing, it was the room's main sound and very clear
         self.has_led = False  # it has been the room's main sound

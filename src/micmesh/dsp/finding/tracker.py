@@ -12,11 +12,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.finding.attribution import Attribution, Part
-from micmesh.dsp.finding.chances import arrival_at, chances, could_be
+from micmesh.dsp.finding.chances import chances, could_be, debut_at
 from micmesh.dsp.finding.discovery import discover
 from micmesh.dsp.finding.fingerprint import Fingerprint
 from micmesh.dsp.finding.health import quantile
-from micmesh.dsp.finding.identity import identify, is_passed, is_shadow, left_behind, stepper_to
+from micmesh.dsp.finding.identity import identify, is_being_passed, is_shadow, left_behind, stepper_to
 from micmesh.dsp.finding.place import SAME_M
 from micmesh.dsp.finding.ranking import UsualLevels
 from micmesh.dsp.finding.source import RESET_CLOCKS_M, Sound, Source
@@ -28,9 +28,9 @@ _SIGHTING_CLARITY, _STEP_CLARITY = 0.5, 0.8
 _FEW_NODES = 8
 _DOUBLE_M = 0.12
 _SIGHTING_S, _CANDIDATE_S = 4.0, 30.0  # how long one is kept unheard: at first, and if it is speech at rest
-_POSSIBLE = 0.015  # the chance that a voice is a silent talker's
-_LEAST_PROOF = 0.5  # of a candidate, before it raises a doubt
-_SHADOW_HEARINGS = 4
+_POSSIBLE = 0.015  # the least chance that a voice is a silent talker's, for that to be a doubt
+_PROOF_TO_DOUBT = 0.5  # of a candidate, before it raises a doubt
+_SHADOW_HEARINGS = 4  # after which a candidate that still seems another's shadow is given up
 
 
 class Doubt(NamedTuple):
@@ -58,13 +58,16 @@ class Tracker:
     @property
     def doubts(self) -> list[Doubt]:
         streams = {source: stream for stream, source in self.talkers.items()}
-        return [
-            Doubt(streams[talker], None if source.last_heard_slot == self._slot else streams[source])
-            for source, who in self._chances.items()
-            if source in streams or (source.proof > _LEAST_PROOF and source.last_heard_slot == self._slot)
-            for talker, chance in who.items()
-            if chance > _POSSIBLE and talker in streams and could_be(talker, source)
-        ]
+        doubts = []
+        for source, who in self._chances.items():
+            speaks_now = source.last_heard_slot == self._slot
+            if source in streams or (speaks_now and source.proof > _PROOF_TO_DOUBT):
+                doubts += [
+                    Doubt(streams[talker], None if speaks_now else streams[source])
+                    for talker, chance in who.items()
+                    if chance > _POSSIBLE and talker in streams and could_be(talker, source)
+                ]
+        return doubts
 
     def widen(self, nodes: int) -> None:
         self._heard_from = np.pad(self._heard_from, (0, nodes - len(self._heard_from)))
@@ -82,7 +85,7 @@ class Tracker:
         sighted = [] if _is_cut_off(heard_from) else _search(sketched.phasors, audible, list(heard.values()))
         self._credit(sound, Attribution(sketched.phasors, audible, [*heard.values(), *sighted]), list(heard))
         self._slot, self.moved = slot, set()
-        self._reckon(slot)
+        self._update_chances(slot)
         self._candidates = [candidate for candidate in self._candidates if not self._settle(candidate, slot)]
         self.talkers = {each: source for each, source in self.talkers.items() if not source.is_ghost}
         self._drop_doubles(slot)
@@ -95,7 +98,7 @@ class Tracker:
 
     def _recognise(self, phasors: Spectra, audible: Floats, slot: int) -> dict[Source, Fingerprint]:
         """The known sources that are sounding, each with its fingerprint moved to where it is now."""
-        sources = [source for source in self._sources if not is_passed(source, slot, self._sources)]
+        sources = [source for source in self._sources if not is_being_passed(source, slot, self._sources)]
         attribution = Attribution(phasors, audible, [source.fingerprint for source in sources])
         return {
             sources[index]: followed
@@ -117,18 +120,19 @@ class Tracker:
                 if is_later and fingerprint.place.clarity > _STEP_CLARITY:
                     latest[source] = fingerprint, part
             elif not part.is_echo:
-                arrival = arrival_at(fingerprint.place, self.talkers.values(), sound.slot)
-                self._candidates.append(Source(fingerprint, sound.slot, arrival))
+                debut = debut_at(fingerprint.place, self.talkers.values(), sound.slot)
+                self._candidates.append(Source(fingerprint, sound.slot, debut))
                 latest[self._candidates[-1]] = fingerprint, part
         for source, (fingerprint, part) in latest.items():
             source.hear(fingerprint, sound, part)
 
-    def _reckon(self, slot: int) -> None:
+    def _update_chances(self, slot: int) -> None:
+        """Of those just heard. A talker is beyond doubt once all who it might have been have spoken."""
         for source in self._sources:
-            if source.last_heard_slot == slot and source.arrival:
+            if source.last_heard_slot == slot and source.debut:
                 self._chances[source] = who = chances(source, self.talkers.values())
                 if source not in self._candidates and len(who) == 1:
-                    source.arrival = None
+                    source.debut = None
                     del self._chances[source]
 
     def _settle(self, candidate: Source, slot: int) -> bool:
@@ -162,7 +166,7 @@ class Tracker:
         for new in list(self.talkers.values()):
             if old := left_behind(new, self._chances.get(new, {})):
                 self.talkers = {each: source for each, source in self.talkers.items() if source is not old}
-                new.arrival = None  # or the next likeliest would go too
+                new.debut = None  # or the next likeliest would go too
                 del self._chances[new]
 
 

@@ -18,11 +18,12 @@ from micmesh.gateway.saving.announcer import EMIT_BY_S
 from micmesh.gateway.senses import Senses
 from micmesh.mesh.messages import Choice, FrameWanted, inbox_topic
 
-FALL_BACK_AGES_S = (0.2, 0.234)
+FALL_BACK_AGES_S = (0.2, 0.234)  # the earliest and the latest: the slower the echoes, the earlier
 _FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
-_HEADLESS_AGES_S = (0.14, 0.19)
+_HEADLESS_AGES_S = (0.14, 0.19)  # the same, for a stream whose head has fallen silent
 _HEADLESS_DUE_S = 0.207  # so that its echoes are in before the signals that go out at 224 ms
 _HEADLESS_SLOTS = 2
+_UNSEEN_MISSES, _EAGER_MISSES = 2, 3  # after so many in a row it chooses nothing unseen; and asks only once a slot
 _LATEST_ASK_AGE_S = 0.205
 _QUICK_ANSWER, _ASK_ARRIVES, _LAST_CALL, _ASK_EVERY = 0.9, 0.7, 1.4, 1.8  # round trips over a clear channel
 _HEARING_S, LISTEN_EVERY_S = 0.005, 0.003
@@ -43,6 +44,7 @@ class Chaser:
         self._misses = 0  # in a row
 
     def caught(self, age_s: float) -> None:
+        """The frame came at that age. Uneven steps make the usual age settle at a quantile."""
         self._usual_age_s += 0.002 * (_USUAL_SHARE if age_s > self._usual_age_s else _USUAL_SHARE - 1)
         self._asked_at_s, self._misses = -math.inf, 0
 
@@ -67,14 +69,14 @@ class Chaser:
             return math.inf  # it would only delay the fallback
         usual_at_s = blank.captured_at + min(self._usual_age_s, _LATEST_ASK_AGE_S - _OVERDUE_S)
         # Asking hard gets through a spell of loss, but only adds to the trouble of a dead head.
-        again_at_s = self._asked_at_s + (_ASK_EVERY * round_trip_s if self._misses < 3 else SLOT_S)
+        again_at_s = self._asked_at_s + (_ASK_EVERY * round_trip_s if self._misses < _EAGER_MISSES else SLOT_S)
         if now_s < (ask_at_s := max(usual_at_s + _OVERDUE_S, again_at_s)):
             return ask_at_s
         sent_at_s = max(usual_at_s - _USUAL_SPREAD_S, self._asked_at_s + _ASK_ARRIVES * round_trip_s)
         if not earshot.had_lull(sent_at_s, now_s):
             return now_s + LISTEN_EVERY_S
         plan = self._senses.plans.at(blank.slot)
-        if plan and plan.epoch >= blank.epoch and blank.seq and self._misses < 2:
+        if plan and plan.epoch >= blank.epoch and blank.seq and self._misses < _UNSEEN_MISSES:
             self._unseen.send(replace(blank, epoch=plan.epoch), now_s)
         # While the gateway is deaf every head's answer would be lost, so it asks blind only at the last call.
         last_call_s = needed_by_s - _LAST_CALL * round_trip_s

@@ -11,17 +11,15 @@ signal for the next frame. Ages count from a frame's first sample.
 
 import math
 
-from msgspec.structs import replace
-
 from micmesh.dsp.units import SLOT_S
-from micmesh.gateway.choices import Entry, Position
+from micmesh.gateway.choices import Entry, Position, of_signal
 from micmesh.gateway.choosing.fetcher import Fetcher
 from micmesh.gateway.senses import Senses
 from micmesh.mesh.messages import Choice, Frame
 
 _SEQUEL_AGE_S = 2.5 * SLOT_S  # when the sequel's last block has been recorded
 _TURNS_S = 0.006  # in which the references send theirs
-_LAST_ASK_AGE_S = 0.19
+_LAST_ASK_AGE_S = 0.19  # any later, and an answer would be of no use
 _GIVE_UP_AGE_S, _TOO_LATE_AGE_S = 0.21, 0.222  # between them, there is time to have a degraded frame echoed
 _LOOK_EVERY_S = 0.003
 
@@ -51,8 +49,7 @@ class Seams:
         if node is None:
             return choice
         coded = frame.coded if plain else self._senses.earshot.slots[frame.slot].signals[node]
-        labelled = replace(choice, reference=node, nodes=(node,), borrowed=(), degraded=True)
-        return replace(labelled, coded=coded, fragile_end=False)
+        return of_signal(choice, node, coded)
 
     def holds(self, entry: Entry, now_s: float) -> bool:
         """Whether it may not be published yet."""

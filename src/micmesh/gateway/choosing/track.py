@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from micmesh.dsp.straddle import frame_start_s
 from micmesh.dsp.units import SLOT_S
-from micmesh.gateway.choices import Entry, Position, sealed
+from micmesh.gateway.choices import Entry, Position, of_frame, of_signal, sealed
 from micmesh.gateway.choosing.chasing import FALL_BACK_AGES_S, LISTEN_EVERY_S, Chaser
 from micmesh.gateway.choosing.fetcher import Fetcher
 from micmesh.gateway.choosing.seams import Seams, cuts_short
 from micmesh.gateway.choosing.unseen import UnseenChoice
-from micmesh.gateway.saving.announcer import EMIT_BY_S, Announcer
+from micmesh.gateway.saving.announcer import EMIT_BY_S, LIVE_AGE_S, Announcer
 from micmesh.gateway.senses import Senses
 from micmesh.mesh.messages import Choice, Frame
 from micmesh.mesh.plan import Group
@@ -22,7 +22,6 @@ WINDOW = 32  # at most this many of a stream's choices are announced and not yet
 NODES_FORGET_S = 125.0
 # Each age is counted from the capture of a frame's first sample.
 _LATEST_FRAME_AGE_S = FALL_BACK_AGES_S[1] + 0.004
-_LIVE_AGE_S = 0.3
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S, _MOST_SHIFT_S = 0.25, 0.0005
@@ -45,7 +44,7 @@ class Track:
         self._next = position
         self._familiar = [position.reference]  # nodes that have served this stream, the latest first
         self._grace_until_slot = position.slot + _GRACE_SLOTS
-        self._dozing = -1, -math.inf  # for this slot, only its frame or this time can change anything
+        self._awaited = -1, -math.inf  # a slot and a time: until then, only the coming of its frame changes anything
 
     @property
     def done(self) -> bool:
@@ -53,6 +52,7 @@ class Track:
 
     @property
     def withheld_from_seq(self) -> int:
+        """The first that nobody has published. An adopted choice may have been, by a predecessor."""
         return self.published.seq + sum(entry.adopted for entry in self._pending)
 
     def adopt(self, entry: Entry, now_s: float) -> None:
@@ -88,13 +88,20 @@ class Track:
     def step(self, now_s: float, sound_ends_s: float) -> float:
         if self._pending and (now_s > _deadline_s(self._pending[0]) or self._seams.gives_up(self._pending[0], now_s)):
             self._take_back()
-        dozing_slot, until_s = self._dozing
-        dozes = dozing_slot == self._next.slot and self.stream not in self._senses.earshot.slots[dozing_slot].frames
-        wake_at_s = until_s if dozes else now_s
+        wake_at_s = self._choose_all(now_s, sound_ends_s)
+        if not self._pending:
+            return wake_at_s
+        looks_at_s = [self._seams.chase(entry, now_s) for entry in self._pending if entry.choice.fragile_end]
+        return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4, *looks_at_s)
+
+    def _choose_all(self, now_s: float, sound_ends_s: float) -> float:
+        """Every frame that can be chosen now. Returns when to try again."""
+        slot, until_s = self._awaited
+        still_waits = slot == self._next.slot and self.stream not in self._senses.earshot.slots[slot].frames
+        wake_at_s = until_s if still_waits else now_s
         while wake_at_s <= now_s:
             if len(self._pending) >= WINDOW or self._next.slot >= self.stop_slot:
-                wake_at_s = math.inf
-                break
+                return math.inf
             captured_at = self._senses.time.local_s(frame_start_s(self._next.slot))
             # A slot is finished only with the next, and room time breaks only if every node has started afresh.
             shift_s = captured_at - self._next.reached_at - SLOT_S
@@ -106,10 +113,7 @@ class Track:
                 if captured_at + (_SOUND_NEEDED_SLOTS + 1) * SLOT_S > sound_ends_s:
                     self.stop_slot = self._next.slot + 1
                 wake_at_s = self._choose(captured_at, now_s)
-        if not self._pending:
-            return wake_at_s
-        looks_at_s = [self._seams.chase(entry, now_s) for entry in self._pending if entry.choice.fragile_end]
-        return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4, *looks_at_s)
+        return wake_at_s
 
     def _take_back(self) -> None:
         while self._pending:
@@ -130,9 +134,9 @@ class Track:
                 return now_s
         if hopeful or not last_chance:  # if even the unseen choice has no echo, nor would a fallback
             ask_at_s = self._chase(captured_at, captured_at + EMIT_BY_S if hopeful else fall_back_at_s, now_s)
-            self._dozing = slot, min(ask_at_s, now_s + LISTEN_EVERY_S if last_chance else fall_back_at_s)
-            return self._dozing[1]
-        if self._next.seq == 0 and age_s < _LIVE_AGE_S and slot < self._grace_until_slot:
+            self._awaited = slot, min(ask_at_s, now_s + LISTEN_EVERY_S if last_chance else fall_back_at_s)
+            return self._awaited[1]
+        if self._next.seq == 0 and age_s < LIVE_AGE_S and slot < self._grace_until_slot:
             self._next = self.published = replace(self._next, slot=slot + 1, reached_at=captured_at)
             return now_s
         return self._fall_back(captured_at, now_s)
@@ -145,8 +149,7 @@ class Track:
         return [(it, at_s) for it, at_s in versions if self._follows_on(it) and (it.epoch <= familiar or last_chance)]
 
     def _take_frame(self, frame: Frame, arrived_at_s: float, captured_at: float, now_s: float) -> bool:
-        labels = frame.epoch, frame.reference, frame.nodes, frame.borrowed
-        choice = replace(self._choice(*labels, False, captured_at, now_s, frame.coded), fragile_end=frame.fragile_end)
+        choice = of_frame(self._blank(captured_at, now_s), frame)
         mended = self._seams.mended(choice, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
         if mended is None or not self._push(mended, mended.reference == frame.reference, now_s):
             return False
@@ -158,8 +161,7 @@ class Track:
         return frame.epoch >= self._next.epoch
 
     def _chase(self, captured_at: float, needed_by_s: float, now_s: float) -> float:
-        blank = self._choice(self._next.epoch, 0, (), (), False, captured_at, now_s, b"")
-        group = self._group_in_force()
+        blank, group = self._blank(captured_at, now_s), self._group_in_force()
         stand_ins = () if self._next.silent else self._stand_ins()  # not worth the air, if it is to replace silence
         return self._chaser.chase(blank, group.head if group else None, stand_ins, needed_by_s, now_s)
 
@@ -170,15 +172,15 @@ class Track:
 
     def _fall_back(self, captured_at: float, now_s: float) -> float:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
-        owed = [self._next.reference] * self._next.fragile_end
+        owed = [self._next.reference] if self._next.fragile_end else []  # its sequel
         preferred = list(dict.fromkeys([*owed, *(group.nodes if group else ()), *self._familiar]))
-        if age_s < _LIVE_AGE_S and not owed:
+        if age_s < LIVE_AGE_S and not owed:
             node = self._fetcher.best_heard(slot, preferred)
         else:
             node = self._fetcher.best_to_be_had(slot, preferred, now_s)
         heard = self._senses.earshot.slots[slot]
         if node is not None:
-            choice = self._choice(self._next.epoch, node, (node,), (), True, captured_at, now_s, heard.signals[node])
+            choice = of_signal(self._blank(captured_at, now_s), node, heard.signals[node])
             overheard = self._fetcher.was_fetched(slot, node) or node == preferred[0]
             if self._push(choice, overheard, now_s):
                 self._chaser.missed()
@@ -186,7 +188,7 @@ class Track:
                 del heard.signals[node]
             return now_s
         if self._fetcher.nobody_recorded(slot) or (age_s > NODES_FORGET_S and heard.unrecorded):
-            lost = self._choice(self._next.epoch, self._next.reference, (), (), True, captured_at, now_s, b"")
+            lost = replace(self._blank(captured_at, now_s), reference=self._next.reference, degraded=True)
             self._push(lost, False, now_s)
             return now_s
         overdue = min(max(int((age_s - FALL_BACK_AGES_S[0]) / SLOT_S), 0) + 1, _FETCH_AHEAD, self.stop_slot - slot)
@@ -198,19 +200,10 @@ class Track:
         plan = self._senses.plans.at(self._next.slot)
         return next((group for group in plan.groups if group.stream == self.stream), self.group) if plan else self.group
 
-    def _choice(
-        self,
-        epoch: int,
-        reference: int,
-        nodes: tuple[int, ...],
-        borrowed: tuple[int, ...],
-        degraded: bool,
-        captured_at: float,
-        now_s: float,
-        coded: bytes,
-    ) -> Choice:
-        place = self.stream, self._next.seq, self._next.slot
-        return Choice(*place, epoch, reference, nodes, borrowed, degraded, captured_at, now_s, b"", coded)
+    def _blank(self, captured_at: float, now_s: float) -> Choice:
+        """The next frame's place and the least epoch that it may have, with no labels and no audio."""
+        at = self._next
+        return Choice(self.stream, at.seq, at.slot, at.epoch, 0, (), (), False, captured_at, now_s, b"", b"")
 
     def _push(self, choice: Choice, overheard: bool, now_s: float) -> bool:
         try:

@@ -19,11 +19,11 @@ from micmesh.mesh.link import Link
 from micmesh.mesh.messages import Choice, Chosen, Held, Kept, Topic
 
 EMIT_BY_S = 0.246  # after capture; the rest of 250 ms is for reaching the client
+LIVE_AGE_S = 0.3  # an older frame is late whatever is done, so nothing hurries for it
 _COMPANY_S = 0.02  # a frame that is late anyway waits this long for others to share a datagram with
 # A silent frame waits for company until one of these ages. In between, its echoes would queue behind the signals.
 _SILENCE_AGES_S = (0.146, 0.182)
-_UNSEEN_COMPANY_S = 0.008  # frames are lost together, and each takes longer than this to come again
-_LIVE_AGE_S = 0.3
+_UNSEEN_COMPANY_S = 0.008  # frames are lost together, so their unseen choices can share a datagram too
 _POLL_S = 0.007
 _SPACING_S = 0.002  # choices made this close together share a datagram, and its echoes
 _TRIES_WITHOUT_AUDIO = 3
@@ -202,4 +202,4 @@ def _is_cheap(entry: Entry) -> bool:
 
 
 def _is_urgent(entry: Entry, now_s: float) -> bool:
-    return now_s - entry.choice.captured_at < _LIVE_AGE_S
+    return now_s - entry.choice.captured_at < LIVE_AGE_S

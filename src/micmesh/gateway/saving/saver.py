@@ -58,7 +58,7 @@ class Saver:
         self._position = tip.position
         self._archived_number = self.checkpoint.number
         self._offered_at_s = -math.inf
-        self._told_groups_at_s = tip.batch.at if tip.batch else -math.inf  # a predecessor may just have
+        self._told_groups_at_s = tip.batch.at if tip.batch else -math.inf  # a predecessor may just have told some
         self._awaits_answer = self._lost_touch = False
 
     @property

@@ -57,7 +57,7 @@ class HostedGateway:
     def __init__(self, core: Gateway, room: str, world: World, archive: MemoryArchive, client: VirtualClient) -> None:
         self.core = core
         self.wake_at_s = core.wake_at_s
-        self.withheld: Withheld | None = None  # its slate
+        self.slate: Withheld | None = None
         self._room = room
         self._world = world
         self._archive = archive
@@ -73,7 +73,7 @@ class HostedGateway:
         effects = self.core.step(now_s, inputs)
         self.wake_at_s = self.core.wake_at_s
         outbox = self.core.collect(now_s)
-        self.withheld = outbox.withheld or self.withheld
+        self.slate = outbox.withheld or self.slate
         self._held += outbox.events
         if self.core.caught_up:
             self._serve()

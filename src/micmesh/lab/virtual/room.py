@@ -45,7 +45,7 @@ class VirtualRoom:
     def _make_station(self, boot: Boot) -> Station:
         if boot.me != GATEWAY_ID:
             return self._make_node(boot)
-        core = Gateway(self._name, boot.key, boot.random, self._gateway.withheld if self._gateway else None)
+        core = Gateway(self._name, boot.key, boot.random, self._gateway.slate if self._gateway else None)
         core.close(STARTED_AT + self._duration_s)
         self._gateway = HostedGateway(core, self._name, self.world, self.archive.memory, self._client)
         return self._gateway
