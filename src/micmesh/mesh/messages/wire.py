@@ -1,0 +1,30 @@
+"""The topics that a station can listen to, and the form of every message."""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+
+class Topic(IntEnum):
+    NEWS = 0  # a plan that has just changed: worth waking for
+    HEARTBEATS = 1
+    TIME = 2
+    SKETCHES = 3
+    FRAMES = 4
+    CHOICES = 5
+    REPORTS = 6
+    SIGNATURES = 7
+    RECEIPTS = 8  # echoes from keepers, who need not hear each other's
+    DENSE_TIME = 9  # the beacons that only a station unsure of its rate has a use for
+
+
+def signal_topic(node: int) -> int:
+    return 1024 + node
+
+
+def inbox_topic(station: int) -> int:
+    return 2048 + station
+
+
+class Wire(Struct, array_like=True, frozen=True):
+    """A message is a MessagePack array that starts with its tag."""
