@@ -11,7 +11,7 @@ from collections import deque
 import numpy as np
 
 from micmesh.dsp.units import RATE_HZ
-from micmesh.mesh.roomtime.clock import RoomClock
+from micmesh.mesh.roomtime.clock import CountClock
 
 _SPELL_S = 0.25
 _FITTED_SPELLS = 360
@@ -29,7 +29,7 @@ class SampleClock:
 
     def __init__(self, host_s: float) -> None:
         self.slips = 0
-        self._clock = RoomClock(host_s, host_s)
+        self._clock = CountClock(host_s, host_s)
         self._next_sample: int | None = None
         self._spell_ends_s = host_s + _SPELL_S
         self._quickest = (host_s, -math.inf)  # when, and its lead
@@ -42,7 +42,7 @@ class SampleClock:
         return 1e6 * self._drift
 
     def local_s(self, host_s: float) -> float:
-        return self._clock.room_s(host_s)
+        return self._clock.count_s(host_s)
 
     def deliver(self, samples: int, host_s: float) -> int:
         """Takes note that so many more samples have come, and returns the number of the first."""

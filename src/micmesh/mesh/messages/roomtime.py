@@ -1,4 +1,7 @@
-"""The messages that keep room time: tags 0 to 9."""
+"""The messages that keep room time: tags 0 to 9.
+
+They tell the *count*, which runs at the founder's rate. Room time is that count with a `Pace` laid over it.
+"""
 
 from typing import Annotated, TypeAlias
 
@@ -9,7 +12,7 @@ from micmesh.mesh.plan import Serial
 
 MOST_CRYSTAL_PPM = 2000
 
-RoomSeconds: TypeAlias = Annotated[float, Meta(ge=0, le=1e10)]
+CountSeconds: TypeAlias = Annotated[float, Meta(ge=0, le=1e10)]
 Microseconds: TypeAlias = Annotated[int, Meta(ge=0, le=10**6)]
 CrystalPpm: TypeAlias = Annotated[int, Meta(ge=-MOST_CRYSTAL_PPM, le=MOST_CRYSTAL_PPM)]
 
@@ -22,9 +25,9 @@ class Pace(Struct, array_like=True, frozen=True):
 
 
 class Beacon(Wire, frozen=True, tag=0):
-    """The time source's count as it sent this. That is room time, but for the pace."""
+    """The time source's count as it sent this."""
 
-    room_s: RoomSeconds
+    count_s: CountSeconds
     founding: Annotated[int, Meta(ge=0, lt=2**32)]  # drawn by whoever began this count of time
     doubt_ppb: Annotated[int, Meta(ge=0, le=10**9)]  # how far its rate may be from the founder's; the least prevails
     delay_us: Microseconds | None  # the radio's least delay, once round trips have shown it
@@ -34,7 +37,7 @@ class Beacon(Wire, frozen=True, tag=0):
 class Echo(Wire, frozen=True, tag=1):
     """The quickest recent beacon, sent back with the time for which it was held added: a round trip."""
 
-    room_s: RoomSeconds
+    count_s: CountSeconds
     unsure: bool  # asks for dense beacons
     drift_ppm: CrystalPpm = 0  # of the sender's crystal, against the count
 
@@ -47,5 +50,5 @@ class TimeWanted(Wire, frozen=True, tag=2):
 
 class TimeGiven(Wire, frozen=True, tag=3):
     challenge: Serial
-    arrived_s: RoomSeconds  # of the question
+    arrived_s: CountSeconds  # of the question
     beacon: Beacon

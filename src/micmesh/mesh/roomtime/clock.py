@@ -1,4 +1,4 @@
-"""A station's map between its own clock and room time: unbroken, rising, and never rewritten in the past."""
+"""A map between a station's own clock and another count of time: unbroken, rising, and never rewritten in the past."""
 
 from collections import deque
 from typing import NamedTuple
@@ -9,31 +9,31 @@ _KNOTS = 128
 
 class _Knot(NamedTuple):
     local_s: float
-    room_s: float
-    drift: float  # from here on, room seconds to a local second, less one
+    count_s: float
+    drift: float  # from here on, counted seconds to a local second, less one
 
 
-class RoomClock:
-    def __init__(self, local_s: float, room_s: float, drift: float = 0.0) -> None:
+class CountClock:
+    def __init__(self, local_s: float, count_s: float, drift: float = 0.0) -> None:
         self.set_at_s = local_s
-        self._knots = deque([_Knot(local_s, room_s, drift)], maxlen=_KNOTS)  # newest first
+        self._knots = deque([_Knot(local_s, count_s, drift)], maxlen=_KNOTS)  # newest first
 
-    def room_s(self, local_s: float) -> float:
+    def count_s(self, local_s: float) -> float:
         for knot in self._knots:
             if knot.local_s <= local_s:
                 break
-        return knot.room_s + (local_s - knot.local_s) * (1 + knot.drift)
+        return knot.count_s + (local_s - knot.local_s) * (1 + knot.drift)
 
-    def local_s(self, room_s: float) -> float:
+    def local_s(self, count_s: float) -> float:
         for knot in self._knots:
-            if knot.room_s <= room_s:
+            if knot.count_s <= count_s:
                 break
-        return knot.local_s + (room_s - knot.room_s) / (1 + knot.drift)
+        return knot.local_s + (count_s - knot.count_s) / (1 + knot.drift)
 
     def steer(self, now_s: float, drift: float, slew: float) -> None:
         """From now on runs at this drift, and for a moment faster by `slew`."""
-        room_s = self.room_s(now_s)
+        count_s = self.count_s(now_s)
         if self._knots[0].local_s > now_s and len(self._knots) > 1:
             self._knots.popleft()
-        self._knots.appendleft(_Knot(now_s, room_s, drift + slew))
-        self._knots.appendleft(_Knot(now_s + _SLEW_S, room_s + _SLEW_S * (1 + drift + slew), drift))
+        self._knots.appendleft(_Knot(now_s, count_s, drift + slew))
+        self._knots.appendleft(_Knot(now_s + _SLEW_S, count_s + _SLEW_S * (1 + drift + slew), drift))

@@ -6,7 +6,7 @@ from random import Random
 
 from micmesh.mesh.link import Link
 from micmesh.mesh.messages import MOST_CRYSTAL_PPM, Beacon, Echo, inbox_topic
-from micmesh.mesh.roomtime.clock import RoomClock
+from micmesh.mesh.roomtime.clock import CountClock
 from micmesh.mesh.roomtime.edge import Edge
 from micmesh.mesh.roomtime.source import Claim
 
@@ -30,7 +30,7 @@ class Follower:
         self.claim = claim
         self.heard_at_s = at_s
         self.delay_s = None if beacon.delay_us is None else beacon.delay_us * 1e-6  # as the source last gave it
-        self.edge = Edge(at_s, beacon.room_s - at_s)
+        self.edge = Edge(at_s, beacon.count_s - at_s)
         self.astray = False  # shown to be out by more than slewing can mend
         self.steady = False  # its slew and the doubt about its drift are too small to stretch a frame
         self._link = link
@@ -38,20 +38,20 @@ class Follower:
         self._born_s = math.inf  # when the first of the source's own beacons came
         self._delay_fell_at_s = -math.inf  # a queue is draining, and the source's delay has further to fall
         self._settled = False
-        self._above_edge_s = 0.0  # room time, over the edge
+        self._above_edge_s = 0.0  # the count, over the edge
         self._agreed_at_s = at_s
         self._questions: deque[tuple[float, float]] = deque(maxlen=16)  # when each left, and reached the source
         self._quickest: tuple[float, float] | None = None  # arrival and lead, since the last echo
         self._echo_due_s = at_s + random.uniform(0, 0.1)
 
-    def room_s(self, now_s: float) -> float:
+    def count_s(self, now_s: float) -> float:
         above_edge_s = self._above_edge_s if self._settled else self.delay_s or 0.0
         return now_s + self.edge.lead_s(now_s) + above_edge_s
 
     def take(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
         if claim != self.claim:
             self._switch(claim, at_s)
-        lead_s = beacon.room_s - at_s
+        lead_s = beacon.count_s - at_s
         self.heard_at_s, self._born_s = at_s, min(self._born_s, at_s)
         if beacon.delay_us is not None:
             if self.delay_s is not None and self.delay_s - beacon.delay_us * 1e-6 > TOLERANCE_S / 2:
@@ -64,10 +64,10 @@ class Follower:
     def make_do_with(self, answer: Beacon, at_s: float) -> None:
         """With no source to hear, answers are all that there is, and the first may have queued."""
         if self._born_s == math.inf:
-            self.edge.add(at_s, answer.room_s - at_s)
+            self.edge.add(at_s, answer.count_s - at_s)
 
-    def take_answer(self, asked_s: float, arrived_room_s: float) -> None:
-        self._questions.append((asked_s, arrived_room_s))
+    def take_answer(self, asked_s: float, arrived_count_s: float) -> None:
+        self._questions.append((asked_s, arrived_count_s))
 
     @property
     def needs_answer(self) -> bool:
@@ -88,12 +88,12 @@ class Follower:
         calm = now_s - max(self._born_s, self.edge.moved_at_s, self._delay_fell_at_s) > _READY_AFTER_S
         return calm and self.delay_s is not None and not self.needs_answer
 
-    def steer(self, now_s: float, clock: RoomClock) -> None:
+    def steer(self, now_s: float, clock: CountClock) -> None:
         age_s = now_s - self._born_s
         coasting = self.edge.moved_at_s > max(now_s - _COAST_S, clock.set_at_s)
         if not self._settled and (coasting or age_s > _YOUNG_FOR_S):
             self._settled, self._above_edge_s = True, self.delay_s or 0.0
-        error_s = self.room_s(now_s) - clock.room_s(now_s)
+        error_s = self.count_s(now_s) - clock.count_s(now_s)
         if coasting:
             # The radio or the source changed, not this clock. Any slew would only put it out of step with the others.
             self._above_edge_s -= error_s
@@ -116,9 +116,8 @@ class Follower:
                 inbox = inbox_topic(self.claim.station)
                 self._link.send_stamped(inbox, lambda leaving_s: Echo(leaving_s + lead_s, unsure, drift_ppm), now_s)
             self._quickest = None
-            self._echo_due_s = now_s + (0.4 if now_s - self._born_s < _YOUNG_FOR_S else 2) * self._random.uniform(
-                0.5, 1.5
-            )
+            every_s = 0.4 if now_s - self._born_s < _YOUNG_FOR_S else 2
+            self._echo_due_s = now_s + every_s * self._random.uniform(0.5, 1.5)
         return self._echo_due_s
 
     def _switch(self, claim: Claim, at_s: float) -> None:

@@ -9,7 +9,7 @@ from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.link import Link
 from micmesh.mesh.messages import Beacon, Echo, Pace, Topic
 from micmesh.mesh.plan import GATEWAY_ID
-from micmesh.mesh.roomtime.clock import RoomClock
+from micmesh.mesh.roomtime.clock import CountClock
 from micmesh.mesh.roomtime.pace import Poll, paced_s
 
 _QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slot
@@ -30,8 +30,8 @@ class Claim(Struct, frozen=True, order=True):
     def of(cls, sender: int, beacon: Beacon) -> "Claim":
         return cls(beacon.doubt_ppb, sender, beacon.founding)
 
-    def beacon(self, room_s: float, delay_s: float | None, pace: Pace | None) -> Beacon:
-        return Beacon(room_s, self.founding, self.doubt_ppb, None if delay_s is None else round(delay_s * 1e6), pace)
+    def beacon(self, count_s: float, delay_s: float | None, pace: Pace | None) -> Beacon:
+        return Beacon(count_s, self.founding, self.doubt_ppb, None if delay_s is None else round(delay_s * 1e6), pace)
 
 
 class TimeSource:
@@ -52,26 +52,26 @@ class TimeSource:
     def hurry(self, at_s: float) -> None:
         self._dense_until_s = max(self._dense_until_s, at_s + _DENSE_FOR_S)
 
-    def take(self, sender: int, echo: Echo, at_s: float, clock: RoomClock) -> None:
-        trip_s = clock.room_s(at_s) - echo.room_s
+    def take(self, sender: int, echo: Echo, at_s: float, clock: CountClock) -> None:
+        trip_s = clock.count_s(at_s) - echo.count_s
         if -_DELAY_SLACK_S < trip_s < 2:
             self._trips.append((at_s, max(trip_s, 0.0)))
         if sender != GATEWAY_ID:
-            self._poll.note(sender, echo.drift_ppm, clock.room_s(at_s))
+            self._poll.note(sender, echo.drift_ppm, clock.count_s(at_s))
         if echo.unsure:
             self.hurry(at_s)
 
-    def step(self, now_s: float, clock: RoomClock) -> float:
+    def step(self, now_s: float, clock: CountClock) -> float:
         if now_s < self._due_s:
             return self._due_s
-        self.pace = pace = self.pace or self._poll.result(clock.room_s(now_s))
+        self.pace = pace = self.pace or self._poll.result(clock.count_s(now_s))
         self._link.send_stamped(
-            self._topic, lambda at_s: self.claim.beacon(clock.room_s(at_s), self.delay_s, pace), now_s
+            self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), self.delay_s, pace), now_s
         )
         if now_s >= self._delay_due_s:
             self._delay_due_s = now_s + 2 * SLOT_S
             self._review_delay(now_s)
-        self._schedule(now_s, paced_s(clock.room_s(now_s), pace) % SLOT_S)
+        self._schedule(now_s, paced_s(clock.count_s(now_s), pace) % SLOT_S)
         return self._due_s
 
     def _schedule(self, now_s: float, into_slot_s: float) -> None:

@@ -13,7 +13,7 @@ from micmesh.mesh.link import Heard, Link
 from micmesh.mesh.messages import Beacon, Echo, Pace, TimeGiven, TimeWanted, Topic, inbox_topic
 from micmesh.mesh.plan import GATEWAY_ID
 from micmesh.mesh.roomtime.asking import Asker
-from micmesh.mesh.roomtime.clock import RoomClock
+from micmesh.mesh.roomtime.clock import CountClock
 from micmesh.mesh.roomtime.follower import TOLERANCE_S, Follower
 from micmesh.mesh.roomtime.pace import paced_s, unpaced_s
 from micmesh.mesh.roomtime.source import Claim, TimeSource
@@ -40,7 +40,7 @@ class Timekeeper:
         self.era = 0  # rises whenever room time is given up or has to step
         self._link = link
         self._random = random
-        self._clock = RoomClock(0.0, 0.0)  # keeps the beacons' count
+        self._clock = CountClock(0.0, 0.0)
         self._pace: Pace | None = None
         self._asker = Asker(link, random)
         self._source: TimeSource | None = None
@@ -54,7 +54,7 @@ class Timekeeper:
     @property
     def steady(self) -> bool:
         """Whether this clock keeps the room's lasting rate, which takes seconds longer than to find its time."""
-        if self._clock.room_s(self._stepped_s) < (self._pace.from_s if self._pace else _PACED_BY_S):
+        if self._clock.count_s(self._stepped_s) < (self._pace.from_s if self._pace else _PACED_BY_S):
             return False
         return self._source is not None or (self._follower is not None and self._follower.steady)
 
@@ -63,7 +63,7 @@ class Timekeeper:
         return self.locked and self._source is None
 
     def room_s(self, local_s: float) -> float:
-        return paced_s(self._clock.room_s(local_s), self._pace)
+        return paced_s(self._clock.count_s(local_s), self._pace)
 
     def local_s(self, room_s: float) -> float:
         return self._clock.local_s(unpaced_s(room_s, self._pace))
@@ -95,7 +95,7 @@ class Timekeeper:
             self._pace = self._source.pace
         self._asker.step(now_s, needy=not self.locked and (not self._follower or self._follower.needs_answer))
         if held := self._held:
-            self._link.keep_time(held.claim.founding, self._clock.room_s(now_s))
+            self._link.keep_time(held.claim.founding, self._clock.count_s(now_s))
             self._answer(now_s, held)
         self._challenges.clear()
         if self._densely != (not self.locked or (self._follower is not None and self._follower.heeds_dense_beacons)):
@@ -124,8 +124,8 @@ class Timekeeper:
         held = self._held
         if not held:
             return
-        room_s = self._clock.room_s(at_s)
-        delay_s = room_s - beacon.room_s
+        count_s = self._clock.count_s(at_s)
+        delay_s = count_s - beacon.count_s
         if claim.founding != held.claim.founding:
             if delay_s < _TOO_CLOSE_S or self._is_stranded(at_s):
                 self._asker.wonder()
@@ -137,22 +137,22 @@ class Timekeeper:
             self._start_following(beacon, claim, at_s)
         else:
             self._source = None
-            self._link.keep_time(claim.founding, room_s)
+            self._link.keep_time(claim.founding, count_s)
             self._follower.take(beacon, claim, at_s)
             if beacon.pace != self._pace:  # heard of late only by a node that was away in its room's first seconds
-                self.era += self.locked and abs(paced_s(room_s, beacon.pace) - self.room_s(at_s)) > TOLERANCE_S
+                self.era += self.locked and abs(paced_s(count_s, beacon.pace) - self.room_s(at_s)) > TOLERANCE_S
                 self._pace = beacon.pace
 
     def _take_answer(self, answer: TimeGiven, heard: Heard, asked_s: float) -> None:
         held, claim = self._held, Claim.of(heard.sender, answer.beacon)
-        delay_s = self._clock.room_s(heard.at_s) - answer.beacon.room_s
+        delay_s = self._clock.count_s(heard.at_s) - answer.beacon.count_s
         if held and claim.founding == held.claim.founding:
             if abs(delay_s) > _STALE_S and self._prevails(claim, held, heard.at_s):
                 self._start_following(answer.beacon, claim, heard.at_s)
         elif not held or delay_s < 0 or self._is_stranded(heard.at_s):
             self._start_following(answer.beacon, claim, heard.at_s)
         elif self._source and delay_s < _TOO_CLOSE_S and claim.founding < held.claim.founding:
-            self._found(self._stepped_s, self._clock.room_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
+            self._found(self._stepped_s, self._clock.count_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
         if self._follower and not self.locked and self._follower.claim.founding == claim.founding:
             self._follower.make_do_with(answer.beacon, heard.at_s)
         if self._follower and self._follower.claim == claim:
@@ -174,22 +174,22 @@ class Timekeeper:
             held.hurry(now_s)
         elif now_s - held.heard_at_s < _SILENCE_S:
             return
-        beacon = held.claim.beacon(self._clock.room_s(now_s), held.delay_s, self._pace)
+        beacon = held.claim.beacon(self._clock.count_s(now_s), held.delay_s, self._pace)
         for asker, (challenge, at_s) in self._challenges.items():
-            self._link.send(inbox_topic(asker), TimeGiven(challenge, self._clock.room_s(at_s), beacon))
+            self._link.send(inbox_topic(asker), TimeGiven(challenge, self._clock.count_s(at_s), beacon))
 
     def _start_following(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
         self._source, self._follower = None, Follower(self._link, self._random, claim, beacon, at_s)
-        self._set(RoomClock(at_s, self._follower.room_s(at_s)), locked=False)
+        self._set(CountClock(at_s, self._follower.count_s(at_s)), locked=False)
         self._pace = beacon.pace
-        self._link.keep_time(claim.founding, beacon.room_s)
+        self._link.keep_time(claim.founding, beacon.count_s)
 
-    def _found(self, now_s: float, room_s: float) -> None:
-        self._set(RoomClock(now_s, room_s), locked=True)
+    def _found(self, now_s: float, count_s: float) -> None:
+        self._set(CountClock(now_s, count_s), locked=True)
         self._follower = self._pace = None
         self._source = TimeSource(self._link, Claim(0, self._link.me, self._random.getrandbits(32)), None, None, now_s)
 
-    def _set(self, clock: RoomClock, locked: bool) -> None:
+    def _set(self, clock: CountClock, locked: bool) -> None:
         self.era += self.locked
         self._clock, self.locked = clock, locked
 
@@ -199,14 +199,14 @@ class Timekeeper:
             patience_s += _UNPROVEN_WAITS_S
         standing_in = self._link.me != GATEWAY_ID and now_s - max(follower.heard_at_s, self._awake_since_s) > patience_s
         if not self.locked:
-            clock = RoomClock(now_s, follower.room_s(now_s), follower.edge.drift(now_s))
+            clock = CountClock(now_s, follower.count_s(now_s), follower.edge.drift(now_s))
             self._set(clock, locked=standing_in or follower.is_ready(now_s))
         elif now_s >= self._steer_due_s:
             self._steer_due_s = now_s + _STEER_EVERY_S
             follower.steer(now_s, self._clock)
         if standing_in:
             self._stand_in(now_s, follower)
-        return follower.echo(now_s, self.is_exacting or self._clock.room_s(now_s) < _FOUNDED_AT_S + _YOUNG_FOR_S)
+        return follower.echo(now_s, self.is_exacting or self._clock.count_s(now_s) < _FOUNDED_AT_S + _YOUNG_FOR_S)
 
     def _stand_in(self, now_s: float, follower: Follower) -> None:
         doubt_ppb = min(math.floor(math.hypot(follower.claim.doubt_ppb, follower.edge.drift_doubt * 1e9)) + 1, 10**9)
