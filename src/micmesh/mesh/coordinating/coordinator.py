@@ -1,29 +1,17 @@
 """The coordinator: finds the talkers in everyone's sketches, and is the only author of its plans."""
 
-import math
 from collections import deque
 
 from micmesh.dsp.units import SLOT_S
 from micmesh.mesh.coordinating import grouping
+from micmesh.mesh.coordinating.census import take_census
+from micmesh.mesh.coordinating.handover import Handover
 from micmesh.mesh.coordinating.roll import Roll
 from micmesh.mesh.coordinating.staffing import Staffing
 from micmesh.mesh.coordinating.survey import REFRESH_SLOTS, Survey
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import (
-    Census,
-    Closed,
-    Heartbeat,
-    NodeHealth,
-    Outdated,
-    Ready,
-    Signature,
-    SignaturesWanted,
-    Sketches,
-    Topic,
-    inbox_topic,
-    signal_topic,
-)
+from micmesh.mesh.messages import Closed, Heartbeat, Outdated, Ready, Sketches, Topic, signal_topic
 from micmesh.mesh.plan import Group, Plan, next_serial
 from micmesh.mesh.roomtime.timekeeper import Timekeeper
 from micmesh.mesh.thrift import Thrift
@@ -33,11 +21,7 @@ _BEAT_EVERY_S = 2 * SLOT_S
 _JAMMED_BEAT_EVERY_S = 0.027  # a jam drops whatever comes at the wrong time in a slot, and only a beat can end it
 _NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still
 _IMPROVE_EVERY_S = 6.0
-_UNSIGNED_S = 10.0  # how long an inherited stream may go without a signature before it is ended
-_UNSURVEYED_S = 4.0  # and before talkers are looked for without it
-_SIGN_EVERY_S = 0.25
 _CENSUS_EVERY_S = 2.0
-_CENSUS_NODES = 80  # to a datagram
 _ENDED_REMEMBERED = 12
 
 
@@ -48,21 +32,19 @@ class Coordinator:
         self._link = link
         self._plans = plans
         self._time = time
-        self._signatures = signatures
         self._roll = Roll(now_s)
         self._thrift = Thrift(now_s, plans.thrift)
         self._staffing = Staffing(plans.newest, now_s)
         self._survey = Survey(self._new_serial)
+        self._handover = Handover(link, self._survey, signatures, now_s)
         self._serial = 0
         self._groups: dict[int, Group] = {}
         self._ended = deque[int](maxlen=_ENDED_REMEMBERED)
-        self._unsigned_since_s: dict[int, float] = {}
         self._ready: set[tuple[int, int]] = set()
-        self._outbid = True
-        self._news = self._asked = 0
+        self._outbid = True  # whether a new plan is due even if the groups stay as they are
+        self._news = 0  # how many more beats must wake their hearers
         self._surveyed_slot = 0
-        self._to_sign: list[int] = []
-        self._beat_at_s = self._improve_at_s = self._sign_at_s = self._census_at_s = now_s
+        self._beat_at_s = self._improve_at_s = self._census_at_s = now_s
         self.following = 0
         if plans.newest:
             self._inherit(plans.newest, now_s)
@@ -82,7 +64,7 @@ class Coordinator:
                 self._ready.add((stream, heard.sender))
             case Closed(stream=stream):
                 self._survey.forget(stream)
-                self._unsigned_since_s.pop(stream, None)
+                self._handover.unsigned_since_s.pop(stream, None)
 
     def step(self, now_s: float) -> float:
         slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
@@ -91,17 +73,17 @@ class Coordinator:
         if self._plans.newest and self._staffing.judge(self._plans.newest, now_s):
             self._improve_at_s = now_s
         self._roll.jammed = self._thrift.needed > 0
-        self._adopt_signatures(slot, now_s)
+        self._handover.adopt(slot, self._time.locked, now_s)
         self._replan(slot, now_s)
         if now_s >= self._beat_at_s or self._thrift.level > self._plans.thrift:
             self._beat(now_s)
-            self._sign(now_s)
-            self._ask_for_signatures(now_s)
+            self._handover.sign(self._groups, now_s)
+            self._handover.ask(self._roll, now_s)
             self._take_census(now_s)
             return now_s  # sends all that before the survey's long work
         if (sketched_slot := slot - BATCH_SLOTS - 1) >= self._surveyed_slot + REFRESH_SLOTS:
             self._surveyed_slot = max(self._surveyed_slot + REFRESH_SLOTS, sketched_slot - REFRESH_SLOTS)
-            if all(now_s - since_s > _UNSURVEYED_S for since_s in self._unsigned_since_s.values()):
+            if not self._handover.holds_up_the_survey(now_s):
                 self._refresh(slot, now_s)
             return now_s
         return self._beat_at_s
@@ -112,11 +94,11 @@ class Coordinator:
     def _refresh(self, slot: int, now_s: float) -> None:
         doubts = self._survey.doubts
         self._survey.refresh(self._surveyed_slot)
-        self._reclaim_unsigned(slot)
+        self._handover.reclaim(self._groups, slot)
         for stream in self._survey.moved & self._groups.keys():
             group = self._groups[stream]  # with no nodes, it is seated afresh
             self._groups[stream] = Group(stream, group.born_slot, (), group.head, moves=(group.moves + 1) % 256)
-            self._to_sign.append(stream)
+            self._handover.sign_next(stream)
             self._outbid = True
         if self._survey.doubts != doubts:
             self._beat_at_s = now_s
@@ -136,32 +118,8 @@ class Coordinator:
             if group.stream not in self._groups and group.stream not in self._ended:
                 clashes = not taken.isdisjoint(group.nodes)
                 self._groups[group.stream] = Group(group.stream, group.born_slot, (), None) if clashes else group
-                self._unsigned_since_s[group.stream] = now_s
+                self._handover.unsigned_since_s[group.stream] = now_s
                 self._outbid = True
-
-    def _adopt_signatures(self, slot: int, now_s: float) -> None:
-        for stream, since_s in list(self._unsigned_since_s.items()):
-            if stream in self._signatures and self._time.locked:
-                self._survey.adopt(stream, self._signatures[stream], slot)
-            elif now_s - since_s < _UNSIGNED_S:
-                continue
-            del self._unsigned_since_s[stream]
-
-    def _ask_for_signatures(self, now_s: float) -> None:
-        """One node a beat, in turn, since any may have restarted too and all answering would jam the channel."""
-        if self._unsigned_since_s and (nodes := sorted(self._roll.alive(now_s) - {self._link.me})):
-            self._asked += 1
-            wanted = SignaturesWanted(tuple(self._unsigned_since_s))
-            self._link.send(inbox_topic(nodes[self._asked % len(nodes)]), wanted)
-
-    def _reclaim_unsigned(self, slot: int) -> None:
-        """If nobody has a stream's signature, the talker whom its reference hears best is taken to be its own."""
-        unsigned = {self._groups[stream].nodes[:1]: stream for stream in self._unsigned_since_s}
-        for found, talker in self._survey.talkers.items():
-            if found not in self._groups and talker.ranking and (stream := unsigned.pop(talker.ranking[:1], None)):
-                self._survey.adopt(stream, self._survey.signature(found), slot)
-                self._survey.forget(found)
-                del self._unsigned_since_s[stream]
 
     def _replan(self, slot: int, now_s: float) -> None:
         groups = self._follow_talkers(slot + _NOTICE_SLOTS)
@@ -175,15 +133,13 @@ class Coordinator:
 
     def _follow_talkers(self, from_slot: int) -> tuple[Group, ...]:
         """The groups as they are, less those of talkers who have gone, plus empty ones for talkers just found."""
-        talkers = self._survey.talkers
-        kept = [
-            group for stream, group in self._groups.items() if stream in talkers or stream in self._unsigned_since_s
-        ]
+        talkers, unsigned = self._survey.talkers, self._handover.unsigned_since_s
+        kept = [group for stream, group in self._groups.items() if stream in talkers or stream in unsigned]
         return (*kept, *(Group(stream, from_slot, (), None) for stream in talkers if stream not in self._groups))
 
     def _situation(self, now_s: float) -> grouping.Situation:
         scores_db = {stream: talker.scores for stream, talker in self._survey.talkers.items()}
-        for stream in self._unsigned_since_s:
+        for stream in self._handover.unsigned_since_s:
             scores_db[stream] = dict.fromkeys(self._groups[stream].nodes, 0.0)
         usable = self._roll.alive(now_s) - self._survey.faulty - {self._link.me}
         if len(usable) < 3 * len(scores_db):  # the survey would delay this node's signal, but it cannot be spared
@@ -193,17 +149,16 @@ class Coordinator:
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
         before, self._groups = self._groups, {group.stream: group for group in groups}
-        for stream in before.keys() - self._groups.keys():
-            self._ended.append(stream)
-            self._signatures.pop(stream, None)
-        self._to_sign += self._groups.keys() - before.keys()
+        begun, ended = self._groups.keys() - before.keys(), before.keys() - self._groups.keys()
+        self._ended += ended
+        self._handover.follow(begun, ended, now_s)
         self._ready &= {(group.stream, group.understudy) for group in groups}
         plan = Plan(self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended))
         self._plans.recall(plan)
         self._thrift.follow(plan)
         self._link.listen(self, lazy=[Topic.SKETCHES, *map(signal_topic, plan.senders)])
         self._outbid, self._news = False, 3
-        self._beat_at_s = self._sign_at_s = now_s
+        self._beat_at_s = now_s
         self._improve_at_s = now_s + _IMPROVE_EVERY_S
 
     def _beat(self, now_s: float) -> None:
@@ -217,26 +172,8 @@ class Coordinator:
         every_s = SLOT_S if self._news else _BEAT_EVERY_S
         self._beat_at_s = now_s + (_JAMMED_BEAT_EVERY_S if self._thrift.is_jammed else every_s)
 
-    def _sign(self, now_s: float) -> None:
-        if now_s < self._sign_at_s:
-            return
-        self._sign_at_s = now_s + _SIGN_EVERY_S
-        self._to_sign = self._to_sign or list(self._groups)
-        if self._to_sign and (stream := self._to_sign.pop()) in self._survey.talkers:
-            self._signatures[stream] = self._survey.signature(stream)  # this node may be a head, and it needs them
-            self._link.send(Topic.SIGNATURES, Signature(stream, self._signatures[stream]))
-
     def _take_census(self, now_s: float) -> None:
-        if now_s < self._census_at_s:
-            return
-        self._census_at_s = now_s + _CENSUS_EVERY_S
-        alive, places, reports = self._roll.alive(now_s), self._survey.layout(), self._roll.reports
-        scale = 100 / max([math.ulp(1), *(abs(along) for place in places.values() for along in place)])
-        health = [
-            NodeHealth(node, node in alive, node in self._survey.faulty, report.drift_ppm, round(x), round(y))
-            for node, report in sorted(reports.items())
-            for x, y in [(scale * along for along in places.get(node, (0, 0)))]
-        ]
-        kbps = sum(report.sent_kbps for node, report in reports.items() if node in alive)
-        for first in range(0, len(health), _CENSUS_NODES):
-            self._link.send(Topic.REPORTS, Census(tuple(health[first : first + _CENSUS_NODES]), kbps))
+        if now_s >= self._census_at_s:
+            self._census_at_s = now_s + _CENSUS_EVERY_S
+            for census in take_census(self._roll, self._survey, now_s):
+                self._link.send(Topic.REPORTS, census)
