@@ -14,15 +14,16 @@ from micmesh.dsp.wiener.filter import Separation, WienerFilter
 from micmesh.dsp.wiener.hearing import power_of
 from micmesh.dsp.wiener.levelling import Leveller
 from micmesh.dsp.wiener.origins import origins
+from micmesh.dsp.windows import Windows
 
 __all__ = ["Channel", "Estimate", "Paths", "Separator"]
 
 Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream, then node: see `signature.paths_in`
 
 _MATURE_FRAMES = 40
-_MAYBE = 0.03
+_MAYBE = 0.03  # the least chance of being audible that counts
 _LINGERING_SLOTS = round(10 / SLOT_S)  # a dropped channel stays in the model this long, in case it comes back
-_DOUBT_SLOTS = round(5 / SLOT_S)
+_STAY_UP_SLOTS = round(5 / SLOT_S)
 _SILENCE = np.zeros(BLOCK + OVERLAP, np.float32)
 
 
@@ -47,8 +48,7 @@ class Separator:
         self._paths: Paths = {}
         self._wanted: tuple[int, ...] = ()
         self._light = False
-        self._windows = np.zeros((0, 2, BLOCK), np.float32)
-        self._arrived = np.zeros((0, 2), bool)
+        self._windows = Windows()
         self._unheard_slots = np.zeros(0, int)
         self._parts: dict[int, _Part] = {}
         self._slot = self._changed_at = 0
@@ -88,15 +88,10 @@ class Separator:
         """
         self.learn()
         self._slot += 1
-        self._windows[:, 0], self._arrived[:, 0], self._arrived[:, 1] = self._windows[:, 1], self._arrived[:, 1], False
-        for row, channel in enumerate(self._arranged):
-            for half, source in enumerate((repaired, blocks)):
-                if (block := source.get(channel)) is not None:
-                    self._windows[row, half], self._arrived[row, half] = block, True
-        energy = np.einsum("chs,chs->ch", self._windows, self._windows)
-        present = np.asarray((self._arrived & (energy > 0) & (energy < np.inf)).all(1))
+        self._windows.push(self._arranged, blocks, repaired)
+        energy, present = self._windows.measure()
 
-        found = self._separate(energy.sum(1), present) if self._wanted and present.sum() > 1 else None
+        found = self._separate(energy, present) if self._wanted and present.sum() > 1 else None
         used = frozenset(channel for channel, there in zip(self._channels, present, strict=True) if there)
         earlier_parts, self._parts = self._parts, {stream: self._part(stream, found, used) for stream in self._wanted}
         estimates = {}
@@ -124,13 +119,14 @@ class Separator:
 
     def stay_up(self) -> None:
         """Keeps the filter from sleeping for a while, as when the guard doubts that the talker is silent."""
-        self._filter.stay_up(_DOUBT_SLOTS)
+        self._filter.stay_up(_STAY_UP_SLOTS)
 
     def skip(self, slots: int) -> None:
         """Lets slots go by unheard."""
         if slots > 0:
             self._slot += slots
-            self._arrived[:], self._parts = False, {}
+            self._windows.clear()
+            self._parts = {}
 
     def forget(self, stream: int) -> None:
         """Drops a talker and all that was learned of it. The next `arrange` may bring it back."""
@@ -150,8 +146,7 @@ class Separator:
         classes = {stream: index for index, stream in enumerate(self._talkers)}
         self._channels, self._talkers = [*self._arranged, *self._dropped_at], talkers
         moved = [rows.get(channel, -1) for channel in self._channels]
-        self._windows = np.pad(self._windows, ((0, 1), (0, 0), (0, 0)))[moved]
-        self._arrived = np.pad(self._arrived, ((0, 1), (0, 0)))[moved]
+        self._windows.rearrange(moved)
         # What was learned of a mic that nothing checks any more drifts without bound, so it is forgotten.
         self._unheard_slots = np.append(self._unheard_slots, 0)[moved]
         stale = self._unheard_slots > _LINGERING_SLOTS
@@ -177,7 +172,7 @@ class Separator:
     def _separate(self, energy: Floats, present: NDArray[np.bool_]) -> Separation | None:
         self._unheard_slots = np.where(present, 0, self._unheard_slots + 1)
         self._gains = self._leveller.gains(energy, present)
-        spectra = analyse(self._windows.reshape(len(present), -1) * self._gains[:, None])
+        spectra = analyse(self._windows.samples * self._gains[:, None])
         spectra[~present] = 0
         with np.errstate(all="ignore"):
             found = self._filter.separate(spectra, present, [*map(self._class_of, self._wanted)], self._light)
@@ -234,8 +229,7 @@ class Separator:
         return None if window is None else plain_frame(window[:BLOCK], window[BLOCK:])
 
     def _reference_window(self, stream: int) -> Samples | None:
-        row = self._channels.index(self._talkers[stream])
-        return self._windows[row].flatten() if self._arrived[row].all() else None
+        return self._windows.whole(self._channels.index(self._talkers[stream]))
 
 
 def _first(index: int, count: int) -> list[int]:

@@ -5,7 +5,7 @@ enum { LOGARITHMS = 29, BIN_CUES = 38, OPINIONS = 8, CUES = BIN_CUES + OPINIONS,
 #include "_kernel.h"
 
 enum { NEAR_BINS = 33, FAR_BINS = 129 };
-enum { FLOOR, BEFORE, NOW, TYPICAL, PITCH }; /* the rows of `room` */
+enum { FLOOR, BEFORE, NOW, TYPICAL, LOG_KHZ }; /* the rows of `room` */
 enum { NEURONS = 8 };                        /* that are summed together */
 
 #define ROW(array, row) ((Real *)(array) + (row) * tiles)
@@ -130,7 +130,7 @@ LOOP(refine, "cb *cb 6cb *cb cb cb c3b cb 5b 4c 8c hi hh 3h 3i 3cb cb",
     const Real *power = arrays[0], *explained = arrays[2], *due = explained + each, *voiced = due + each;
     const Real *error = voiced + each, *level = error + each, *posterior = level + each;
     const Real *heard = arrays[4], *share = arrays[5], *past = arrays[6], *scores = arrays[7], *room = arrays[8];
-    const float *steady = arrays[9], *opinions = arrays[10];
+    const float *scalars = arrays[9], *opinions = arrays[10];
     Real *own = work, *all = ROW(own, OWN_ROWS), *far_heard = ROW(all, ROOM_ROWS), *padded = ROW(far_heard, classes);
 
     smooth_row(ROW(room, TYPICAL), tiles, NEAR_BINS, padded, ROW(all, NEAR_TYPICAL));
@@ -160,7 +160,7 @@ LOOP(refine, "cb *cb 6cb *cb cb cb c3b cb 5b 4c 8c hi hh 3h 3i 3cb cb",
         below[0] = flat[0], memcpy(below + 1, flat, 4 * (bins - 1));
         above[bins - 1] = flat[bins - 1], memcpy(above, flat + 1, 4 * (bins - 1));
 
-        const float mics = steady[classes + c], per_mic = 1 / mics;
+        const float mics = scalars[classes + c], per_mic = 1 / mics;
         EACH(t, tiles) {
             const int at = c * tiles + t;
             const Complex voice = read_bins(arrays[1], at), reference = read_bins(arrays[3], at);
@@ -178,8 +178,8 @@ LOOP(refine, "cb *cb 6cb *cb cb cb c3b cb 5b 4c 8c hi hh 3h 3i 3cb cb",
                 OWN(FAR + EXPLAINED) / OWN(FAR + DUE), far_heard[at] / ALL(LOUDEST), unit * ALL(FAR_TYPICAL),
             };
             const Real rest[BIN_CUES - LOGARITHMS - 1] = {
-                ROW(room, PITCH)[t], zero + steady[c], zero + (mics / 12 - 1), zero + steady[2 * classes + c],
-                0.3f * scores[at], 0.3f * OWN(SCORES), 0.3f * ALL(BEST_SCORE), zero + 0.5f * steady[3 * classes + c],
+                ROW(room, LOG_KHZ)[t], zero + scalars[c], zero + (mics / 12 - 1), zero + scalars[2 * classes + c],
+                0.3f * scores[at], 0.3f * OWN(SCORES), 0.3f * ALL(BEST_SCORE), zero + 0.5f * scalars[3 * classes + c],
             };
             Real cues[CUES], outputs[OUTPUTS];
             cues[0] = zero + 1;

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from micmesh.dsp.units import Floats, Spectra
 from micmesh.dsp.wiener import _cues
 from micmesh.dsp.wiener.bearings import MATCHED_BINS, Bearings
-from micmesh.dsp.wiener.cues import BEFORE, FLOOR, NOW, PITCH, TYPICAL, View
+from micmesh.dsp.wiener.cues import BEFORE, FLOOR, LOG_KHZ, NOW, TYPICAL, View
 from micmesh.dsp.wiener.hearing import Hearing, power_of
 from micmesh.dsp.wiener.perceptron import Perceptron
 from micmesh.dsp.wiener.shapes import STRANGER, Fit, Former, Indices, Shapes, carry_over
@@ -41,7 +41,7 @@ class Band:
         self.mics: list[int] = []
         self.learned_frames: Floats = np.zeros(0, np.float32)
         self.fit: Fit
-        self._pitch = np.log(np.array(bins, np.float32) / 128)
+        self._log_khz = np.log(np.array(bins, np.float32) / 128)
         self._pending: Floats = np.zeros(0, np.float32)
         self._past: Floats = np.zeros((0, 3, len(bins)), np.float32)  # last frame's power; its echo; its long mean
         self.rested = True  # whether the last frame went unrefined
@@ -73,16 +73,16 @@ class Band:
         self._doubt = np.where(self._present, _DOUBT, _DOUBT_IF_MISSING).astype(np.float32)
         references, past = self.shapes.references[classes], self._past[classes]
         heard = hearing.power[np.take(self.mics, references), self.bins]
-        room = np.empty((5, len(self._pitch)), np.float32)
+        room = np.empty((5, len(self._log_khz)), np.float32)
         room[FLOOR], room[BEFORE] = hearing.floor[self.bins], hearing.typical_before[self.bins]
-        room[NOW], room[PITCH] = hearing.typical[self.bins], self._pitch
+        room[NOW], room[LOG_KHZ] = hearing.typical[self.bins], self._log_khz
         share, power = np.empty((2, *heard.shape), np.float32)
         _cues.guess(heard, room[NOW], room[FLOOR], past, room[TYPICAL], share, power)
-        steady = np.empty((4, len(classes)), np.float32)
-        steady[0], steady[1] = self.rested, np.count_nonzero(self._present) or 1
-        steady[2], steady[3] = self.schooling()[classes], hearing.matches.clarity[classes]
+        scalars = np.empty((4, len(classes)), np.float32)
+        scalars[0], scalars[1] = self.rested, np.count_nonzero(self._present) or 1
+        scalars[2], scalars[3] = self.schooling()[classes], hearing.matches.clarity[classes]
         scores = hearing.matches.scores[classes, self.bins]
-        self._view = View(self.frame[references], heard, share, past, scores, room, steady)
+        self._view = View(self.frame[references], heard, share, past, scores, room, scalars)
         self._bounds = 1e-6 * room[TYPICAL], 1e3 * room[TYPICAL]
         self._solve(classes, power, last=False)
 

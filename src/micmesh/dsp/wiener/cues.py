@@ -9,7 +9,7 @@ BIN_CUES = 38  # `cues_twin.describe` lists them; the judge's opinions of the cl
 
 # The rows of `View.room`: the noise floor; the mics' mean power in the last frame, in this one, and a little smoothed;
 # and the logarithm of the frequency in kHz.
-FLOOR, BEFORE, NOW, TYPICAL, PITCH = range(5)
+FLOOR, BEFORE, NOW, TYPICAL, LOG_KHZ = range(5)
 
 
 class View(NamedTuple):
@@ -21,8 +21,8 @@ class View(NamedTuple):
     past: Floats  # (class, 3, bin): the last frame's power, its echo, and its long mean
     scores: Floats  # the match to the direct path
     room: Floats  # (5, bin)
-    steady: Floats  # (4, class): whether the band rested, the mics present, the class's schooling, its path's clarity
+    scalars: Floats  # (4, class): whether the band rested, the mics present, the class's schooling, its path's clarity
 
     def only(self, rows: Indices) -> "View":
         by_class = self.heard[rows], self.share[rows], self.past[rows], self.scores[rows]
-        return View(self.at_reference[rows], *by_class, self.room, self.steady.take(rows, 1))
+        return View(self.at_reference[rows], *by_class, self.room, self.scalars.take(rows, 1))

@@ -9,7 +9,7 @@ import numpy as np
 from scipy.ndimage import correlate1d
 
 from micmesh.dsp.units import Floats, Spectra
-from micmesh.dsp.wiener.cues import BIN_CUES, FLOOR, NOW, PITCH, TYPICAL
+from micmesh.dsp.wiener.cues import BIN_CUES, FLOOR, LOG_KHZ, NOW, TYPICAL
 from micmesh.dsp.wiener.shapes import NOISE, STRANGER
 
 _MEMORY = 0.8  # how much of the first guess is the last frame's power
@@ -73,12 +73,12 @@ def describe(
     past: Floats,
     scores: Floats,
     room: Floats,
-    steady: Floats,
+    scalars: Floats,
     opinions: Floats,
 ) -> tuple[Floats, Floats]:
     """A refining net's cues, (cue, class, bin), and the powers that a round of plain EM would give."""
     explained, due, voiced, error, level, posterior = figures
-    (rested, mics, schooling, clarity), typical = steady[..., None], room[TYPICAL]
+    (rested, mics, schooling, clarity), typical = scalars[..., None], room[TYPICAL]
     correction = _smooth(explained, 3) / _smooth(due, 3)
     corrected = power * correction
     corrected[NOISE] = power[NOISE]
@@ -98,7 +98,7 @@ def describe(
     ratios = np.array(np.broadcast_arrays(*(each / typical for each in powers), *fits))
     cues = np.empty((BIN_CUES + len(opinions), *power.shape), np.float32)
     cues[0], cues[1:30] = 1, _SCALES * np.log(ratios + 1e-6)
-    cues[30], cues[31], cues[32], cues[33] = room[PITCH], rested, mics / 12 - 1, schooling
+    cues[30], cues[31], cues[32], cues[33] = room[LOG_KHZ], rested, mics / 12 - 1, schooling
     cues[34], cues[35], cues[36], cues[37] = 0.3 * scores, 0.3 * _smooth(scores, 5), 0.3 * scores.max(0), 0.5 * clarity
     cues[BIN_CUES:] = opinions[..., None]
     return cues, corrected
