@@ -13,6 +13,7 @@ and a lost block spoils no other.
 - A **signal** has a step of 0.7 times the microphone's noise floor, made coarser until it fits its ration of bytes.
 - A **frame** has the step that the guard asks for, tied to the error that is in it already.
 - Whatever the ration, the error stays under 3.5% of the block's quieter half, because any signal may become a degraded frame.
+  A block too steep for that is marked as no fallback ([seams.md](seams.md#rounding)).
 - A reference whose stream is headed by another node ignores the ration, because a plain frame is then that very signal.
 
 ## How many bytes
