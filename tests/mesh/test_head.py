@@ -14,7 +14,7 @@ from micmesh.mesh.messages import Frame, Signal
 from micmesh.mesh.plan import Group, Plan
 from micmesh.mesh.roomtime.timekeeper import Timekeeper
 from micmesh.mesh.settings import NodeSettings
-from tests.dsp.test_separator import LATE, SLOTS, frames_of, room
+from tests.dsp.toy_room import LATE, SLOTS, frames_of, room
 from tests.mesh.bare_link import BareLink
 
 NODES, TALKERS = 12, 3

@@ -100,7 +100,8 @@ static PyObject *call(Loop *loop, const char *signature, size_t (*work_vectors)(
     Py_RETURN_NONE;
 }
 
-/* Begins the definition of a loop that Python can call, which is given so many vectors to work in. */
+/* Begins the definition of a loop that Python can call, which is given so many vectors to work in.
+ * Its `arrays` are its twin's arguments, in order. */
 #define LOOP(name, signature, vectors) \
     PER_CPU static void name(Sizes n, void **arrays, Real *work); \
     static size_t name##_work(Sizes n) { return vectors; } \
