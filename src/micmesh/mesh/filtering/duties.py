@@ -15,6 +15,10 @@ class Duties:
     studies: tuple[Group, ...] = ()
     nodes: tuple[int, ...] = ()  # whose signals it needs, most needed first
 
+    @property
+    def groups(self) -> tuple[Group, ...]:
+        return self.emits + self.studies
+
 
 def duties_of(me: int, plan: Plan, light: bool = False) -> Duties:
     staffed = [group for group in plan.groups if group.nodes]

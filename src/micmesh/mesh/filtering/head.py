@@ -2,22 +2,19 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import replace
 from random import Random
 
-from micmesh.dsp import codec
 from micmesh.dsp.finding.signature import paths_in
-from micmesh.dsp.guard import Guard, Verdict
-from micmesh.dsp.guard.fragility import fragile_ends, is_faint
-from micmesh.dsp.separator import Channel, Estimate, Separator
+from micmesh.dsp.separator import Channel, Separator
 from micmesh.dsp.units import SLOT_S, Samples
 from micmesh.mesh.filtering.duties import Duties, duties_of
+from micmesh.mesh.filtering.emitting import Emitter
 from micmesh.mesh.filtering.gathering import Gatherer
 from micmesh.mesh.filtering.stamina import Stamina
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Frame, FrameWanted, Ready, Starved, Topic, inbox_topic
-from micmesh.mesh.plan import Group, Plan
+from micmesh.mesh.messages import FrameWanted, Starved, inbox_topic
+from micmesh.mesh.plan import Plan
 from micmesh.mesh.roomtime.timekeeper import Timekeeper
 from micmesh.mesh.settings import NodeSettings
 from micmesh.mesh.station import Note
@@ -26,7 +23,6 @@ from micmesh.mesh.timetable import by_rank, signal_turns_s
 
 _STALE_S = 0.13  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
 _DUE_S = 0.112  # and one that is finished later has no time left for a busy radio or gateway
-_READY_EVERY_SLOTS = 16
 _COMPLAIN_EVERY_S = 0.25
 
 
@@ -40,20 +36,17 @@ class Head:
         self._plans = plans
         self._time = time
         self._signatures = signatures
-        self._settings = settings
         self._gatherer = Gatherer(link)
         self._separator = Separator()
-        self._guards: dict[int, Guard] = {}
-        self._moves: dict[int, int] = {}
+        self._emitter = Emitter(link, plans, time, settings, self._gatherer, self._separator)
         self._own: dict[int, Samples] = {}
-        self._emitted: dict[tuple[int, int], Frame] = {}
         self._plan: Plan | None = None
         self._duties = Duties()
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
         self.stamina = Stamina(Random(link.boot))
         self._light = False
-        self._rearranged = False  # for the last slot, which so says little about the next
+        self._rearranged = False  # in the last slot: that takes time, so it says little about the head's speed
         self._began_s = self._complained_s = 0.0
         self._due_s: float | None = None  # when the slot that was filtered in the last step had to be done
 
@@ -63,8 +56,8 @@ class Head:
     def receive(self, heard: Heard) -> None:
         if isinstance(wanted := heard.message, FrameWanted):
             crossed = self._due_s is not None and wanted.slot + 1 == self._pushed_slot  # asked while it was being made
-            if not crossed and (frame := self._emitted.get((wanted.stream, wanted.slot))):
-                self._link.send(Topic.FRAMES, frame)
+            if not crossed:
+                self._emitter.send_again(wanted)
         else:
             self._gatherer.receive(heard, self._time.room_s(heard.at_s))
 
@@ -120,10 +113,8 @@ class Head:
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
             self.stamina.shares_with(len(newest.filterers) + len(newest.senders))
-            nodes, turns_s = (
-                {*self._duties.nodes, *duties_of(self._link.me, newest, self._light).nodes},
-                signal_turns_s(newest),
-            )
+            nodes = {*self._duties.nodes, *duties_of(self._link.me, newest, self._light).nodes}
+            turns_s = signal_turns_s(newest)
             self._gatherer.tune({node: turns_s.get(node, 0.0) for node in nodes})
             self._tuned_epoch = newest.epoch
 
@@ -147,86 +138,28 @@ class Head:
         self._pushed_slot = slot
 
         blocks = self._blocks(slot) | {(self._link.me, microphone): block for microphone, block in enumerate(own)}
-        if any(doubted in self._guards for doubted, _ in self._plans.doubts):  # the lookout knows only the old place
+        if self._emitter.has_doubts:  # the lookout knows only the old place
             self._separator.stay_up()
         estimates = self._separator.push(blocks, self._blocks(slot - 1))
         self._gatherer.move_on(slot, RATIONS[self._plans.thrift].repairs)
-        self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - 4}
+        self._emitter.move_on(slot)
         if plan.from_slot < slot:
-            self._deliver(plan, slot - 1, estimates)
+            self._emitter.deliver(plan, slot - 1, estimates, self.stamina.on_probation)
 
     def _blocks(self, slot: int) -> dict[Channel, Samples]:
-        blocks = self._gatherer.take(slot, [group.reference for group in self._duties.emits + self._duties.studies])
+        blocks = self._gatherer.take(slot, [group.reference for group in self._duties.groups])
         return {channel: block for channel, block in blocks.items() if channel[0] in self._duties.nodes}
 
     def _arrange(self, plan: Plan, microphones: int) -> None:
         me = self._link.me
         self._plan, self._duties, self._tuned_epoch = plan, duties_of(me, plan, self._light), -1
-        wanted = [group.stream for group in self._duties.emits + self._duties.studies]
-        if wanted:
-            self._forget_the_moved(plan)
-        self._guards = {stream: self._guards.get(stream) or Guard(self._settings.caution) for stream in wanted}
-        if wanted:
+        self._emitter.arrange(plan, self._duties)
+        if wanted := [group.stream for group in self._duties.groups]:
             channels = [(me, microphone) for microphone in range(microphones)] + [(n, 0) for n in self._duties.nodes]
             talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
             self._separator.arrange(channels, talkers, wanted, self._light)
             self._aim()
 
-    def _forget_the_moved(self, plan: Plan) -> None:
-        before, self._moves = self._moves, {group.stream: group.moves for group in plan.groups}
-        for stream, moves in self._moves.items():
-            if before.get(stream, moves) != moves:
-                self._separator.forget(stream)
-                self._guards.pop(stream, None)
-
     def _aim(self) -> None:
         streams = [group.stream for group in self._plan.groups] if self._plan else []
         self._separator.aim({stream: paths_in(self._signatures.get(stream, b"")) for stream in streams})
-
-    def _deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate]) -> None:
-        """An understudy's guard judges too, so that it knows the talker by the time that it matters."""
-        for group in self._duties.emits + self._duties.studies:
-            estimate, emits = estimates[group.stream], group.head == self._link.me
-            if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
-                continue
-            if self._is_too_thin(group, estimate):
-                estimate = replace(estimate, evidence=None)
-            verdict = self._guards[group.stream].judge(estimate, self._may_be_elsewhere(group.stream))
-            if estimate.dozing and verdict.samples is not None:
-                self._separator.stay_up()
-            if emits and not self.stamina.on_probation and self._may_send(group, slot, verdict):
-                faint = is_faint(verdict, self._guards[group.stream].floor_rms)
-                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict, faint)
-                self._link.send(Topic.FRAMES, frame)
-            elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
-                self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
-            if self._settings.explain:
-                about = {"guard": self._guards[group.stream], "reference": group.reference, "emitted": emits}
-                self._link.emit(Note("estimate", {"stream": group.stream, "slot": slot, "estimate": estimate, **about}))
-
-    def _is_too_thin(self, group: Group, estimate: Estimate) -> bool:
-        """A spell of loss has left a stand-in with few of this talker's nodes, and the guard would miss the risk."""
-        missing = estimate.evidence.missing_channels if estimate.evidence and not estimate.dozing else 0
-        all_send = RATIONS[self._plans.thrift].depth is None
-        return all_send and group.reference != self._link.me and missing > max(len(self._duties.nodes) / 3, 2)
-
-    def _may_be_elsewhere(self, stream: int) -> bool:
-        aliases = [alias for doubted, alias in self._plans.doubts if doubted == stream]
-        return any(alias is None or self._separator.may_be_sounding(alias) for alias in aliases)
-
-    def _may_send(self, group: Group, slot: int, verdict: Verdict) -> bool:
-        """A coarse or stretched signal is worse than its microphone, so it may go out only as a degraded frame."""
-        if group.reference == self._link.me and not self._time.steady and any(fragile_ends(verdict)):
-            return False
-        secondhand = verdict.samples is not None and not verdict.filtered and group.reference != self._link.me
-        return RATIONS[self._plans.thrift].frames and (
-            not secondhand or all(self._gatherer.is_fine(group.reference, each) for each in (slot, slot + 1))
-        )
-
-
-def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Verdict, faint: bool) -> Frame:
-    coded = b"" if verdict.samples is None else codec.encode(verdict.samples, verdict.step)
-    used = {group.reference, *(node for node, _ in estimate.channels if verdict.filtered)}
-    nodes = tuple(node for node in group.nodes if node in used)
-    borrowed = tuple(sorted(used - {*nodes}))
-    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *fragile_ends(verdict), faint)
