@@ -91,7 +91,9 @@ inputs, lost 0.1 dB. The one miss was a filtered frame, made from nine nodes, an
 ## Memory
 A head that had grown through several sizes held up to 46 MB for 28 of filter. Its earlier shapes were under the size
 that glibc maps apart, and stayed in the heap. Shapes now have pages of their own, and the largest node of a real
-meeting went from 66 to 50 MB. Huge pages would be 0 to 2% quicker, for 6 MB more.
+meeting went from 66 to 50 MB. That was with `mmap` (348a29d), which a node may not import, since it can also reach
+files. The arrays are now only made large enough for glibc to map them apart, at the lab's threshold of 4 MB. A filter
+that had grown to 8 talkers then held 33 MB, against 31 with `mmap` and 44 with neither.
 
 ## What is left
 As real processes on that loaded machine, one run each: the meeting's heads took 1.25 of 2.6 cores, the busiest 0.20

@@ -4,7 +4,6 @@ The full-rank spatial model of Duong, Vincent and Gribonval (2010), fitted onlin
 Axes are always in the order (class, mic, bin).
 """
 
-import mmap
 from collections.abc import Sequence
 from math import prod
 from typing import NamedTuple, TypeAlias
@@ -24,6 +23,7 @@ STRANGER, NOISE = -2, -1  # the last two classes; talkers come before them
 _FORGETTING = 0.98  # for each frame learned from, so that silence forgets nothing
 _STEP = np.array([1, 0.7, 4], np.float32)  # prior, rate, bound
 _SPARE_PLACES = 4  # for talkers yet to be found; pages that are never written cost no memory
+_MAPPED_FLOATS = 1 << 20  # so large an array gets pages of its own; the heap would keep 10 MB that a head has outgrown
 _ELSEWHERE = 0.6  # a talker's first guessed power at other mics, over that at its reference
 _ECHOES_ELSEWHERE = 0.8  # the same for the echoes alone
 
@@ -150,10 +150,11 @@ class Shapes:
         self._precision, self._places = self._matrices(mics=len(mics)), np.arange(len(places), dtype=np.int32)
 
     def _matrices(self, *leading: int, mics: int) -> Floats:
-        """Zeros in pages of their own. The heap would keep those that a head has outgrown, some 15 MB of them."""
+        """They start on a cache line, so that no vector straddles two."""
         shape = (*leading, self._bins // LANES, mics * mics, LANES)
-        pages = mmap.mmap(-1, 4 * prod(shape) or 1, flags=mmap.MAP_PRIVATE)
-        return np.frombuffer(pages, np.float32, prod(shape)).reshape(shape)
+        spare = np.zeros(max(prod(shape), _MAPPED_FLOATS if mics else 0) + LANES, np.float32)
+        start = -spare.ctypes.data // 4 % LANES
+        return spare[start : start + prod(shape)].reshape(shape)
 
 
 def carry_over(values: Floats, former: Former) -> Floats:
