@@ -22,7 +22,7 @@ unmarked frame emitted after 250 ms.
 | | What it found | What became of it |
 |---|---|---|
 | A | A client that resumed with `from` alone saw `groups` go back an epoch. | Fixed, but see I. |
-| B | A frame announced just as its gateway is killed or paused arrives seconds late, not degraded. | **Narrowed** from 12 ms to a fraction of one, unless the machine dies too ([gateway-failover.md](gateway-failover.md)). `docs/api.md` says what is left. |
+| B | A frame announced just as its gateway is killed or paused arrives seconds late, not degraded. | **Narrowed** from 12 ms (75 for a fragile frame) to a fraction of one, unless the machine dies too ([gateway-failover.md](gateway-failover.md)). `docs/api.md` says what is left. |
 | C | A freshly restarted coordinator founded a second stream for every talker, and the old ones went mute. | Fixed, e1642ea. |
 | D | With nodes scattered at random, a talker got two streams and another none (503). A reference moved to a neighbour's loudest node (501, 502). | **Not shown to be fixed.** Not seen in 504 or 505. |
 | E | A plain frame has no margin, and filters ring where it is cut: seq 0 of 10 streams in 27 missed 1 dB with no fault at all. | A stream's ends are now degraded, e58c6e2. Those in mid-stream were mended later ([seams.md](seams.md)). |
@@ -118,6 +118,6 @@ That reviewer also read these changes, without running their tests:
 | Change | Finding |
 |---|---|
 | 6474054, a refusal by an archive that has not moved on settles nothing | No new way to stall for ever or lose a batch was found. **One risk is open, and was not reproduced:** if the log has been wiped and a rival gateway keeps refilling it, the old gateway may never see one position twice, and so not learn that it is deposed. Should the log reach its old position, its offer is taken, and batches could be doubled. The rule had no test of its own. Since reproduced and fixed, 8ec8be0. |
-| The tests of 55586e5 | Stricter. Node 14's lost block remains a strict expected failure. |
+| The tests of 55586e5 | Stricter. Node 14's lost block remained a strict expected failure, until 697f5d2. |
 | `conftest.py` in 69e4916 | As strict. It stops hiding a failure to flush, and sets only the number of workers besides. |
 | `test_spatial_kernel.py`, `LANES` for 16 | Not a fault test; the tolerance is unchanged. It covers only the width that was built. |

@@ -58,6 +58,8 @@ mid-sentence then coded a second of fallbacks far too coarsely. It is now brough
 Four rooms on 8 cores. At first the mesh did not shed load, but thrashed: heads spent 4.3 cores on frames that came too
 late, were starved until the coordinator took them for dead, and each new plan made every head rearrange its filter.
 
+(The order in which a room sheds work today is in [protocol-groups.md](../docs/protocol-groups.md#when-processors-are-short).)
+
 So a head that finishes a quarter of its slots late now rests (`mesh/filtering/stamina.py`), for longer each time, and its streams
 go out degraded. And the lab runs nodes a little nicer than their relay and gateway. One run each on the slower machine;
 the last row also has 32 ms more slack, from the shorter window.
@@ -79,7 +81,7 @@ three rooms, late frames were 1.6 and 3.5% with them and 1.1% without on one mac
 
 ## What is left
 Heads are two thirds of the cost, and all eight solve nearly the same model of the same 24 signals. A head can already
-stand in for other streams, so fewer heads would be the largest saving by far. It was not tried: the design has each
+stand in for other streams, so fewer heads would be the largest saving by far. A starved room now does just that. Others do not: the design has each
 group filter for itself, and the busiest node would be busier still. After that comes a cheaper head
 ([heads.md](heads.md)), and the 60 beacons a second that every node opens.
 

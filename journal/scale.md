@@ -37,7 +37,8 @@ against the 65 that the checker adds up, and used 1.5 GB for each room.
    the latest time that machine 0 has surely reached (9636842), and no such case has been seen since.
 2. **A babble needs a machine to itself.** Beside a meeting on a slow machine, 75 to 80% busy, its heads began to rest:
    31% of its frames were degraded, and it gained 3.4 dB against 11.6 alone. That is the 1,800 row with 4% degraded. Dealing rooms
-   in turn knows nothing of their cost, so the later runs name each room's machine with `--rooms-on`.
+   in turn knows nothing of their cost, so the later runs name each room's machine with `--rooms-on`. Rooms are now
+   [dealt by cost](../docs/machines.md#what-goes-where).
 3. **Delivery stalls.** Each count of `order_emitted_at` above is one stall of 0.3 to 1.3 s between a few gateways and the
    door: frames that were emitted on time, and so not degraded, came late. Pings ran beside two of these.
    In one they stopped at the same moment for three of the four machines, so that was the network. In the other (0.6 s, both
