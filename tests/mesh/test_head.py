@@ -4,9 +4,10 @@ import math
 from random import Random
 
 import numpy as np
+import pytest
 
 from micmesh.dsp import codec
-from micmesh.dsp.units import SLOT_S
+from micmesh.dsp.units import BLOCK, SLOT_S
 from micmesh.mesh.filtering.head import Head
 from micmesh.mesh.following import PlanFollower
 from micmesh.mesh.link import Heard
@@ -77,3 +78,20 @@ def test_a_stand_in_sends_the_plain_reference_when_a_spell_of_loss_takes_the_res
     frames = {frame.slot: frame for _, frame in link.said() if isinstance(frame, Frame) and frame.stream == 100}
     assert len(frames[SLOTS - 12].nodes) > 1
     assert (frames[SLOTS - 7].nodes, frames[SLOTS - 7].borrowed) == ((0,), ())
+
+
+@pytest.mark.parametrize("steady", [True, False])
+def test_a_new_stream_s_plain_frames_are_left_to_the_gateway_while_the_clock_slews(
+    steady: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", steady)
+    link, noise = BareLink(0), np.random.default_rng(0).normal(0, 0.01, (20, 1, BLOCK)).astype(np.float32)
+    plans = PlanFollower(link)
+    plans.recall(Plan(1, 0, 1, (Group(100, 0, (0,), 0),)))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings())
+    for slot, block in enumerate(noise):
+        head.hear(slot, block)
+        now_s = (slot + 1) * SLOT_S + 0.01
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    assert any(isinstance(frame, Frame) for _, frame in link.said()) == steady

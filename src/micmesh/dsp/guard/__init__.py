@@ -41,6 +41,10 @@ class Guard:
     def floor_rms(self) -> float:
         return self._floor.rms
 
+    @property
+    def knows_the_floor(self) -> bool:
+        return self._blocks >= _FLOOR_FOUND_BLOCKS
+
     def judge(self, estimate: Estimate, elsewhere: bool = False) -> Verdict:
         """`elsewhere` says that the talker may be speaking from a place that the filter takes for another's."""
         reference = estimate.reference

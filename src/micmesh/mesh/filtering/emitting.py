@@ -102,9 +102,11 @@ class Emitter:
 
     def _may_send(self, group: Group, slot: int, verdict: Verdict) -> bool:
         """A coarse or stretched signal is worse than its microphone, so it may go out only as a degraded frame."""
-        if group.reference == self._link.me and not self._time.steady and any(fragile_ends(verdict)):
+        plain, own = verdict.samples is not None and not verdict.filtered, group.reference == self._link.me
+        may_be_fragile = any(fragile_ends(verdict)) or (plain and not self._guards[group.stream].knows_the_floor)
+        if own and not self._time.steady and may_be_fragile:
             return False
-        secondhand = verdict.samples is not None and not verdict.filtered and group.reference != self._link.me
+        secondhand = plain and not own
         return RATIONS[self._plans.thrift].frames and (
             not secondhand or all(self._gatherer.is_fine(group.reference, each) for each in (slot, slot + 1))
         )
