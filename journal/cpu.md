@@ -1,8 +1,121 @@
 # What a room costs, and what happens past the limit
 
 ## Where it stands
-The targets were 1.4 cores a room over `venue-1020`, no room over 3, no node over 0.2 of a core or 60 MB. **All are
-missed.** Real processes, 60 nodes, 8 talkers, LibriSpeech, seed 7, 45 s, one run each at a502941, on an otherwise idle
+**One quiet 32-core AMD machine carries 480 nodes with every head filtering and no promise broken.** It carries 840 with
+under 1% of frames late, but then misses the 1 dB promise about once in 2,000 frames. It runs `venue-1020`, but misses
+four of the five targets for it.
+
+Real processes and LibriSpeech, on a virtual machine without AVX-512, one run each. Its memory had been touched
+beforehand, since a fresh one's first run stalls on its host's page faults.
+
+| `venue-1020` | Aim | 5a40251 | edc0165 |
+|---|---|---|---|
+| Gain | | -7.1 dB | 5.1 dB |
+| Degraded | | 90% | 8.6% |
+| Late | 1% | 21.9% | **1.6%** |
+| Misses of 1 dB | none | 469 of 6,030 | **18** of 51,663 |
+| Degraded frames that did not match their microphone | none | 3 | **1** |
+| Cores a room | 1.4 | 1.61 | **1.52** |
+| Busiest node, in cores | 0.2 | 0.13, mostly at rest | **0.31** |
+| Largest node | 60 MB | 64 MB | 43 MB |
+| Saved; lost | all; none | all; none | all; none |
+
+Rooms in the same mix at edc0165, for 60 s with no faults; but the row for 17 is the run above. Heads and senders are
+those of the last plans. Every frame was saved in every run, and none was lost.
+
+| Rooms | Nodes | Cores a room | Heads / streams | Senders a room | Gain, dB | Degraded | Late | Delay, p99 | Misses of 1 dB |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 60 | 1.76 | 8 / 8 | 24 | 10.0 | 1.1% | 0% | 211 ms | 0 of 958 |
+| 2 | 120 | 2.00 | 16 / 16 | 24 | 11.2 | 1.0% | 0.08% | 210 ms | 0 of 3,011 |
+| 4 | 240 | 1.98 | 32 / 32 | 24 | 9.3 | 0.9% | 0.09% | 211 ms | 0 of 4,663 |
+| 8 | 480 | 2.16 | 64 / 64 | 24 | 10.2 | 0.9% | 0.18% | 216 ms | 0 of 12,912 |
+| 12 | 720 | 1.84 | 45 / 95 | 24 | 9.1 | 1.9% | 0.32% | 234 ms | 2 of 17,379 |
+| 14 | 840 | 1.73 | 48 / 111 | 24 | 8.1 | 3.4% | 0.67% | 243 ms | 11 of 22,070 |
+| 17 | 1,020 | 1.52 | 34 / 136 | 11 | 5.1 | 8.6% | 1.6% | 258 ms | 18 of 51,663 |
+| 21 | 1,260 | 1.28 | 42 / 168 | 10 | 2.7 | 19% | 2.6% | 265 ms | 402 of 25,534 |
+| 30 | 1,800 | 0.94 | 60 / 239 | 8 | -5.0 | 87% | 17% | 368 ms | 357 of 6,019 |
+
+From 12 rooms on, the cost a room is not what it needs but what it is left: the machine stays 70 to 90% busy. At 21 and
+30 rooms, 4 and 8 degraded frames did not match their microphone, and at 30, 23 frames failed the check of `emitted_at`.
+
+## All but the heads
+The aim was to halve it, and it fell by a sixth. One meeting alone on that machine, in cores, once most talkers are found:
+
+| | Spares | Members | Keepers | Gateway | Relay | Coordinator | Time source | All these | Heads |
+|---|---|---|---|---|---|---|---|---|---|
+| 5a40251 | 0.248 | 0.258 | 0.204 | 0.137 | 0.131 | 0.069 | 0.037 | 1.08 | 1.50 |
+| edc0165 | 0.199 | 0.219 | 0.141 | 0.136 | 0.116 | 0.066 | 0.031 | 0.91 | 1.12 |
+
+The heads' share is told in [heads.md](heads.md). The cures for the rest were not measured one by one, but for the first:
+
+| Bottleneck | Cure |
+|---|---|
+| Resampling took 0.1 of a core a room, only without AVX-512: its vectors too were wider than the registers | The width of the machine. A block takes 6 us, not 52. |
+| Each silent frame was announced by itself, and woke four keepers | They wait for company, until one of two fixed ages. A keeper steps 49 times a second, not 72. |
+| Keepers hashed all that they overheard, and synced ten times a second | They hash what is chosen, and sync every 0.15 s. Their reports no longer wake the gateway. |
+| A member opened three beacons at every step. The first datagram of a step costs about 75 us, and each further one 5. | It lets them wait for four slots (`Tune.patience_s`). |
+| With a node rebooting every 20 s, all 60 heard dense beacons all the time | They have a topic of their own ([time.md](time.md)). |
+| The relay sent most stations two bundles a step | The second goes only if that step can use it. |
+
+What is left is flat: in a member's profile on the full machine, no function but the resampler took over 5%. A room
+makes some 2,000 steps a second, each on cold caches. Not built, since each would add a few milliseconds of delay:
+sending a member's sketches with its signal, announcing audible frames together, and a coarser grid of wake-ups.
+
+## Past the limit: fewer heads
+The order in which a room sheds work is in [protocol-groups.md](../docs/protocol-groups.md#when-processors-are-short).
+It comes from these runs on virtual time, one of each, with the limits forced. A few late frames can move one run's gain
+by 2 dB, so only the order is to be trusted.
+
+| Gain, dB | Lively, 50 s | Meeting, 60 s |
+|---|---|---|
+| 8 heads | 9.5 | 8.8 |
+| **2 heads** | 9.7 | 8.8 |
+| 2 heads and 16 senders | 7.6 | 2.5 |
+| the same, filtering lightly | 6.4 | 7.6 |
+| 2 heads and 8 senders | 4.7 | 5.9 |
+
+At first two heads lost 0.6 and 1.9 dB, with up to 0.9% of frames late, and traces of the air showed two causes. A
+reference that another node heads sent 950 bytes a block even in silence, which was too much for a fallback and jammed the
+repairs; it now does so only for its first 12 s. And after a spell of loss a head asked a dozen nodes for two blocks each,
+one of them not yet sent, and the answers shut the channel for 18 ms. The last three rows are from before the second cure.
+
+Rooms with processors to spare keep a head for each group. That is the design, a head with four streams takes 0.3 of a
+core, and it keeps the 1 dB promise less well.
+
+One lively room on 2 cores gained 6.8 dB, with 6.6% of frames degraded, 1.8% late and 4 misses of 1 dB in 3,177; a
+meeting gained 7.5 dB, with 6.5%, 1.2% and none (ca5472e, 90 s each).
+
+**Wrong guess:** that filtering at a lower priority would keep the rest on time. Only root may raise a priority again, so
+a head's long steps ran in a thread of their own (7288111, removed in ca5472e). Four rooms on 8 cores, 70 s, one run each,
+in two rounds:
+
+| Heads' priority | Degraded | Late |
+|---|---|---|
+| as the other nodes' | 6.3%, 5.6% | 1.5%, 1.4% |
+| nicer, by 5 and then by 3 | 17%, 5.9% | 1.5%, 1.4% |
+| `SCHED_IDLE` | 49% | 1.3% |
+| as the others', with short slices for the relay and the gateway | 6.6% | 1.6% |
+| nicer by 3, spares too, and short slices | 9.0% | 2.6% |
+
+Heads are by then under a third of the load, so it is mostly the light duties that keep each other waiting. The more a
+head gives way, the more fallbacks there are, and it is fallbacks that come late.
+
+**Not shown to help:** waiting longer to take heads and senders back. With 8 s of calm (ca5472e) every room tried at
+about the same time, and overloaded the machine again. With 15 and 90 s, 17 rooms made fewer plans, but had 7.0% of
+frames degraded against 7.3%. They still come in bursts: in `venue-1020`, 1 to 6% in most spans of 5 s, and 20 to 38% in three.
+
+## Still open
+- **A head with four streams misses 1 dB too often.** Most misses are in windows that a spell of loss has thinned, or with
+  8 senders. It sends the plain reference if a third of its nodes are missing, which is not enough. In one room on virtual
+  time, a talker with a very clean microphone had 27 misses with 2 heads and 16 senders, 10 with `--caution 5`, and 4 with
+  8 heads. The guard should be trained on such heads.
+- **A stream that is mostly degraded sounds like its loudest neighbour**, and is scored as that talker's. Its muted frames
+  then count as misses. That is the likely cause of the hundreds at 21 and 30 rooms, which also had 10 and 80 ghost streams.
+- **A lone degraded frame sometimes fails to match its microphone.** Those traced lay next to, or were, a fallback to
+  another node. Whether the frame or the checker's placing of it is at fault is not known.
+
+## The first measurements
+All that follows is older. Real processes, 60 nodes, 8 talkers, LibriSpeech, seed 7, 45 s, one run each at a502941, on an otherwise idle
 8-core AMD EPYC virtual machine, with a sampling profiler on:
 
 | Room | Cores | Of which heads, once all are found | Busiest node | Largest node | Late | Degraded |
@@ -13,7 +126,7 @@ missed.** Real processes, 60 nodes, 8 talkers, LibriSpeech, seed 7, 45 s, one ru
 
 Weighted as in `venue-1020` that is 2.3 cores a room, or 39 for the venue. Hosts differ by more than most changes below
 do: the same meeting took 2.1 and 2.55 cores on a second such machine, and 3.07 on a 32-core Xeon with a load of 20 from other
-work. So **one 32-core machine does not carry 1,020 nodes with every head filtering.**
+work. So one 32-core machine could not carry 1,020 nodes with every head filtering.
 
 ## How it was measured
 Each process sampled its own stack every 4 ms of processor time, tagged with its role at that moment, and counted its
@@ -54,13 +167,11 @@ the nets' weights loaded before the fork, they take 53 to 58. One node in a room
 **Wrong guess:** that the noise floor could lag by 16 blocks, since it moves so slowly. A node that booted in
 mid-sentence then coded a second of fallbacks far too coarsely. It is now brought up to date whenever it is read.
 
-## Past the limit
+## Past the limit, at first
 Four rooms on 8 cores. At first the mesh did not shed load, but thrashed: heads spent 4.3 cores on frames that came too
 late, were starved until the coordinator took them for dead, and each new plan made every head rearrange its filter.
 
-(The order in which a room sheds work today is in [protocol-groups.md](../docs/protocol-groups.md#when-processors-are-short).)
-
-So a head that finishes a quarter of its slots late now rests (`mesh/filtering/stamina.py`), for longer each time, and its streams
+So a head that finishes a quarter of its slots late (now a third) rests (`mesh/filtering/stamina.py`), for longer each time, and its streams
 go out degraded. And the lab runs nodes a little nicer than their relay and gateway. One run each on the slower machine;
 the last row also has 32 ms more slack, from the shorter window.
 
@@ -69,7 +180,7 @@ the last row also has 32 ms more slack, from the shorter window.
 | Neither | 64 | 56% | 447 ms | 94% | 21 |
 | Heads rest, as first built (4e84549) | 8 | 16% | 277 ms | 76% | 55 |
 | and nodes are nicer | 8 | 6% | 268 ms | 69% | 2 |
-| Both, as they are now | 8 | 12% | 273 ms | 81% | 7 |
+| Both, as they then stood | 8 | 12% | 273 ms | 81% | 7 |
 
 Every frame was saved in the first row and the last; the others were not looked at for that. But late frames stay far above 1%, since what cannot be shed (members,
 spares, keepers, relays, gateways) took about 5 of the 8 cores. And the 1 dB promise is not safe here. In the two runs
@@ -78,12 +189,6 @@ counted against it.
 
 **Wrong guess:** that shorter scheduler slices (`sched_setattr`) would let the light processes past the heads. With
 three rooms, late frames were 1.6 and 3.5% with them and 1.1% without on one machine, and 11% against 15% on the other.
-
-## What is left
-Heads are two thirds of the cost, and all eight solve nearly the same model of the same 24 signals. A head can already
-stand in for other streams, so fewer heads would be the largest saving by far. A starved room now does just that. Others do not: the design has each
-group filter for itself, and the busiest node would be busier still. After that comes a cheaper head
-([heads.md](heads.md)), and the 60 beacons a second that every node opens.
 
 ## Page faults, again
 
