@@ -37,6 +37,7 @@ they were measured on; the current ones are in the [README](../README.md).
 | [cpu.md](cpu.md) | A node's cost is its cold calls, not a hot loop; and a starved room makes do with two heads. One machine carries 480 nodes in full. |
 | [heads.md](heads.md) | A head's algebra stays in registers, and between turns a lookout lets it sleep. |
 | [scale.md](scale.md) | 1,800 nodes on 16 machines: rooms share only the door and the archive, and what would break first at 300. |
+| [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
 | [outside-the-lab.md](outside-the-lab.md) | A multicast socket for each topic, and a sample clock fitted to the times at which sound arrives. |
 

@@ -42,4 +42,4 @@ Both are of 02e17c3, before the shorter look-ahead and the last guard.
   misses of the 1 dB promise in 73,900 frames, and 7 other alarms, like those below.
 - **Six nodes and two talkers for two hours, on virtual time.** Gain was 4.4 dB in the first ten minutes and 4.0 in the
   last, with 14 misses of the 1 dB promise in 117,600 frames, and 15 other alarms of kinds since traced to the checker
-  in other runs. Eight hours has not been run to its end.
+  in other runs. [long-runs.md](long-runs.md) has eight hours of a smaller room.
