@@ -83,6 +83,16 @@ Three more, each now a test or a rule:
 - Doubts leaked 479 s in the openings of 120 rooms, where everyone is new. Taking walks to be rare in the first minute
   made it 136 s, and no more walks went unnoticed.
 
+## A walker heard twice
+
+Found in a real-time run of `walking.toml`, in its own seed, so that scenario no longer tests this afresh: 864 misses. A
+walker's old place went on fitting their voice after the new one was found, which ruled the walker out, and a silent
+talker was blamed. Now someone who was stirring as a like voice began to walk may linger for 2.2 s. The survey alone, on
+300 to 460 s of that room at eight alignments of the refresh: streams too many 2, now 0; holding two talkers 2, now 0;
+mute and not in doubt 74 s, now 6. Without asking for a like voice, the 24 walking rooms above had one more stream too
+many. With it their counts are unchanged, as are those of 12 seated rooms and of 24 fresh walking rooms. Those fresh rooms
+are worse than the table, with or without this rule: in 96 walks, 37 streams too many and **9 that held two talkers**.
+
 ## The first word
 
 65% of newcomers lead two slots of their first hearing and are very clear. If they are far from everyone and like nobody,

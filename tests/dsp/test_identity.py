@@ -105,6 +105,19 @@ def test_a_voice_that_fits_two_silent_talkers_is_given_to_neither() -> None:
     assert who(voice, [twins[0], speak(twins[1], 6, 40)]) is twins[0]
 
 
+@pytest.mark.parametrize(("lingers", "pitch_hz", "is_walker"), [(3, 120, True), (6, 120, False), (3, 220, False)])
+def test_a_walker_whose_old_place_lingers_for_a_moment_is_not_taken_for_someone_silent(
+    lingers: int, pitch_hz: float, is_walker: bool
+) -> None:
+    walker, silent = speak(talker(1, 200), 1.2, 1), talker(6, 100)
+    talkers = [walker, silent]
+    voice = arrive(2, 0, pitch_hz, walker.last_heard_slot, talkers)
+    speak(walker, 1.2, lingers)
+    for step in range(10):
+        speak(voice, 2 + 0.25 * step, 1, pitch_hz)
+    assert (who(voice, talkers) is walker) == is_walker
+
+
 def test_a_keen_talker_who_has_been_silent_all_through_a_newcomer_s_minutes_has_left_whatever_the_voice() -> None:
     old = talker(6, 200)
     new = arrive(2, 10, 220, 1800, [old])

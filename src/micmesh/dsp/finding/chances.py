@@ -22,6 +22,7 @@ _LONGEST_SILENCE_S = 60.0  # after which it is as likely that they have left
 _SETTING_OFF = 0.3  # the chance that someone who had begun to stray has gone further
 _ON_FOOT = 0.02  # the chance that a newcomer is first heard walking
 _WALK_S = 8.0
+_LINGER_S = 2 * MOMENT_S  # how long a walker's voice may go on fitting a place that they have left
 _LEAST_REACH_M, _M_PER_S, _ROOM_M = 0.5, 0.7, 5.0  # how far someone can have got: at once, and at most
 _MISMEASURED = 0.1  # a distance can be far out, when a mouth is right over one node
 _NUDGE_M, _SHIFT_ODDS = 0.45, 20.0  # no two mouths are closer, but along a row of nodes they can seem so
@@ -48,8 +49,15 @@ def chances(source: Source, talkers: Collection[Source]) -> dict[Source, float]:
 def could_be(talker: Source, source: Source) -> bool:
     """Someone on the move still seems to be at the old place for a moment."""
     overlap_s = -talker.silence_s(source.born_slot)
-    left_off = overlap_s <= MOMENT_S / 2 * talker.trail.is_stirring
+    left_off = overlap_s <= MOMENT_S / 2 * talker.trail.is_stirring or _has_walked_on(talker, source)
     return left_off and talker is not source and not talker.disowns(source.place)
+
+
+def _has_walked_on(talker: Source, source: Source) -> bool:
+    """Whether a talker was stirring as a like voice began to walk, and faded soon after: one person, heard twice."""
+    was_stirring = SLOT_S * (source.born_slot - talker.trail.stirred_slot) < MOMENT_S
+    has_faded = -talker.silence_s(source.born_slot) < _LINGER_S
+    return source.came_walking and was_stirring and has_faded and talker.voice.likeness(source.voice) > 0
 
 
 def _rate_per_s(talker: Source, source: Source) -> float:
@@ -61,7 +69,8 @@ def _rate_per_s(talker: Source, source: Source) -> float:
     nearness = max(nearness, _MISMEASURED)
 
     turns_per_s = talker.hearings / _TURN_HEARINGS / (SLOT_S * max(source.born_slot - talker.born_slot, 0) + 10)
-    if silence_s < MOMENT_S and (talker.trail.is_stirring or (source.came_walking and nearness > 1)):
+    is_astir = talker.trail.is_stirring or _has_walked_on(talker, source)
+    if silence_s < MOMENT_S and (is_astir or (source.came_walking and nearness > 1)):
         turns_per_s = 0.5  # it is the same turn
     turns_missed = turns_per_s * SLOT_S * (source.last_heard_slot - source.born_slot)
     absence = (1 + turns_missed / 2) ** 2  # the odds against so long a silence, from someone who is still there
@@ -76,7 +85,8 @@ def _chance_of_moving(talker: Source, source: Source, silence_s: float) -> float
     assert source.debut
     if talker.trail.is_walking:
         return 1.0
-    if talker.trail.is_leaving or (talker.trail.is_stirring and source.came_walking and silence_s < MOMENT_S):
+    has_just_left = talker.trail.is_stirring and source.came_walking and silence_s < MOMENT_S
+    if talker.trail.is_leaving or has_just_left or _has_walked_on(talker, source):
         return _SETTING_OFF
     if source.came_walking:
         return _MOVES_PER_S * _WALK_S

@@ -1,5 +1,6 @@
 """Where a source was the last few times that it was heard, and so whether it is at rest or under way."""
 
+import math
 from collections import deque
 from itertools import pairwise
 
@@ -21,11 +22,14 @@ class Trail:
         self._slots = deque[float](maxlen=_HEARINGS)
         self._strayed_m = 0.0
         self.is_walking = False  # it stays so, however long the silence, until it is heard at rest
+        self.stirred_slot = -math.inf  # when it was last heard stirring
 
     def add(self, place: Place, slot: float) -> None:
         self.places.append(place)
         self._slots.append(slot)
         self._strayed_m = max((place.distance_m(earlier) for earlier in list(self.places)[:-1]), default=0.0)
+        if self.is_stirring:
+            self.stirred_slot = slot
         if self.has_settled:
             self.is_walking = False
         elif self._strayed_m > _WALKED_M:  # one jump is not a walk: it may have been a mistake
