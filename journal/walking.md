@@ -98,6 +98,21 @@ are worse than the table, with or without this rule: in 96 walks, 37 streams too
 65% of newcomers lead two slots of their first hearing and are very clear. If they are far from everyone and like nobody,
 they now get a stream at once. Their first reference is then 1.5 dB short in about 1 case of 100.
 
+That rule could give a seated talker two streams. In a real run of `venue-1020.toml`, on its own seed, one room's first
+talker got a second at 4.8 s, and the first stayed mute: 308 misses. Replaying that room's survey with nodes that join
+late did the same. A place measured without its nearest nodes is never recognised again, and seems far from the true one.
+So one hearing now does only if nine nodes in ten sketched it, and not within 2 s of a room's first words. The fix was
+chosen on that room, so the venue's seed is no longer a fresh one for it. The real run's sketches were not replayed.
+
+| | before | **now** | never at one hearing |
+|---|---|---|---|
+| two streams, in 600 draws of that room's start | 7 | **0** | 0 |
+| in 150 where 65% of nodes go unheard for 0.5 to 1 s | 26 | **3** | 3 |
+| found after, s, in 32 seated rooms (their other figures are the same) | 0.77 | **0.86** | 1.05 |
+| that room's whole mesh on virtual time, once: gain in dB, misses | 11.1, 0 | **11.1, 0** | 10.3, 5 |
+
+The three that are left were heard twice without their nearest nodes. Nothing merges such a pair.
+
 ## What is left
 
 - **The first word after a silent walk still misses**, by up to five frames: it comes before any sketch, and the head may

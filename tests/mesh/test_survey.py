@@ -42,8 +42,25 @@ def test_each_talker_is_found_within_two_seconds_and_once(trio: ToyRoom, trio_no
     assert not survey.faulty
 
 
-def test_an_obvious_newcomer_is_found_at_the_first_hearing(trio: ToyRoom) -> None:
-    assert trio.feed(new_survey(), 0, 1.1)[-1] == {1}
+@pytest.fixture(scope="module")
+def turns() -> ToyRoom:
+    room = ToyRoom(7)
+    room.talk(0.55, 3.5, RIGHT, pitch_hz=200)
+    room.talk(4.1, 7, LEFT)
+    return room
+
+
+def test_an_obvious_newcomer_is_found_at_the_first_hearing(turns: ToyRoom) -> None:
+    assert turns.feed(new_survey(), 0, 4.7)[-1] == {1, 2}
+
+
+@pytest.mark.parametrize(("place", "missed"), [(RIGHT, range(16)), (LEFT, range(64, 72))], ids=["joining", "lost"])
+def test_a_talker_whose_nearest_nodes_missed_the_first_hearing_gets_only_one_stream(
+    turns: ToyRoom, place: Place, missed: range
+) -> None:
+    nearest, survey = np.linalg.norm(turns.nodes_m - place, axis=1).argsort()[:10], new_survey()
+    turns.feed(survey, 0, 7, lambda node, slot: node not in nearest or slot not in missed)
+    assert best_nodes(survey) == {1: turns.nearest(RIGHT), 2: turns.nearest(LEFT)}
 
 
 def test_lost_sketches_and_late_nodes_change_nothing(trio: ToyRoom, trio_nodes: dict[int, int]) -> None:

@@ -16,6 +16,7 @@ _STRIDE_M = 1.1  # between hearings, when under way
 _UNLIKE, _LIKE = -2.0, 0.5  # in the units of `Voice.likeness`
 
 _SURELY_MOVED, _SURELY_NEW, _BEYOND_QUESTION = 0.8, 0.85, 0.98  # chances
+_GATHERING_S = 2.0  # after a room's first words, nodes that nobody knows of may still be joining
 _RESTLESS_HEARINGS = 5  # how long a newcomer is given to come to rest
 _LEFT_BEHIND = 0.9  # the chance that a newcomer is a silent talker, at which that talker's stream is ended
 _OVERDUE, _OVERDUE_HEARINGS = 0.4, 50  # and the chance that will do, after so many hearings of the newcomer
@@ -96,6 +97,8 @@ def _stands_alone(candidate: Source, talkers: Collection[Source], chances: Mappi
     """An obvious voice that can be nobody else's need not be heard twice."""
     if any(talker.clocks_changed for talker in talkers):  # their places are in doubt
         return False
+    if not candidate.reached_all or not candidate.debut or candidate.debut.room_age_s < _GATHERING_S:
+        return False  # a place measured without its nearest nodes is never recognised again
     places = [place for talker in talkers for place in (talker.place, talker.seat) if place]
     is_far = all(place.distance_m(candidate.place) > _STRIDE_M for place in places)
     is_strange = all(each.voice.likeness(candidate.voice) < _LIKE for each in chances if each is not candidate)

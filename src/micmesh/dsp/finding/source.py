@@ -21,6 +21,7 @@ _RESTARTED_SHARE = 0.25  # of a place's nodes, by strength
 _LEAST_RISE_DB, _LEAST_SLOTS = 9.0, 0.3
 _PROOF_KEPT = 0.7  # at a hearing that fails
 _OBVIOUS_CLARITY = 1.25
+_NEARLY_ALL = 0.9
 _GREAT_LIFT_DB, _GREAT_LIFT_CREDIT = 3.5, 0.75
 _GHOST_HEARINGS = 8
 _SEAT_M = 0.15
@@ -51,6 +52,7 @@ class Source:
         self.debut = debut  # None once it cannot be anyone else
         self.came_walking = False
         self.is_obvious = False  # at its last hearing, it was the room's main sound and very clear
+        self.reached_all = False  # nearly every node's sketches came, of the slots that it last led
         self.has_led = False  # it has been the room's main sound
         self.fingerprint = fingerprint
         self.voice = Voice()
@@ -119,6 +121,7 @@ class Source:
         self.prominence = self.prominence.updated(sound.prominence_db, part.shares**3, memory)
         self.has_led |= bool(part.leads.any())
         self.is_obvious = self._dominates(part) and self.place.clarity > _OBVIOUS_CLARITY
+        self.reached_all = bool(np.isfinite(sound.sketched.peaks_db[part.leads]).any(axis=0).mean() > _NEARLY_ALL)
         self._weigh(part)
         self._listen_at(int(self.place.strengths.argmax()), sound, part)
         nodes, sketched = np.argsort(self.place.strengths)[-_VOICE_NODES:], sound.sketched
