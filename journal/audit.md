@@ -6,9 +6,10 @@ has rooms, clients, fault schedules and a checker of its own, written from the d
 
 ## Where it stands
 
-The last two runs were made by a fourth reviewer, once each and with fresh seeds: one at ae4dfb5, and one at 5e96bc7
-after a fix. **Both exited 1, for the 1 dB promise alone.** In 166 faults and 63,728 frames no other promise was broken,
-nothing crashed, and no frame came late and unmarked.
+The last three runs were made by a fourth reviewer, once each and with fresh seeds; there are three because fixes kept
+coming. **The last, at 9c9bc09, broke nothing. The two before it exited 1, for the 1 dB promise alone**, and the guard's
+misses among those (N) were not mended, so the clean run is partly luck. In 253 faults and 93,720 frames no other promise
+was broken, nothing crashed, and no frame came late and unmarked.
 
 | Seed | Missed, of those held to 1 dB | Frame | Whose fault |
 |---|---|---|---|
@@ -16,9 +17,10 @@ nothing crashed, and no frame came late and unmarked.
 | | | A muted frame, by 7.1 dB, as its talker spoke over one who had not yet been found | The system's: N |
 | 636716 | 2 of 10,207 | A filtered frame 7.5 dB better than its reference, but 1.5 below a borrowed node | The system's: N |
 | | | A filtered frame, by 6.0 dB | The audit's: Q. Still counted |
+| **530602** | **0 of 8,039** | | |
 
 The second run also had a ghost stream for 6 s, beside the 20 of its 20 talkers. `micmesh explore` broke no promise in
-400 fresh schedules at ae4dfb5 (from seed 1589020), nor in 300 at 5e96bc7 (from 2700000).
+400 fresh schedules at ae4dfb5 (from seed 1589020), 300 at 5e96bc7 (from 2700000), or 200 at 9c9bc09 (from 3800000).
 
 Open: the guard's misses (N), a second stream for one talker (D), what is left of B, and the audit's own Q. The audit's
 rooms are small and nobody walks in them. The venue's runs ([scale.md](scale.md)) found two things that it did not: a
@@ -43,7 +45,8 @@ the system, and the letters are the findings below. The machine has 32 cores.
 | 929715 | d7fa29b | an author | | | | | 1 | none |
 | 7107 | 0d4497e | an author | | 85 | | 10,203 | 0 | none |
 | 419280 | ae4dfb5 | fourth | 9 to 17 | 78 | 28,326 | 10,611 | 3 | none |
-| **636716** | **5e96bc7** | fourth | 9 to 15 | 88 | 35,402 | 10,207 | **2** | **none** |
+| 636716 | 5e96bc7 | fourth | 9 to 15 | 88 | 35,402 | 10,207 | 2 | none |
+| **530602** | **9c9bc09** | fourth | 6 to 10 | 87 | 29,992 | 8,039 | **0** | **none** |
 
 In none of these was a saved frame lost or changed, a frame skipped, repeated or `lost`, a node in two groups, or an unmarked
 frame emitted after 250 ms. Gain under these faults says little, since late frames count as silence: it was -3.1 to
@@ -60,7 +63,7 @@ frame emitted after 250 ms. Gain under these faults says little, since late fram
 | A | A client that resumed with `from` alone saw `groups` go back an epoch. | Fixed, but for I. |
 | B | A frame announced just as its gateway is killed or paused arrives seconds late, not degraded. | **Narrowed**, 36b6f64, from 12 ms to a fraction of one, unless the machine dies too ([gateway-failover.md](gateway-failover.md)). In no run since. `docs/api.md` says what is left. |
 | C | A freshly restarted coordinator founded a second stream for every talker, and the old ones went mute. | Fixed, e1642ea. |
-| D | With nodes scattered at random, a talker got two streams and another none (503). A reference moved to a neighbour's loudest node (501, 502). | **Open.** No audit has doubled a talker since, but a venue's run at ae4dfb5 did. |
+| D | With nodes scattered at random, a talker got two streams and another none (503). A reference moved to a neighbour's loudest node (501, 502). | **Not shown to be fixed.** No audit has doubled a talker since. A venue's run at ae4dfb5 did, for a cause that 9c9bc09 mends. |
 | E | A plain frame has no margin, and filters ring where it is cut: at a change of reference, a mute, or a stream's ends. That was 32 of the second reviewer's 50 misses, the worst 15.1 dB. | Ends fixed, e58c6e2; mid-stream, c19b07f and de7f619. [seams.md](seams.md) says what can still slip through. |
 | F | While a new gateway's archive was away, resuming clients got nothing for 8 s, then unmarked late frames. | Fixed, e58c6e2, but for K. |
 | G | A restarted node's degraded frames matched its microphone by only 4 to 8 dB. | Fixed, dcedd45 and cb033b9. |
@@ -71,7 +74,7 @@ frame emitted after 250 ms. Gain under these faults says little, since late fram
 | L | 15 misses, and one degraded frame that matched by 7.5 dB, came while a node's clock slewed by 130 to 1,050 ppm, mostly after its reboot. The audit allows a stream one rate. | Fixed, 217a692, but for O. |
 | M | A frame "150 ms out of place". | The audit's mistake: interpolation overshot at the edge of its search. Fixed, a252a4b. |
 | N | The guard misjudges a frame: two filtered ones (8.4 and 2.9 dB) and a muted one (4.2) for the second reviewer, and a muted and a filtered one (7.1 and 1.5) for the fourth. | **Open.** The guard is statistical ([guard.md](guard.md)). |
-| O | Plain frames in a room's first 2.4 s, while room time still ran 60 ppm from its lasting rate, missed by 2.1 and 1.2 dB. With a rate of their own they miss by 0.0 and 0.2. A head holds back an unsteady clock's frame only if it is far above the noise, which a stream so young seems not to know. | Fixed, 5e96bc7; not in the one run since. |
+| O | Plain frames in a room's first 2.4 s, while room time still ran 60 ppm from its lasting rate, missed by 2.1 and 1.2 dB. With a rate of their own they miss by 0.0 and 0.2. A head holds back an unsteady clock's frame only if it is far above the noise, which a stream so young seems not to know. | Fixed, 5e96bc7; in neither run since. |
 | P | A new gateway never led unless it read all of the archive's tail within one timeout. Found by reading, and reproduced with a 10 Mbit/s link, and with one damaged batch. | Fixed, 72e16fb. |
 | Q | A frame that cannot be found by its own audio is placed between its neighbours, even if one has another reference. One so lay 2.5 samples out. Placed by the frame before, it is 10.5 dB *above* its best microphone. | **Open**, and the audit's mistake. |
 
@@ -111,7 +114,7 @@ A test that is changed is read by someone who did not change it. Is it as strict
 
 ### Since 5a40251, by the fourth reviewer
 
-Every change to an existing test, to `audit/`, to `check/` and to the explorer was read, up to c29cc05.
+Every change to an existing test, to `audit/`, to `check/` and to the explorer was read, up to 9c9bc09.
 
 | Change | As strict? | Now |
 |---|---|---|
@@ -123,6 +126,7 @@ Every change to an existing test, to `audit/`, to `check/` and to the explorer w
 | `test_resuming.py`: 300 frames before a deletion, not 100 | Yes. Of 100, a new gateway now has all in memory, and rightly serves them. | Left. |
 | `test_gathering.py`, no expected failure; `test_survey.py`, a silent walker keeps the same stream | Stricter. | Left. |
 | `test_spatial_kernel.py` lost `smooth`; `test_member.py` starts with a steady clock; `test_machines.py` deals rooms otherwise | Yes. The first moved into loops that `test_cues_kernel.py` compares, the second has a new test for an unsteady clock, and the third pins a rule that was changed on purpose. | Left. |
+| `test_survey.py`: the newcomer who is found at the first hearing is a room's second talker, not its first (9c9bc09) | **No**, on purpose: that haste doubled a talker, and is now withheld in a room's first 2 s. It guards no promise, and each talker must still be found within two seconds. | Left. |
 | The rest | Additions, moves and renamings. | Left. |
 
 Having listed the promises afresh, that reviewer added checks of `saved` in order, `end` after the last frame, `nodes`
