@@ -32,6 +32,34 @@ Again on such a processor, after the fix, in 45 s runs:
 
 Here v0.1 is held back by that same fault, so the first table is the fairer measure of all the other work.
 
+Once more, alternately, on one 8-core AMD machine with AVX-512: 60 s of a lively room on a fresh seed, its head killed at 35 s.
+
+| | gain, dB | delay p99, ms | degraded | recovery, s | 1 dB misses | cores |
+|---|---|---|---|---|---|---|
+| v0.1 | 2.1, 0.8, 0.8 | 267, 289, 286 | 17, 22, 25% | 6.3, 8.8, 8.5 | 8, 1, 4 | 3.7, 3.7, 3.8 |
+| 5e96bc7 | 10.8, 10.3, 11.3 | 223, 217, 212 | 1.1, 0.9, 0.6% | 0.6, 0.6, 2.0 | 0, 0, 0 | 2.6, 2.6, 2.5 |
+
+In the second of the later runs, the worst talker gained only 0.5 dB.
+
+## The same rooms, three times
+
+The README has the last column. The others were run earlier, on a 32-core Xeon virtual machine beside other rooms and
+other work; it now and then stops every process for 100 ms or so. The three commits differ by three small fixes.
+
+| Gain in dB; late | ae4dfb5, Xeon | 5e96bc7, Xeon, six rooms at once | 9c9bc09, a machine each |
+|---|---|---|---|
+| meeting | 10.7; 0.43% | 12.3; 0.17% | 12.0; 0.09% |
+| lively | 11.2; 0.61% (4 `order_emitted_at`) | 11.6; 0.51% | 11.8; 0.17% |
+| babble | 12.8; 0.53% (1 miss) | 11.7; 0.67% | 12.8; 0.09% (1 miss) |
+| walking | 8.0; 0.38% (**864 misses**) | 10.3; 0.25% (2 misses) | not yet run |
+| crashes | 9.0; 0.65% (2 misses) | 7.7; 0.61% | 10.5; 0.17% (1 miss) |
+| partitions | 2.6; 8.2% | 2.2; 8.2% | 3.2; 7.2% (1 `order_degraded`) |
+
+In the middle column the heads of `lively`, `babble` and `crashes` had to queue in their first seconds, and those rooms
+then ran on three to five heads for most of the run. The 864 misses were one walker's, who was given a second stream
+([walking.md](walking.md)). The `order_degraded` was a fallback that matched its microphone by 7 dB, while the radio
+was down to 1,500 kbps; it was not traced.
+
 ## Long runs
 
 Both are of 02e17c3, before the shorter look-ahead and the last guard.
