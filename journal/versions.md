@@ -44,14 +44,14 @@ In the second of the later runs, the worst talker gained only 0.5 dB.
 ## The same rooms, three times
 
 The README has the last column. The others were run earlier, on a 32-core Xeon virtual machine beside other rooms and
-other work; it now and then stops every process for 100 ms or so. The three commits differ by three small fixes.
+other work; it now and then stops every process for 100 ms or so. The three commits differ by three small fixes in all.
 
 | Gain in dB; late | ae4dfb5, Xeon | 5e96bc7, Xeon, six rooms at once | 9c9bc09, a machine each |
 |---|---|---|---|
 | meeting | 10.7; 0.43% | 12.3; 0.17% | 12.0; 0.09% |
 | lively | 11.2; 0.61% (4 `order_emitted_at`) | 11.6; 0.51% | 11.8; 0.17% |
 | babble | 12.8; 0.53% (1 miss) | 11.7; 0.67% | 12.8; 0.09% (1 miss) |
-| walking | 8.0; 0.38% (**864 misses**) | 10.3; 0.25% (2 misses) | not yet run |
+| walking | 8.0; 0.38% (**864 misses**) | 10.3; 0.25% (2 misses) | 10.0; 0.13% (6 misses) |
 | crashes | 9.0; 0.65% (2 misses) | 7.7; 0.61% | 10.5; 0.17% (1 miss) |
 | partitions | 2.6; 8.2% | 2.2; 8.2% | 3.2; 7.2% (1 `order_degraded`) |
 
