@@ -7,11 +7,13 @@ falls fast: its length is what lets a shape hold a room's echoes, and only its f
 import numpy as np
 
 from micmesh.dsp.fourier import irfft, rfft
-from micmesh.dsp.units import BLOCK, FRAME_OFFSET, Samples, Spectra
+from micmesh.dsp.units import BLOCK, FRAME_OFFSET, RATE_HZ, Samples, Spectra
 
 WINDOW = 2 * BLOCK
 BINS = 944  # to 7.4 kHz: a hiss does not stop at the 7 kHz to which sound is judged, nor does the judging filter
 OVERLAP = BLOCK - FRAME_OFFSET  # a frame's first samples come partly from the window before
+_HZ = np.arange(BLOCK) * RATE_HZ / WINDOW  # of each bin, and equally of each coefficient of a block's DCT
+JUDGED = (_HZ >= 100) & (_HZ < 7000)
 
 
 def _rise(samples: int) -> Samples:

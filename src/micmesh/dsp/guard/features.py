@@ -6,12 +6,12 @@ import numpy as np
 
 from micmesh.dsp.estimate import Estimate, Evidence
 from micmesh.dsp.fourier import dct
+from micmesh.dsp.stft import JUDGED
 from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples
 from micmesh.dsp.wiener.origins import ORIGIN_CUES
 
 _EDGES_HZ = np.array([0, 160, 240, 330, 440, 580, 760, 1000, 1400, 2000, 3000, 4500, RATE_HZ // 2])
 _EDGES = _EDGES_HZ * 2 * BLOCK // RATE_HZ
-_JUDGED = (np.arange(BLOCK) >= 100 * 2 * BLOCK / RATE_HZ) & (np.arange(BLOCK) < 7000 * 2 * BLOCK / RATE_HZ)
 BAND_WIDTHS = np.diff(_EDGES)
 BANDS = len(BAND_WIDTHS)
 
@@ -58,12 +58,12 @@ class Observer:
         removed = heard - voice
         error = np.append(evidence.error_power, np.zeros(BLOCK - len(evidence.error_power)))
         products = np.array([heard * heard, voice * voice, removed * removed, error])
-        powers = band_sums(products * _JUDGED).astype(float) + _TINY
+        powers = band_sums(products * JUDGED).astype(float) + _TINY
         powers[3], self._last_error = (powers[3] + self._last_error) / 2, powers[3]
         self._floor = np.minimum(self._floor * 1.005, powers[0])
         powers = np.vstack([powers, self._floor])
         totals = powers.sum(1)
-        overlap = band_sums(voice * removed * _JUDGED)
+        overlap = band_sums(voice * removed * JUDGED)
         level = self._follow_level(totals, float(evidence.audible[0]))
 
         window = _window_features(evidence)

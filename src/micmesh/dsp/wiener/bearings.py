@@ -23,6 +23,11 @@ class Matches(NamedTuple):
     scores: Floats  # (class, bin), in standard deviations of what an unrelated sound would score
     clarity: Floats  # (class,), what that talker alone would score; 0 if its path is not known
 
+    @property
+    def per_clarity(self) -> Floats:
+        """(class,). It brings the scores of clear paths and of faint ones to one scale."""
+        return 2 / (self.clarity + 0.3)
+
 
 class Bearings:
     def __init__(self, delays: Floats, strengths: Floats) -> None:

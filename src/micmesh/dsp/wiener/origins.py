@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from micmesh.dsp.stft import BINS
+from micmesh.dsp.stft import BINS, JUDGED
 from micmesh.dsp.units import Floats, Spectra
 from micmesh.dsp.wiener.band import Band
 from micmesh.dsp.wiener.hearing import Hearing, power_of
@@ -16,19 +16,17 @@ from micmesh.dsp.wiener.shapes import NOISE, STRANGER
 
 ORIGIN_CUES = 12
 
-_JUDGED = ((np.arange(BINS) >= 13) & (np.arange(BINS) < 896)).astype(np.float32)  # 100 Hz to 7 kHz
-
 
 def origins(hearing: Hearing, fitted: Sequence[Band], references: Sequence[int], talker: int, voice: Spectra) -> Floats:
     """(cue, kept or removed). Each is a mean over the bins, weighted by the power kept or removed in them."""
     reference = references[talker]
-    powers = (power_of(np.array([voice, hearing.spectra[reference] - voice])) + 1e-6 * hearing.typical) * _JUDGED
+    powers = (power_of(np.array([voice, hearing.spectra[reference] - voice])) + 1e-6 * hearing.typical) * JUDGED[:BINS]
     weights = (powers / powers.sum(1, keepdims=True)).T
 
-    scores, clarity = hearing.matches
-    own_path, paths = _apart(scores @ weights * (2 / (clarity[:, None] + 0.3)), talker, leaving=0)
+    scores, scale = hearing.matches.scores, hearing.matches.per_clarity
+    own_path, paths = _apart(scores @ weights * scale[:, None], talker, leaving=0)
     own_level, levels = _apart(np.log(hearing.power / hearing.typical) @ weights, reference, leaving=-4)
-    shares: Floats = np.zeros((len(clarity), 2))
+    shares: Floats = np.zeros((len(scores), 2))
     misfit = np.zeros(2)
     for band in fitted:
         explained = band.fit.explained.sum(0)

@@ -59,7 +59,9 @@ class Presence:
         claims = share * share * loud[band.bins] + 1e-12  # the bins that each class would have for its own
         claims /= claims.sum(1, keepdims=True)
         claimed_levels = claims @ self._centred(np.log(hearing.power[:, band.bins]).T)
-        claimed_matches = _own_and_best_other(claims @ hearing.matches.scores[:, band.bins].T * _per_clarity(hearing))
+        claimed_matches = _own_and_best_other(
+            claims @ hearing.matches.scores[:, band.bins].T * hearing.matches.per_clarity
+        )
 
         cues = np.empty((CLASS_CUES, len(share)), np.float32)
         cues[0] = 1
@@ -119,7 +121,7 @@ def _note_paths(cues: Floats, hearing: Hearing, loud: Floats) -> None:
     """How much of the sound came by each class's direct path, in a low range and a high one."""
     scores, clarity = hearing.matches
     sums = np.add.reduceat(scores[:, :MATCHED_BINS] * loud, _MATCH_EDGES, 1) / np.add.reduceat(loud, _MATCH_EDGES)
-    cues[:2], cues[2] = sums.T * _per_clarity(hearing), 0.5 * clarity
+    cues[:2], cues[2] = sums.T * hearing.matches.per_clarity, 0.5 * clarity
     cues[3:5], cues[5] = cues[:2].max(1, keepdims=True), np.maximum(cues[:2], 0).sum() / 2
 
 
@@ -136,10 +138,6 @@ def _note_fit(cues: Floats, hearing: Hearing, band: Band, share: Floats, claims:
     cues[8], cues[9] = np.log(activity + 1e-5) / 3 + 1, 2 * activity
     cues[10:12] = 2 * _own_and_best_other(claims @ share.T)
     cues[12:] = [[2 * activity.max()], [2 * activity[STRANGER]], [2 * activity[NOISE]], [loud.sum() / len(loud) / 3]]
-
-
-def _per_clarity(hearing: Hearing) -> Floats:
-    return 2 / (hearing.matches.clarity + 0.3)
 
 
 def _own_and_best_other(pairs: Floats) -> Floats:
