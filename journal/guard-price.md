@@ -11,14 +11,15 @@ An error budget of nine 90 s rooms (seeds 311 to 313, the whole mesh on virtual 
 | Share of that error which is in plain frames | 81% | 53% | 37% |
 | Share in the worst 1% of frames | 39% | 24% | 22% |
 
-So the guard cost five times what any better blend could win, and the cost lay in frames that it was afraid to filter.
-Most of those were not close calls: the filter would have been 10 dB better than the microphone.
+So the guard cost three to five times what any better blend could win, and the cost lay in frames that it was afraid to filter.
+Taken together they were not close calls: filtering would have left 6 to 8 dB less error in them.
 
 ## How options were compared
 A guard can always buy gain with misses, at about 0.9 dB for each doubling. So each was judged by **its gain at an equal
 number of misses**, in 283 rooms of the training curriculum. Every room was judged by one net that had not learned from
 it (four folds), a talker counts for at most two misses, and rooms with walks were left out of the figures: 623,000
-frames. Differences under 0.15 dB are noise.
+frames. Differences under 0.15 dB are noise. These are replays of marked frames from virtual time; the losing options
+were changes in a script, and have no commits.
 
 | One net, and what it is told | at 100 misses | at 50 |
 |---|---|---|
@@ -72,7 +73,8 @@ net was free to put that sound back; I take that to be most of the difference. S
 0.12 dB for about a fifth more work, so it went (e8a57fd).
 
 ## The choice
-The guard has the origins, and learned from 613 rooms: those 283, and 330 more with the filter as it is now. On rooms
+The guard has the origins, and learned from 613 rooms: those 283, and 330 more with the smaller steps above, gathered
+before b871896 and the last changes to finding talkers. So `train-guard` would not give these very weights. On rooms
 that neither the old weights nor the new had seen, both run over the same frames of that filter:
 
 | | Price | meeting / lively / babble, dB | Leak in meetings | Misses in those 85,400 frames | In 146,000 of the curriculum |
@@ -83,7 +85,7 @@ that neither the old weights nor the new had seen, both run over the same frames
 | **New** | **1,000** | **9.9 / 12.4 / 14.2** | **-29** | **2** | **48** |
 | New | 300 | 11.1 / 13.2 / 14.6 | -42 | 7 | 76 |
 
-The price is now 1,000 for a filtered frame. Filtered misses in the curriculum were 19 against the old guard's 15, and
+The price is now 1,000 for a filtered frame. It was chosen on these rooms, so they are not fresh for it. Filtered misses in the curriculum were 19 against the old guard's 15, and
 wrong silences 29 against 67. Nearly all of those silences are walkers', and these figures leave out the rule that keeps
 a walker's stream open. The prices of silence are unchanged, but in the last row, where they are 300 and 100.
 
