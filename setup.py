@@ -11,12 +11,12 @@ LANES = 16 if CPU.exists() and "avx512f" in CPU.read_text() else 8
 FLAGS = [f"-DLANES={LANES}", "-O3", "-fno-math-errno", "-fno-trapping-math", "-ffp-contract=fast", "-Wno-psabi"]
 
 SOURCES = {
-    "micmesh.dsp._samples": "src/micmesh/dsp/_samples.c",
-    "micmesh.dsp.wiener._spatial": "src/micmesh/dsp/wiener/_spatial.c",
-    "micmesh.dsp.wiener._cues": "src/micmesh/dsp/wiener/_cues.c",
+    "micmesh.dsp.primitives._samples": "src/micmesh/dsp/primitives/_samples.c",
+    "micmesh.dsp.mwf._spatial": "src/micmesh/dsp/mwf/_spatial.c",
+    "micmesh.dsp.mwf._cues": "src/micmesh/dsp/mwf/_cues.c",
 }
 
-HEADERS = ["src/micmesh/dsp/wiener/_kernel.h"]
+HEADERS = ["src/micmesh/dsp/mwf/_kernel.h"]
 
 setup(
     ext_modules=[

@@ -21,10 +21,10 @@ import numpy as np
 import psutil
 import uvloop
 
-from micmesh.client.recorder import record
-from micmesh.dsp.units import SLOT_S
-from micmesh.gateway.door.server import serve_door
-from micmesh.gateway.serving.access import Access
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.gateway.api.access import Access
+from micmesh.lab.runs.recorder import record
+from micmesh.proxy.server import serve_door
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, free_access
 

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import soundfile
 
-from micmesh.cli import COMMANDS, main
+from micmesh.commands.cli import COMMANDS, main
 
 NODE = "node 1 --key room.key --disk disk --interface lo"
 GATEWAY = "gateway aspen --key room.key --interface lo --archive"

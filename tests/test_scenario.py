@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 import soundfile
 
-from micmesh.errors import InputError
-from micmesh.recording import Recording
-from micmesh.scenario import Scenario, load, parse
+from micmesh.common import InputError
+from micmesh.lab.recording import Recording
+from micmesh.lab.scenario import Scenario, load, parse
 
 SHIPPED = sorted((Path(__file__).parents[1] / "scenarios").glob("*.toml"))
 

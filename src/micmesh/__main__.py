@@ -1,5 +1,5 @@
 """Lets `python -m micmesh` stand for `micmesh`."""
 
-from micmesh.cli import main
+from micmesh.commands.cli import main
 
 raise SystemExit(main())

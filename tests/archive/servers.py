@@ -12,8 +12,8 @@ from typing import Any
 import nats
 
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.log import Offer, Tip
-from micmesh.lab.archive_servers import ServerAddress, server_command
+from micmesh.archive.log import AppendRequest, LogHead
+from micmesh.archive.servers import ServerAddress, server_command
 
 TOKEN = "let-me-in"
 
@@ -58,8 +58,8 @@ class Servers:
         return info["cluster"]
 
 
-async def settle(archive: RoomArchive, offer: Offer) -> Tip:
+async def settle(archive: RoomArchive, offer: AppendRequest) -> LogHead:
     """Offers until there is an answer, as a gateway does."""
-    while not isinstance(answer := await archive.exchange(offer), Tip):
+    while not isinstance(answer := await archive.exchange(offer), LogHead):
         await asyncio.sleep(0.2)
     return answer

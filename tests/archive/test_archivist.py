@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from micmesh.archive.copy import write_copy
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.log import Batch, Offer, Tip
-from micmesh.cli import main
+from micmesh.archive.log import AppendRequest, Batch, LogHead
+from micmesh.commands.cli import main
 from micmesh.events import Event, Frame
 from tests.gateway.scripted_room import ScriptedRoom, free_access, tone
 
@@ -55,14 +55,14 @@ def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
         process.kill()
 
 
-def store(url: str, room: str, batches: list[Batch]) -> Tip:
-    async def append() -> Tip:
+def store(url: str, room: str, batches: list[Batch]) -> LogHead:
+    async def append() -> LogHead:
         log = RoomArchive([url], room)
-        while not isinstance(tip := await log.exchange(Offer()), Tip):
+        while not isinstance(tip := await log.exchange(AppendRequest()), LogHead):
             await asyncio.sleep(0.1)
         for batch in batches:
-            tip = await log.exchange(Offer(batch, tip.position))
-            assert isinstance(tip, Tip) and tip.batch == batch
+            tip = await log.exchange(AppendRequest(batch, tip.position))
+            assert isinstance(tip, LogHead) and tip.batch == batch
         await log.close()
         return tip
 

@@ -10,10 +10,10 @@ import nats
 import pytest
 
 from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
-from micmesh.archive.log import Batch, Offer, Tail, Tip
-from micmesh.errors import InputError
+from micmesh.archive.log import AppendRequest, Batch, LogHead, Tail
+from micmesh.archive.servers import ServerAddress, server_command
+from micmesh.common import InputError
 from micmesh.events import End
-from micmesh.lab.archive_servers import ServerAddress, server_command
 from tests.archive.servers import TOKEN, Servers, settle
 
 
@@ -23,7 +23,7 @@ def batch(number: int, writer: str = "first") -> Batch:
 
 async def append(archive: RoomArchive, numbers: range) -> None:
     for number in numbers:
-        offer = Offer(batch(number), after=number)
+        offer = AppendRequest(batch(number), after=number)
         while (tip := await settle(archive, offer)).position == number:
             await asyncio.sleep(0.2)
         assert (tip.position, tip.batch) == (number + 1, offer.batch)
@@ -114,7 +114,7 @@ def test_of_two_writers_only_one_is_taken_even_across_a_frozen_leader(servers: S
         for number in range(1, 12):
             if number in (4, 8):
                 leader.send_signal(signal.SIGSTOP if number == 4 else signal.SIGCONT)
-            race = [settle(archive, Offer(batch(number, name), number)) for name, archive in archives.items()]
+            race = [settle(archive, AppendRequest(batch(number, name), number)) for name, archive in archives.items()]
             taken = [tip.batch for tip in await asyncio.gather(*race) if tip.position == number + 1]
             assert taken and all(each == taken[0] for each in taken)
         for archive in archives.values():
@@ -128,7 +128,7 @@ def test_the_tail_of_a_log_says_what_it_follows(servers: Servers) -> None:
     async def story() -> None:
         archive = RoomArchive(servers.urls, "fir", TOKEN)
         await append(archive, range(5))
-        tip = await settle(archive, Offer())
+        tip = await settle(archive, AppendRequest())
         assert await archive.tail(tip, 2) == Tail([batch(3), batch(4)], before=batch(2))
         assert await archive.tail(tip, 5) == Tail([batch(number) for number in range(5)])
         await archive.close()
@@ -143,7 +143,9 @@ def test_a_tail_is_cut_short_by_a_damaged_batch(servers: Servers) -> None:
         async with await nats.connect(servers.urls[0], token=TOKEN) as vandal:
             await vandal.jetstream(timeout=30).publish("micmesh-fir", b"rot")
         await append(archive, range(6, 9))
-        assert await archive.tail(await settle(archive, Offer()), 48) == Tail([batch(7), batch(8)], before=batch(6))
+        assert await archive.tail(await settle(archive, AppendRequest()), 48) == Tail(
+            [batch(7), batch(8)], before=batch(6)
+        )
         await archive.close()
 
     asyncio.run(story())
@@ -152,13 +154,13 @@ def test_a_tail_is_cut_short_by_a_damaged_batch(servers: Servers) -> None:
 def test_a_tail_that_does_not_come_in_time_is_done_without() -> None:
     with socket.create_server(("127.0.0.1", 0)) as frozen:
         archive = RoomArchive([f"nats://127.0.0.1:{frozen.getsockname()[1]}"], "fir")
-        assert asyncio.run(archive.tail(Tip(9, batch(8)), 48)) == Tail([], before=batch(8))
+        assert asyncio.run(archive.tail(LogHead(9, batch(8)), 48)) == Tail([], before=batch(8))
 
 
 def test_a_frozen_server_is_passed_over_within_one_offer() -> None:
     with socket.create_server(("127.0.0.1", 0)) as frozen, socket.create_server(("127.0.0.1", 0)) as second:
         urls = [f"nats://127.0.0.1:{server.getsockname()[1]}" for server in (frozen, second)]
-        asyncio.run(RoomArchive(urls, "fir").exchange(Offer()))
+        asyncio.run(RoomArchive(urls, "fir").exchange(AppendRequest()))
         assert select.select([second], [], [], 0)[0], "it was never dialled"
 
 

@@ -3,11 +3,11 @@
 import asyncio
 
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.log import Batch, Offer, Tip
-from micmesh.gateway.saving.checkpoint import Checkpoint
-from micmesh.gateway.saving.saver import Saver
-from micmesh.mesh.messages import Muster
-from micmesh.mesh.plan import Plan
+from micmesh.archive.log import AppendRequest, Batch, LogHead
+from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.gateway.replication.checkpoint import Checkpoint
+from micmesh.protocol.messages import ReplicaSet
+from micmesh.protocol.plan import Plan
 from tests.archive.servers import TOKEN, Servers, settle
 
 OLD, RIVAL = Checkpoint(term=1, writer=1), Checkpoint(term=2, writer=2)
@@ -20,20 +20,20 @@ def wipe(servers: Servers) -> None:
         servers.start(index)
 
 
-async def write(archive: RoomArchive, writer: Checkpoint, count: int) -> Tip:
-    tip = await settle(archive, Offer())
+async def write(archive: RoomArchive, writer: Checkpoint, count: int) -> LogHead:
+    tip = await settle(archive, AppendRequest())
     for _ in range(count):
-        tip = await settle(archive, Offer(writer.batch(0), tip.position))
+        tip = await settle(archive, AppendRequest(writer.batch(0), tip.position))
     return tip
 
 
 def test_a_shorter_log_is_believed_even_while_a_rival_refills_it(servers: Servers) -> None:
     async def story() -> None:
         old, rival = (RoomArchive(servers.urls, "fir", TOKEN) for _ in range(2))
-        offer = Offer(OLD.batch(1), (await write(old, OLD, 20)).position)
+        offer = AppendRequest(OLD.batch(1), (await write(old, OLD, 20)).position)
         wipe(servers)
         await write(rival, RIVAL, 1)
-        while not isinstance(answer := await old.exchange(offer), Tip):
+        while not isinstance(answer := await old.exchange(offer), LogHead):
             await write(rival, RIVAL, 1)
         assert Checkpoint.at(answer) == RIVAL
         await asyncio.gather(old.close(), rival.close())
@@ -44,12 +44,12 @@ def test_a_shorter_log_is_believed_even_while_a_rival_refills_it(servers: Server
 def test_a_gateway_that_slept_until_the_new_log_reached_its_old_position_adds_nothing(servers: Servers) -> None:
     async def story() -> list[Batch]:
         old, rival = (RoomArchive(servers.urls, "fir", TOKEN) for _ in range(2))
-        saver = Saver("fir", await write(old, OLD, 5))
+        saver = ArchiveWriter("fir", await write(old, OLD, 5))
         saver.regroup(Plan(1, 0, 0))
         wipe(servers)
         await write(rival, RIVAL, 5)
         while not (saver.deposed or saver.idle):
-            saver.answered(await old.exchange(saver.offer(9, Muster(1, 1, (), (), (), 0), ())), 9)
+            saver.answered(await old.exchange(saver.offer(9, ReplicaSet(1, 1, (), (), (), 0), ())), 9)
         stored = [batch async for batch in rival.batches()]
         await asyncio.gather(old.close(), rival.close())
         return stored

@@ -8,12 +8,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from micmesh.cli import main
-from micmesh.dsp.separator import Channel, Estimate, Separator
-from micmesh.dsp.units import Samples
-from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Frame, Message, Signal
-from micmesh.mesh.station import Arrival
+from micmesh.commands.cli import main
+from micmesh.dsp.mwf.separator import Channel, Estimate, Separator
+from micmesh.dsp.primitives.units import Samples
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Frame, Message, Signal
+from micmesh.protocol.station import Arrival
 
 SCENARIO = """
 duration_s = 14

@@ -6,10 +6,11 @@ from pathlib import Path
 import pytest
 
 import micmesh
-from micmesh.cli import main
+from micmesh.commands.cli import main
 from tests.lab.tiny_runs import log, write_scenario
 
-SOURCES = [path for part in ("mesh", "dsp") for path in (Path(micmesh.__file__).parent / part).rglob("*.py")]
+PACKAGES = ("node", "protocol", "dsp")
+SOURCES = [path for part in PACKAGES for path in (Path(micmesh.__file__).parent / part).rglob("*.py")]
 PURE_MODULES = {
     *("bisect", "collections", "contextlib", "dataclasses", "enum", "functools", "hashlib", "heapq", "itertools"),
     *("math", "operator", "random", "re", "statistics", "struct", "typing", "zlib"),
@@ -28,7 +29,7 @@ def test_a_node_imports_nothing_that_reaches_the_host_or_the_lab() -> None:
     assert len(SOURCES) > 40
     for path in SOURCES:
         allowed = PURE_MODULES | (READERS_OF_SHIPPED_FILES if "dsp" in path.parts else set())
-        foreign = {name for name in imports_of(path) if not name.startswith(("micmesh.mesh", "micmesh.dsp"))}
+        foreign = {name for name in imports_of(path) if not name.startswith(tuple(f"micmesh.{p}" for p in PACKAGES))}
         assert {name for name in foreign if name.partition(".")[0] not in allowed} == set(), path
 
 
@@ -38,7 +39,7 @@ def test_the_sound_is_the_same_whatever_the_hosts_clock_reads(tmp_path: Path, mo
     frames = []
     for started_at in (1_000_000_000.0, 1_012_345_679.0):  # with the same exponent, so that times round alike
         for module in ("world", "room", "run"):
-            monkeypatch.setattr(f"micmesh.lab.virtual.{module}.STARTED_AT", started_at)
+            monkeypatch.setattr(f"micmesh.lab.simulator.{module}.STARTED_AT", started_at)
         run = tmp_path / str(started_at)
         assert main(["run", scenario, "--virtual", "--out", str(run)]) == 0
         frames.append([event for event in log(run, "events") if event["type"] == "frame"])

@@ -6,11 +6,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from micmesh.bench.peers.given import Given
-from micmesh.bench.peers.textbook import cluster
-from micmesh.bench.table import table
-from micmesh.bench.trial import CONTENDERS, Result
-from micmesh.cli import main
+from micmesh.commands.cli import main
+from micmesh.lab.bench.baselines.given import Given
+from micmesh.lab.bench.baselines.textbook import cluster
+from micmesh.lab.bench.table import table
+from micmesh.lab.bench.trial import CONTENDERS, Result
 
 SCENARIO = """duration_s = 20
 [[room]]

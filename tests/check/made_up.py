@@ -14,12 +14,12 @@ from scipy import interpolate, signal
 from micmesh import events
 from micmesh.archive.copy import write_copy
 from micmesh.archive.log import Batch
-from micmesh.check.report import check_run
-from micmesh.client.run_writer import RunWriter
+from micmesh.common import RATE_HZ, Floats
+from micmesh.lab.check.report import check_run
 from micmesh.lab.rooms import render
-from micmesh.scenario import Scenario, parse
-from micmesh.scene import Scene
-from micmesh.sound import RATE_HZ, Floats
+from micmesh.lab.runs.run_writer import RunWriter
+from micmesh.lab.scenario import Scenario, parse
+from micmesh.lab.scene import Scene
 
 STARTED_AT = 1_800_000_000.0
 DELAY_S = 0.2

@@ -10,10 +10,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from micmesh.check.report import check_run
-from micmesh.cli import main
+from micmesh.commands.cli import main
 from micmesh.events import End, Frame, Groups, Saved
-from micmesh.scene import Scene
+from micmesh.lab.check.report import check_run
+from micmesh.lab.scene import Scene
 from tests.check.made_up import STARTED_AT, Draft, MadeUpRun, drafts, drifting, fault, small_room
 
 Frames = list[Draft]

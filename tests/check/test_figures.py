@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from micmesh.check import sound
-from micmesh.check.report import check_run
+from micmesh.common import RATE_HZ
 from micmesh.events import Groups
-from micmesh.scene import Scene
-from micmesh.sound import RATE_HZ
+from micmesh.lab.check import sound
+from micmesh.lab.check.report import check_run
+from micmesh.lab.scene import Scene
 from tests.check.made_up import STARTED_AT, Draft, MadeUpRun, drafts, drifting, fault, small_room
 
 

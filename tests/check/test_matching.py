@@ -5,8 +5,8 @@ from typing import Any
 
 import numpy as np
 
-from micmesh.check.matching import Match
-from micmesh.sound import RATE_HZ, Floats, Samples
+from micmesh.common import RATE_HZ, Floats, Samples
+from micmesh.lab.check.matching import Match
 
 
 def hiss(positions: Floats) -> Samples:

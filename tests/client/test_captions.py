@@ -13,11 +13,11 @@ import pytest
 import soundfile
 import soxr
 
-from micmesh.cli import main
+from micmesh.client.asr import PhraseCutter
 from micmesh.client.captions import Caption, Captioner, WebVtt, caption
+from micmesh.commands.cli import main
+from micmesh.common import Samples
 from micmesh.events import RATE_HZ, End, Event, Frame, to_audio
-from micmesh.recognition import PhraseCutter
-from micmesh.sound import Samples
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, until_connected, venue
 

@@ -14,11 +14,11 @@ import soundfile
 import uvloop
 
 from micmesh.client.live import DEFAULT_URL
-from micmesh.client.recorder import record
 from micmesh.events import Frame, from_message, labels, to_message
-from micmesh.mesh.link import Heard
-from micmesh.mesh.messages import Heartbeat
-from micmesh.mesh.plan import Group, Plan
+from micmesh.lab.runs.recorder import record
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Heartbeat
+from micmesh.protocol.plan import Group, Plan
 from tests.gateway.scripted_room import ScriptedRoom, tone, until_connected, venue
 
 ROOT = Path(__file__).parents[2]

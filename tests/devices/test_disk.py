@@ -4,7 +4,7 @@ import select
 from pathlib import Path
 
 from micmesh.devices.disk import FolderDisk
-from micmesh.mesh.station import Append, Synced
+from micmesh.protocol.station import Append, Synced
 
 
 def wait_for(disk: FolderDisk, count: int) -> list[Synced]:

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from micmesh.devices.sample_clock import SampleClock
-from micmesh.dsp.units import RATE_HZ
+from micmesh.dsp.primitives.units import RATE_HZ
 
 PERIOD = 128
 

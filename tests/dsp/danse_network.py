@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterable
 
 import numpy as np
 
-from micmesh.dsp.fusion import Complexes, danse_step
-from micmesh.dsp.units import Floats
+from micmesh.dsp.danse import Complexes, danse_step
+from micmesh.dsp.primitives.units import Floats
 
 NODES, MICS, SOURCES = 5, 3, 8
 _HISS = 0.5  # 15 dB below the sources together

@@ -7,7 +7,7 @@ import pytest
 from scipy.signal import lfilter
 
 from micmesh.dsp.codec import MAX_BYTES, NoiseFloor, decode, encode, step_of
-from micmesh.dsp.units import BLOCK, Samples
+from micmesh.dsp.primitives.units import BLOCK, Samples
 
 
 def voice_like(rms: float, seed: int = 0) -> Samples:

@@ -5,10 +5,10 @@ from typing import Any
 import numpy as np
 import pytest
 
-from micmesh.dsp.wiener import _cues, cues_twin
-from micmesh.dsp.wiener._spatial import LANES
-from micmesh.dsp.wiener.cues import BIN_CUES
-from micmesh.dsp.wiener.presence import OPINIONS
+from micmesh.dsp.mwf import _cues, features_reference
+from micmesh.dsp.mwf._spatial import LANES
+from micmesh.dsp.mwf.features import BIN_CUES
+from micmesh.dsp.mwf.vad import OPINIONS
 
 MICS, CLASSES, HIDDEN, CUES = 7, 5, 12, BIN_CUES + OPINIONS
 
@@ -45,7 +45,7 @@ def arguments(name: str, bins: int) -> list[Any]:
 def test_native_loop_matches_its_twin(name: str, bins: int) -> None:
     native, twin = arguments(name, bins), arguments(name, bins)
     getattr(_cues, name)(*native)
-    getattr(cues_twin, name)(*twin)
+    getattr(features_reference, name)(*twin)
     for got, expected in zip(native, twin, strict=True):
         np.testing.assert_allclose(got, expected, rtol=1e-4, atol=1e-4)
 

@@ -6,16 +6,16 @@ import numpy as np
 import pytest
 from scipy import signal
 
-from micmesh.dsp.estimate import Estimate, Evidence
-from micmesh.dsp.guard import Guard, Verdict
+from micmesh.common import to_pcm16
+from micmesh.dsp.guard import Guard, GuardDecision
 from micmesh.dsp.guard.features import Observer
 from micmesh.dsp.guard.fragility import fragile_ends, is_faint
 from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose, error_costs
-from micmesh.dsp.rumble import without_rumble
-from micmesh.dsp.stft import BINS
-from micmesh.dsp.units import BLOCK, RATE_HZ
-from micmesh.dsp.wiener.origins import ORIGIN_CUES
-from micmesh.sound import to_pcm16
+from micmesh.dsp.mwf.estimate import Estimate, Evidence
+from micmesh.dsp.mwf.residual import ORIGIN_CUES
+from micmesh.dsp.primitives.highpass import highpass
+from micmesh.dsp.primitives.stft import BINS
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ
 
 ONE = np.ones(1)
 
@@ -76,7 +76,7 @@ def test_with_no_evidence_the_reference_goes_out_as_it_is() -> None:
 def test_rumble_goes_and_the_voice_keeps_its_phase() -> None:
     times_s = np.arange(3 * BLOCK, dtype=np.float32) / RATE_HZ
     voice, rumble = np.sin(2 * np.pi * 130 * times_s), 1 + np.sin(2 * np.pi * 21 * times_s)
-    assert abs(without_rumble(*(voice + rumble).reshape(3, BLOCK)) - voice[BLOCK:-BLOCK]).max() < 0.01
+    assert abs(highpass(*(voice + rumble).reshape(3, BLOCK)) - voice[BLOCK:-BLOCK]).max() < 0.01
 
 
 @pytest.mark.parametrize(("snr_db", "spoiled"), [(10, False), (30, True)])
@@ -87,7 +87,7 @@ def test_an_end_is_fragile_if_a_cut_there_would_ring_through_the_frames_margin(s
     ring = signal.sosfiltfilt(band, np.append(np.zeros(BLOCK), cut_off))[:BLOCK]
     noise_power = 0.5 / 10 ** (snr_db / 10)
     assert (np.mean(ring**2) > 0.26 * noise_power) == spoiled
-    assert fragile_ends(Verdict(frame, noise_power=noise_power)) == (False, spoiled)
+    assert fragile_ends(GuardDecision(frame, noise_power=noise_power)) == (False, spoiled)
 
 
 @pytest.mark.parametrize(("noise_dbfs", "spoiled"), [(-88, False), (-96, True)])

@@ -3,23 +3,23 @@
 import numpy as np
 import pytest
 
-from micmesh.dsp.finding.attribution import Part
-from micmesh.dsp.finding.chances import chances, debut_at
-from micmesh.dsp.finding.delays import SAMPLES_PER_M
-from micmesh.dsp.finding.fingerprint import Fingerprint
-from micmesh.dsp.finding.identity import identify, is_shadow, left_behind, stepper_to
-from micmesh.dsp.finding.place import SAME_M, Place
-from micmesh.dsp.finding.ranking import Mean
-from micmesh.dsp.finding.signature import Signature, sign
-from micmesh.dsp.finding.source import Sound, Source
-from micmesh.dsp.sketch import BANDS, BINS, LEVELS, Sketched
+from micmesh.dsp.tracking.association import chances, debut_at
+from micmesh.dsp.tracking.delays import SAMPLES_PER_M
+from micmesh.dsp.tracking.identity import identify, is_shadow, left_behind, stepper_to
+from micmesh.dsp.tracking.masks import Part
+from micmesh.dsp.tracking.ranking import Mean
+from micmesh.dsp.tracking.rtf import RtfTemplate
+from micmesh.dsp.tracking.sketch import BANDS, BINS, LEVELS, Sketched
+from micmesh.dsp.tracking.snapshot import Snapshot, sign
+from micmesh.dsp.tracking.source import Sound, Source
+from micmesh.dsp.tracking.tdoa import SAME_M, TdoaVector
 
 NODES_M = np.array([(x, y) for x in range(8) for y in range(4)], np.float32)
 
 
-def place(x_m: float, y_m: float = 1.4) -> Place:
+def place(x_m: float, y_m: float = 1.4) -> TdoaVector:
     distances_m = np.hypot(np.linalg.norm(NODES_M - (x_m, y_m), axis=1), 0.45).astype(np.float32)
-    return Place(distances_m * SAMPLES_PER_M, 0.7 / np.sqrt(1 + distances_m**2 / 2))
+    return TdoaVector(distances_m * SAMPLES_PER_M, 0.7 / np.sqrt(1 + distances_m**2 / 2))
 
 
 def speak(
@@ -38,7 +38,7 @@ def speak(
     for _ in range(hearings):
         sound = Sound(source.last_heard_slot + 8, sketched, 20 * cells, lift_db * place(x_m).strengths[:, None] * cells)
         source.hear(
-            Fingerprint.of(Place(place(x_m).delays, faint * place(x_m).strengths)),
+            RtfTemplate.of(TdoaVector(place(x_m).delays, faint * place(x_m).strengths)),
             sound,
             Part(cells[:, 0], np.full(8, leads), 4, is_echo),
         )
@@ -46,12 +46,12 @@ def speak(
 
 
 def talker(x_m: float, hearings: int, pitch_hz: float = 120, slot: int = 0) -> Source:
-    return speak(Source(Fingerprint.of(place(x_m)), slot), x_m, hearings, pitch_hz)
+    return speak(Source(RtfTemplate.of(place(x_m)), slot), x_m, hearings, pitch_hz)
 
 
 def arrive(x_m: float, hearings: int, pitch_hz: float, slot: int, talkers: list[Source]) -> Source:
     debut = debut_at(place(x_m), talkers, slot)
-    return speak(Source(Fingerprint.of(place(x_m)), slot, debut), x_m, hearings, pitch_hz)
+    return speak(Source(RtfTemplate.of(place(x_m)), slot, debut), x_m, hearings, pitch_hz)
 
 
 def who(candidate: Source, talkers: list[Source]) -> Source | None:
@@ -127,7 +127,7 @@ def test_a_keen_talker_who_has_been_silent_all_through_a_newcomer_s_minutes_has_
 
 def test_a_successor_weighs_a_new_voice_as_its_predecessor_would() -> None:
     known, nodes = talker(6, 200, pitch_hz=220), list(range(len(NODES_M)))
-    signature = Signature.read(sign(known, nodes))
+    signature = Snapshot.read(sign(known, nodes))
     assert signature
     adopted = signature.source(nodes, len(nodes), known.last_heard_slot)
     before, after = (chances(arrive(3, 2, 190, 1800, [each]), [each])[each] for each in (known, adopted))

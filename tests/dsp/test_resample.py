@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from micmesh.dsp.resample import REACH, read_at
-from micmesh.dsp.units import BLOCK, RATE_HZ, Samples
+from micmesh.dsp.primitives.resample import REACH, read_at
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 
 TONES_HZ = np.array([50, 1000, 3333, 6000, 6800, 7000])
 

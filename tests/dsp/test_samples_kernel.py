@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
-from micmesh.dsp import _samples, samples_twin
-from micmesh.dsp.codebook import BOOK
-from micmesh.dsp.resample import EXPANSIONS
-from micmesh.dsp.units import BLOCK
+from micmesh.dsp.codec import samples_reference
+from micmesh.dsp.codec.codebook import BOOK
+from micmesh.dsp.primitives import _samples
+from micmesh.dsp.primitives.resample import EXPANSIONS
+from micmesh.dsp.primitives.units import BLOCK
 
 
 @pytest.mark.parametrize(("start", "step", "count"), [(30.3, 1.0001, 1024), (-70.5, 0.99, 1001), (1400.9, 1, 200)])
@@ -14,7 +15,7 @@ def test_both_read_the_same_between_samples_and_beyond_the_ends(start: float, st
     noise = np.random.default_rng(0).standard_normal(1500, np.float32)
     native, twin = np.zeros((2, count), np.float32)
     _samples.interpolate(EXPANSIONS, noise, start, step, native)
-    samples_twin.interpolate(EXPANSIONS, noise, start, step, twin)
+    samples_reference.interpolate(EXPANSIONS, noise, start, step, twin)
     np.testing.assert_allclose(native, twin, atol=1e-5)
 
 
@@ -23,9 +24,9 @@ def test_both_pack_to_the_same_bytes_and_unpack_to_the_nearest_step() -> None:
     for loudest in np.geomspace(0.01, 3000, 100):
         spectrum = (random.standard_t(3, BLOCK) * np.geomspace(loudest, 0.02, BLOCK)).astype(np.float32)
         packed = _samples.pack(BOOK, spectrum, 0.5)
-        assert packed == samples_twin.pack(BOOK, spectrum, 0.5)
+        assert packed == samples_reference.pack(BOOK, spectrum, 0.5)
         assert (packed is None) == (np.square(np.rint(2 * spectrum)).reshape(32, -1).mean(1).max() > 1024**2)
-        for unpack in (_samples.unpack, samples_twin.unpack) if packed is not None else ():
+        for unpack in (_samples.unpack, samples_reference.unpack) if packed is not None else ():
             unpacked = np.zeros(BLOCK, np.float32)
             assert unpack(BOOK, packed or b"", 0.5, unpacked)
             np.testing.assert_array_equal(unpacked, np.rint(2 * spectrum) / 2)
@@ -38,7 +39,7 @@ def test_both_judge_damaged_bytes_alike() -> None:
     damaged = [b"", bytes(8), packed[1:], packed[4:], packed * 2, packed * 20]
     damaged += [packed[:at] + random.bytes(1) + packed[at + 1 :] for at in range(0, len(packed), 3)]
     verdicts = [_samples.unpack(BOOK, each, 0.5, spectrum) for each in damaged]
-    assert verdicts == [samples_twin.unpack(BOOK, each, 0.5, spectrum) for each in damaged]
+    assert verdicts == [samples_reference.unpack(BOOK, each, 0.5, spectrum) for each in damaged]
     assert not all(verdicts)
 
 

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 from numpy.typing import NDArray
 
-from micmesh.dsp.separator import Channel, Estimate, Separator
-from micmesh.dsp.stft import OVERLAP, analyse, synthesise
-from micmesh.dsp.units import BLOCK, Samples
+from micmesh.dsp.mwf.separator import Channel, Estimate, Separator
+from micmesh.dsp.primitives.stft import OVERLAP, analyse, synthesise
+from micmesh.dsp.primitives.units import BLOCK, Samples
 from tests.dsp.toy_room import LATE, SLOTS, Room, frames_of, room
 
 

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from micmesh.dsp.finding.discovery import pair_peaks
-from micmesh.dsp.sketch import BINS, SKETCH_BYTES, Sketched, sketch, unpack
-from micmesh.dsp.units import BLOCK, RATE_HZ, Floats
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats
+from micmesh.dsp.tracking.gcc_phat import pair_peaks
+from micmesh.dsp.tracking.sketch import BINS, SKETCH_BYTES, Sketched, sketch, unpack
 
 NOISE = np.random.default_rng(0).standard_normal(9 * BLOCK) / 50
 

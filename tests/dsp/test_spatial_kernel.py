@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 import pytest
 
-from micmesh.dsp.wiener import _spatial, spatial_twin
+from micmesh.dsp.mwf import _spatial, spatial_reference
 
 CLASSES, BINS = 3, 32
 
@@ -18,7 +18,7 @@ def arguments(name: str, mics: int) -> list[Any]:
 
     def matrices(*shape: int) -> Any:
         factor = spectra(*shape, BINS, mics, 2 * mics + 2)
-        return spatial_twin.pack(factor @ factor.conj().mT / mics)
+        return spatial_reference.pack(factor @ factor.conj().mT / mics)
 
     def positive(*shape: int) -> Any:
         return random.uniform(0.1, 1, shape).astype(np.float32)
@@ -40,7 +40,7 @@ def arguments(name: str, mics: int) -> list[Any]:
 def test_native_loop_matches_its_twin(name: str, mics: int) -> None:
     native, twin = arguments(name, mics), arguments(name, mics)
     getattr(_spatial, name)(*native)
-    getattr(spatial_twin, name)(*twin)
+    getattr(spatial_reference, name)(*twin)
     for got, expected in zip(native, twin, strict=True):
         np.testing.assert_allclose(got, expected, rtol=0, atol=1e-4 * abs(expected).max())
 

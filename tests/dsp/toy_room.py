@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from scipy.signal import fftconvolve, lfilter
 
-from micmesh.dsp.separator import Paths
-from micmesh.dsp.units import BLOCK, FRAME_OFFSET, RATE_HZ, Floats, Samples
+from micmesh.dsp.mwf.separator import Paths
+from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, Floats, Samples
 
 SLOTS = 200
 LATE = slice(130, SLOTS - 1)  # by now the shapes are learned, and everyone talks at once

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 import pytest
 
 from micmesh.devices.multicast import DEFAULT_PORT, MulticastRadio
-from micmesh.mesh.station import Send, Tune
+from micmesh.protocol.station import Send, Tune
 from tests.field.hosts import loopback
 
 KEY = os.urandom(32)

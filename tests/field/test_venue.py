@@ -9,13 +9,13 @@ from pathlib import Path
 
 import pytest
 
-from micmesh.cli import main
 from micmesh.client import Client
-from micmesh.errors import InputError
+from micmesh.commands.cli import main
+from micmesh.common import InputError
 from micmesh.events import Frame, Saved
 from micmesh.lab.rooms import render
-from micmesh.scenario import parse
-from micmesh.scene import Scene
+from micmesh.lab.scenario import parse
+from micmesh.lab.scene import Scene
 from tests.field.hosts import why_no_namespaces
 from tests.field.venue import TOKEN, Venue
 

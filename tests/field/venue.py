@@ -11,11 +11,11 @@ from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
-from micmesh.lab.clocks import Clock
-from micmesh.lab.microphone import LabMicrophone
-from micmesh.scenario import Scenario
-from micmesh.scene import Scene
-from micmesh.sound import RATE_HZ, Samples, to_pcm16
+from micmesh.common import RATE_HZ, Samples, to_pcm16
+from micmesh.lab.emulation.clocks import Clock
+from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.scenario import Scenario
+from micmesh.lab.scene import Scene
 from tests.field import hosts
 
 TOKEN = "for the clients"

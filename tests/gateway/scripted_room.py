@@ -10,15 +10,15 @@ import numpy as np
 
 from micmesh.archive.jetstream import ArchiveUnreachableError
 from micmesh.archive.log import Batch, Extent, Tail
-from micmesh.dsp.units import BLOCK, SLOT_S
+from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, Saved, digest, to_audio
-from micmesh.gateway.door.server import serve_door
-from micmesh.gateway.serving.access import Access
-from micmesh.gateway.serving.live import LiveApi
-from micmesh.gateway.serving.monitor import Monitor
-from micmesh.gateway.serving.recent import TAIL_BATCHES, Recent, extent_up_to
-from micmesh.gateway.serving.web import http_protocol, listening
-from micmesh.mesh.link import Link
+from micmesh.gateway.api.access import Access
+from micmesh.gateway.api.live import LiveApi
+from micmesh.gateway.api.monitor import Monitor
+from micmesh.gateway.api.recent import TAIL_BATCHES, Recent, extent_up_to
+from micmesh.gateway.api.web import http_protocol, listening
+from micmesh.protocol.link import Link
+from micmesh.proxy.server import serve_door
 
 
 def tone(stream: str, seq: int) -> bytes:

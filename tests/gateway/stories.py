@@ -3,17 +3,17 @@
 from typing import Any
 
 from micmesh.events import Frame
-from micmesh.lab.explore.schedule import Blow, Moment, Schedule
-from micmesh.lab.explore.trial import Trial
-from micmesh.lab.virtual.world import STARTED_AT
-from micmesh.scenario import Fault
+from micmesh.lab.fuzz.schedule import Moment, Schedule, ScheduledFault
+from micmesh.lab.fuzz.trial import Trial
+from micmesh.lab.scenario import Fault
+from micmesh.lab.simulator.world import STARTED_AT
 
 
-def blow(at_s: float, do: Any, target: Any, for_s: float, moment: Moment = "now", **details: Any) -> Blow:
-    return Blow(at_s, Fault(at_s=at_s, do=do, target=target, for_s=for_s, **details), moment)
+def blow(at_s: float, do: Any, target: Any, for_s: float, moment: Moment = "now", **details: Any) -> ScheduledFault:
+    return ScheduledFault(at_s, Fault(at_s=at_s, do=do, target=target, for_s=for_s, **details), moment)
 
 
-def trial(*blows: Blow, nodes: int = 6, loss: float = 0.02) -> Trial:
+def trial(*blows: ScheduledFault, nodes: int = 6, loss: float = 0.02) -> Trial:
     return Trial(Schedule(1, blows, nodes, loss))
 
 

@@ -14,11 +14,11 @@ from aiohttp import web
 from prometheus_client.parser import text_string_to_metric_families
 
 from micmesh.client import Client
-from micmesh.errors import InputError
+from micmesh.common import InputError
 from micmesh.events import Event, Frame, labels
-from micmesh.gateway.serving import live
-from micmesh.gateway.serving.access import TOO_SLOW, Access
-from micmesh.gateway.serving.web import accept_websocket, http_protocol, listening
+from micmesh.gateway.api import live
+from micmesh.gateway.api.access import TOO_SLOW, Access
+from micmesh.gateway.api.web import accept_websocket, http_protocol, listening
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, door, free_access, until_connected, venue
 

@@ -11,11 +11,11 @@ import pytest
 from aiohttp import web
 
 from micmesh.dsp import codec
-from micmesh.gateway.door import captioning
-from micmesh.gateway.serving.web import http_protocol, json_response, listening
-from micmesh.mesh.link import Heard
-from micmesh.mesh.messages import Census, Heartbeat, NodeHealth, Signal
-from micmesh.mesh.plan import Group, Plan
+from micmesh.gateway.api.web import http_protocol, json_response, listening
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Heartbeat, NodeHealth, NodeStatusReport, Signal
+from micmesh.protocol.plan import Group, Plan
+from micmesh.proxy import captioning
 from tests.gateway.browser import CHROMIUM, Browser, browser
 from tests.gateway.scripted_room import ScriptedRoom, door, free_access
 
@@ -34,7 +34,9 @@ AudioBufferSourceNode.prototype.start = function (at) {
 async def sound(room: ScriptedRoom) -> None:
     """Two talkers, whose clean tones peak at 0.05, and six nodes. Node 1's own signal peaks at 0.2."""
     plan = Plan(7, 0, 0, (Group(1, 0, (1, 3), 1), Group(2, 0, (2, 4), 2)))
-    census = Census(tuple(NodeHealth(node, node != 5, False, 10 * node, 30 * node - 75, 0) for node in range(6)), 1500)
+    census = NodeStatusReport(
+        tuple(NodeHealth(node, node != 5, False, 10 * node, 30 * node - 75, 0) for node in range(6)), 1500
+    )
     raw = codec.encode((0.2 * np.sin(np.arange(1024) * np.pi / 16)).astype(np.float32), 1e-4)
     room.begin("1")
     room.begin("2")

@@ -9,10 +9,10 @@ import pytest
 
 from micmesh.client.progress import Progress
 from micmesh.events import End, Event, Frame, Groups, Saved
-from micmesh.gateway.serving import feed
-from micmesh.gateway.serving.access import GONE, DropError
-from micmesh.gateway.serving.cursor import Cursor
-from micmesh.gateway.serving.feed import Feed
+from micmesh.gateway.api import feed
+from micmesh.gateway.api.access import GONE, DropError
+from micmesh.gateway.api.cursor import Cursor
+from micmesh.gateway.api.feed import Feed
 from tests.gateway.scripted_room import ScriptedRoom
 
 

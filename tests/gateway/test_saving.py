@@ -5,10 +5,11 @@ import math
 import pytest
 
 from micmesh.events import Groups, Saved
-from micmesh.gateway.saving.roster import KEEPERS
-from micmesh.lab.explore.schedule import Blow
-from micmesh.lab.virtual.world import STARTED_AT
-from micmesh.mesh.keeping import records, shelf
+from micmesh.gateway.replication.replica_set import KEEPERS
+from micmesh.lab.fuzz.schedule import ScheduledFault
+from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.node.keeper import wal
+from micmesh.protocol import wal_records
 from tests.gateway.stories import blow, delay_s, frames_of, trial
 
 
@@ -27,7 +28,7 @@ def test_a_copy_lost_while_the_archive_is_away_is_made_again() -> None:
 
 
 def test_keepers_with_full_disks_are_replaced() -> None:
-    played = trial(Blow(3, "flipped bits"), nodes=8)
+    played = trial(ScheduledFault(3, "flipped bits"), nodes=8)
 
     def fill_disks() -> None:
         for disk in played.world.disks.values():
@@ -39,11 +40,13 @@ def test_keepers_with_full_disks_are_replaced() -> None:
 
 def test_full_keepers_hold_on_to_their_frames_while_others_take_over(monkeypatch: pytest.MonkeyPatch) -> None:
     """Their copies once counted as lost, and making them again filled the next keepers at once, and so on."""
-    monkeypatch.setattr(shelf, "CAPACITY_BYTES", 45_000)
+    monkeypatch.setattr(wal, "CAPACITY_BYTES", 45_000)
     played = trial(blow(0, "pause", "archive", 0.1, count=3), nodes=16, loss=0)
     frames = frames_of(played)
     stored = [
-        len(list(records.parse(bytes(data)))) for disk in played.world.disks.values() for data in disk.files.values()
+        len(list(wal_records.parse(bytes(data))))
+        for disk in played.world.disks.values()
+        for data in disk.files.values()
     ]
     assert len(stored) > KEEPERS and sum(stored) < 1.15 * KEEPERS * len(frames)
 

@@ -7,15 +7,15 @@ from unittest.mock import patch
 import pytest
 
 from micmesh.events import Frame
-from micmesh.gateway.choices import Entry
-from micmesh.gateway.choosing.unseen import UnseenChoice
 from micmesh.gateway.core import Gateway, Outbox
-from micmesh.lab.explore.promises import ON_TIME_S
-from micmesh.lab.explore.schedule import Blow
-from micmesh.lab.explore.trial import Trial
-from micmesh.mesh.messages import Choice, Topic
-from micmesh.mesh.station import Effect, Send
-from micmesh.scenario import Fault
+from micmesh.gateway.playout.speculation import SpeculativeVersion
+from micmesh.gateway.versions import Entry
+from micmesh.lab.fuzz.promises import ON_TIME_S
+from micmesh.lab.fuzz.schedule import ScheduledFault
+from micmesh.lab.fuzz.trial import Trial
+from micmesh.lab.scenario import Fault
+from micmesh.protocol.messages import FrameVersion, Topic
+from micmesh.protocol.station import Effect, Send
 from tests.gateway.stories import blow, delay_s, frames_of, keepers, trial
 
 
@@ -87,29 +87,29 @@ def test_nor_does_it_for_the_gateway_after_that() -> None:
 
 
 def test_a_second_gateway_deposes_the_first() -> None:
-    played = trial(Blow(1, "rival"))
+    played = trial(ScheduledFault(1, "rival"))
     assert len({frame.stream for frame in frames_of(played)}) == 2
     assert played.promises.counts["takeovers"] == 2
 
 
 def test_a_gateway_that_wakes_after_being_replaced_cannot_contradict_its_successor() -> None:
-    frames_of(trial(Blow(1, "rival while frozen", "announcement", for_s=1.5)))
+    frames_of(trial(ScheduledFault(1, "rival while frozen", "announcement", for_s=1.5)))
 
 
 def test_a_successor_adopts_a_frame_that_was_chosen_unseen() -> None:
     played = trial(blow(3, "pause", "any", 0.01), loss=0)
-    world, settle = played.world, UnseenChoice.settle
+    world, settle = played.world, SpeculativeVersion.settle
     kill = Fault(do="kill", target="gateway", for_s=0.3)
-    unseen: list[Choice] = []
+    unseen: list[FrameVersion] = []
 
-    def die_before_announcing_it_in_full(choice: UnseenChoice, chosen: Entry | None) -> None:
+    def die_before_announcing_it_in_full(choice: SpeculativeVersion, chosen: Entry | None) -> None:
         settle(choice, chosen)
         if chosen and chosen.is_witnessed and not unseen and world.now_s > 1:
             unseen.append(chosen.choice)
             world.strike(kill)
 
     world.at(1, lambda: world.strike(Fault(do="radio", loss=0.1, for_s=2)))
-    with patch.object(UnseenChoice, "settle", die_before_announcing_it_in_full):
+    with patch.object(SpeculativeVersion, "settle", die_before_announcing_it_in_full):
         frames_of(played)
     (choice,) = unseen
     assert played.promises.live[str(choice.stream), choice.seq].digest == choice.digest.hex()

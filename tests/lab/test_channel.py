@@ -6,9 +6,9 @@ from random import Random
 import numpy as np
 import pytest
 
-from micmesh.lab.channel import Channel, Conditions, Partition
-from micmesh.mesh.station import Tune
-from micmesh.scenario import Radio
+from micmesh.lab.emulation.channel import Channel, Conditions, Partition
+from micmesh.lab.scenario import Radio
+from micmesh.protocol.station import Tune
 
 TOPIC = 5
 PERFECT = Radio(loss=0, delay_ms=0, jitter_ms=0)

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 import soundfile
 
-from micmesh.lab.clocks import Clock
-from micmesh.lab.microphone import LabMicrophone
-from micmesh.recording import Recording
-from micmesh.scenario import Room, Scenario
-from micmesh.sound import RATE_HZ
+from micmesh.common import RATE_HZ
+from micmesh.lab.emulation.clocks import Clock
+from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.recording import Recording
+from micmesh.lab.scenario import Room, Scenario
 
 
 def test_clocks_fill_their_range_of_drift_and_wander_as_asked() -> None:

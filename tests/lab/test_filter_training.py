@@ -4,18 +4,18 @@ from pathlib import Path
 
 import numpy as np
 
-from micmesh.dsp.stft import BINS, analyse
-from micmesh.dsp.units import BLOCK, Floats
-from micmesh.dsp.wiener.bearings import Bearings
-from micmesh.dsp.wiener.filter import WienerFilter, nets_from
-from micmesh.dsp.wiener.hearing import hear, power_of
-from micmesh.dsp.wiener.shapes import STRANGER
+from micmesh.dsp.mwf.covariances import UNKNOWN_SOURCE
+from micmesh.dsp.mwf.filter import WienerFilter, nets_from
+from micmesh.dsp.mwf.observation import observe, power_of
+from micmesh.dsp.mwf.steering import SteeringVectors
+from micmesh.dsp.primitives.stft import BINS, analyse
+from micmesh.dsp.primitives.units import BLOCK, Floats
 from micmesh.lab.rooms import render
+from micmesh.lab.scenario import parse
+from micmesh.lab.scene import Scene
 from micmesh.lab.training.filter.losses import error_slope
 from micmesh.lab.training.filter.material import Material, load_material, save_material
 from micmesh.lab.training.filter.training import fresh_weights, train
-from micmesh.scenario import parse
-from micmesh.scene import Scene
 
 
 def started(weights: Floats | None, talkers: int, mics: int) -> WienerFilter:
@@ -31,7 +31,7 @@ def test_the_slope_of_the_voices_error_is_what_a_small_change_of_powers_shows() 
         frame = random.normal(size=(4, 2 * BINS)).astype(np.float32).view(np.complex64)
         wiener.separate(frame, np.ones(4, bool), [0, 1])
     band, classes = wiener.bands[0], np.arange(4, dtype=np.int32)
-    band.guess(hear(frame, np.ones(4, bool), Bearings(*np.zeros((2, 4, 4), np.float32)), None), classes)
+    band.guess(observe(frame, np.ones(4, bool), SteeringVectors(*np.zeros((2, 4, 4), np.float32)), None), classes)
     band.shapes.start(0, band.frame)
     truth, usual, doubt = band.frame[1::2], np.full(2, 100, np.float32), np.zeros(4, np.float32)
     power, trim, change = random.uniform(0.5, 1, (3, 4, band.frame.shape[1])).astype(np.float32)
@@ -40,7 +40,7 @@ def test_the_slope_of_the_voices_error_is_what_a_small_change_of_powers_shows() 
 
     def loss(power: Floats) -> float:
         error = power_of(
-            (band.shapes.fit(band.frame, doubt, classes, power).voices * (1 + trims[0]))[:STRANGER] - truth
+            (band.shapes.fit(band.frame, doubt, classes, power).voices * (1 + trims[0]))[:UNKNOWN_SOURCE] - truth
         ).sum(1)
         return float(np.sum(0.5 * np.log(error + 0.001 * usual) + 2.5 * np.log(0.03 * usual + 0.2 * error)))
 

@@ -7,13 +7,13 @@ import numpy as np
 from micmesh.dsp.guard.net import activations
 from micmesh.dsp.guard.policy import Policy
 from micmesh.lab.rooms import render
+from micmesh.lab.scenario import parse
+from micmesh.lab.scene import Scene
 from micmesh.lab.training.curriculum import scenario_for
 from micmesh.lab.training.guard import fitting
 from micmesh.lab.training.guard.descent import fit
 from micmesh.lab.training.guard.marking import join, mark
 from micmesh.lab.training.guard.observing import observe
-from micmesh.scenario import parse
-from micmesh.scene import Scene
 
 
 def test_the_curriculum_varies_every_room() -> None:

@@ -5,8 +5,8 @@ from typing import Any, cast
 
 import pytest
 
-from micmesh.lab.real.labtime import LabTime
-from micmesh.lab.real.peers import Offset, Peers
+from micmesh.lab.realtime.labtime import LabTime
+from micmesh.lab.realtime.peers import Offset, Peers
 
 ASKING_S, ANSWERING_S = 0.006, 0.001  # machine 0 is busy, so a question waits
 

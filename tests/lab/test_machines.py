@@ -5,13 +5,13 @@ from pathlib import Path
 
 import pytest
 
-from micmesh.cli import main
-from micmesh.errors import InputError
-from micmesh.lab.outages import Outage, entries
-from micmesh.lab.real.dealing import deal
-from micmesh.lab.real.placement import Machine, on_one_machine, on_several_machines
-from micmesh.lab.run_folder import Manifest
-from micmesh.scenario import Scenario, parse
+from micmesh.commands.cli import main
+from micmesh.common import InputError
+from micmesh.lab.emulation.outages import Outage, entries
+from micmesh.lab.realtime.placement import Machine, on_one_machine, on_several_machines
+from micmesh.lab.realtime.room_placement import deal
+from micmesh.lab.runs.run_folder import Manifest
+from micmesh.lab.scenario import Scenario, parse
 from tests.lab.tiny_runs import launched, log, manifest, wait_for_line, write_scenario
 
 

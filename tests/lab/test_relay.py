@@ -7,15 +7,15 @@ from random import Random
 
 import pytest
 
-from micmesh.lab.channel import Channel
-from micmesh.lab.equipment import UnixDial
-from micmesh.lab.real.labtime import LabTime, RunTime
-from micmesh.lab.real.placement import LOOPBACK, on_one_machine
-from micmesh.lab.real.radio import LabRadio
-from micmesh.lab.real.relay import Relay
-from micmesh.lab.real.wire import Port, RelayContact, Sent
-from micmesh.mesh.station import Send, Tune
-from micmesh.scenario import Radio, Scenario
+from micmesh.lab.emulation.channel import Channel
+from micmesh.lab.emulation.equipment import UnixClockModel
+from micmesh.lab.realtime.labtime import LabTime, RunTime
+from micmesh.lab.realtime.placement import LOOPBACK, on_one_machine
+from micmesh.lab.realtime.radio import LabRadio
+from micmesh.lab.realtime.relay import Relay
+from micmesh.lab.realtime.wire import Port, RelayContact, Sent
+from micmesh.lab.scenario import Radio, Scenario
+from micmesh.protocol.station import Send, Tune
 
 LAZY, URGENT = 1, 2
 ARRIVES_S = 0.001 + 0.003  # 500 bytes on the air, then the delay
@@ -28,8 +28,8 @@ class Bench(RunTime):
         self._true_s = 0.0
         self.contact = RelayContact(on_one_machine(Scenario(), None).room_address("aspen"), LOOPBACK, b"our run")
         self._relay = Relay(Channel(Radio(loss=0, jitter_ms=0), Random(1)), self.contact)
-        self.sender = LabRadio(0, self.contact, self, UnixDial(0), 200_000)
-        self.listener = LabRadio(1, self.contact, self, UnixDial(OFFSET_S), 200_000)
+        self.sender = LabRadio(0, self.contact, self, UnixClockModel(0), 200_000)
+        self.listener = LabRadio(1, self.contact, self, UnixClockModel(OFFSET_S), 200_000)
         self.listener.tune(Tune(frozenset({LAZY}), frozenset({URGENT})))
         self.listener.rest(OFFSET_S + 0.25)
         self.turn_at(0)

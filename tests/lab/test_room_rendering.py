@@ -10,13 +10,12 @@ import pytest
 import soundfile
 from scipy import signal
 
-from micmesh.errors import InputError
+from micmesh.common import RATE_HZ, Floats, InputError, Point, Samples
 from micmesh.lab.rooms import render
 from micmesh.lab.rooms.acoustics import find_mirrors
 from micmesh.lab.rooms.cache import fill_once
-from micmesh.scenario import Scenario, parse, random_for
-from micmesh.scene import Scene
-from micmesh.sound import RATE_HZ, Floats, Point, Samples
+from micmesh.lab.scenario import Scenario, parse, random_for
+from micmesh.lab.scene import Scene
 
 SMALL = {"size_m": [7, 5, 3], "rt60_s": 0.3, "nodes": 6, "talkers": 2, "at_once": 1.5}
 

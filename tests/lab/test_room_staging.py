@@ -11,15 +11,14 @@ import pytest
 from numpy.random import Generator, default_rng
 from scipy import signal
 
-from micmesh.errors import InputError
+from micmesh.common import RATE_HZ, InputError, Point
 from micmesh.lab.rooms.acoustics import find_absorption, find_mirrors
 from micmesh.lab.rooms.conversation import converse
 from micmesh.lab.rooms.layouts import lay_out
 from micmesh.lab.rooms.routes import plan_route
 from micmesh.lab.rooms.speech import Utterance, pieces
 from micmesh.lab.rooms.synthetic import synthetic_readers
-from micmesh.scenario import Layout, Room, Walk
-from micmesh.sound import RATE_HZ, Point
+from micmesh.lab.scenario import Layout, Room, Walk
 
 
 @pytest.mark.parametrize("layout", ["rounds", "boardroom", "classroom"])

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 from typing import Any
 
-from micmesh.cli import main
+from micmesh.commands.cli import main
 
 ROOM = "[[room]]\nnodes = 14\ntalkers = 3\nat_once = 2\nsize_m = [9, 7, 3]\nrt60_s = 0.45\n"
 

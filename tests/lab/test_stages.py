@@ -5,12 +5,12 @@ from pathlib import Path
 
 import pytest
 
-from micmesh.lab.faults import DiskFate
-from micmesh.lab.real.crew import Crew
-from micmesh.lab.real.nursery import Nursery
-from micmesh.lab.real.placement import on_one_machine
-from micmesh.lab.real.stages import ArchiveStage
-from micmesh.scenario import Scenario
+from micmesh.lab.emulation.faults import DiskFate
+from micmesh.lab.realtime.fork_server import ForkServer
+from micmesh.lab.realtime.placement import on_one_machine
+from micmesh.lab.realtime.stages import ArchiveStage
+from micmesh.lab.realtime.supervisor import Supervisor
+from micmesh.lab.scenario import Scenario
 
 
 @pytest.mark.parametrize(
@@ -18,8 +18,8 @@ from micmesh.scenario import Scenario
 )
 def test_only_the_victims_disk_meets_its_fate(tmp_path: Path, fate: DiskFate, left: dict[str, str]) -> None:
     victim, bystander = disks = tmp_path / "archive/0", tmp_path / "archive/1"
-    with closing(Nursery("gc")) as nursery:
-        stage = ArchiveStage(Crew(nursery, tmp_path, 0), Scenario(), on_one_machine(Scenario(), None), tmp_path)
+    with closing(ForkServer("gc")) as nursery:
+        stage = ArchiveStage(Supervisor(nursery, tmp_path, 0), Scenario(), on_one_machine(Scenario(), None), tmp_path)
         for disk in disks:
             disk.mkdir(parents=True)
             (disk / "grown").write_text("early")

@@ -3,16 +3,16 @@
 import numpy as np
 
 from micmesh.events import Frame, Saved, to_audio
-from micmesh.lab.faults import timetable
-from micmesh.lab.targets import Witness
-from micmesh.scenario import Fault, parse
+from micmesh.lab.emulation.faults import timetable
+from micmesh.lab.emulation.targets import RoleObserver
+from micmesh.lab.scenario import Fault, parse
 
 EVERYONE = range(10)
 PLAN = {"epoch": 5, "coordinator": 9, "groups": {"1": [0, 1], "2": [2, 3, 4]}, "heads": {"1": 1, "2": 3}}
 
 
-def witness_of(*levels: tuple[float, float]) -> Witness:
-    witness = Witness()
+def witness_of(*levels: tuple[float, float]) -> RoleObserver:
+    witness = RoleObserver()
     for node in EVERYONE:
         witness.see_plan(node, PLAN)
     for seq, pair in enumerate(levels):
@@ -23,7 +23,7 @@ def witness_of(*levels: tuple[float, float]) -> Witness:
     return witness
 
 
-def aim(witness: Witness, fault: Fault, running: range = EVERYONE) -> tuple[list[int], str | None]:
+def aim(witness: RoleObserver, fault: Fault, running: range = EVERYONE) -> tuple[list[int], str | None]:
     return witness.aim(fault, running, np.random.default_rng(1))
 
 
@@ -47,13 +47,13 @@ def test_the_coordinator_is_the_one_that_most_nodes_follow() -> None:
 
 
 def test_chance_picks_only_among_running_nodes() -> None:
-    half, _ = aim(Witness(), Fault(target="half"), range(4, 10))
+    half, _ = aim(RoleObserver(), Fault(target="half"), range(4, 10))
     assert len(set(half) & set(range(4, 10))) == 3
-    assert aim(Witness(), Fault(target="any", count=5), range(2)) == ([0, 1], None)
+    assert aim(RoleObserver(), Fault(target="any", count=5), range(2)) == ([0, 1], None)
 
 
 def test_a_role_that_nobody_has_yet_strikes_nobody() -> None:
-    assert aim(Witness(), Fault(target="head")) == ([], None)
+    assert aim(RoleObserver(), Fault(target="head")) == ([], None)
 
 
 def test_a_timetable_covers_copies_and_repeats_and_keeps_the_archive_apart() -> None:

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from micmesh.cli import main
-from micmesh.mesh.node import Node
-from micmesh.mesh.station import Effect, Input
+from micmesh.commands.cli import main
+from micmesh.node.node import Node
+from micmesh.protocol.station import Effect, Input
 from tests.lab.tiny_runs import log, manifest, write_scenario
 
 FAULTS = 'fault = [{ at_s = 4, target = "any", for_s = 1 }, { at_s = 5, target = "gateway", for_s = 1 }]'

@@ -6,10 +6,10 @@ from typing import Literal
 
 import pytest
 
-from micmesh.lab.equipment import Boot
-from micmesh.lab.virtual.world import World
-from micmesh.mesh.station import Append, Arrival, Effect, Input, Send, Synced, Tune
-from micmesh.scenario import Fault, Radio, Room, Scenario
+from micmesh.lab.emulation.equipment import Boot
+from micmesh.lab.scenario import Fault, Radio, Room, Scenario
+from micmesh.lab.simulator.world import World
+from micmesh.protocol.station import Append, Arrival, Effect, Input, Send, Synced, Tune
 
 
 class Chatter:

@@ -32,7 +32,13 @@ def manifest(run: Path) -> dict[str, Any]:
 @contextmanager
 def launched(*words: str | Path, clock_ahead_s: float = 0) -> Iterator[subprocess.Popen[str]]:
     skew = f"import time; host_s = time.time; time.time = lambda: host_s() + {clock_ahead_s}"
-    command = [sys.executable, "-c", f"{skew}; from micmesh.cli import main; exit(main())", "run", *map(str, words)]
+    command = [
+        sys.executable,
+        "-c",
+        f"{skew}; from micmesh.commands.cli import main; exit(main())",
+        "run",
+        *map(str, words),
+    ]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
         try:
             yield launcher

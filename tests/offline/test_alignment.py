@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from micmesh.dsp.resample import read_at
-from micmesh.dsp.units import RATE_HZ, Samples
-from micmesh.offline.alignment import align
-from micmesh.offline.takes import Take
+from micmesh.dsp.primitives.resample import read_at
+from micmesh.dsp.primitives.units import RATE_HZ, Samples
+from micmesh.lab.offline.alignment import align
+from micmesh.lab.offline.takes import Take
 
 MINUTE = 60 * RATE_HZ
 RANDOM = np.random.default_rng(0)

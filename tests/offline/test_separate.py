@@ -9,12 +9,12 @@ import soundfile
 import soxr
 from scipy.signal import correlate
 
-from micmesh.cli import main
+from micmesh.commands.cli import main
+from micmesh.common import RATE_HZ, Samples
+from micmesh.lab.offline.takes import load
 from micmesh.lab.rooms import render
-from micmesh.offline.takes import load
-from micmesh.scenario import parse
-from micmesh.scene import Scene
-from micmesh.sound import RATE_HZ, Samples
+from micmesh.lab.scenario import parse
+from micmesh.lab.scene import Scene
 
 STARTS_S = [0.0, 1.5, 0.4, 6.0, 2.2]
 DRIFTS_PPM = [-90, 100, 20, -55, 25]

@@ -13,7 +13,7 @@ import soundfile
 from numpy.typing import NDArray
 
 from micmesh.archive.spans import Span, is_as_saved, stamp
-from micmesh.errors import InputError
+from micmesh.common import InputError
 from micmesh.events import RATE_HZ, Frame, Saved, labels
 
 _CHUNK = 10 * RATE_HZ

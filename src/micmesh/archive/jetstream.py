@@ -11,7 +11,7 @@ from nats.aio.client import Client
 from nats.js import JetStreamContext, api
 from nats.js.errors import APIError, NoStreamResponseError, NotFoundError
 
-from micmesh.archive.log import Batch, NoAnswer, Offer, Tail, Tip, pack, unpack
+from micmesh.archive.log import AppendRequest, Batch, LogHead, NoAnswer, Tail, pack, unpack
 
 REPLICAS = 3
 _TIMEOUT_S = 1.5
@@ -41,7 +41,7 @@ class RoomArchive:
         self._found_shorter = False
         self._polled_at_s = time.monotonic()
 
-    async def exchange(self, offer: Offer) -> Tip | NoAnswer:
+    async def exchange(self, offer: AppendRequest) -> LogHead | NoAnswer:
         """Never raises, and answers within a few seconds."""
         try:
             async with self._connected() as jetstream:
@@ -54,7 +54,7 @@ class RoomArchive:
         async for _, batch in self._numbered_batches(since):
             yield batch
 
-    async def tail(self, tip: Tip, count: int) -> Tail:
+    async def tail(self, tip: LogHead, count: int) -> Tail:
         """The last `count` batches up to that tip, or as many as come within one timeout. Never raises.
 
         They only spare clients a visit to the archive, so neither a slow link nor a damaged batch is waited for.
@@ -80,13 +80,13 @@ class RoomArchive:
             with contextlib.suppress(*_FAILURES):
                 await asyncio.wait_for(client.close(), _CLOSE_WITHIN_S)
 
-    async def _exchange(self, jetstream: JetStreamContext, offer: Offer) -> Tip:
+    async def _exchange(self, jetstream: JetStreamContext, offer: AppendRequest) -> LogHead:
         if offer.batch is not None:
             expected = {api.Header.EXPECTED_LAST_SUBJECT_SEQUENCE.value: str(offer.after)}
             try:
                 ack = await jetstream.publish(self._name, pack(offer.batch), headers=expected)
                 self._found_shorter = False
-                return Tip(ack.seq, offer.batch, await self._is_everywhere(jetstream))
+                return LogHead(ack.seq, offer.batch, await self._is_everywhere(jetstream))
             except NoStreamResponseError:
                 pass  # either a leader is being elected, or every server has lost its disk
             except APIError as error:
@@ -100,10 +100,10 @@ class RoomArchive:
         if info.cluster is not None and not info.cluster.leader:
             raise TimeoutError("no leader, so the answer may be stale")
         if not info.state.messages:  # none yet, or all expired
-            return Tip(0, None)
+            return LogHead(0, None)
         if offer.batch is not None:
             self._doubt(info.state.last_seq, offer.after)
-        return Tip(*await self._read(jetstream, info.state.last_seq))
+        return LogHead(*await self._read(jetstream, info.state.last_seq))
 
     def _doubt(self, position: int, after: int) -> None:
         """A log that has not moved on is no reason for a refusal, so it settles nothing.

@@ -26,7 +26,7 @@ class Batch(Struct, frozen=True):
 
 
 @dataclass(frozen=True, slots=True)
-class Offer:
+class AppendRequest:
     """Appends a batch, but only if the log still ends at position `after`. With no batch it only asks."""
 
     batch: Batch | None = None
@@ -34,7 +34,7 @@ class Offer:
 
 
 @dataclass(frozen=True, slots=True)
-class Tip:
+class LogHead:
     """How the log ended after an offer: with the offered batch if it was taken."""
 
     position: int  # counts from 1; 0 is an empty log

@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 
 from micmesh.archive.log import Batch
 from micmesh.archive.stores import Store
-from micmesh.errors import InputError
+from micmesh.common import InputError
 from micmesh.events import RATE_HZ, Frame, Saved
 
 _LATEST_FRAME_S = 600.0  # a stream born where the gateway could not hear it reaches the log within this long

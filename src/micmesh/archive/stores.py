@@ -7,11 +7,11 @@ from contextlib import aclosing
 from pathlib import Path
 from typing import Protocol, TypeVar
 
+from micmesh.archive.admin import ArchiveAdmin, Holding
 from micmesh.archive.copy import read_batches
-from micmesh.archive.custody import Custody, Holding
 from micmesh.archive.jetstream import ArchiveUnreachableError
 from micmesh.archive.log import Batch
-from micmesh.errors import InputError
+from micmesh.common import InputError
 
 T = TypeVar("T")
 
@@ -49,7 +49,7 @@ class Servers:
         return sorted(holding.room for holding in await self.holdings())
 
     async def holdings(self) -> list[Holding]:
-        return await self.ask("", Custody.holdings)
+        return await self.ask("", ArchiveAdmin.holdings)
 
     async def batches(self, room: str, since: float = -math.inf) -> AsyncGenerator[Batch, None]:
         async with aclosing(self.numbered_batches(room, since)) as numbered:
@@ -58,7 +58,7 @@ class Servers:
 
     async def numbered_batches(self, room: str, since: float) -> AsyncGenerator[tuple[int, Batch], None]:
         """Carries on from the next server if one fails halfway."""
-        custody, last_position, failures = Custody(self._urls, room, self._token), 0, 0
+        custody, last_position, failures = ArchiveAdmin(self._urls, room, self._token), 0, 0
         try:
             while True:
                 try:
@@ -72,8 +72,8 @@ class Servers:
         finally:
             await custody.close()
 
-    async def ask(self, room: str, request: Callable[[Custody], Awaitable[T]]) -> T:
-        custody, failures = Custody(self._urls, room, self._token), 0
+    async def ask(self, room: str, request: Callable[[ArchiveAdmin], Awaitable[T]]) -> T:
+        custody, failures = ArchiveAdmin(self._urls, room, self._token), 0
         try:
             while True:
                 try:

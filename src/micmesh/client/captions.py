@@ -8,9 +8,9 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field, replace
 from typing import TextIO
 
+from micmesh.client.asr import Phrase, PhraseCutter
+from micmesh.common import Samples
 from micmesh.events import RATE_HZ, End, Event, Frame
-from micmesh.recognition import Phrase, PhraseCutter
-from micmesh.sound import Samples
 
 _LONGEST_PHRASE_S = 6.0  # the recogniser reads a growing phrase again and again, so its length sets the cost
 _UPDATE_S = 0.7

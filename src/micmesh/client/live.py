@@ -11,7 +11,7 @@ import aiohttp
 from yarl import URL
 
 from micmesh.client.progress import Progress
-from micmesh.errors import InputError
+from micmesh.common import InputError
 from micmesh.events import Event, Frame, from_message
 
 DEFAULT_URL = "http://127.0.0.1:8700"

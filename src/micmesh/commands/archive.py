@@ -25,10 +25,10 @@ from micmesh.archive import spans
 from micmesh.archive.export import export
 from micmesh.archive.spans import Span, stamp
 from micmesh.archive.stores import RunCopy, Servers, Store
-from micmesh.dsp.units import SLOT_S
-from micmesh.errors import InputError
+from micmesh.common import InputError
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame
-from micmesh.gateway.door.names import read_names
+from micmesh.proxy.names import read_names
 
 _DAY_S = 86_400
 

@@ -13,9 +13,9 @@ import os
 from pathlib import Path
 
 from micmesh.archive.jetstream import REPLICAS
-from micmesh.errors import InputError
-from micmesh.gateway.serving.access import Access
-from micmesh.lab.archive_servers import ServerAddress, server_command
+from micmesh.archive.servers import ServerAddress, server_command
+from micmesh.common import InputError
+from micmesh.gateway.api.access import Access
 
 _DEFAULT_PORT = 4222
 _TO_ROUTE_PORT = 2000

@@ -16,11 +16,11 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from micmesh import scenario as scenarios
-from micmesh.bench.contest import contest, stages_of
-from micmesh.bench.table import table
-from micmesh.bench.trial import CONTENDERS, Result
-from micmesh.errors import InputError
+from micmesh.common import InputError
+from micmesh.lab import scenario as scenarios
+from micmesh.lab.bench.benchmark import contest, stages_of
+from micmesh.lab.bench.table import table
+from micmesh.lab.bench.trial import CONTENDERS, Result
 
 _TRIAL_BYTES = 5 * 2**30  # AuxIVA on eight talkers for two minutes
 

@@ -17,10 +17,10 @@ from pathlib import Path
 
 import msgspec
 
+from micmesh.client.asr import Recogniser
 from micmesh.client.captions import Caption, WebVtt, caption
 from micmesh.commands.connecting import add_client_arguments, client_from
-from micmesh.errors import InputError
-from micmesh.recognition import Recogniser
+from micmesh.common import InputError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

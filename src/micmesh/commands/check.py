@@ -10,8 +10,8 @@ import argparse
 import os
 from pathlib import Path
 
-from micmesh.check.report import check_run
-from micmesh.check.summary import summary
+from micmesh.lab.check.report import check_run
+from micmesh.lab.check.summary import summary
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

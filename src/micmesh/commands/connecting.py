@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from micmesh.client.live import DEFAULT_URL, Client
-from micmesh.gateway.serving.access import Access
+from micmesh.gateway.api.access import Access
 
 
 def add_client_arguments(parser: argparse.ArgumentParser) -> None:

@@ -9,18 +9,18 @@ import argparse
 import itertools
 from pathlib import Path
 
-from micmesh import scenario as scenarios
-from micmesh.check.report import check_run
-from micmesh.check.summary import summary
 from micmesh.commands.run import DEFAULT_PORT, summarise
-from micmesh.lab import run_folder
-from micmesh.lab.job import Job
-from micmesh.lab.real.launcher import run_real
-from micmesh.lab.real.placement import LOOPBACK, is_free, on_one_machine, require_free
+from micmesh.lab import scenario as scenarios
+from micmesh.lab.check.report import check_run
+from micmesh.lab.check.summary import summary
+from micmesh.lab.realtime.launcher import run_real
+from micmesh.lab.realtime.placement import LOOPBACK, is_free, on_one_machine, require_free
 from micmesh.lab.rooms import render
 from micmesh.lab.rooms.workers import job_limit
-from micmesh.mesh.settings import NodeSettings
-from micmesh.scenario import Scenario
+from micmesh.lab.runs import run_folder
+from micmesh.lab.runs.job import Job
+from micmesh.lab.scenario import Scenario
+from micmesh.node.settings import NodeSettings
 
 # By the cores that each needs, with room to spare for a browser.
 _ROOMS: dict[int, dict[str, object]] = {

@@ -12,9 +12,8 @@ import uvloop
 
 from micmesh.client.live import parse_url
 from micmesh.commands.connecting import access_from, add_server_arguments
-from micmesh.errors import InputError
-from micmesh.gateway.door.server import serve_door
-from micmesh.logs import log_as_json
+from micmesh.common import InputError, log_as_json
+from micmesh.proxy.server import serve_door
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

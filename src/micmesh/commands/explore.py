@@ -15,9 +15,9 @@ from collections import Counter
 from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
-from micmesh.errors import InputError
-from micmesh.lab.explore.schedule import draw
-from micmesh.lab.explore.trial import Verdict, play
+from micmesh.common import InputError
+from micmesh.lab.fuzz.schedule import draw
+from micmesh.lab.fuzz.trial import Verdict, play
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -22,13 +22,12 @@ import uvloop
 from micmesh.archive.stores import Servers
 from micmesh.commands import stations
 from micmesh.commands.connecting import access_from, add_server_arguments
+from micmesh.common import InputError, log_as_json
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.keys import read_key
 from micmesh.devices.multicast import MulticastRadio
 from micmesh.devices.protocols import Devices
-from micmesh.errors import InputError
 from micmesh.gateway.process import serve
-from micmesh.logs import log_as_json
 
 _log = logging.getLogger(__name__)
 

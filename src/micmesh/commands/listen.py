@@ -17,7 +17,7 @@ import uvloop
 
 from micmesh.client import Client
 from micmesh.commands.connecting import add_client_arguments, client_from
-from micmesh.errors import InputError
+from micmesh.common import InputError
 from micmesh.events import End, Frame
 
 

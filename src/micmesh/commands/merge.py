@@ -11,11 +11,12 @@ from pathlib import Path
 
 import msgspec
 
-from micmesh import scenario as scenarios
-from micmesh.errors import InputError
-from micmesh.lab import outages, run_folder
+from micmesh.common import InputError
+from micmesh.lab import scenario as scenarios
+from micmesh.lab.emulation import outages
 from micmesh.lab.rooms import render
-from micmesh.lab.run_folder import Manifest
+from micmesh.lab.runs import run_folder
+from micmesh.lab.runs.run_folder import Manifest
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -19,16 +19,15 @@ from random import SystemRandom
 from threadpoolctl import threadpool_limits
 
 from micmesh.commands import stations
+from micmesh.common import InputError, log_as_json
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
 from micmesh.devices.keys import read_key
 from micmesh.devices.multicast import MulticastRadio
 from micmesh.devices.protocols import Devices
 from micmesh.devices.sound import LiveSound, SoundEndedError, pipe, sound_card
-from micmesh.errors import InputError
-from micmesh.logs import log_as_json
-from micmesh.mesh.node import Node
-from micmesh.mesh.plan import GATEWAY_ID
+from micmesh.node.node import Node
+from micmesh.protocol.plan import GATEWAY_ID
 
 _MOST_MICROPHONES = 8
 _log = logging.getLogger(__name__)

@@ -11,17 +11,17 @@ import os
 import sys
 from pathlib import Path
 
-from micmesh import scenario as scenarios
 from micmesh.commands.stations import add_caution, settings_from
-from micmesh.errors import InputError
-from micmesh.lab import run_folder
-from micmesh.lab.job import Job
-from micmesh.lab.real.launcher import earlier_part, run_real
-from micmesh.lab.real.placement import Machine, Placement, on_one_machine, on_several_machines, require_free
+from micmesh.common import InputError
+from micmesh.lab import scenario as scenarios
+from micmesh.lab.realtime.launcher import earlier_part, run_real
+from micmesh.lab.realtime.placement import Machine, Placement, on_one_machine, on_several_machines, require_free
 from micmesh.lab.rooms import render
-from micmesh.lab.run_folder import Manifest
-from micmesh.lab.virtual.run import run_virtual
-from micmesh.scenario import Scenario
+from micmesh.lab.runs import run_folder
+from micmesh.lab.runs.job import Job
+from micmesh.lab.runs.run_folder import Manifest
+from micmesh.lab.scenario import Scenario
+from micmesh.lab.simulator.run import run_virtual
 
 DEFAULT_PORT = 8700
 

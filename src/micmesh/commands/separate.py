@@ -20,12 +20,12 @@ import soundfile
 from tqdm import tqdm
 
 from micmesh.commands.stations import add_caution, settings_from
-from micmesh.dsp.units import RATE_HZ, SLOT_S
-from micmesh.errors import InputError
-from micmesh.lab.run_folder import require_unused
-from micmesh.offline.alignment import Alignment, align
-from micmesh.offline.performance import Programme, Voice, perform
-from micmesh.offline.takes import load, sound_files
+from micmesh.common import InputError
+from micmesh.dsp.primitives.units import RATE_HZ, SLOT_S
+from micmesh.lab.offline.alignment import Alignment, align
+from micmesh.lab.offline.performance import Programme, Voice, perform
+from micmesh.lab.offline.takes import load, sound_files
+from micmesh.lab.runs.run_folder import require_unused
 
 _PEAK = 0.9
 _BAR = "{l_bar}{bar}| {remaining} to go"

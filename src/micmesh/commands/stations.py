@@ -4,10 +4,10 @@ import argparse
 import logging
 from pathlib import Path
 
+from micmesh.common import InputError
 from micmesh.devices.multicast import DEFAULT_PORT
-from micmesh.errors import InputError
-from micmesh.mesh.settings import NodeSettings
-from micmesh.mesh.station import Note
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.station import Note
 
 _log = logging.getLogger("micmesh.station")
 

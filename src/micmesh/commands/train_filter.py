@@ -1,6 +1,6 @@
 """Trains the Wiener filter's nets again: renders the training rooms, learns in them, and writes the weights.
 
-The filter loads dsp/wiener/weights.npz. With new ones there, the guard must be trained again too.
+The filter loads dsp/mwf/weights.npz. With new ones there, the guard must be trained again too.
 
     micmesh train-filter --speech LibriSpeech --out weights.npz
 """
@@ -13,10 +13,10 @@ from pathlib import Path
 import numpy as np
 
 from micmesh.lab.rooms import render
+from micmesh.lab.scene import Scene
 from micmesh.lab.training.curriculum import scenario_for
 from micmesh.lab.training.filter.material import save_material
 from micmesh.lab.training.filter.training import fresh_weights, train
-from micmesh.scene import Scene
 
 _FIRST_SEED = 500
 _SYNTHETIC_EVERY = 10  # one room in ten has the synthetic voices that the demo uses

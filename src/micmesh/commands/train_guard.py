@@ -14,8 +14,8 @@ from pathlib import Path
 
 from tqdm import tqdm
 
+from micmesh.common import InputError
 from micmesh.dsp.guard.policy import WEIGHTS
-from micmesh.errors import InputError
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.training.guard import fitting, lessons
 

@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 
-from micmesh.mesh.station import Append, Remove, Synced
+from micmesh.protocol.station import Append, Remove, Synced
 
 
 class FolderDisk:

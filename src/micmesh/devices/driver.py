@@ -5,7 +5,7 @@ import select
 from collections.abc import Iterable
 
 from micmesh.devices.protocols import Devices
-from micmesh.mesh.station import Append, Effect, Input, Note, Overslept, Remove, Send, Station, Tune
+from micmesh.protocol.station import Append, Effect, Input, Note, Overslept, Remove, Send, Station, Tune
 
 LONGEST_SLEEP_S = 1.0
 _OVERSLEPT_S = 0.003

@@ -5,7 +5,7 @@ import secrets
 from contextlib import suppress
 from pathlib import Path
 
-from micmesh.errors import InputError
+from micmesh.common import InputError
 
 _KEY_BYTES = 32
 

@@ -12,8 +12,8 @@ import struct
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from micmesh.errors import InputError
-from micmesh.mesh.station import MAX_DATAGRAM_BYTES, Arrival, Send, Tune
+from micmesh.common import InputError
+from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Arrival, Send, Tune
 
 DEFAULT_PORT = 8690
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
 
-from micmesh.mesh.station import Append, Arrival, Capture, Note, Send, Synced, Tune
+from micmesh.protocol.station import Append, Arrival, Capture, Note, Send, Synced, Tune
 
 
 class Clock(Protocol):

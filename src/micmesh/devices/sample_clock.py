@@ -10,8 +10,8 @@ from collections import deque
 
 import numpy as np
 
-from micmesh.dsp.units import RATE_HZ
-from micmesh.mesh.roomtime.clock import CountClock
+from micmesh.dsp.primitives.units import RATE_HZ
+from micmesh.protocol.timesync.clock import CountClock
 
 _SPELL_S = 0.25
 _FITTED_SPELLS = 360

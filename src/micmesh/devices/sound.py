@@ -12,10 +12,10 @@ from typing import TypeAlias
 
 import numpy as np
 
+from micmesh.common import InputError
 from micmesh.devices.sample_clock import SampleClock
-from micmesh.dsp.units import RATE_HZ
-from micmesh.errors import InputError
-from micmesh.mesh.station import Capture
+from micmesh.dsp.primitives.units import RATE_HZ
+from micmesh.protocol.station import Capture
 
 Source: TypeAlias = Callable[[], bytes]  # waits for the next interleaved samples; no bytes means the end
 

@@ -5,21 +5,21 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
-from micmesh.archive.log import NoAnswer, Offer, Tip
+from micmesh.archive.log import AppendRequest, LogHead, NoAnswer
 from micmesh.events import Event
-from micmesh.gateway.choices import Withheld
-from micmesh.gateway.leading.takeover import Takeover, adopt
-from micmesh.gateway.leading.term import Term
-from micmesh.gateway.saving.saver import groups_event
-from micmesh.gateway.senses import Senses
-from micmesh.gateway.senses.air import Air
-from micmesh.gateway.senses.earshot import Earshot
-from micmesh.mesh.following import PlanFollower
-from micmesh.mesh.link import Heard, Link
-from micmesh.mesh.messages import Topic, inbox_topic, signal_topic
-from micmesh.mesh.plan import GATEWAY_ID, Plan
-from micmesh.mesh.roomtime.timekeeper import Timekeeper
-from micmesh.mesh.station import Arrival, Effect, Input, Note
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.failover.takeover import Takeover, adopt
+from micmesh.gateway.failover.term import Term
+from micmesh.gateway.receive_buffer import ReceiveBuffer
+from micmesh.gateway.repair_budget import RepairBudget
+from micmesh.gateway.replication.archive_writer import groups_event
+from micmesh.gateway.versions import Withheld
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Topic, inbox_topic, signal_topic
+from micmesh.protocol.plan import GATEWAY_ID, Plan
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.station import Arrival, Effect, Input, Note
+from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _RETUNE_EVERY_S = 0.25
 _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
@@ -28,7 +28,7 @@ _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
 @dataclass(slots=True)
 class Outbox:
     events: list[Event] = field(default_factory=list)
-    offer: Offer | None = None
+    offer: AppendRequest | None = None
     withheld: Withheld | None = None  # a host that passes this on to the next gateway must note it before the events go
 
 
@@ -48,7 +48,9 @@ class Gateway:
         self._room = room
         self._random = random
         self._withheld = withheld or Withheld()
-        self._senses = senses = Senses(link, Timekeeper(link, random), PlanFollower(link), Earshot(), Air())
+        self._senses = senses = GatewayContext(
+            link, Timekeeper(link, random), PlanFollower(link), ReceiveBuffer(), RepairBudget()
+        )
         self.observers: list[Callable[[Heard], None]] = [
             senses.earshot.receive,
             senses.time.receive,
@@ -57,7 +59,7 @@ class Gateway:
         self._takeover = Takeover(senses)
         self._term: Term | None = None
         self._outbox = Outbox()
-        self._answer: Tip | NoAnswer | None = None
+        self._answer: LogHead | NoAnswer | None = None
         self._sound_ends_s = math.inf
         self._plan: Plan | None = None
         self._senders: dict[int, float] = {}  # with when a plan last named each
@@ -86,10 +88,10 @@ class Gateway:
             outbox.withheld = self._term.withheld() if outbox.events else None
         return outbox
 
-    def wins_term_by(self, tip: Tip) -> bool:
+    def wins_term_by(self, tip: LogHead) -> bool:
         return self._term is None and self._takeover.is_won_by(tip)
 
-    def answered(self, answer: Tip | NoAnswer) -> None:
+    def answered(self, answer: LogHead | NoAnswer) -> None:
         self._answer, self.wake_at_s = answer, -math.inf
 
     def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:

@@ -12,17 +12,17 @@ from random import SystemRandom
 import msgspec
 
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.log import NoAnswer, Offer, Tail, Tip
+from micmesh.archive.log import AppendRequest, LogHead, NoAnswer, Tail
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
-from micmesh.devices.slate import Slate
-from micmesh.gateway.choices import Withheld
+from micmesh.devices.watermark import PublishWatermark
+from micmesh.gateway.api.access import Access
+from micmesh.gateway.api.live import LiveApi
+from micmesh.gateway.api.monitor import Monitor
+from micmesh.gateway.api.recent import TAIL_BATCHES, Recent
+from micmesh.gateway.api.web import http_protocol, listening
 from micmesh.gateway.core import Gateway
-from micmesh.gateway.serving.access import Access
-from micmesh.gateway.serving.live import LiveApi
-from micmesh.gateway.serving.monitor import Monitor
-from micmesh.gateway.serving.recent import TAIL_BATCHES, Recent
-from micmesh.gateway.serving.web import http_protocol, listening
+from micmesh.gateway.versions import Withheld
 
 _log = logging.getLogger(__name__)
 
@@ -63,16 +63,22 @@ async def serve(
     _log.warning("another gateway has taken over", extra={"room": room})
 
 
-def open_slate(room: str, key: bytes) -> Slate:
+def open_slate(room: str, key: bytes) -> PublishWatermark:
     """The one that this room's gateways use on this machine."""
-    return Slate("micmesh-" + hashlib.sha256(b"slate" + key + room.encode()).hexdigest()[:32])
+    return PublishWatermark("micmesh-" + hashlib.sha256(b"slate" + key + room.encode()).hexdigest()[:32])
 
 
 class _Host:
     """Steps the core from the event loop's callbacks, with no task switch between a datagram and its frame."""
 
     def __init__(
-        self, core: Gateway, devices: Devices, archive: RoomArchive, slate: Slate, recent: Recent, monitor: Monitor
+        self,
+        core: Gateway,
+        devices: Devices,
+        archive: RoomArchive,
+        slate: PublishWatermark,
+        recent: Recent,
+        monitor: Monitor,
     ) -> None:
         self._core = core
         self._driver = Driver(core, devices)
@@ -82,7 +88,7 @@ class _Host:
         self._recent = recent
         self._monitor = monitor
         self._loop = asyncio.get_running_loop()
-        self._offers = asyncio.Queue[Offer]()
+        self._offers = asyncio.Queue[AppendRequest]()
         self._tail = Tail()
         self._stopped = self._loop.create_future()
         self._timer: asyncio.Handle = self._loop.call_soon(self._step)
@@ -105,10 +111,10 @@ class _Host:
             self._core.answered(await self._exchange(await self._offers.get()))
             self._step()
 
-    async def _exchange(self, offer: Offer) -> Tip | NoAnswer:
+    async def _exchange(self, offer: AppendRequest) -> LogHead | NoAnswer:
         """The core hears that it has won its term only once the tail, for its first clients, has been read."""
         answer = await self._archive.exchange(offer)
-        if isinstance(answer, Tip) and self._core.wins_term_by(answer):
+        if isinstance(answer, LogHead) and self._core.wins_term_by(answer):
             self._tail = await self._archive.tail(answer, TAIL_BATCHES)
         return answer
 

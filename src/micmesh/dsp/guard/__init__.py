@@ -9,11 +9,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from micmesh.dsp.codec import NoiseFloor
-from micmesh.dsp.estimate import Estimate
-from micmesh.dsp.fourier import idct
 from micmesh.dsp.guard.features import BAND_WIDTHS, Observer
 from micmesh.dsp.guard.policy import DEPTHS, PLAIN, SILENCE, WORRY_RATE, choose, error_costs, trained_policy, trouble
-from micmesh.dsp.units import BLOCK, Samples
+from micmesh.dsp.mwf.estimate import Estimate
+from micmesh.dsp.primitives.fft import idct
+from micmesh.dsp.primitives.units import BLOCK, Samples
 
 _STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
 _STEP_PER_FLOOR = 0.6
@@ -22,7 +22,7 @@ _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest 
 
 
 @dataclass(frozen=True)
-class Verdict:
+class GuardDecision:
     samples: Samples | None  # None is silence
     step: float = 0.0  # the coarsest quantiser step that does the block no harm
     filtered: bool = False  # if not, the block is the reference's own signal, or silence
@@ -45,7 +45,7 @@ class Guard:
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
 
-    def judge(self, estimate: Estimate, elsewhere: bool = False) -> Verdict:
+    def judge(self, estimate: Estimate, elsewhere: bool = False) -> GuardDecision:
         """`elsewhere` says that the talker may be speaking from a place that the filter takes for another's."""
         reference = estimate.reference
         assert reference is not None
@@ -53,13 +53,15 @@ class Guard:
         self._blocks += 1
         plain_step = _STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
         if estimate.evidence is None and estimate.dozing:
-            return Verdict(None)
+            return GuardDecision(None)
         if estimate.evidence is None:
-            return Verdict(reference, plain_step, noise_power=self._floor.rms**2)
+            return GuardDecision(reference, plain_step, noise_power=self._floor.rms**2)
         if not self._caution and estimate.joint:
-            return Verdict(estimate.voice, max(_STEP_PER_ERROR * estimate.error_rms, plain_step / 4), filtered=True)
+            return GuardDecision(
+                estimate.voice, max(_STEP_PER_ERROR * estimate.error_rms, plain_step / 4), filtered=True
+            )
         if not self._caution:
-            return Verdict(None if estimate.dozing else reference, plain_step)
+            return GuardDecision(None if estimate.dozing else reference, plain_step)
 
         look = self._observer.look(estimate)
         opinion = trained_policy().consider(look.features[None])
@@ -71,8 +73,8 @@ class Guard:
         step = _STEP_PER_ERROR * float(np.sqrt(opinion.errors[0, option] * look.heard / BLOCK))
         noise_power = float(opinion.errors[0, PLAIN] * look.heard / BLOCK)
         if option == SILENCE:
-            return Verdict(None)
+            return GuardDecision(None)
         if option == PLAIN:
-            return Verdict(reference, min(step, plain_step), noise_power=noise_power)
+            return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)
         removed = idct(DEPTHS[option] * np.repeat(opinion.gains[0], BAND_WIDTHS) * look.removed)
-        return Verdict((reference - removed).astype(np.float32), step, filtered=True, noise_power=noise_power)
+        return GuardDecision((reference - removed).astype(np.float32), step, filtered=True, noise_power=noise_power)

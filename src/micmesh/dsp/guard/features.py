@@ -4,11 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.estimate import Estimate, Evidence
-from micmesh.dsp.fourier import dct
-from micmesh.dsp.stft import JUDGED
-from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples
-from micmesh.dsp.wiener.origins import ORIGIN_CUES
+from micmesh.dsp.mwf.estimate import Estimate, Evidence
+from micmesh.dsp.mwf.residual import ORIGIN_CUES
+from micmesh.dsp.primitives.fft import dct
+from micmesh.dsp.primitives.stft import JUDGED
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats, Samples
 
 _EDGES_HZ = np.array([0, 160, 240, 330, 440, 580, 760, 1000, 1400, 2000, 3000, 4500, RATE_HZ // 2])
 _EDGES = _EDGES_HZ * 2 * BLOCK // RATE_HZ

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from micmesh.dsp.guard import Verdict
+from micmesh.dsp.guard import GuardDecision
 
 _EDGE = 128  # samples
 # In simulated cuts, 99 in 100 of the frames that were spoiled had an end this far above the noise.
@@ -11,7 +11,7 @@ _ROUNDING_RMS = 2.0**-15 / 12**0.5  # of a stream's 16 bits: -101 dBFS
 _FAINT_RMS = 2.8 * _ROUNDING_RMS  # at which rounding takes half of the 1 dB
 
 
-def fragile_ends(verdict: Verdict) -> tuple[bool, bool]:
+def fragile_ends(verdict: GuardDecision) -> tuple[bool, bool]:
     """Whether its start and its end are far above the noise. A filtered frame has a margin, and so bears more."""
     if verdict.samples is None:
         return False, False
@@ -20,7 +20,7 @@ def fragile_ends(verdict: Verdict) -> tuple[bool, bool]:
     return bool(np.dot(start, start) > most), bool(np.dot(end, end) > most)
 
 
-def is_faint(verdict: Verdict, floor_rms: float) -> bool:
+def is_faint(verdict: GuardDecision, floor_rms: float) -> bool:
     """Whether its microphone has so little noise that rounding to 16 bits would add a good part to it."""
     if verdict.samples is None or floor_rms > _FAINT_RMS:
         return False

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.units import Floats
+from micmesh.dsp.primitives.units import Floats
 
 
 class Layer(NamedTuple):

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from scipy.special import expit
 
 from micmesh.dsp.guard.net import Layer, activations
-from micmesh.dsp.units import Floats
+from micmesh.dsp.primitives.units import Floats
 
 WEIGHTS = Path(__file__).with_name("weights.npz")
 

@@ -1,4 +1,4 @@
-"""Simulated rooms: from a scenario to folders that `micmesh.scene` reads."""
+"""Simulated rooms: from a scenario to folders that `micmesh.lab.scene` reads."""
 
 from micmesh.lab.rooms.rendering import render
 

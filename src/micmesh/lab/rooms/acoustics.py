@@ -13,10 +13,9 @@ import pyroomacoustics
 from numpy.random import Generator
 from scipy import signal
 
-from micmesh.errors import InputError
-from micmesh.scenario import Room
-from micmesh.scene.propagation import DIRECTIONS
-from micmesh.sound import RATE_HZ, SPEED_M_S, Floats, Point, Samples
+from micmesh.common import RATE_HZ, SPEED_M_S, Floats, InputError, Point, Samples
+from micmesh.lab.scenario import Room
+from micmesh.lab.scene.propagation import DIRECTIONS
 
 _ECHOES_PER_S = 24_000
 _SINC_TAPS = 41

@@ -15,7 +15,7 @@ import msgspec
 
 from micmesh.lab.rooms.speech import Reader
 from micmesh.lab.rooms.staging import Order
-from micmesh.scenario import Room
+from micmesh.lab.scenario import Room
 
 _EDITION = 1  # raise this with any change that makes the same order sound different
 

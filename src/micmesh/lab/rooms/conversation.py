@@ -10,11 +10,10 @@ from itertools import cycle
 import numpy as np
 from numpy.random import Generator
 
-from micmesh.errors import InputError
+from micmesh.common import RATE_HZ, Floats, InputError, Samples
 from micmesh.lab.rooms.speech import TURN_S, Piece, Reader, pieces
-from micmesh.scenario import Room
-from micmesh.scene.truth import Turn
-from micmesh.sound import RATE_HZ, Floats, Samples
+from micmesh.lab.scenario import Room
+from micmesh.lab.scene.truth import Turn
 
 _MEAN_TURN = RATE_HZ * sum(TURN_S) / 2
 _EARLY_OR_LATE_S = 1.0  # standard deviation of a turn's start from when it is due: pauses, and people cutting in

@@ -7,10 +7,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.random import Generator
 
-from micmesh.errors import InputError
-from micmesh.scenario import Room
-from micmesh.scene.truth import Layout, Table
-from micmesh.sound import Floats, Point
+from micmesh.common import Floats, InputError, Point
+from micmesh.lab.scenario import Room
+from micmesh.lab.scene.truth import Layout, Table
 
 NEAREST_NODE_M = (0.5, 1.2)
 WALL_GAP_M = 0.3

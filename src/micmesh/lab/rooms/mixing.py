@@ -6,12 +6,12 @@ from pathlib import Path
 import numpy as np
 from scipy import signal
 
+from micmesh.common import RATE_HZ, Floats, to_pcm16
 from micmesh.lab.rooms.noise import Levels, Noise
 from micmesh.lab.rooms.staging import Order
-from micmesh.scene.propagation import CHUNK
-from micmesh.scene.truth import Truth
-from micmesh.scene.voices import Voices
-from micmesh.sound import RATE_HZ, Floats, to_pcm16
+from micmesh.lab.scene.propagation import CHUNK
+from micmesh.lab.scene.truth import Truth
+from micmesh.lab.scene.voices import Voices
 
 _BAND = signal.butter(4, (100, 7000), "bandpass", fs=RATE_HZ, output="sos").astype(np.float32)
 _TINY = 1e-20

@@ -8,12 +8,12 @@ from pathlib import Path
 import numpy as np
 from scipy import signal
 
+from micmesh.common import RATE_HZ, Samples
 from micmesh.lab.rooms.acoustics import Mirrors
 from micmesh.lab.rooms.staging import SPEECH_RMS, Order
-from micmesh.scene.propagation import CHUNK, Spectra, convolved, transform
-from micmesh.scene.truth import Truth
-from micmesh.scene.voices import Voices
-from micmesh.sound import RATE_HZ, Samples
+from micmesh.lab.scene.propagation import CHUNK, Spectra, convolved, transform
+from micmesh.lab.scene.truth import Truth
+from micmesh.lab.scene.voices import Voices
 
 VENTS_FILE = "vents.npy"  # (node, microphone, vent, tap), scaled so that white noise comes out at a mean power of 1
 _VENT_SHARE = 0.7  # of the noise's power; the rest is each microphone's own

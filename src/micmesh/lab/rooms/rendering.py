@@ -13,7 +13,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
-from micmesh.errors import InputError
+from micmesh.common import RATE_HZ, InputError
 from micmesh.lab.rooms.acoustics import check_rt60
 from micmesh.lab.rooms.cache import cache_folder, fill_once, folders_for
 from micmesh.lab.rooms.mixing import MOST_WAV_BYTES, mix, snr_db, start_recording
@@ -22,11 +22,10 @@ from micmesh.lab.rooms.speech import Reader, librispeech_readers
 from micmesh.lab.rooms.staging import Order, stage, write_reflections
 from micmesh.lab.rooms.synthetic import synthetic_readers
 from micmesh.lab.rooms.workers import job_limit, start_workers
-from micmesh.scenario import Room, Scenario, random_for
-from micmesh.scene.propagation import CHUNK
-from micmesh.scene.scene import MIC_SNR_FILE, TRUTH_FILE
-from micmesh.scene.voices import EMISSIONS_KEPT
-from micmesh.sound import RATE_HZ
+from micmesh.lab.scenario import Room, Scenario, random_for
+from micmesh.lab.scene.propagation import CHUNK
+from micmesh.lab.scene.scene import MIC_SNR_FILE, TRUTH_FILE
+from micmesh.lab.scene.voices import EMISSIONS_KEPT
 
 _STRETCH_CHUNKS = 10  # about 15 s: a worker's task
 _MICS_PER_JOB = 8  # a smaller room is done sooner than more workers are started

@@ -5,10 +5,10 @@ import math
 import numpy as np
 from numpy.random import Generator
 
+from micmesh.common import Floats, Point
 from micmesh.lab.rooms.layouts import NEAREST_NODE_M, WALL_GAP_M, points
-from micmesh.scenario import Room
-from micmesh.scene.truth import Layout, Route
-from micmesh.sound import Floats, Point
+from micmesh.lab.scenario import Room
+from micmesh.lab.scene.truth import Layout, Route
 
 _GLIDES_S = (1.5, 2.5)
 _GLIDE_POWER = 0.75  # mean square of a glide between two random points, over that of the points

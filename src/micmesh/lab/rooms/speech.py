@@ -11,8 +11,7 @@ import soundfile
 from numpy.random import Generator
 from scipy.ndimage import uniform_filter1d
 
-from micmesh.errors import InputError
-from micmesh.sound import RATE_HZ, Floats, Samples
+from micmesh.common import RATE_HZ, Floats, InputError, Samples
 
 TURN_S = (2.0, 8.0)
 _FRAME = RATE_HZ // 100  # levels are measured, and cuts made, every 10 ms

@@ -6,16 +6,16 @@ from pathlib import Path
 import numpy as np
 from numpy.random import Generator
 
+from micmesh.common import RATE_HZ, Floats
 from micmesh.lab.rooms.acoustics import Mirrors, find_absorption, find_mirrors
 from micmesh.lab.rooms.conversation import converse
 from micmesh.lab.rooms.layouts import lay_out
 from micmesh.lab.rooms.routes import plan_route
 from micmesh.lab.rooms.speech import Reader
-from micmesh.scenario import Room, random_for
-from micmesh.scene.propagation import RESPONSE_SCALE
-from micmesh.scene.truth import Truth
-from micmesh.scene.voices import reflections_file, speech_file
-from micmesh.sound import RATE_HZ, Floats
+from micmesh.lab.scenario import Room, random_for
+from micmesh.lab.scene.propagation import RESPONSE_SCALE
+from micmesh.lab.scene.truth import Truth
+from micmesh.lab.scene.voices import reflections_file, speech_file
 
 SPEECH_RMS = 0.0125  # 1 m from a mouth: -38 dB, so that eight loud talkers still fit in 16 bits
 _SPREAD_DB = 3  # of talkers' levels, and of nodes' gains

@@ -13,9 +13,9 @@ import numpy as np
 import soxr
 from numpy.random import Generator
 
+from micmesh.common import RATE_HZ
 from micmesh.lab.rooms import espeak
 from micmesh.lab.rooms.speech import Reader, Utterance
-from micmesh.sound import RATE_HZ
 
 _SENTENCES = Path(__file__).with_name("sentences.txt")
 _SENTENCES_PER_UTTERANCE = 4

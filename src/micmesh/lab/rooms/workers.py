@@ -9,7 +9,7 @@ from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 
 from threadpoolctl import threadpool_limits
 
-from micmesh.errors import InputError
+from micmesh.common import InputError
 
 
 def job_limit() -> int:

@@ -4,7 +4,7 @@ from typing import Any
 
 from numpy.random import Generator
 
-from micmesh.scenario import Scenario, parse, random_for
+from micmesh.lab.scenario import Scenario, parse, random_for
 
 _SIZES_M = {"rounds": ((11, 8.5), (19, 14)), "boardroom": ((9, 5), (14, 8)), "classroom": ((10, 8), (17, 12))}
 

@@ -6,15 +6,15 @@ import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
-from micmesh.dsp.stft import BINS, WINDOW, analyse
-from micmesh.dsp.units import BLOCK, SLOT_S, Floats
-from micmesh.dsp.wiener.band import Span
-from micmesh.dsp.wiener.filter import HIGH
-from micmesh.dsp.wiener.hearing import power_of
+from micmesh.dsp.mwf.band import Span
+from micmesh.dsp.mwf.filter import HIGH
+from micmesh.dsp.mwf.observation import power_of
+from micmesh.dsp.primitives.stft import BINS, WINDOW, analyse
+from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats
 from micmesh.lab.training.filter.losses import Truth
 from micmesh.lab.training.filter.material import Material
 from micmesh.lab.training.filter.pupil import Pupil
-from micmesh.mesh.coordinating.survey import REFRESH_SLOTS
+from micmesh.node.coordinator.talker_tracker import REFRESH_SLOTS
 
 Seat = tuple[int, int]  # (talker, member)
 

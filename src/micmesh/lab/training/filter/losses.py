@@ -4,11 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.units import Floats, Spectra
-from micmesh.dsp.wiener import _spatial
-from micmesh.dsp.wiener.band import TRIM_SCALE, Band
-from micmesh.dsp.wiener.hearing import Hearing, power_of
-from micmesh.dsp.wiener.shapes import NOISE, STRANGER, Fit
+from micmesh.dsp.mwf import _spatial
+from micmesh.dsp.mwf.band import TRIM_SCALE, Band
+from micmesh.dsp.mwf.covariances import NOISE, UNKNOWN_SOURCE, Fit
+from micmesh.dsp.mwf.observation import Observation, power_of
+from micmesh.dsp.primitives.units import Floats, Spectra
 
 _AUDIBLE = 10**-2.7  # of a talker's mean energy in its turns
 _STRANGER_SPREAD = 0.35  # a talker's power at the average mic, over that at its reference
@@ -25,7 +25,7 @@ class Truth(NamedTuple):
     energy_before: Floats  # (talker,), in the last frame
 
 
-def presence_targets(truth: Truth, hearing: Hearing, band: Band) -> tuple[Floats, Floats]:
+def presence_targets(truth: Truth, hearing: Observation, band: Band) -> tuple[Floats, Floats]:
     """(audible or activity, class), and how much each counts."""
     known, power = len(band.learned_frames) - 2, power_of(truth.voices)
     least = _AUDIBLE * truth.usual_power.sum(1)
@@ -42,13 +42,13 @@ def presence_targets(truth: Truth, hearing: Hearing, band: Band) -> tuple[Floats
     return np.array(targets, np.float32), weights
 
 
-def refiner_slope(band: Band, fit: Fit, trim: Floats | None, truth: Truth, hearing: Hearing) -> Floats:
+def refiner_slope(band: Band, fit: Fit, trim: Floats | None, truth: Truth, hearing: Observation) -> Floats:
     """The loss's slope at a refiner's outputs. Without a `trim` it is not a last round: only the powers count."""
-    talkers = fit.classes[:STRANGER]
+    talkers = fit.classes[:UNKNOWN_SOURCE]
     voices, floor = truth.voices[:, band.bins], hearing.floor[band.bins]
     power = np.empty_like(fit.power)
-    power[:STRANGER] = power_of(voices[talkers]) / fit.level[:STRANGER]
-    power[STRANGER], power[NOISE] = _STRANGER_SPREAD * power_of(np.delete(voices, talkers, 0)).sum(0), 0.7 * floor
+    power[:UNKNOWN_SOURCE] = power_of(voices[talkers]) / fit.level[:UNKNOWN_SOURCE]
+    power[UNKNOWN_SOURCE], power[NOISE] = _STRANGER_SPREAD * power_of(np.delete(voices, talkers, 0)).sum(0), 0.7 * floor
     power += 0.02 * floor + 1e-4 * hearing.typical[band.bins]
     slope = np.zeros((3, *power.shape), np.float32)
     slope[0] = np.maximum(1 - power / fit.power, -30) / len(floor)  # Itakura-Saito
@@ -61,20 +61,24 @@ def refiner_slope(band: Band, fit: Fit, trim: Floats | None, truth: Truth, heari
 
 def error_slope(band: Band, fit: Fit, trims: Floats, voices: Spectra, usual: Floats) -> Floats:
     """Each frame's error counts partly in dB, as the promise does, and partly as energy, as the gain does."""
-    estimates, left_out, (more, restored) = fit.voices[:STRANGER], band.left_out()[:STRANGER], trims[:, :STRANGER]
-    miss, trim = band.voices(trims)[:STRANGER] - voices, 1 + more - restored
+    estimates, left_out, (more, restored) = (
+        fit.voices[:UNKNOWN_SOURCE],
+        band.left_out()[:UNKNOWN_SOURCE],
+        trims[:, :UNKNOWN_SOURCE],
+    )
+    miss, trim = band.voices(trims)[:UNKNOWN_SOURCE] - voices, 1 + more - restored
     error = power_of(miss).sum(1)
     weight = 0.5 / (error + 0.001 * usual) + 0.5 / (0.03 * usual + 0.2 * error)
     weight[power_of(voices).sum(1) < 0.1 * _AUDIBLE * usual] *= 0.3
     miss *= 2 * weight[:, None]
     slope = np.zeros((3, *fit.power.shape), np.float32)
-    slope[0, :STRANGER] = (miss.conj() * trim * estimates).real
+    slope[0, :UNKNOWN_SOURCE] = (miss.conj() * trim * estimates).real
     slope[1:] = _TRIM_DECAY * trims
-    slope[1:, :STRANGER] += TRIM_SCALE * (miss.conj() * [estimates, left_out]).real
+    slope[1:, :UNKNOWN_SOURCE] += TRIM_SCALE * (miss.conj() * [estimates, left_out]).real
 
     # Voice j is v_j r_j^H Q x, and raising any v_i takes Q R_i Q from Q.
     pull, whitened_pull = np.zeros((2, *fit.whitened.shape), np.complex64)
-    for row, index in enumerate(fit.classes[:STRANGER]):
+    for row, index in enumerate(fit.classes[:UNKNOWN_SOURCE]):
         at_reference = np.zeros_like(pull)
         at_reference[band.shapes.references[index]] = miss[row] * trim[row] * fit.power[row]
         pull += band.shapes.spread(index, at_reference)

@@ -10,14 +10,14 @@ from numpy.random import Generator
 from numpy.typing import NDArray
 
 from micmesh.dsp import codec
-from micmesh.dsp.finding.delays import SAMPLES_PER_M
-from micmesh.dsp.finding.signature import paths_in
-from micmesh.dsp.sketch import sketch
-from micmesh.dsp.stft import WINDOW, analyse
-from micmesh.dsp.units import BLOCK, RATE_HZ, Floats, Samples
-from micmesh.dsp.wiener.hearing import power_of
-from micmesh.mesh.coordinating.survey import REFRESH_SLOTS, Survey
-from micmesh.scene import Scene
+from micmesh.dsp.mwf.observation import power_of
+from micmesh.dsp.primitives.stft import WINDOW, analyse
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats, Samples
+from micmesh.dsp.tracking.delays import SAMPLES_PER_M
+from micmesh.dsp.tracking.sketch import sketch
+from micmesh.dsp.tracking.snapshot import paths_in
+from micmesh.lab.scene import Scene
+from micmesh.node.coordinator.talker_tracker import REFRESH_SLOTS, TalkerTracker
 
 _GROUP = 4
 _SAME_PLACE_M = 0.1
@@ -64,7 +64,7 @@ def load_material(folder: Path) -> Material:
 def surveyed_paths(scene: Scene) -> Floats:
     """(survey, talker, node, delay or strength). A talker's first path also stands for the time before it was found."""
     talkers, nodes = scene.mic_snr_db.shape
-    survey, span = Survey(count(1).__next__), REFRESH_SLOTS * BLOCK
+    survey, span = TalkerTracker(count(1).__next__), REFRESH_SLOTS * BLOCK
     paths = np.zeros((scene.samples // span + 1, talkers, nodes, 2), np.float32)
     for turn in range(1, len(paths)):
         for node in range(nodes):

@@ -5,22 +5,22 @@ Gradients reach back through one solve of the model and no further: not into ear
 
 import numpy as np
 
-from micmesh.dsp.units import Floats
-from micmesh.dsp.wiener.band import Band, Span
-from micmesh.dsp.wiener.cues import BIN_CUES
-from micmesh.dsp.wiener.cues_twin import describe
-from micmesh.dsp.wiener.filter import LOW, WienerFilter, nets_from
-from micmesh.dsp.wiener.perceptron import Perceptron
-from micmesh.dsp.wiener.presence import OPINION_SCALE, OPINIONS
-from micmesh.dsp.wiener.shapes import Fit
+from micmesh.dsp.mwf.band import Band, Span
+from micmesh.dsp.mwf.covariances import Fit
+from micmesh.dsp.mwf.features import BIN_CUES
+from micmesh.dsp.mwf.features_reference import describe
+from micmesh.dsp.mwf.filter import LOW, WienerFilter, nets_from
+from micmesh.dsp.mwf.vad import OPINION_SCALE, OPINIONS
+from micmesh.dsp.primitives.mlp import Mlp
+from micmesh.dsp.primitives.units import Floats
 from micmesh.lab.training.filter.losses import Truth, presence_targets, refiner_slope
 
 
-class _Tutored(Perceptron):
+class _Tutored(Mlp):
     def __init__(self, weights: Floats, inputs: int, hidden: int, outputs: int) -> None:
         super().__init__(weights, inputs, hidden, outputs)
         self.gradient = np.zeros_like(weights)
-        self._parts = Perceptron(self.gradient, inputs, hidden, outputs)
+        self._parts = Mlp(self.gradient, inputs, hidden, outputs)
         self.calls: list[tuple[Floats, ...]] = []
 
     def __call__(self, inputs: Floats) -> Floats:
@@ -43,14 +43,14 @@ class _Tutored(Perceptron):
 class _WatchedBand(Band):
     def __init__(self, span: Span) -> None:
         super().__init__(span)
-        self.rounds: list[tuple[Perceptron, Fit, Floats]] = []
+        self.rounds: list[tuple[Mlp, Fit, Floats]] = []
 
-    def refine(self, net: Perceptron, opinions: Floats, last: bool) -> Floats:
+    def refine(self, net: Mlp, opinions: Floats, last: bool) -> Floats:
         trim = super().refine(net, opinions, last)
         self.rounds.append((net, self.fit, trim))
         return trim
 
-    def _consult(self, net: Perceptron, opinions: Floats) -> tuple[Floats, Floats]:
+    def _consult(self, net: Mlp, opinions: Floats) -> tuple[Floats, Floats]:
         """In numpy, since the native loop keeps neither the cues nor the hidden layers."""
         cues, power = describe(self.fit.power, self.fit.voices, self.fit.figures, *self._view, opinions)
         return net(cues.reshape(len(cues), -1)).reshape(-1, *power.shape), power

@@ -11,9 +11,9 @@ import numpy as np
 from numpy.random import Generator
 from threadpoolctl import threadpool_limits
 
-from micmesh.dsp.units import Floats
-from micmesh.dsp.wiener.filter import NET_SIZES, nets_from
-from micmesh.dsp.wiener.perceptron import Perceptron
+from micmesh.dsp.mwf.filter import NET_SIZES, nets_from
+from micmesh.dsp.primitives.mlp import Mlp
+from micmesh.dsp.primitives.units import Floats
 from micmesh.lab.training.filter.episodes import episode
 from micmesh.lab.training.filter.material import Material, load_material
 from micmesh.lab.training.filter.pupil import Pupil
@@ -26,7 +26,7 @@ _DECAY = 0.003
 
 def fresh_weights(random: Generator) -> Floats:
     """Nets that change nothing: the filter starts out as plain EM."""
-    weights = np.zeros(sum(Perceptron.size(*sizes) for sizes in NET_SIZES), np.float32)
+    weights = np.zeros(sum(Mlp.size(*sizes) for sizes in NET_SIZES), np.float32)
     for net in nets_from(weights):
         for layer in net.first, net.second:
             layer[:] = random.normal(0, (1.5 / layer.shape[1]) ** 0.5, layer.shape)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.guard.net import Layer, activations
-from micmesh.dsp.units import Floats
+from micmesh.dsp.primitives.units import Floats
 
 Rows: TypeAlias = NDArray[np.integer]
 Slope: TypeAlias = Callable[[Floats, Rows], Floats]  # of the loss, at these outputs for these rows

@@ -24,7 +24,7 @@ from micmesh.dsp.guard.policy import (
     gains_from,
     trouble,
 )
-from micmesh.dsp.units import Floats
+from micmesh.dsp.primitives.units import Floats
 from micmesh.lab.training.guard.descent import Rows, fit
 from micmesh.lab.training.guard.marking import Lesson, Mask
 

@@ -8,10 +8,10 @@ from pathlib import Path
 import numpy as np
 
 from micmesh.lab.rooms import render
+from micmesh.lab.scene import Scene
 from micmesh.lab.training.curriculum import scenario_for
 from micmesh.lab.training.guard.marking import Lesson, join, mark
 from micmesh.lab.training.guard.observing import observe
-from micmesh.scene import Scene
 
 _TALKERS_A_ROOM = 100
 

@@ -13,10 +13,10 @@ from scipy.fft import dct
 from scipy.signal import butter, sosfiltfilt
 
 from micmesh.dsp.guard.features import Observer, band_sums
-from micmesh.dsp.resample import REACH, read_at
-from micmesh.dsp.units import BLOCK, RATE_HZ, Floats
+from micmesh.dsp.primitives.resample import REACH, read_at
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats
+from micmesh.lab.scene import Scene
 from micmesh.lab.training.guard.observing import Stint
-from micmesh.scene import Scene
 
 Mask: TypeAlias = NDArray[np.bool_]
 

@@ -3,16 +3,16 @@
 from dataclasses import dataclass, field
 from typing import cast
 
-from micmesh.dsp.estimate import Estimate, Evidence
-from micmesh.dsp.units import RATE_HZ
-from micmesh.lab.equipment import SoundCard
-from micmesh.lab.microphone import LabMicrophone
-from micmesh.lab.virtual.world import World
-from micmesh.mesh.node import Node
-from micmesh.mesh.settings import NodeSettings
-from micmesh.mesh.station import Effect, Note
-from micmesh.scenario import Scenario
-from micmesh.scene import Scene
+from micmesh.dsp.mwf.estimate import Estimate, Evidence
+from micmesh.dsp.primitives.units import RATE_HZ
+from micmesh.lab.emulation.equipment import SoundCard
+from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.scenario import Scenario
+from micmesh.lab.scene import Scene
+from micmesh.lab.simulator.world import World
+from micmesh.node.node import Node
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.station import Effect, Note
 
 _SETTINGS = NodeSettings(caution=0, explain=True)
 

@@ -1,0 +1,76 @@
+"""Cuts endless audio into phrases that a recogniser can take: at pauses, or else where it is quietest."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from micmesh.common import RATE_HZ, Samples
+
+_STEP = RATE_HZ // 50
+_PAUSE_STEPS = 30
+_LEAD_STEPS = 10  # of quiet, kept on either side of a phrase
+_LEAST_LOUD_STEPS = 8
+_DIP_STEPS = 7
+_QUIET_DB = 35.0  # below the loudest recent step, which is itself some 10 dB above ordinary speech
+_FORGETTING_DB_S = 0.02
+
+
+class Phrase(NamedTuple):
+    start: int  # samples from the beginning of the audio
+    samples: Samples
+
+
+class PhraseCutter:
+    """The cuts depend only on the audio so far: not on its level, nor on the sizes in which it is pushed."""
+
+    def __init__(self, longest_s: float) -> None:
+        self._longest_steps = round(longest_s * RATE_HZ / _STEP)
+        self._unread = np.empty(0, np.float32)
+        self._first_step = 0
+        self._steps: list[Samples] = []
+        self._powers: list[float] = []
+        self._loud: list[bool] = []
+        self._peak_power = 0.0
+
+    @property
+    def unfinished_from(self) -> int:
+        """No phrase that is still to come starts before this sample."""
+        return self._first_step * _STEP
+
+    def unfinished(self) -> Phrase | None:
+        """The phrase that is being spoken. When the audio has ended, it is the last."""
+        return self._phrase(len(self._steps))
+
+    def push(self, samples: Samples) -> list[Phrase]:
+        """Returns the phrases that these samples finish."""
+        audio = np.concatenate([self._unread, samples])
+        whole = len(audio) // _STEP * _STEP
+        self._unread = audio[whole:]
+        return [phrase for step in audio[:whole].reshape(-1, _STEP) if (phrase := self._add(step))]
+
+    def _add(self, step: Samples) -> Phrase | None:
+        power = float(step @ step)
+        self._peak_power = max(power, self._peak_power * 10 ** (-_FORGETTING_DB_S * _STEP / RATE_HZ / 10))
+        self._steps.append(step)
+        self._powers.append(power)
+        self._loud.append(power > self._peak_power * 10 ** (-_QUIET_DB / 10))
+        count = len(self._steps)
+        if not any(self._loud):
+            return self._cut(max(0, count - _LEAD_STEPS))
+        if not any(self._loud[-_PAUSE_STEPS:]):
+            return self._cut(count - _PAUSE_STEPS + _LEAD_STEPS)
+        if count >= self._longest_steps:
+            dips = np.convolve(self._powers[count // 2 :], np.ones(_DIP_STEPS), "valid")
+            return self._cut(count // 2 + int(dips.argmin()) + _DIP_STEPS // 2)
+        return None
+
+    def _cut(self, count: int) -> Phrase | None:
+        phrase = self._phrase(count)
+        del self._steps[:count], self._powers[:count], self._loud[:count]
+        self._first_step += count
+        return phrase
+
+    def _phrase(self, count: int) -> Phrase | None:
+        if sum(self._loud[:count]) < _LEAST_LOUD_STEPS:
+            return None
+        return Phrase(self.unfinished_from, np.concatenate(self._steps[:count]))

@@ -1,0 +1,54 @@
+"""What every package may use: the input error, structured logs, the sample rate and array types.
+
+The checker shares these with the nodes, so nothing here processes sound.
+"""
+
+import ipaddress
+import json
+import logging
+from typing import TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+RATE_HZ = 16_000
+SPEED_M_S = 343.0
+
+Samples: TypeAlias = NDArray[np.float32]  # full scale is 1
+Floats: TypeAlias = NDArray[np.float64]
+Point: TypeAlias = tuple[float, float, float]  # metres from a corner of the floor; the last is height
+
+_BUILT_IN_LOG_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
+
+
+class InputError(Exception):
+    """Bad input. The message is one line that names what is wrong and says what to do about it."""
+
+
+class JsonLines(logging.Formatter):
+    """Formats a log record as one JSON object. What a call passes as `extra` becomes fields of the object."""
+
+    def format(self, record: logging.LogRecord) -> str:
+        line = {"at": round(record.created, 3), "level": record.levelname.lower(), "event": record.getMessage()}
+        line |= {name: value for name, value in vars(record).items() if name not in _BUILT_IN_LOG_FIELDS}
+        if record.exc_info:
+            line["traceback"] = self.formatException(record.exc_info)
+        return json.dumps(line, default=str)
+
+
+def log_as_json(level: int = logging.INFO) -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonLines())
+    logging.basicConfig(level=level, handlers=[handler], force=True)
+
+
+def to_pcm16(samples: Samples) -> NDArray[np.int16]:
+    """What a 16-bit converter makes of the samples."""
+    return np.rint(samples * 32768).clip(-32768, 32767).astype(np.int16)
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

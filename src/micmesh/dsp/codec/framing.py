@@ -1,0 +1,44 @@
+"""A stream's frame n is the second half of block n and the first half of block n + 1.
+
+That leaves the filter half a block to look ahead, where frames in step with blocks would cost a whole one.
+"""
+
+import struct
+
+import numpy as np
+
+from micmesh.dsp import codec
+from micmesh.dsp.primitives.highpass import highpass
+from micmesh.dsp.primitives.units import FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
+
+_PAIR = struct.Struct(">BH")  # a first byte that no coded block has, and the length of the earlier block
+_PAIR_MARK = 255
+
+
+def frame_start_s(slot: int) -> float:
+    """In room time."""
+    return slot * SLOT_S + FRAME_OFFSET / RATE_HZ
+
+
+def straddle(earlier: Samples, later: Samples) -> Samples:
+    """The frame in two consecutive blocks, or equally the block in two consecutive frames."""
+    return np.concatenate([earlier[FRAME_OFFSET:], later[:FRAME_OFFSET]])
+
+
+def plain_frame(earlier: Samples, later: Samples) -> Samples:
+    """One microphone's frame, less its rumble, like those that a head sends before and after it."""
+    behind, ahead = earlier[:FRAME_OFFSET], later[FRAME_OFFSET:]
+    return highpass(np.append(behind[::-1], behind), straddle(earlier, later), np.append(ahead, ahead[::-1]))
+
+
+def pair(earlier: bytes, later: bytes) -> bytes:
+    """Two coded blocks as one frame, with no second round of coding noise."""
+    return _PAIR.pack(_PAIR_MARK, len(earlier)) + earlier + later
+
+
+def decode_frame(coded: bytes) -> Samples:
+    """A frame that was coded whole, or as a `pair`. Raises ValueError if it is neither."""
+    if len(coded) < _PAIR.size or coded[0] != _PAIR_MARK:
+        return codec.decode(coded)
+    cut = _PAIR.size + _PAIR.unpack_from(coded)[1]
+    return plain_frame(codec.decode(coded[_PAIR.size : cut]), codec.decode(coded[cut:]))

@@ -1,0 +1,114 @@
+"""DANSE (Bertrand and Moonen 2010): a node with several microphones fuses them into the one signal that it sends.
+
+The node solves the Wiener filter for its talker on its own microphones and the other nodes' signals, and keeps the part
+for its own: what it knows that they do not. All nodes do so at once, so each goes only part of the way.
+"""
+
+from collections.abc import Mapping
+from typing import TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.fft import irfft
+from scipy.ndimage import uniform_filter1d
+
+from micmesh.dsp.primitives.stft import BINS, WINDOW, analyse
+from micmesh.dsp.primitives.units import Samples
+
+Complexes: TypeAlias = NDArray[np.complexfloating]
+
+_REACH = 24  # taps on either side of the present
+_TAPER = np.hanning(2 * _REACH + 3)[1:-1]
+_SMOOTHED_BINS = 17  # finer detail changes whenever the talker sways
+_FRAMES_AN_UPDATE = 24
+_KEPT_AN_UPDATE = 0.9
+_RELAXATION = 0.2
+_LOADING = 0.03  # keeps the filter from trading on tiny differences between microphones
+
+
+def danse_step(
+    covariance: Complexes, weights: Complexes, relaxation: float, smoothed_bins: int = 1, loading: float = 0
+) -> Complexes:
+    """The next `weights`, (bin, mic), for a fused signal w^H y.
+
+    `covariance` is (bin, channel, channel), over this node's microphones, then the others' signals, then the target.
+    A factor in each bin makes no difference to those who receive the signal. It is chosen so that the talker passes
+    as at the first microphone, which keeps the filter short and the level steady.
+    """
+    mics = weights.shape[1]
+    own, others = covariance[:, :mics], covariance[:, mics:-1]
+    news = own - own[..., mics:-1] @ np.linalg.solve(_loaded(others[..., mics:-1], 1e-9), others)
+    mixture, voice = news[..., :mics], news[..., -1:]  # of what the others' signals do not tell
+    voice = voice @ voice.conj().mT / (covariance[:, -1:, -1:].real + 1e-20)
+    mixture, voice = (uniform_filter1d(part, smoothed_bins, axis=0, mode="nearest") for part in (mixture, voice))
+
+    # For a single bin, the leading generalised eigenvector is DANSE's own mixture^-1 voice.
+    root = np.linalg.cholesky(_loaded(mixture, loading))
+    whitener = np.linalg.inv(root)
+    whitened = whitener @ voice @ whitener.conj().mT
+    whitened[:, 0, 0] += 1e-12  # where there is no voice to go by, the first microphone
+    leading = np.linalg.eigh(whitened)[1][..., -1:]
+    best = (whitener.conj().mT @ leading * (root @ leading)[:, :1].conj())[..., 0]
+    return np.asarray(weights + relaxation * (best - weights))
+
+
+def _loaded(matrices: Complexes, share: float) -> Complexes:
+    level = np.trace(matrices, axis1=1, axis2=2).real[:, None, None] / max(matrices.shape[-1], 1)
+    return np.asarray(matrices + (share * level + 1e-12) * np.eye(matrices.shape[-1]))
+
+
+class DanseFusion:
+    """A short filter for each microphone, with no delay. It starts as the first microphone alone, and changes slowly.
+
+    So a head need not tell a fused signal from a plain one, and keeps what it has learned when one becomes the other.
+    """
+
+    def __init__(self, mics: int) -> None:
+        self._weights: Complexes = np.tile(np.eye(1, mics, dtype=complex), (BINS, 1))
+        self._taps = _taps(self._weights)
+        self._past = np.zeros((mics, _REACH), np.float32)
+        self.is_taught = False
+        self._others: list[int] = []
+        self._covariance = np.zeros((BINS, mics + 1, mics + 1), complex)
+        self._frames: list[Complexes] = []
+
+    def fuse(self, block: Samples) -> Samples:
+        """From (mic, sample), for each block in turn. Its last few samples go without the small taps on the future."""
+        heard = np.concatenate([self._past, block, np.zeros_like(self._past)], axis=1)
+        self._past = block[:, -_REACH:]
+        return np.asarray(np.sum([np.convolve(*pair, "valid") for pair in zip(heard, self._taps, strict=True)], axis=0))
+
+    def learn(self, own: Samples, others: Mapping[int, Samples], target: Samples) -> None:
+        """One window of the node's microphones, of other nodes' signals (zeros where lost), and of the voice."""
+        if list(others) != self._others:
+            self._rearrange(list(others))
+        frame = analyse(np.vstack([own, *others.values(), target]))
+        # Heads follow each bin's level, so a quiet frame matters to them as much as a loud one.
+        level = uniform_filter1d(np.square(abs(frame[: len(own)])).mean(0, dtype=float), 9, mode="nearest")
+        self._frames.append(frame / np.sqrt(np.maximum(level, 1e-6 * level.mean() + 1e-20)))
+        if len(self._frames) == _FRAMES_AN_UPDATE:
+            self._gather()
+            self._weights = danse_step(self._covariance, self._weights, _RELAXATION, _SMOOTHED_BINS, _LOADING)
+            self._taps, self.is_taught = _taps(self._weights), True
+            self._covariance *= _KEPT_AN_UPDATE
+
+    def _gather(self) -> None:
+        if self._frames:
+            frames = np.stack(self._frames).T.copy()
+            self._covariance += frames @ frames.conj().mT
+            self._frames = []
+
+    def _rearrange(self, others: list[int]) -> None:
+        """A signal that is new counts as having been lost so far."""
+        self._gather()
+        mics = len(self._past)
+        rows = {node: mics + index for index, node in enumerate(self._others)}
+        moved = [*range(mics), *(rows.get(node, -1) for node in others), -2]
+        self._covariance = np.pad(self._covariance, ((0, 0), (0, 1), (0, 1)))[:, moved][:, :, moved]
+        self._others = others
+
+
+def _taps(weights: Complexes) -> Samples:
+    beyond = np.tile(np.eye(1, weights.shape[1]), (WINDOW // 2 + 1 - BINS, 1))
+    responses = np.roll(irfft(np.vstack([weights.conj(), beyond]).T), _REACH, axis=1)
+    return np.asarray(responses[:, : len(_TAPER)] * _TAPER, np.float32)

@@ -1,0 +1,1 @@
+"""Small building blocks: units, FFT, STFT, resampler, high-pass filter and multilayer perceptron."""

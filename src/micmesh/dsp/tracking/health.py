@@ -1,0 +1,95 @@
+"""Each node's noise floor, and which nodes are broken, from the levels in their sketches.
+
+Nothing here depends on the absolute level: a node is compared with its own past and with the rest of the room.
+A verdict stands until there is evidence against it, so a quiet room changes nothing.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from micmesh.dsp.primitives.units import Floats
+from micmesh.dsp.tracking.sketch import LEVELS, SILENCE_DB, Sketched
+
+_REFRESHES = 20  # how many are remembered
+_LEAST_REFRESHES = 3  # before a node is judged
+_SPEECH_RANGE_DB = 16.0  # from the quietest to the loudest; steady noise ranges over about 7
+_DEAF_RANGE_DB, _HEARING_RANGE_DB = 8.0, 11.0
+_NO_SIGNAL_DB = SILENCE_DB + 15
+_NOISY_DB, _QUIET_DB = 12.0, 8.0  # a floor this far above the room's is a fault; this near it, mended
+_CEILING_DB = 1.6
+_CLIPPED_REFRESHES = 5
+_FLAT_TOPPED_DB = 5.5  # peak over rms; loud speech has 8 to 11
+_CLIPPING_REFRESHES = 600  # a node that clips only does so now and then, so it is distrusted for minutes
+
+_LOWS, _HIGHS, _LOUDEST, _PEAK = slice(0, LEVELS), slice(LEVELS, 2 * LEVELS), -2, -1
+
+
+def quantile(values: Floats, share: float, axis: int = 0) -> Floats:
+    """The value that `share` of the others lie below, NaNs aside. Many times faster than `np.nanquantile`."""
+    places = np.round(share * np.maximum(np.isfinite(values).sum(axis=axis, keepdims=True) - 1, 0)).astype(int)
+    return np.take_along_axis(np.sort(values, axis=axis), places, axis=axis).squeeze(axis)
+
+
+class Health:
+    def __init__(self) -> None:
+        self.floors_db: Floats = np.zeros((0, LEVELS), np.float32)  # (node, level); NaN if unknown
+        self._history = np.zeros((_REFRESHES, 0, 2 * LEVELS + 2), np.float32)
+        self._deaf, self._noisy = np.zeros((2, 0), bool)
+        self._clipping_for = np.zeros(0, int)
+        self._ceilings_db: Floats = np.zeros(0, np.float32)  # where each was last heard to clip
+
+    @property
+    def faulty(self) -> NDArray[np.bool_]:
+        return np.asarray(self._deaf | self._noisy | (self._clipping_for > 0))
+
+    def widen(self, nodes: int) -> None:
+        more = (0, nodes - len(self._deaf))
+        self._history = np.pad(self._history, ((0, 0), more, (0, 0)), constant_values=np.nan)
+        self._deaf, self._noisy = np.pad(self._deaf, more), np.pad(self._noisy, more)
+        self._clipping_for, self._ceilings_db = np.pad(self._clipping_for, more), np.pad(self._ceilings_db, more)
+
+    def hear(self, sketched: Sketched) -> None:
+        self._history = np.concatenate([self._history[1:], _summarise(sketched)[None]])
+        known = np.isfinite(self._history[..., _LOUDEST]).sum(axis=0) >= _LEAST_REFRESHES
+        self.floors_db = np.fmin.reduce(self._history[..., _LOWS])
+        ranges_db = np.fmax.reduce(self._history[..., _HIGHS]) - self.floors_db
+        self._judge_hearing(ranges_db.mean(axis=1), known)
+        self._judge_noise()
+        self._judge_clipping()
+
+    def _judge_hearing(self, ranges_db: Floats, known: NDArray[np.bool_]) -> None:
+        lately_db = np.fmax.reduce(self._history[-_LEAST_REFRESHES:, :, _LOUDEST])
+        silent = (lately_db < _NO_SIGNAL_DB) & (quantile(lately_db, 0.5) > _NO_SIGNAL_DB)
+        unmoved = (ranges_db < _DEAF_RANGE_DB) & (quantile(ranges_db, 0.5) > _SPEECH_RANGE_DB)
+        self._deaf = (self._deaf & ~(ranges_db > _HEARING_RANGE_DB)) | (known & (silent | unmoved))
+
+    def _judge_noise(self) -> None:
+        """A high floor alone may be a high gain. It is noise only if it also leaves less room for speech."""
+        lows_db, highs_db = self._history[..., _LOWS], self._history[..., _HIGHS]
+        unheard = 0 * lows_db  # NaN where sketches were lost: the room's quietest moment may have been among them
+        raised_db = self.floors_db - np.fmin.reduce(quantile(lows_db, 0.5, axis=1)[:, None] + unheard)
+        louder_db = np.fmax.reduce(highs_db) - np.fmax.reduce(quantile(highs_db, 0.5, axis=1)[:, None] + unheard)
+        known = np.isfinite(lows_db[..., 0]).sum(axis=0) >= 2 * _LEAST_REFRESHES  # so that speech has paused
+        drowned = ((raised_db > _NOISY_DB) & (raised_db - louder_db > _QUIET_DB)).any(axis=1)
+        self._noisy = (self._noisy & ~(raised_db < _QUIET_DB).all(axis=1)) | (known & drowned)
+
+    def _judge_clipping(self) -> None:
+        """A pure vowel is as flat-topped as a clipped one, but only clipping stops at the same peak time after time."""
+        peaks_db = self._history[..., _PEAK]
+        at_ceiling = peaks_db > np.fmax.reduce(peaks_db) - _CEILING_DB
+        flat_topped = peaks_db - self._history[..., _LOUDEST] < _FLAT_TOPPED_DB
+        times = (at_ceiling & flat_topped & (peaks_db > SILENCE_DB)).sum(axis=0)
+        clips = (times >= _CLIPPED_REFRESHES) & (times > 0.7 * at_ceiling.sum(axis=0)) & ~self._noisy
+        self._ceilings_db = np.where(clips, np.fmax.reduce(peaks_db), self._ceilings_db)
+        self._clipping_for = np.where(clips, _CLIPPING_REFRESHES, np.maximum(self._clipping_for - 1, 0))
+        self._clipping_for[peaks_db[-1] > self._ceilings_db + _CEILING_DB] = 0  # so that was no ceiling
+
+
+def _summarise(sketched: Sketched) -> Floats:
+    """One refresh as a row for each node. Digital silence is a gap in the recording, and says nothing of the floor."""
+    sounding_db = np.where(sketched.peaks_db[..., None] > SILENCE_DB, sketched.levels_db, np.nan)
+    lows_db = np.maximum(sounding_db[1:], sounding_db[:-1]).min(axis=0)
+    totals_db = 10 * np.log10((10 ** (sketched.levels_db / 10)).sum(axis=2))
+    loudest_db = np.fmax.reduce(totals_db)
+    peaks_db = np.fmax.reduce(np.where(totals_db == loudest_db, sketched.peaks_db, np.nan))
+    return np.column_stack([lows_db, np.fmax.reduce(sounding_db), loudest_db, peaks_db])

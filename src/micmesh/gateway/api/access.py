@@ -1,0 +1,78 @@
+"""Where a server listens, and whom it lets in: anyone on this machine by default, and elsewhere only with a token."""
+
+import hmac
+import ssl
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from yarl import URL
+
+from micmesh.common import InputError, is_loopback
+
+TOO_SLOW = 4408  # WebSocket close codes
+GONE = 4410
+
+
+class RefusalError(Exception):
+    """A request that will not be served. The client gets the status, and the message as JSON."""
+
+    def __init__(self, status: int, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class DropError(Exception):
+    """The client's connection must be closed with this code and reason."""
+
+    def __init__(self, code: int, reason: str) -> None:
+        super().__init__(reason)
+        self.code = code
+
+
+@dataclass(frozen=True, slots=True)
+class Access:
+    host: str = "127.0.0.1"
+    port: int = 8700
+    token: str | None = None
+    tls_cert: Path | None = None  # PEM; it may hold the key too
+    tls_key: Path | None = None
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.port < 2**16:
+            raise InputError(f"there is no port {self.port}; choose one up to 65535")
+        if not self.token and not is_loopback(self.host):
+            raise InputError(f"listening on {self.host!r} needs a token; set MICMESH_TOKEN, or listen on 127.0.0.1")
+        if self.tls_key and not self.tls_cert:
+            raise InputError("a TLS key is no use without its certificate; give both")
+
+    @property
+    def url(self) -> str:
+        return str(URL.build(scheme="https" if self.tls_cert else "http", host=self.host, port=self.port))
+
+    def tls(self) -> ssl.SSLContext | None:
+        if self.tls_cert is None:
+            return None
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        try:
+            context.load_cert_chain(self.tls_cert, self.tls_key)
+        except OSError as error:
+            raise InputError(f"cannot use {self.tls_cert} for TLS ({error}); give a PEM certificate and key") from None
+        return context
+
+    def admit(self, headers: Mapping[str, str], query: Mapping[str, str]) -> None:
+        """Raises RefusalError unless the request may be served. `headers` must ignore case."""
+        if self.token:
+            offered = query.get("token") or headers.get("Authorization", "").removeprefix("Bearer ")
+            if not hmac.compare_digest(offered.encode(errors="replace"), self.token.encode()):
+                raise RefusalError(401, "the token is missing or wrong; give the one that the server was started with")
+        elif not all(_names_loopback(headers.get(name, "localhost")) for name in ("Host", "Origin")):
+            # Otherwise any web site that a technician opens could listen to the rooms through their browser.
+            raise RefusalError(403, "a server with no token answers only to this machine; use 127.0.0.1 or set a token")
+
+
+def _names_loopback(address: str) -> bool:
+    try:
+        return is_loopback(URL(address if "://" in address else f"//{address}").host or "")
+    except ValueError:
+        return False

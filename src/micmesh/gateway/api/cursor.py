@@ -1,0 +1,171 @@
+"""One client's place in a room's history. Shown events, even overlapping runs of them, it picks those that it lacks.
+
+`from=` names only frames, but it also says when the client left: it has seen every other event that was
+published before the last frame it has. Until that frame has been shown, those events wait in doubt.
+"""
+
+import math
+import re
+from collections.abc import Mapping
+from typing import Self
+
+from micmesh.archive.log import Extent
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import End, Event, Frame, Groups, Saved
+from micmesh.gateway.api.access import RefusalError
+from micmesh.gateway.api.recent import Recent, extent_up_to, time_of
+
+YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
+_SLACK_S = 1.0
+_MOST_IN_DOUBT = 20_000  # over a minute's events with no frame of a stream that the client named: it had left by then
+
+_POSITION = re.compile(r"([^:,]{1,64}):([0-9]{1,15})")
+
+
+class GapError(Exception):
+    """The events shown skip a frame that the client lacks, which was published after `since`."""
+
+    def __init__(self, stream: str, seq: int, since: float) -> None:
+        super().__init__(f"{stream}:{seq}")
+        self.since = since - _SLACK_S
+
+
+class Cursor:
+    def __init__(self, next_seq: dict[str, int], next_saved: dict[str, int] | None, epoch: int | None) -> None:
+        self.named = frozenset(next_seq)
+        self.ready: list[Event] = []  # what to send next; the caller empties it
+        self._next_seq = next_seq
+        self._next_saved = next_saved or {}
+        self._told_saved = next_saved is not None
+        self._told_epoch = epoch is not None
+        self._epoch = -1 if epoch is None else epoch
+        self._ended: set[str] = set()
+        self._left_at = -math.inf
+        self._whole_if_born_after = math.inf
+        self._in_doubt: list[tuple[Event, float]] | None = []
+        # Until a frame that it lacks, it may have seen any `groups`: only the last cannot take it back an epoch.
+        self._holds_groups = epoch is None
+        self._held_groups: list[Event] = []
+
+    @classmethod
+    def resuming(cls, query: Mapping[str, str]) -> Self:
+        if not re.fullmatch(r"[0-9]{1,18}", query.get("epoch", "0")):
+            raise RefusalError(400, "epoch= must be a whole number")
+        next_saved = _positions(query, "saved") if "saved" in query else None
+        return cls(_positions(query, "from"), next_saved, int(query["epoch"]) if "epoch" in query else None)
+
+    @classmethod
+    def joining(cls, extents: Mapping[str, Extent], groups: Groups | None, now: float) -> Self:
+        """A fresh client, which must be shown the last `YOUNG_S` of history."""
+        old = {
+            stream: extent.frames
+            for stream, extent in extents.items()
+            if extent.ended or extent.began_at < now - YOUNG_S
+        }
+        cursor = cls(old, dict(old), groups.epoch if groups else None)
+        cursor.ready = [groups] if groups else []
+        cursor._ended = {stream for stream, extent in extents.items() if extent.ended}
+        cursor._in_doubt, cursor._holds_groups = None, False
+        return cursor
+
+    def look_back(self, recent: Recent) -> float:
+        """The time from which a resuming client must be shown the room's history."""
+        known = {stream: recent.extents[stream] for stream in self.named if stream in recent.extents}
+        if not known:  # it has nothing that this room ever sent
+            self._whole_if_born_after, self.named = -math.inf, frozenset()
+            return -math.inf
+        left_at = max(time_of(min(self._next_seq[stream], e.frames), e) for stream, e in known.items())
+        since = self._whole_if_born_after = left_at - _SLACK_S
+        for stream, extent in known.items():
+            if (next_seq := self._next_seq[stream]) < extent.frames:
+                since = min(since, time_of(next_seq, extent) - _SLACK_S)
+            if (unsaved := self._next_saved.get(stream, next_seq)) < min(next_seq, extent.frames):
+                # While the archive is away, a frame's `saved` may come minutes after it.
+                earliest = recent.trimmed_until if recent.holds_saved(stream, unsaved) else -math.inf
+                since = min(since, max(time_of(unsaved, extent) - _SLACK_S, earliest))
+        return since
+
+    def show(self, event: Event, published_at: float) -> None:
+        """Raises GapError."""
+        if self._in_doubt is None:
+            if self._lacks(event, published_at):
+                self._send(event)
+            return
+        named_frame = event if isinstance(event, Frame) and event.stream in self.named else None
+        if named_frame and named_frame.seq < self._next_seq[named_frame.stream]:
+            self._left_at = max(self._left_at, named_frame.emitted_at)
+            return
+        self._in_doubt.append((event, published_at))
+        if named_frame or (isinstance(event, Frame) and not self.named) or len(self._in_doubt) > _MOST_IN_DOUBT:
+            self._settle()
+
+    def reach_present(self) -> None:
+        """Says that all that has happened so far has been shown. Raises GapError."""
+        self._settle()
+        self._release_groups()
+
+    def _send(self, event: Event) -> None:
+        if isinstance(event, Groups) and self._holds_groups:
+            self._held_groups = [event]
+            return
+        if isinstance(event, Frame):
+            self._release_groups()
+        self.ready.append(event)
+
+    def _release_groups(self) -> None:
+        self.ready += self._held_groups
+        self._holds_groups, self._held_groups = False, []
+
+    def _settle(self) -> None:
+        """The client's last frame has been shown by now, if it ever will be."""
+        in_doubt, self._in_doubt = self._in_doubt or [], None
+        # A stream that the client must have met, that has ended, and that it does not name, is one it is done with.
+        met = {e.stream for e, _ in in_doubt if isinstance(e, Frame) and e.emitted_at < self._left_at}
+        self._ended |= {e.stream for e, _ in in_doubt if isinstance(e, End) and e.stream in met - self.named}
+        for event, published_at in in_doubt:
+            self.show(event, published_at)
+
+    def _lacks(self, event: Event, published_at: float) -> bool:
+        if isinstance(event, Groups):
+            is_news = event.epoch > self._epoch and (self._told_epoch or published_at >= self._left_at)
+            self._epoch = max(self._epoch, event.epoch)
+            return is_news
+        if isinstance(event, Frame):
+            return self._lacks_frame(event)
+        next_seq = self._next_seq.get(event.stream)
+        if next_seq is None:
+            return False
+        if event.seq >= next_seq:
+            raise GapError(event.stream, next_seq, published_at - (event.seq - next_seq) * SLOT_S)
+        maybe_unseen = self._told_saved or published_at >= self._left_at
+        if isinstance(event, Saved):
+            is_news = maybe_unseen and event.seq >= self._next_saved.get(event.stream, 0)
+            if is_news:
+                self._next_saved[event.stream] = event.seq + 1
+            return is_news
+        is_news = maybe_unseen and event.stream not in self._ended
+        self._ended.add(event.stream)
+        return is_news
+
+    def _lacks_frame(self, frame: Frame) -> bool:
+        next_seq = self._next_seq.get(frame.stream)
+        if next_seq is None:
+            if frame.stream in self._ended:
+                return False
+            born_at = extent_up_to(frame).began_at
+            next_seq = 0 if born_at >= self._whole_if_born_after else frame.seq
+            self._next_seq[frame.stream] = self._next_saved[frame.stream] = next_seq
+        if frame.seq > next_seq:
+            raise GapError(frame.stream, next_seq, time_of(next_seq, extent_up_to(frame)))
+        if frame.seq == next_seq:
+            self._next_seq[frame.stream] += 1
+        return frame.seq == next_seq
+
+
+def _positions(query: Mapping[str, str], name: str) -> dict[str, int]:
+    positions: dict[str, int] = {}
+    for item in query[name].split(",") if query[name] else ():
+        if not (match := _POSITION.fullmatch(item)) or match[1] in positions:
+            raise RefusalError(400, f"{name}= must be STREAM:SEQ,... with each stream once, not {item[:80]!r}")
+        positions[match[1]] = int(match[2])
+    return positions

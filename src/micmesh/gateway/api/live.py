@@ -1,0 +1,150 @@
+"""A room's endpoints: its live events, one stream or one microphone as plain PCM, and its status."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from contextlib import AbstractAsyncContextManager, aclosing
+
+from aiohttp import WSCloseCode, web
+
+from micmesh.dsp import codec
+from micmesh.dsp.primitives.units import BLOCK
+from micmesh.events import End, Frame, to_audio, to_message
+from micmesh.gateway.api.access import TOO_SLOW, DropError, RefusalError
+from micmesh.gateway.api.cursor import Cursor
+from micmesh.gateway.api.feed import Feed, Past
+from micmesh.gateway.api.monitor import Monitor
+from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.api.web import CLOSING_S, accept_websocket, json_response, limit_buffers
+
+Messages = AsyncGenerator[Iterable[bytes | str], None]
+
+STUCK_S = 10.0
+_LINGER_S = 300.0  # how long a dropped client has to read its backlog, and the reason at the end of it
+_TAP_IDLE_S = 3.0
+_LONGEST_FILL_SLOTS = 50
+_SILENCE = bytes(2 * BLOCK)
+
+_log = logging.getLogger(__name__)
+
+
+class LiveApi:
+    def __init__(
+        self,
+        room: str,
+        recent: Recent,
+        monitor: Monitor,
+        open_past: Callable[[], AbstractAsyncContextManager[Past]],
+        unix_s: Callable[[], float],
+    ) -> None:
+        self._room = room
+        self._recent = recent
+        self._monitor = monitor
+        self._open_past = open_past
+        self._unix_s = unix_s
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/rooms/{room}/live", self._live),
+            web.get("/v1/rooms/{room}/streams/{stream}/pcm", self._stream_pcm),
+            web.get(r"/v1/rooms/{room}/nodes/{node:[0-9]{1,4}}/pcm", self._node_pcm),
+            web.get("/v1/rooms/{room}/status", self._status),
+        ]
+
+    async def _live(self, request: web.Request) -> web.StreamResponse:
+        self._check_room(request)
+        cursor = Cursor.resuming(request.query) if "from" in request.query else None
+        return await self._send(request, self._events(cursor))
+
+    async def _stream_pcm(self, request: web.Request) -> web.StreamResponse:
+        self._check_room(request)
+        stream = request.match_info["stream"]
+        live = [name for name, extent in self._recent.extents.items() if not extent.ended]
+        if stream not in live:
+            raise RefusalError(404, f"no stream {stream!r} is live; the live ones are {', '.join(live) or 'none'}")
+        return await self._send(request, self._stream_audio(stream))
+
+    async def _node_pcm(self, request: web.Request) -> web.StreamResponse:
+        self._check_room(request)
+        node = int(request.match_info["node"])
+        if node not in self._monitor.senders:
+            raise RefusalError(404, f"node {node} sends no audio; only the nodes of a group do")
+        return await self._send(request, self._node_audio(node))
+
+    async def _status(self, request: web.Request) -> web.StreamResponse:
+        self._check_room(request)
+        return json_response(self._monitor.status(self._unix_s()))
+
+    def _check_room(self, request: web.Request) -> None:
+        if (room := request.match_info["room"]) != self._room:
+            raise RefusalError(404, f"there is no room {room!r}; this is the gateway of {self._room!r}")
+
+    async def _events(self, cursor: Cursor | None) -> Messages:
+        async with self._open_past() as past, aclosing(Feed(self._recent, past, cursor, self._unix_s).runs()) as runs:
+            async for run in runs:
+                yield map(to_message, run)
+
+    async def _stream_audio(self, stream: str) -> Messages:
+        async for run in self._recent.follow(self._recent.position_at(math.inf)):
+            own = [event for _, event in run if isinstance(event, Frame | End) and event.stream == stream]
+            yield [event.pcm for event in own if isinstance(event, Frame)]
+            if own and isinstance(own[-1], End):
+                return
+
+    async def _node_audio(self, node: int) -> Messages:
+        """What the radio lost is silence, so that the audio keeps time. It ends when the node stops sending."""
+        with self._monitor.tap(node) as signals, contextlib.suppress(TimeoutError):
+            last_slot = None
+            while True:
+                signal = await asyncio.wait_for(signals.get(), _TAP_IDLE_S)
+                missed = 0 if last_slot is None else signal.slot - last_slot - 1
+                if missed >= 0:
+                    last_slot = signal.slot
+                    with contextlib.suppress(ValueError):
+                        audio = to_audio(codec.decode(signal.coded)) or _SILENCE
+                        yield [*[_SILENCE] * min(missed, _LONGEST_FILL_SLOTS), audio]
+
+    async def _send(self, request: web.Request, messages: Messages) -> web.StreamResponse:
+        socket = await accept_websocket(request)
+        if (transport := request.transport) is None:
+            return socket
+        limit_buffers(transport)
+        pump = asyncio.create_task(self._pump(socket, messages, transport))
+        self._monitor.clients += 1
+        try:
+            async for _ in socket:  # reading answers pings; a client has nothing else to say
+                pass
+            await asyncio.wait([pump], timeout=CLOSING_S)  # it may be the one that is closing the socket
+        finally:
+            self._monitor.clients -= 1
+            pump.cancel()
+        return socket
+
+    async def _pump(self, socket: web.WebSocketResponse, messages: Messages, transport: asyncio.Transport) -> None:
+        code, reason = int(WSCloseCode.OK), "there is no more"
+        try:
+            async with aclosing(messages):
+                await _write_all(socket, messages)
+        except DropError as drop:
+            code, reason = drop.code, str(drop)
+            self._monitor.totals.dropped_clients += 1
+            _log.warning("client dropped", extra={"room": self._room, "reason": reason})
+            asyncio.get_running_loop().call_later(_LINGER_S, transport.abort)
+        except ConnectionError:
+            return
+        except Exception:
+            code, reason = WSCloseCode.INTERNAL_ERROR, "the gateway failed; its log says how"
+            _log.exception("client failed", extra={"room": self._room})
+        await socket.close(code=code, message=reason.encode()[:120], drain=False)
+
+
+async def _write_all(socket: web.WebSocketResponse, messages: AsyncIterator[Iterable[bytes | str]]) -> None:
+    async for run in messages:
+        try:
+            async with asyncio.timeout(STUCK_S):
+                for message in run:
+                    await (socket.send_str(message) if isinstance(message, str) else socket.send_bytes(message))
+        except TimeoutError:
+            raise DropError(TOO_SLOW, f"too slow: you read nothing for {STUCK_S:.0f} s; resume with from=") from None

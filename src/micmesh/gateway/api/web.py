@@ -1,0 +1,96 @@
+"""What the gateway's and the front door's web servers have in common: admission, errors as JSON, and listening."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import asynccontextmanager
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from micmesh.common import InputError
+from micmesh.gateway.api.access import Access, RefusalError
+
+MAX_LINE_BYTES = 32_768  # room for a `from=` that names a thousand streams
+CLOSING_S = 1.0  # for a WebSocket's closing handshake
+_BUFFER_BYTES = 131_072
+
+# aiohttp logs a traceback for each malformed request, which would let anyone fill the disk.
+_malformed_requests = logging.getLogger("micmesh.malformed_requests")
+_malformed_requests.disabled = True
+_log = logging.getLogger(__name__)
+
+
+def json_response(body: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
+
+
+async def accept_websocket(request: web.Request) -> web.WebSocketResponse:
+    accepted = web.WebSocketResponse(compress=False, max_msg_size=1024, timeout=CLOSING_S)
+    handshake = "".join(value for name, value in request.headers.items() if name.lower().startswith("sec-websocket"))
+    if not handshake.isascii() or not accepted.can_prepare(request):
+        raise RefusalError(400, "this address is a WebSocket; open it with a WebSocket client")
+    await accepted.prepare(request)
+    return accepted
+
+
+def limit_buffers(transport: asyncio.BaseTransport) -> None:
+    """Left alone, the kernel grows them to megabytes, and hides a stuck client for minutes."""
+    for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
+        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, option, _BUFFER_BYTES)
+
+
+@asynccontextmanager
+async def http_protocol(routes: Iterable[web.AbstractRouteDef], access: Access) -> AsyncIterator[web.Server]:
+    """A factory of protocols that serve these routes."""
+
+    @web.middleware
+    async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+        try:
+            if request.path.startswith(("/v1/", "/metrics")):
+                access.admit(request.headers, request.query)
+            response = await handler(request)
+        except RefusalError as refusal:
+            response = json_response({"error": str(refusal)}, refusal.status)
+        except web.HTTPClientError as error:
+            response = json_response({"error": f"{error.reason}; docs/api.md lists what is served"}, error.status)
+        except (ConnectionError, UnicodeError, web.RequestPayloadError):
+            response = json_response({"error": "the request is malformed or cut short"}, 400)
+        except Exception:
+            _log.exception("request failed", extra={"path": request.path})
+            raise
+        response.force_close()  # the front door routes a connection by its first request, so there must be no second
+        return response
+
+    app = web.Application(middlewares=[guard], client_max_size=16_384)
+    app.add_routes(routes)
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        logger=_malformed_requests,
+        max_line_size=MAX_LINE_BYTES,
+        handler_cancellation=True,
+        shutdown_timeout=0.05,
+    )
+    await runner.setup()
+    assert runner.server is not None
+    try:
+        yield runner.server
+    finally:
+        await runner.cleanup()
+
+
+@asynccontextmanager
+async def listening(protocol: Callable[[], asyncio.Protocol], access: Access) -> AsyncIterator[None]:
+    loop = asyncio.get_running_loop()
+    try:
+        server = await loop.create_server(protocol, access.host, access.port, ssl=access.tls(), reuse_address=True)
+    except OSError as error:
+        raise InputError(f"cannot listen on {access.url} ({error.strerror}); choose another port or host") from None
+    _log.info("listening", extra={"url": access.url})
+    try:
+        yield
+    finally:
+        server.close()

@@ -1,0 +1,18 @@
+"""What every part of a gateway shares: its radio, room time, the plans, what it has heard, and the air to spare."""
+
+from dataclasses import dataclass
+
+from micmesh.gateway.receive_buffer import ReceiveBuffer
+from micmesh.gateway.repair_budget import RepairBudget
+from micmesh.protocol.link import Link
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+
+
+@dataclass(frozen=True, slots=True)
+class GatewayContext:
+    link: Link
+    time: Timekeeper
+    plans: PlanFollower
+    earshot: ReceiveBuffer
+    air: RepairBudget

@@ -1,0 +1,152 @@
+"""Collects from the nodes the standing version of every choice that the archive lacks.
+
+Each node first lists what it holds, and only then is each choice fetched, from one of them: the audio crosses once.
+"""
+
+import contextlib
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.replication.checkpoint import Checkpoint
+from micmesh.gateway.versions import WITNESSES, Entry, sealed
+from micmesh.protocol import wal_records
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import (
+    FrameVersion,
+    RecoverReply,
+    RecoverRequest,
+    ReplicaSet,
+    Topic,
+    VersionsReply,
+    VersionsRequest,
+    inbox_topic,
+)
+
+GIVE_UP_ON_KEEPERS_S = 20.0
+_ROUND_S = 0.06
+_LEAST_S = 0.2  # of hearing answers: a node that knows of newer keepers gets a few chances to say so
+_STREAMS_NAMED = 48
+_MOST_EXCUSED = 200
+_CHOICES_AN_ASK = 12
+_CHOICE_BYTES = 500
+_PAGE_BYTES = 1300
+_ASKS_UNANSWERED = 8
+
+_Frame = tuple[int, int]  # stream, seq
+
+
+@dataclass
+class _Holdings:
+    ranks: dict[_Frame, tuple[int, int]] = field(default_factory=dict)
+    after: _Frame | None = None  # where its list has got to
+    listed: bool = False
+    has_kept: bool = False
+    unanswered: int = 0
+
+
+class LogRecovery:
+    def __init__(self, senses: GatewayContext, checkpoint: Checkpoint) -> None:
+        self.is_complete = False
+        self._senses = senses
+        latest_last = sorted(checkpoint.positions.items(), key=lambda item: (not item[1].ended, item[1].reached_at))
+        self._recall = RecoverRequest(checkpoint.term, {stream: it.seq for stream, it in latest_last[-_STREAMS_NAMED:]})
+        self._muster = checkpoint.muster
+        self._holdings: dict[int, _Holdings] = {}
+        self._retrieved: dict[_Frame, FrameVersion] = {}
+        self._doubtful = frozenset[int]()
+        self._round_at_s = -math.inf
+        self._answering_since_s = math.inf
+
+    def receive(self, heard: Heard) -> None:
+        message = heard.message
+        if isinstance(message, RecoverReply) and message.term == self._recall.term:
+            self._answering_since_s = min(self._answering_since_s, heard.at_s)
+            self._muster = max(self._muster, message.muster, key=_recency)
+            holdings = self._holdings.get(heard.sender, _Holdings())
+            if message.after != holdings.after:  # out of turn, so it might hide a page that never came
+                return
+            self._holdings[heard.sender] = holdings
+            holdings.ranks.update({(stream, seq): (term, ticket) for stream, seq, term, ticket in message.versions})
+            holdings.after = max(holdings.ranks, default=None)
+            holdings.has_kept = message.has_kept
+            holdings.listed |= not message.more
+            holdings.unanswered = 0
+        elif isinstance(message, VersionsReply) and heard.sender in self._holdings:
+            frame, choice = (message.choice.stream, message.choice.seq), message.choice
+            self._retrieved[frame] = max(self._retrieved.get(frame, choice), choice, key=lambda it: it.rank)
+            self._holdings[heard.sender].unanswered = 0
+            self._senses.air.spend(wal_records.size_on_air(choice) - _CHOICE_BYTES, heard.at_s)
+
+    def step(self, now_s: float) -> float:
+        if now_s < self._round_at_s:
+            return self._round_at_s
+        self._round_at_s = now_s + _ROUND_S + self._senses.air.patience_s
+        if not self._senses.earshot.hearing_for_s(now_s):
+            self._answering_since_s = math.inf
+        # A node that has stopped answering may have died, so it counts as unheard, and must start its list again.
+        self._holdings = {node: it for node, it in self._holdings.items() if it.unanswered < _ASKS_UNANSWERED}
+        wanted = self._wanted()
+        self.is_complete = not wanted and self._has_heard_enough(now_s)
+        if not self.is_complete:
+            excused = tuple(self._holdings)[:_MOST_EXCUSED] if self._answering_since_s <= now_s else ()
+            self._senses.link.send(Topic.NEWS, replace(self._recall, excused=excused))
+            self._ask(wanted, now_s)
+        return now_s if self.is_complete else self._round_at_s
+
+    def keepers(self) -> list[int]:
+        """The predecessor's keepers that have answered, and have not rebooted."""
+        return [node for node in self._muster.keepers if node not in self._doubtful] if self._muster else []
+
+    def choices(self) -> list[Entry]:
+        holding = {node: it.ranks for node, it in self._holdings.items() if it.ranks}
+        entries = []
+        for frame, choice in sorted(self._retrieved.items()):
+            # A doubtful node may have been its second witness, and the next gateway must allow for that too.
+            holders = self._doubtful.union(node for node, ranks in holding.items() if frame in ranks)
+            with contextlib.suppress(ValueError):  # what cannot be decoded was never published
+                whole = choice if choice.digest else sealed(choice)
+                entries.append(Entry(whole, overheard=True, adopted=True, recalled_from=holders))
+        return entries
+
+    def _has_heard_enough(self, now_s: float) -> bool:
+        """Each published choice has `WITNESSES` among the last keepers, so fewer may be unheard or rebooted."""
+        waited_s = now_s - self._answering_since_s
+        if waited_s < _LEAST_S or not all(it.listed for it in self._holdings.values()):
+            return False
+        named = frozenset((*self._muster.keepers, *self._muster.former) if self._muster else ())
+        self._doubtful = named - {node for node, it in self._holdings.items() if it.has_kept}
+        return named <= self._holdings.keys() or len(self._doubtful) < WITNESSES or waited_s > GIVE_UP_ON_KEEPERS_S
+
+    def _wanted(self) -> dict[int, list[_Frame]]:
+        """By node, the frames of which it has a higher version than any that has come."""
+        best = {frame: (choice.rank, -1) for frame, choice in self._retrieved.items()}
+        for node, holdings in self._holdings.items():
+            for frame, rank in holdings.ranks.items():
+                if frame not in best or rank > best[frame][0]:
+                    best[frame] = rank, node
+        wanted = defaultdict(list)
+        for frame, (_, node) in best.items():
+            if node >= 0:
+                wanted[node].append(frame)
+        return wanted
+
+    def _ask(self, wanted: dict[int, list[_Frame]], now_s: float) -> None:
+        link, air = self._senses.link, self._senses.air
+        for node, holdings in sorted(self._holdings.items(), key=lambda item: item[1].listed):
+            if now_s + _ROUND_S < air.free_at_s:
+                break
+            if not holdings.listed:
+                link.send(inbox_topic(node), replace(self._recall, after=holdings.after))
+                air.spend(_PAGE_BYTES, now_s)
+            elif frames := tuple(wanted.get(node, ())[:_CHOICES_AN_ASK]):
+                link.send(inbox_topic(node), VersionsRequest(self._recall.term, frames))
+                air.spend(len(frames) * _CHOICE_BYTES, now_s)
+            holdings.unanswered += not holdings.listed or node in wanted
+
+
+def _recency(muster: ReplicaSet | None) -> tuple[int, int]:
+    return (muster.term, muster.number) if muster else (0, 0)

@@ -1,0 +1,34 @@
+"""Chooses a head's frame unseen, so that its echoes need not wait for it to be sent again.
+
+An overdue frame has usually been lost at the gateway alone, and the keepers have it. Asking the head and then telling
+the keepers would take two round trips, which there is seldom time for; this way the two overlap.
+"""
+
+from micmesh.gateway.replication.replicator import Replicator
+from micmesh.gateway.versions import WITNESSES, Entry
+from micmesh.protocol.messages import FrameVersion
+
+
+class SpeculativeVersion:
+    def __init__(self, announcer: Replicator) -> None:
+        self._announcer = announcer
+        self._entry: Entry | None = None
+
+    @property
+    def is_hopeful(self) -> bool:
+        """Whether it is out, and the keepers have not said that they lack the frame too."""
+        return self._entry is not None and len(self._entry.missed_by - self._entry.witnesses) < WITNESSES
+
+    def send(self, blank: FrameVersion, now_s: float) -> None:
+        """`blank` has no digest. Stream, slot and epoch name one frame, since a plan gives a stream one head."""
+        if self._entry is None:
+            self._entry = Entry(blank)
+            self._announcer.announce(self._entry, now_s)
+
+    def settle(self, chosen: Entry | None) -> None:
+        """If the frame that it named is now chosen, its echoes count for that, and so do those yet to come."""
+        entry, self._entry = self._entry, None
+        if entry is not None:
+            self._announcer.withdraw(entry)
+            if chosen is not None and not chosen.choice.degraded and chosen.choice.epoch == entry.choice.epoch:
+                chosen.witnesses = entry.witnesses

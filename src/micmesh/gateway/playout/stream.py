@@ -1,0 +1,219 @@
+"""Chooses the frames of one stream, in order: the head's if it comes in time, or else one node's signal."""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from micmesh.dsp.codec.framing import frame_start_s
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.playout.backfill import Backfill
+from micmesh.gateway.playout.frame_requests import FALL_BACK_AGES_S, LISTEN_EVERY_S, FrameRequester
+from micmesh.gateway.playout.speculation import SpeculativeVersion
+from micmesh.gateway.playout.splices import SplicePoints, cuts_short
+from micmesh.gateway.replication.replicator import EMIT_BY_S, LIVE_AGE_S, Replicator
+from micmesh.gateway.versions import Entry, Position, of_frame, of_signal, sealed
+from micmesh.protocol.messages import Frame, FrameVersion
+from micmesh.protocol.plan import Group
+
+WINDOW = 32  # at most this many of a stream's choices are announced and not yet published
+NODES_FORGET_S = 125.0
+# Each age is counted from the capture of a frame's first sample.
+_LATEST_FRAME_AGE_S = FALL_BACK_AGES_S[1] + 0.004
+_GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
+_FETCH_AHEAD = 24
+_BREAK_S, _MOST_SHIFT_S = 0.25, 0.0005
+_SOUND_NEEDED_SLOTS = 1.75  # from a frame's start: the frame, its half slot of look-ahead, and a margin
+
+
+class StreamPlayout:
+    def __init__(self, stream: int, position: Position, senses: GatewayContext, announcer: Replicator) -> None:
+        self.stream = stream
+        self.published = position
+        self.stop_slot: float = math.inf
+        self.group: Group | None = None  # the newest that had any nodes
+        self._senses = senses
+        self._announcer = announcer
+        self._fetcher = Backfill(senses.link, senses.earshot, senses.air)
+        self._seams = SplicePoints(senses, self._fetcher)
+        self._unseen = SpeculativeVersion(announcer)
+        self._chaser = FrameRequester(stream, senses, self._fetcher, self._unseen)
+        self._pending: deque[Entry] = deque()
+        self._next = position
+        self._familiar = [position.reference]  # nodes that have served this stream, the latest first
+        self._grace_until_slot = position.slot + _GRACE_SLOTS
+        self._awaited = -1, -math.inf  # a slot and a time: until then, only the coming of its frame changes anything
+
+    @property
+    def done(self) -> bool:
+        return not self._pending and self._next.slot >= self.stop_slot
+
+    @property
+    def withheld_from_seq(self) -> int:
+        """The first that nobody has published. An adopted choice may have been, by a predecessor."""
+        return self.published.seq + sum(entry.adopted for entry in self._pending)
+
+    def adopt(self, entry: Entry, now_s: float) -> None:
+        self._unseen.settle(entry)
+        self._pending.append(entry)
+        self._next = self._next.after(entry.choice)
+        self._announcer.announce(entry, now_s)
+
+    def stop_by(self, slot: int) -> None:
+        """Or one frame later, if the last has a fragile end."""
+        self.stop_slot = min(self.stop_slot, max(slot, self._next.slot + 1) if self._next.fragile_end else slot)
+
+    def close(self) -> None:
+        self._unseen.settle(None)
+
+    def regroup(self, group: Group) -> None:
+        if group.nodes:
+            self.group = group
+            self._familiar = list(dict.fromkeys([*group.nodes, *self._familiar]))[:8]
+
+    def publishable(self, now_s: float) -> list[Entry]:
+        """Choices that enough keepers have echoed in time."""
+        ready = []
+        while self._pending and (entry := self._pending[0]).is_witnessed and now_s <= _deadline_s(entry):
+            if self._seams.holds(entry, now_s):
+                break
+            if not entry.adopted:
+                entry.choice = replace(entry.choice, emitted_at=now_s)
+            self.published = self.published.after(entry.choice)
+            ready.append(self._pending.popleft())
+        return ready
+
+    def step(self, now_s: float, sound_ends_s: float) -> float:
+        if self._pending and (now_s > _deadline_s(self._pending[0]) or self._seams.gives_up(self._pending[0], now_s)):
+            self._take_back()
+        wake_at_s = self._choose_all(now_s, sound_ends_s)
+        if not self._pending:
+            return wake_at_s
+        looks_at_s = [self._seams.chase(entry, now_s) for entry in self._pending if entry.choice.fragile_end]
+        return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4, *looks_at_s)
+
+    def _choose_all(self, now_s: float, sound_ends_s: float) -> float:
+        """Every frame that can be chosen now. Returns when to try again."""
+        slot, until_s = self._awaited
+        still_waits = slot == self._next.slot and self.stream not in self._senses.earshot.slots[slot].frames
+        wake_at_s = until_s if still_waits else now_s
+        while wake_at_s <= now_s:
+            if len(self._pending) >= WINDOW or self._next.slot >= self.stop_slot:
+                return math.inf
+            captured_at = self._senses.time.local_s(frame_start_s(self._next.slot))
+            # A slot is finished only with the next, and room time breaks only if every node has started afresh.
+            shift_s = captured_at - self._next.reached_at - SLOT_S
+            if now_s - captured_at > 1:  # a clock that was just set is a poor guide to the past
+                captured_at += min(max(shift_s, -_MOST_SHIFT_S), _MOST_SHIFT_S) - shift_s
+            if abs(shift_s) > _BREAK_S or captured_at + _SOUND_NEEDED_SLOTS * SLOT_S > sound_ends_s:
+                self.stop_slot = self._next.slot
+            else:
+                if captured_at + (_SOUND_NEEDED_SLOTS + 1) * SLOT_S > sound_ends_s:
+                    self.stop_slot = self._next.slot + 1
+                wake_at_s = self._choose(captured_at, now_s)
+        return wake_at_s
+
+    def _take_back(self) -> None:
+        while self._pending:
+            self._announcer.withdraw(self._pending.pop())
+        self._unseen.settle(None)
+        self._next = self.published
+
+    def _choose(self, captured_at: float, now_s: float) -> float:
+        """Returns `now_s` if it got on, or else when to try again."""
+        slot, age_s = self._next.slot, now_s - captured_at
+        fall_back_at_s = captured_at + self._chaser.fall_back_age_s(slot, age_s, self._stand_ins(), now_s)
+        last_chance = now_s >= fall_back_at_s
+        hopeful = self._unseen.is_hopeful and age_s < EMIT_BY_S
+        for frame, arrived_at_s in self._versions(last_chance) if hopeful or age_s < _LATEST_FRAME_AGE_S else ():
+            if cuts_short(frame, self._next):
+                return self._fall_back(captured_at, now_s)
+            if self._take_frame(frame, arrived_at_s, captured_at, now_s):
+                return now_s
+        if hopeful or not last_chance:  # if even the unseen choice has no echo, nor would a fallback
+            ask_at_s = self._chase(captured_at, captured_at + EMIT_BY_S if hopeful else fall_back_at_s, now_s)
+            self._awaited = slot, min(ask_at_s, now_s + LISTEN_EVERY_S if last_chance else fall_back_at_s)
+            return self._awaited[1]
+        if self._next.seq == 0 and age_s < LIVE_AGE_S and slot < self._grace_until_slot:
+            self._next = self.published = replace(self._next, slot=slot + 1, reached_at=captured_at)
+            return now_s
+        return self._fall_back(captured_at, now_s)
+
+    def _versions(self, last_chance: bool) -> list[tuple[Frame, float]]:
+        """Taking a rival plan's frame would shut out the head of the plan that most nodes follow."""
+        newest = self._senses.plans.newest
+        familiar = max(newest.epoch, self._next.epoch) if newest else -1
+        versions = self._senses.earshot.slots[self._next.slot].frames.get(self.stream, [])
+        return [(it, at_s) for it, at_s in versions if self._follows_on(it) and (it.epoch <= familiar or last_chance)]
+
+    def _take_frame(self, frame: Frame, arrived_at_s: float, captured_at: float, now_s: float) -> bool:
+        choice = of_frame(self._blank(captured_at, now_s), frame)
+        mended = self._seams.mended(choice, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
+        if mended is None or not self._push(mended, mended.reference == frame.reference, now_s):
+            return False
+        self._chaser.caught(arrived_at_s - captured_at)
+        return True
+
+    def _follows_on(self, frame: Frame) -> bool:
+        """The epoch rule: nothing takes a stream back."""
+        return frame.epoch >= self._next.epoch
+
+    def _chase(self, captured_at: float, needed_by_s: float, now_s: float) -> float:
+        blank, group = self._blank(captured_at, now_s), self._group_in_force()
+        stand_ins = () if self._next.silent else self._stand_ins()  # not worth the air, if it is to replace silence
+        return self._chaser.chase(blank, group.head if group else None, stand_ins, needed_by_s, now_s)
+
+    def _stand_ins(self) -> Sequence[int]:
+        if self._next.fragile_end:
+            return [self._next.reference]
+        return group.nodes if (group := self._group_in_force()) else ()
+
+    def _fall_back(self, captured_at: float, now_s: float) -> float:
+        slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
+        owed = [self._next.reference] if self._next.fragile_end else []  # its sequel
+        preferred = list(dict.fromkeys([*owed, *(group.nodes if group else ()), *self._familiar]))
+        if age_s < LIVE_AGE_S and not owed:
+            node = self._fetcher.best_heard(slot, preferred)
+        else:
+            node = self._fetcher.best_to_be_had(slot, preferred, now_s)
+        heard = self._senses.earshot.slots[slot]
+        if node is not None:
+            choice = of_signal(self._blank(captured_at, now_s), node, heard.signals[node])
+            overheard = self._fetcher.was_fetched(slot, node) or node == preferred[0]
+            if self._push(choice, overheard, now_s):
+                self._chaser.missed()
+            else:
+                del heard.signals[node]
+            return now_s
+        if self._fetcher.nobody_recorded(slot) or (age_s > NODES_FORGET_S and heard.unrecorded):
+            lost = replace(self._blank(captured_at, now_s), reference=self._next.reference, degraded=True)
+            self._push(lost, False, now_s)
+            return now_s
+        overdue = min(max(int((age_s - FALL_BACK_AGES_S[0]) / SLOT_S), 0) + 1, _FETCH_AHEAD, self.stop_slot - slot)
+        senders = plan.senders if (plan := self._senses.plans.newest) else frozenset()
+        again_at_s = self._fetcher.fetch(range(slot, slot + int(overdue)), preferred, senders, now_s)
+        return min(max(again_at_s, now_s + 0.002), now_s + SLOT_S)
+
+    def _group_in_force(self) -> Group | None:
+        plan = self._senses.plans.at(self._next.slot)
+        return next((group for group in plan.groups if group.stream == self.stream), self.group) if plan else self.group
+
+    def _blank(self, captured_at: float, now_s: float) -> FrameVersion:
+        """The next frame's place and the least epoch that it may have, with no labels and no audio."""
+        at = self._next
+        return FrameVersion(self.stream, at.seq, at.slot, at.epoch, 0, (), (), False, captured_at, now_s, b"", b"")
+
+    def _push(self, choice: FrameVersion, overheard: bool, now_s: float) -> bool:
+        try:
+            entry = Entry(sealed(choice), overheard)
+        except ValueError:
+            return False
+        self._fetcher.forget(choice.slot)
+        self.adopt(entry, now_s)
+        return True
+
+
+def _deadline_s(entry: Entry) -> float:
+    return math.inf if entry.adopted or entry.choice.degraded else entry.choice.captured_at + EMIT_BY_S

@@ -1,0 +1,101 @@
+"""What the gateway has heard from the nodes and may still need: frames, signals, and who is within reach."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from micmesh.dsp.codec import MAX_BYTES
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.fallback import Fallbacks
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import BackfillFrame, Frame, Signal, Sketches, Unrecorded
+from micmesh.protocol.plan import GATEWAY_ID
+
+_REACHABLE_S = 1.0
+_SENDER_REACHABLE_S = 0.3  # four signals; or its next sketches, if it has only stopped sending
+_PRESUMED_ALIVE_S = 15.0
+_DEAF_S = 0.4
+_LULL_S = 0.005
+
+
+@dataclass(slots=True)
+class ReceivedSlot:
+    frames: dict[int, list[tuple[Frame, float]]] = field(default_factory=dict)  # by stream, with times of arrival
+    signals: dict[int, bytes] = field(default_factory=dict)  # by node; single microphones only
+    unrecorded: set[int] = field(default_factory=set)
+
+
+class ReceiveBuffer:
+    def __init__(self) -> None:
+        self.slots: defaultdict[int, ReceivedSlot] = defaultdict(ReceivedSlot)
+        self.heard_at_s: dict[int, float] = {}  # every node that is known to exist
+        self.excerpt_bytes = 400.0  # lately: nodes code more coarsely while the gateway catches up
+        self._hearing_since_s = math.inf
+        self._last_heard_at_s = self._lull_ended_s = -math.inf
+        self._fallbacks = Fallbacks()
+        self._signalled_at_s: dict[int, float] = {}
+        self._sent_kbps: dict[int, int] = {}
+
+    def receive(self, heard: Heard) -> None:
+        if heard.sender == GATEWAY_ID:
+            return
+        if heard.at_s - self._last_heard_at_s > _LULL_S:
+            self._lull_ended_s = heard.at_s
+        if heard.at_s - self._last_heard_at_s > _DEAF_S:
+            self._hearing_since_s = heard.at_s
+        self._last_heard_at_s = self.heard_at_s[heard.sender] = max(heard.at_s, self._last_heard_at_s)
+        message = heard.message
+        if isinstance(message, Signal | BackfillFrame):
+            self._hear_sound(heard.sender, message)
+        elif isinstance(message, Frame):
+            if message.reference in message.nodes and len(message.coded) <= MAX_BYTES:
+                self.slots[message.slot].frames.setdefault(message.stream, []).append((message, heard.at_s))
+        elif isinstance(message, Sketches):
+            self._sent_kbps[heard.sender] = message.sent_kbps
+        elif isinstance(message, Unrecorded):
+            for slot in range(message.first, message.first + message.count):
+                self.slots[slot].unrecorded.add(heard.sender)
+
+    def know_of(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            self.heard_at_s.setdefault(node, -math.inf)
+
+    def reaches(self, node: int, now_s: float, within_s: float = _REACHABLE_S) -> bool:
+        return now_s - self.heard_at_s.get(node, -math.inf) < within_s
+
+    def may_answer(self, node: int, now_s: float) -> bool:
+        """A node that was sending when it was last heard is missed sooner."""
+        was_sending = self._signalled_at_s.get(node, -math.inf) > self.heard_at_s.get(node, math.inf) - 2 * SLOT_S
+        return self.reaches(node, now_s, _SENDER_REACHABLE_S if was_sending else _REACHABLE_S)
+
+    def hearing_for_s(self, now_s: float) -> float:
+        """How long the gateway has had ears. Only then does a node's silence say anything about that node."""
+        return now_s - self._hearing_since_s if now_s - self._last_heard_at_s < _DEAF_S else 0.0
+
+    def has_heard(self, since_s: float) -> bool:
+        return self._last_heard_at_s > since_s
+
+    def had_lull(self, since_s: float, now_s: float) -> bool:
+        """Without one, what has not come is still queued for the channel, and asking again only lengthens the queue."""
+        return self._lull_ended_s > since_s or now_s - self._last_heard_at_s > _LULL_S
+
+    def nodes_kbps(self, now_s: float) -> int:
+        """Nodes that are out of reach count too for a while: if they are only cut off, they still share the channel."""
+        return sum(kbps for node, kbps in self._sent_kbps.items() if now_s - self.heard_at_s[node] < _PRESUMED_ALIVE_S)
+
+    def forget_sound(self) -> None:
+        self.slots.clear()
+        self._fallbacks = Fallbacks()
+
+    def keep_only(self, first_slot: int, last_slot: int) -> None:
+        for slot in [slot for slot in self.slots if not first_slot <= slot <= last_slot]:
+            del self.slots[slot]
+
+    def _hear_sound(self, node: int, sound: Signal | BackfillFrame) -> None:
+        if isinstance(sound, Signal):
+            self._signalled_at_s[node] = self._last_heard_at_s
+        else:
+            self.excerpt_bytes += (len(sound.coded) - self.excerpt_bytes) / 16
+        for slot, coded in self._fallbacks.hear(node, sound):
+            self.slots[slot].signals.setdefault(node, coded)

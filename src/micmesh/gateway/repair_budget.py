@@ -1,0 +1,68 @@
+"""How much of the channel the gateway may use for repairs, which can wait, and how long an answer takes."""
+
+import math
+
+_CEILING_KBPS = 3400  # of all traffic together
+_LEAST_KBPS = 400
+_MOST_KBPS = 2400
+_CROWDED_KBPS = 150
+_REGAINED_KBPS_A_SECOND = 500
+_BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel
+_CROWDED_ROUND_TRIP_S = 0.06
+_NUDGE, _SLOW_NUDGE = 1.03, 1.002
+_BYTES_PER_KBIT = 125
+
+
+class RepairBudget:
+    def __init__(self) -> None:
+        self.round_trip_s = 0.012  # the median
+        self.clear_round_trip_s = 0.012  # the lower tercile, over seconds: a passing queue does not move it
+        self.is_short = False  # repairs have been using all that they may
+        self._use = 0.0
+        self._bearable_kbps = float(_MOST_KBPS)  # halves while there is a queue, since the channel may have shrunk
+        self._live_kbps = 0.0
+        self._free_at_s = -math.inf
+        self._measured_at_s = -math.inf
+        self._sent_bytes = 0
+        self._spent_bytes = 0
+
+    @property
+    def patience_s(self) -> float:
+        """An answer comes within this, unless it is lost or has to queue behind a slot's signals."""
+        return 1.4 * self.round_trip_s
+
+    @property
+    def is_crowded(self) -> bool:
+        """The channel is narrower than it should be, and has a standing queue."""
+        return self.round_trip_s > _CROWDED_ROUND_TRIP_S
+
+    @property
+    def free_at_s(self) -> float:
+        """When the next repair may go."""
+        return self._free_at_s - _BURST_BYTES / self._bytes_per_s
+
+    def spend(self, size: int, now_s: float) -> None:
+        """Counts a repair and its answers. A negative size gives back what was set aside and not needed."""
+        self._spent_bytes += size
+        self._free_at_s = max(self._free_at_s, now_s) + size / self._bytes_per_s
+
+    def measure(self, nodes_kbps: int, sent_bytes: int, now_s: float) -> None:
+        """From what the nodes report and all that the gateway has sent, less repairs, which both of them include."""
+        if (span_s := now_s - self._measured_at_s) >= 0.2:
+            own_kbps = (sent_bytes - self._sent_bytes - self._spent_bytes) / _BYTES_PER_KBIT / span_s
+            self._use += 0.5 * (min(self._spent_bytes / span_s / self._bytes_per_s, 1) - self._use)
+            self.is_short = self._use > (0.35 if self.is_short else 0.6)
+            self._live_kbps += 0.4 * (nodes_kbps + own_kbps - self._live_kbps)
+            regained_kbps = min(self._bearable_kbps + _REGAINED_KBPS_A_SECOND * span_s, _MOST_KBPS)
+            self._bearable_kbps = max(self._bearable_kbps / 2, _CROWDED_KBPS) if self.is_crowded else regained_kbps
+            self._measured_at_s, self._sent_bytes, self._spent_bytes = now_s, sent_bytes, 0
+
+    def timed(self, round_trip_s: float) -> None:
+        self.round_trip_s *= _NUDGE if round_trip_s > self.round_trip_s else 1 / _NUDGE
+        # One quick answer shows that a jam is over.
+        self.round_trip_s = min(self.round_trip_s, max(2 * round_trip_s, _CROWDED_ROUND_TRIP_S / 2))
+        self.clear_round_trip_s *= _SLOW_NUDGE ** (1 if round_trip_s > self.clear_round_trip_s else -2)
+
+    @property
+    def _bytes_per_s(self) -> float:
+        return _BYTES_PER_KBIT * min(max(_CEILING_KBPS - self._live_kbps, _LEAST_KBPS), self._bearable_kbps)

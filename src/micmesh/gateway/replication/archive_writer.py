@@ -1,0 +1,169 @@
+"""Appends published frames to the archive once two keepers have synced them, and only then says `saved`.
+
+`groups` and `end` take the same way, so that no gateway can ever contradict one that a client has seen.
+"""
+
+import math
+from collections import defaultdict, deque
+from collections.abc import Iterator
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from micmesh.archive.log import AppendRequest, Batch, LogHead, NoAnswer
+from micmesh.events import End, Event, Groups, Saved
+from micmesh.gateway.replication.checkpoint import Checkpoint
+from micmesh.gateway.versions import COPIES, Entry, Position, frame_event
+from micmesh.protocol.messages import FrameVersion, ReplicaSet
+from micmesh.protocol.plan import Plan
+
+BATCH_EVERY_S = 0.25
+_LOOK_EVERY_S = 2.0
+_FRAMES_A_BATCH = 256  # half of the megabyte that a NATS message may hold
+_ENDED_REMEMBERED = 256
+_KEEPERS_HOLD_S = 180.0  # after every replica has a frame
+_GATEWAY_HOLDS_S = 300.0
+
+
+def groups_event(room: str, plan: Plan) -> Groups:
+    return Groups(room, plan.epoch, {str(group.stream): group.nodes for group in plan.groups})
+
+
+class _Draft(Struct, array_like=True, frozen=True):
+    """A batch with its audio still coded."""
+
+    at: float
+    checkpoint: Checkpoint
+    choices: list[FrameVersion] = []
+    notices: list[Saved | Groups | End] = []
+
+    def batch(self, room: str) -> Batch:
+        frames = (frame_event(room, choice) for choice in self.choices)
+        return self.checkpoint.batch(self.at, (*frames, *self.notices))
+
+
+class ArchiveWriter:
+    def __init__(self, room: str, tip: LogHead) -> None:
+        self.checkpoint = Checkpoint.at(tip)
+        self.deposed = False
+        self.release_before = self.checkpoint.muster.release_before if self.checkpoint.muster else 0.0
+        self._room = room
+        self._waiting: defaultdict[int, deque[Entry]] = defaultdict(deque)
+        self._ending: list[int] = []
+        self._plans: list[Plan] = []
+        # Batches are held for a while, in case the archive loses what it has acknowledged.
+        self._drafts: deque[tuple[float, bytes]] = deque()
+        self._untold: _Draft | None = None
+        self._position = tip.position
+        self._archived_number = self.checkpoint.number
+        self._offered_at_s = -math.inf
+        self._told_groups_at_s = tip.batch.at if tip.batch else -math.inf  # a predecessor may just have told some
+        self._awaits_answer = self._lost_touch = False
+
+    @property
+    def idle(self) -> bool:
+        return not (self._has_work() or self._archived_number < self.checkpoint.number)
+
+    def unsaved(self) -> Iterator[Entry]:
+        return (entry for entries in self._waiting.values() for entry in entries)
+
+    def unsaved_since(self, now_s: float) -> float:
+        """When the oldest frame that is in no batch yet was emitted."""
+        return min((entries[0].choice.emitted_at for entries in self._waiting.values() if entries), default=now_s)
+
+    def add(self, entry: Entry) -> None:
+        self._waiting[entry.choice.stream].append(entry)
+
+    def end(self, stream: int) -> None:
+        self._ending.append(stream)
+
+    def regroup(self, plan: Plan) -> None:
+        last = self._plans[-1] if self._plans else self.checkpoint.plan
+        if last is None or plan.epoch > last.epoch:
+            self._plans.append(plan)
+
+    def due_at_s(self) -> float:
+        if self._awaits_answer:
+            return math.inf
+        return self._offered_at_s + (_LOOK_EVERY_S if self.idle else BATCH_EVERY_S)
+
+    def offer(self, now_s: float, muster: ReplicaSet, nodes: tuple[int, ...]) -> AppendRequest:
+        self._awaits_answer, self._offered_at_s = True, now_s
+        if self._lost_touch:
+            return AppendRequest()
+        if self._archived_number == self.checkpoint.number:
+            self._draft(now_s, muster, nodes)
+        behind = min(self.checkpoint.number - self._archived_number, len(self._drafts))
+        if not behind:
+            return AppendRequest()
+        draft = msgspec.msgpack.decode(self._drafts[-behind][1], type=_Draft)
+        return AppendRequest(draft.batch(self._room), self._position)
+
+    def answered(self, answer: LogHead | NoAnswer, now_s: float) -> list[Event]:
+        """The events that may now be published."""
+        self._awaits_answer, self._lost_touch = False, isinstance(answer, NoAnswer)
+        if isinstance(answer, NoAnswer):
+            return []
+        last = Checkpoint.at(answer)
+        mine = last.writer == self.checkpoint.writer
+        if not mine and last.term >= self.checkpoint.term:
+            self.deposed = True
+            return []
+        self._position, self._archived_number = answer.position, last.number if mine else 0
+        if self._archived_number < self.checkpoint.number:
+            self._offered_at_s = now_s - 0.9 * BATCH_EVERY_S  # refilling, so hardly wait
+            return []
+        if answer.everywhere:
+            self.release_before = self.unsaved_since(now_s) - _KEEPERS_HOLD_S
+        while self._drafts and self._drafts[0][0] < now_s - _GATEWAY_HOLDS_S:
+            self._drafts.popleft()
+        told, self._untold = self._untold, None
+        if told and isinstance(told.notices[0], Groups):
+            self._told_groups_at_s = now_s
+        return list(told.notices) if told else []
+
+    def _has_work(self) -> bool:
+        return bool(self._plans or self._ending or any(self._waiting.values()))
+
+    def _draft(self, now_s: float, muster: ReplicaSet, nodes: tuple[int, ...]) -> None:
+        positions = dict(self.checkpoint.positions)
+        choices: list[FrameVersion] = []
+        notices: list[Saved | Groups | End] = []
+        for stream, entries in self._waiting.items():
+            while entries and entries[0].is_kept and len(choices) < _FRAMES_A_BATCH:
+                entry = entries.popleft()
+                choices.append(choice := entry.choice)
+                on = tuple(sorted(entry.holders)[:COPIES])
+                notices.append(Saved(self._room, str(stream), choice.seq, choice.digest.hex(), on))
+                positions[stream] = positions.get(stream, Position(0, 0, 0, 0)).after(choice)
+        plan = self.checkpoint.plan
+        if self._plans and self._may_tell_groups(choices, positions):
+            plan = self._plans.pop(0)
+            notices.insert(0, groups_event(self._room, plan))
+        notices += self._ends(positions)
+        if not notices:
+            return
+        number = self.checkpoint.number + 1
+        self.checkpoint = replace(
+            self.checkpoint, number=number, positions=positions, plan=plan, muster=muster, nodes=nodes
+        )
+        self._untold = _Draft(now_s, self.checkpoint, choices, notices)
+        self._drafts.append((now_s, msgspec.msgpack.encode(self._untold)))
+
+    def _may_tell_groups(self, choices: list[FrameVersion], positions: dict[int, Position]) -> bool:
+        """While a stream is open a frame goes between any two, so that `from=` shows which a client has had."""
+        no_stream = all(position.ended for position in positions.values()) and not any(self._waiting.values())
+        return no_stream or any(choice.emitted_at > self._told_groups_at_s for choice in choices)
+
+    def _ends(self, positions: dict[int, Position]) -> list[End]:
+        ends = []
+        for stream in [stream for stream in self._ending if not self._waiting.get(stream)]:
+            self._ending.remove(stream)
+            self._waiting.pop(stream, None)
+            if position := positions.pop(stream, None):
+                positions[stream] = replace(position, ended=True)
+                ends.append(End(self._room, str(stream), position.seq - 1))
+        for stream in [stream for stream, position in positions.items() if position.ended][:-_ENDED_REMEMBERED]:
+            del positions[stream]
+        return ends

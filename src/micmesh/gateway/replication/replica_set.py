@@ -1,0 +1,126 @@
+"""Which nodes are keepers: four that answer, if possible with no other work.
+
+One that is relieved, since its disk is full or it has joined a group, is retired until the archive has all that it
+holds, and its copies still count. One that falls silent is let go, and its copies do not.
+"""
+
+import math
+from collections.abc import Callable
+from random import Random
+
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.versions import WITNESSES
+from micmesh.protocol.messages import DurableAck, ReplicaSet, Topic
+from micmesh.protocol.timing import REPLICA_SET_EVERY_S, REPORT_EVERY_S
+
+KEEPERS = 4  # two make a quorum, so the death of any two delays nothing
+_MOST_FORMER = 64
+_QUIET_S = 1.1 * REPORT_EVERY_S
+_OVERDUE_S = 1.75 * REPORT_EVERY_S
+_SILENT_S = 3.5 * REPORT_EVERY_S  # less than a keeper's quarantine, so that no reboot goes unnoticed
+_REVIEW_EVERY_S = 0.1
+_SETTLED_S = 2.0
+_SHUNNED_S = 20.0
+
+
+class ReplicaSetManager:
+    def __init__(self, senses: GatewayContext, random: Random, term: int, relied_on: Callable[[], set[int]]) -> None:
+        self.muster = ReplicaSet(term, 0, (), (), (), 0.0)
+        self.review_at_s = -math.inf
+        self._senses = senses
+        self._random = random
+        self._relied_on = relied_on
+        self._keepers: set[int] = set()
+        self._retired_at_s: dict[int, float] = {}
+        self._reported_at_s: dict[int, float] = {}  # of the keepers and the retired
+        self._unfit: set[int] = set()
+        self._failed_at_s: dict[int, float] = {}
+        self._changed_at_s = self._mustered_at_s = -math.inf
+
+    def __contains__(self, node: int) -> bool:
+        return node in self._reported_at_s
+
+    def enlist(self, node: int, now_s: float) -> None:
+        self._keepers.add(node)
+        self._retired_at_s.pop(node, None)
+        self._reported_at_s.setdefault(node, now_s)
+        self._changed_at_s = now_s
+
+    def reported(self, node: int, kept: DurableAck, at_s: float) -> None:
+        self._reported_at_s[node] = at_s
+        if not kept.takes_more:
+            self._unfit.add(node)
+            self._failed_at_s[node] = at_s
+
+    def review(self, now_s: float, unsaved_since_s: float) -> set[int]:
+        """Replaces keepers, and returns the nodes whose copies must be taken as lost."""
+        self.review_at_s = now_s + _REVIEW_EVERY_S
+        silent = self._silent(now_s)
+        self._failed_at_s.update(dict.fromkeys(silent, now_s))
+        for node in silent | {node for node, at_s in self._retired_at_s.items() if at_s + 1 < unsaved_since_s}:
+            self._keepers.discard(node)
+            self._retired_at_s.pop(node, None)
+            del self._reported_at_s[node]
+        unfit, self._unfit = self._unfit & self._keepers | self._spoiling_the_quorum(now_s), set()
+        busy = self._keepers & self._busy() if now_s - self._changed_at_s > _SETTLED_S else set()
+        if unfit or busy or len(self._keepers) < KEEPERS:
+            self._recruit(unfit, busy, now_s)
+        return silent
+
+    def call(self, now_s: float, release_before: float) -> None:
+        """Musters the keepers if it is time. Only a change, or a keeper that may have missed one, wakes the room."""
+        overdue = now_s - min(self._reported_at_s.values(), default=now_s) > _OVERDUE_S
+        wants_air = self._senses.air.is_short
+        changed = now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S or wants_air != self.muster.wants_air
+        if overdue or changed or now_s - self._mustered_at_s >= REPLICA_SET_EVERY_S:
+            self._mustered_at_s = now_s
+            plan = self._senses.plans.newest
+            self.muster = ReplicaSet(
+                term=self.muster.term,
+                number=self.muster.number + 1,
+                keepers=tuple(sorted(self._keepers)),
+                former=tuple(sorted({*self._retired_at_s, *self._relied_on()} - self._keepers))[:_MOST_FORMER],
+                references=tuple(group.reference for group in plan.groups if group.nodes) if plan else (),
+                release_before=release_before,
+                wants_air=wants_air,
+            )
+            self._senses.link.send(Topic.NEWS if overdue or changed else Topic.HEARTBEATS, self.muster)
+
+    def _silent(self, now_s: float) -> set[int]:
+        patience_s = _SILENT_S + self._senses.air.patience_s
+        if self._senses.earshot.hearing_for_s(now_s) < patience_s:
+            return set()
+        return {node for node, at_s in self._reported_at_s.items() if now_s - at_s > patience_s}
+
+    def _spoiling_the_quorum(self, now_s: float) -> set[int]:
+        """If so many keepers have gone quiet that nothing can be published, there is no time to be sure of them."""
+        earshot, patience_s = self._senses.earshot, _QUIET_S + self._senses.air.patience_s
+        if min(earshot.hearing_for_s(now_s), now_s - self._changed_at_s) < patience_s:
+            return set()
+        quiet = {node for node in self._keepers if not earshot.reaches(node, now_s, patience_s)}
+        return quiet if len(self._keepers - quiet) < WITNESSES else set()
+
+    def _busy(self) -> set[int]:
+        plan = self._senses.plans.newest
+        return {*plan.senders, plan.coordinator} if plan else set()
+
+    def _recruit(self, unfit: set[int], busy: set[int], now_s: float) -> None:
+        """An unfit keeper stays if there is nobody better, since it may still echo. Busy ones go one at a time."""
+        earshot, all_busy = self._senses.earshot, self._busy()
+        suspects = self._relied_on() - self._reported_at_s.keys()  # as keepers again, they would hide a reboot
+
+        def drawbacks(node: int) -> tuple[bool, bool, bool]:
+            failed_lately = node in suspects or now_s - self._failed_at_s.get(node, -math.inf) < _SHUNNED_S
+            return not earshot.reaches(node, now_s, _QUIET_S), failed_lately, node in all_busy
+
+        candidates = [node for node in earshot.heard_at_s if node not in self._keepers and earshot.reaches(node, now_s)]
+        self._random.shuffle(candidates)
+        relievable = sorted(unfit or busy)[: KEEPERS if unfit else 1]
+        for node in sorted(candidates, key=drawbacks):
+            out_of_touch, failed_lately, is_busy = drawbacks(node)
+            if len(self._keepers) >= KEEPERS:
+                if not relievable or out_of_touch or failed_lately or (is_busy and not unfit):
+                    break
+                self._keepers.remove(relieved := relievable.pop())
+                self._retired_at_s[relieved] = now_s
+            self.enlist(node, now_s)

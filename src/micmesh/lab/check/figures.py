@@ -1,0 +1,140 @@
+"""The report's figures, for one room or pooled over many. A figure with under 5 s of data behind it is None."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from functools import reduce
+from operator import add
+from statistics import mean, median
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from micmesh.common import RATE_HZ, Floats
+from micmesh.lab.check.operations import AIR_STEP_S, SETTLING_S, Usage
+from micmesh.lab.check.room import Outcome, WordErrors
+from micmesh.lab.check.sound import DEADLINE_S
+from micmesh.lab.check.talkers import LEAST_DATA_S, Talker
+
+Figures: TypeAlias = dict[str, Any]
+
+
+def figures(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
+    broken = sum((outcome.findings.counts for outcome in outcomes), Counter[str]())
+    return {
+        "broken": dict(sorted(broken.items())),
+        **_quality([outcome for outcome in outcomes if outcome.scored], broken["never_worse"]),
+        **_words([outcome.words for outcome in outcomes if outcome.words]),
+        **_delivery(outcomes),
+        **_upkeep(outcomes, duration_s),
+    }
+
+
+def talker_figures(talker: Talker) -> Figures:
+    snr_db, best_mic_snr_db = talker.spans["all"].snrs_db.tolist()
+    return {
+        "talker": talker.number,
+        "turns_s": talker.turns_s,
+        "gain_db": talker.spans["all"].gain_db,
+        "solo_gain_db": talker.spans["solo"].gain_db,
+        "overlap_gain_db": talker.spans["overlap"].gain_db,
+        "snr_db": snr_db,
+        "best_mic": talker.best_mic,
+        "best_mic_snr_db": best_mic_snr_db,
+        "leak_db": talker.leak_db,
+        "first_word_s": talker.first_word_s,
+        "streams": talker.streams,
+    }
+
+
+def cost_figures(usage: Usage | None, rooms: Sequence[str], all_rooms: int) -> Figures:
+    """Processes that serve every room are shared out evenly."""
+    if usage is None or usage.seconds < LEAST_DATA_S:
+        return dict.fromkeys(("cores_per_room", "busiest_node_cpu", "node_mb"))
+    own = [process for process in usage.processes if process.room in rooms]
+    shared_s = sum(process.cpu_s for process in usage.processes if process.room is None)
+    nodes = [process for process in own if process.kind == "node"]
+    return {
+        "cores_per_room": (sum(process.cpu_s for process in own) / len(rooms) + shared_s / all_rooms) / usage.seconds,
+        "busiest_node_cpu": _over(max, (process.cpu_s / usage.seconds for process in nodes)),
+        "node_mb": _over(max, (process.pss_mb for process in nodes)),
+    }
+
+
+def _over(summary: Callable[[list[float]], float], values: Iterable[float | None]) -> float | None:
+    known = [float(value) for value in values if value is not None]
+    return summary(known) if known else None
+
+
+def _joined(arrays: Iterable[Floats]) -> Floats:
+    return np.concatenate([np.empty(0), *arrays])
+
+
+def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
+    talkers = [talker for outcome in outcomes for talker in outcome.talkers]
+    speakers = [talker for talker in talkers if talker.turns_s >= LEAST_DATA_S]
+    margins_db = _joined(outcome.margins_db for outcome in outcomes)
+
+    def gains_db(span: str) -> list[float | None]:
+        return [talker.spans[span].gain_db for talker in talkers]
+
+    quality = {
+        "gain_db": _over(mean, gains_db("all")),
+        "worst_gain_db": _over(min, gains_db("all")),
+        "solo_gain_db": _over(mean, gains_db("solo")),
+        "overlap_gain_db": _over(mean, gains_db("overlap")),
+        "gain_after_fault_db": reduce(add, (t.spans["after_fault"] for t in talkers)).gain_db if talkers else None,
+        "first_ten_minutes_gain_db": _over(mean, gains_db("first_ten_minutes")),
+        "last_ten_minutes_gain_db": _over(mean, gains_db("last_ten_minutes")),
+        "snr_checked": len(margins_db),
+        "snr_violations": violations,
+        "worst_margin_db": margins_db.min().item() if len(margins_db) else None,
+        "leak_db": _over(mean, (talker.leak_db for talker in talkers)),
+        "talkers_found_share": _over(mean, (bool(talker.streams) for talker in speakers)),
+        "ghost_streams": sum(len(outcome.ghosts) for outcome in outcomes),
+        "stream_changes": sum(len(talker.streams[1:]) for talker in talkers),
+        "first_word_s": _over(median, (talker.first_word_s for talker in speakers)),
+    }
+    return quality if outcomes else dict.fromkeys(quality)
+
+
+def _words(rooms: Sequence[WordErrors]) -> Figures:
+    spoken = sum(room.spoken for room in rooms)
+    names = ("wer", "wer_best_mic", "wer_dry")
+    return {name: sum(room.errors[name] for room in rooms) / spoken if spoken else None for name in names}
+
+
+def _delivery(outcomes: Sequence[Outcome]) -> Figures:
+    counts = sum((outcome.counts for outcome in outcomes), Counter[str]())
+    delays_s = _joined(outcome.delays_s for outcome in outcomes)
+    saved_s = _joined(outcome.saved_delays_s for outcome in outcomes)
+    acknowledged_s = saved_s[np.isfinite(saved_s)]
+    spoken = counts["speech_samples"] >= LEAST_DATA_S * RATE_HZ
+    frame_s = counts["samples"] / RATE_HZ / max(1, counts["frames"])
+    enough_saved = len(acknowledged_s) * frame_s >= LEAST_DATA_S
+    return {
+        "delay_p50_ms": 1000 * np.quantile(delays_s, 0.5).item() if spoken else None,
+        "delay_p99_ms": 1000 * np.quantile(delays_s, 0.99).item() if spoken else None,
+        "late_share": np.mean(delays_s > DEADLINE_S).item() if spoken else None,
+        "degraded_share": counts["degraded"] / len(delays_s) if spoken else None,
+        "single_mic_share": counts["single_mic"] / len(delays_s) if spoken else None,
+        "recovery_s": _over(max, (seconds for outcome in outcomes for seconds in outcome.recoveries_s)),
+        "saved_share": len(acknowledged_s) / len(saved_s) if len(saved_s) * frame_s >= LEAST_DATA_S else None,
+        "saved_p99_ms": 1000 * np.quantile(acknowledged_s, 0.99).item() if enough_saved else None,
+        "streams": counts["streams"],
+        "frames": counts["frames"],
+        "lost_frames": counts["lost"],
+    }
+
+
+def _upkeep(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
+    airs = [outcome.air_kbps for outcome in outcomes if len(outcome.air_kbps) * AIR_STEP_S >= LEAST_DATA_S]
+    second = np.full(round(1 / AIR_STEP_S), AIR_STEP_S)
+    errors_ppm = _joined(outcome.clock_errors_ppm for outcome in outcomes)
+    settled_s = duration_s - SETTLING_S
+    most_epochs = max(outcome.counts["epochs"] for outcome in outcomes)
+    return {
+        "kbps_mean": _over(max, (air.mean() for air in airs)),
+        "kbps_peak": _over(max, (np.convolve(air, second, "valid").max() for air in airs)),
+        "clock_error_ppm": np.sqrt(np.mean(errors_ppm**2)).item() if len(errors_ppm) >= LEAST_DATA_S else None,
+        "epochs_per_min": most_epochs * 60 / settled_s if settled_s >= LEAST_DATA_S else None,
+    }

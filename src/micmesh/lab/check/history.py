@@ -1,0 +1,218 @@
+"""What the recording client got from one room, held as columns so that a day's run fits in memory."""
+
+import struct
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Annotated, NamedTuple
+
+import msgspec
+import numpy as np
+import soundfile
+from numpy.typing import NDArray
+
+from micmesh.common import Samples
+from micmesh.events import RATE_HZ
+from micmesh.lab.check.findings import Findings
+from micmesh.lab.check.run import Run
+from micmesh.lab.check.signals import Indices, Mask
+from micmesh.lab.scenario import Room
+
+_LONGEST_FRAME = round(0.128 * RATE_HZ)
+_Whole = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+
+
+class _Event(msgspec.Struct, tag_field="type"):
+    room: str
+    received_at: float
+
+
+class _Frame(_Event, tag="frame"):
+    stream: str
+    seq: _Whole
+    epoch: _Whole
+    nodes: tuple[int, ...]
+    reference: int
+    degraded: bool
+    samples: Annotated[int, msgspec.Meta(ge=1, le=_LONGEST_FRAME)]
+    digest: str
+    captured_at: float
+    emitted_at: float
+    borrowed: tuple[int, ...] = ()
+    lost: bool = False
+
+
+class _Saved(_Event, tag="saved"):
+    stream: str
+    seq: _Whole
+    digest: str
+    on: tuple[int, int]
+
+
+class _Groups(_Event, tag="groups"):
+    epoch: int
+    groups: dict[str, tuple[int, ...]]
+
+
+class _End(_Event, tag="end"):
+    stream: str
+    seq: int
+
+
+class Table:
+    """Packed rows that become a numpy record array. Types are the letters that `struct` and numpy share."""
+
+    def __init__(self, **types: str) -> None:
+        self._dtype = np.dtype(list(types.items()))
+        self._pack = struct.Struct("=" + "".join(types.values())).pack
+        self._rows = bytearray()
+
+    def add(self, *row: float) -> None:
+        self._rows += self._pack(*row)
+
+    def array(self) -> NDArray[np.void]:
+        return np.frombuffer(self._rows, self._dtype)
+
+
+class Label(NamedTuple):
+    nodes: tuple[int, ...]
+    borrowed: tuple[int, ...]
+
+    @property
+    def named(self) -> frozenset[int]:
+        return frozenset(self.nodes + self.borrowed)
+
+
+class Grouping(NamedTuple):
+    received_s: float
+    epoch: int
+    groups: dict[str, tuple[int, ...]]
+
+
+class Ending(NamedTuple):
+    received_s: float
+    last_seq: int
+
+
+@dataclass
+class Stream:
+    """One stream's frames in order of receipt. Digests are held as their `hash`."""
+
+    id: str
+    path: Path
+    frames: NDArray[np.void]
+    labels: list[Label]  # frames["label"] points into this
+    first_sample: int = 0
+
+    def __len__(self) -> int:
+        return len(self.frames)
+
+    @cached_property
+    def edges(self) -> Indices:
+        """Where each frame starts in the stream's audio, and then where the last one stops."""
+        return np.cumsum(np.append(self.first_sample, self.frames["samples"]), dtype=np.int64)
+
+    @cached_property
+    def named_counts(self) -> Indices:
+        return np.asarray(np.take([len(label.named) for label in self.labels], self.frames["label"]))
+
+    @cached_property
+    def single(self) -> Mask:
+        """The frames that name exactly one node."""
+        return np.asarray(self.named_counts == 1)
+
+    def part(self, rows: slice) -> "Stream":
+        return Stream(self.id, self.path, self.frames[rows], self.labels, int(self.edges[rows.start]))
+
+    def label(self, index: int) -> Label:
+        return self.labels[int(self.frames["label"][index])]
+
+    def pcm(self, start: int, stop: int) -> NDArray[np.int16]:
+        """Samples [start, stop) of the stream, with zeros for whatever its file does not hold."""
+        samples = np.zeros(stop - start, np.int16)
+        try:
+            with soundfile.SoundFile(self.path) as file:
+                first, last = max(start, 0), min(stop, file.frames)
+                if first < last:
+                    file.seek(first)
+                    file.read(out=samples[first - start : last - start])
+        except soundfile.LibsndfileError:
+            pass  # the digests will show what is missing
+        return samples
+
+    def audio(self, start: int, stop: int) -> Samples:
+        return np.divide(self.pcm(start, stop), 32768, dtype=np.float32)
+
+
+@dataclass
+class History:
+    streams: list[Stream]
+    saved: dict[str, NDArray[np.void]]
+    groupings: list[Grouping]
+    endings: dict[str, Ending]
+
+
+def _frame_table() -> Table:
+    return Table(
+        seq="q",
+        epoch="q",
+        label="i",
+        reference="i",
+        degraded="?",
+        lost="?",
+        samples="i",
+        digest="q",
+        claimed_s="d",
+        emitted_s="d",
+        received_s="d",
+    )
+
+
+def _with_only(known: frozenset[int], frame: _Frame) -> _Frame:
+    """The frame has to keep its place in the stream's audio, whatever is wrong with its labels."""
+    nodes, borrowed = (tuple(node for node in named if node in known) for named in (frame.nodes, frame.borrowed))
+    reference = frame.reference if frame.reference in known else 0
+    return msgspec.structs.replace(frame, nodes=nodes, borrowed=borrowed, reference=reference)
+
+
+def read_history(run: Run, room: Room, findings: Findings) -> History:
+    frames: defaultdict[str, Table] = defaultdict(_frame_table)
+    labels: defaultdict[str, dict[Label, int]] = defaultdict(dict)
+    saved = defaultdict[str, Table](lambda: Table(seq="q", digest="q", first="q", second="q", received_s="d"))
+    history = History([], {}, [], {})
+    decode = msgspec.json.Decoder(_Frame | _Saved | _Groups | _End).decode
+    known = frozenset(range(room.nodes))
+    for line in run.lines("events.jsonl", f'"{room.name}"'):
+        try:
+            event = decode(line)
+        except msgspec.DecodeError as error:
+            findings.add("labels_missing", why=str(error), event=line.decode(errors="replace").strip())
+            continue
+        if event.room != room.name:
+            continue
+        received_s = event.received_at - run.started_at
+        match event:
+            case _Frame():
+                if not known.issuperset((event.reference, *event.nodes, *event.borrowed)):
+                    findings.add("labels_missing", why="no such node", stream=event.stream, seq=event.seq)
+                    event = _with_only(known, event)
+                seen = labels[event.stream]
+                label = seen.setdefault(Label(event.nodes, event.borrowed), len(seen))
+                frames[event.stream].add(
+                    *(event.seq, event.epoch, label, event.reference, event.degraded, event.lost, event.samples),
+                    *(hash(event.digest), event.captured_at - run.started_at, event.emitted_at - run.started_at),
+                    received_s,
+                )
+            case _Saved():
+                saved[event.stream].add(event.seq, hash(event.digest), *event.on, received_s)
+            case _Groups():
+                history.groupings.append(Grouping(received_s, event.epoch, event.groups))
+            case _End():
+                history.endings.setdefault(event.stream, Ending(received_s, event.seq))
+    folder = run.folder / "streams" / room.name
+    history.streams = [
+        Stream(name, folder / f"{name}.flac", table.array(), list(labels[name])) for name, table in frames.items()
+    ]
+    history.saved = {name: table.array() for name, table in saved.items()}
+    return history

@@ -1,0 +1,121 @@
+"""Figures about how a room ran rather than how it sounded: recovery, air, clocks, epochs and CPU."""
+
+import math
+from collections import defaultdict
+
+import msgspec
+import numpy as np
+
+from micmesh.common import RATE_HZ, Floats
+from micmesh.lab.check.history import History, Table
+from micmesh.lab.check.run import Fault, Run
+from micmesh.lab.check.sound import DEADLINE_S, Sound
+
+SETTLING_S = 30.0
+AIR_STEP_S = 0.1
+_RECOVERED_FOR_S = 1.0
+_LONGEST_CLOCK_GAP_S = 2.5  # nodes note their clocks about once a second, unless they are dead
+
+
+class _Air(msgspec.Struct):
+    room: str
+    at: float
+    bytes: int
+
+
+class _Clock(msgspec.Struct):
+    room: str
+    node: int
+    at: float
+    room_s: float
+    true_s: float | None = None  # the same as `at`, from the room's sample 0 and so with more digits
+
+
+class Process(msgspec.Struct):
+    kind: str
+    cpu_s: float
+    pss_mb: float
+    room: str | None = None
+
+
+class Usage(msgspec.Struct):
+    seconds: float
+    processes: list[Process]
+
+
+def read_usage(run: Run) -> Usage | None:
+    path = run.folder / "usage.json"
+    return msgspec.json.decode(path.read_bytes(), type=Usage) if path.is_file() else None
+
+
+def recoveries_s(sounds: list[Sound], faults: list[Fault], duration_s: float) -> list[float | None]:
+    """For each fault, the time until a full second of good frames; None if a later fault took over the count."""
+    if not sounds:
+        return [None] * len(faults)
+    starts = np.concatenate([sound.timing.starts_s for sound in sounds])
+    stops = starts + np.concatenate([sound.stream.frames["samples"] for sound in sounds]) / RATE_HZ
+    bad = np.concatenate([sound.stream.frames["degraded"] | (sound.delays_s > DEADLINE_S) for sound in sounds])
+    order = np.argsort(starts)
+    starts, stops, bad = starts[order], stops[order], bad[order]
+    # A stretch with no frames at all is no recovery either.
+    covered_until, next_start = np.append(-np.inf, np.maximum.accumulate(stops)), np.append(starts, np.inf)
+    hole = (next_start - covered_until > _RECOVERED_FOR_S) & (covered_until < duration_s - _RECOVERED_FOR_S)
+    spoiled_from = np.concatenate([starts[bad], covered_until[hole]])
+    spoiled = sorted(zip(spoiled_from.tolist(), np.concatenate([stops[bad], next_start[hole]]).tolist(), strict=True))
+    return [_recovery_s(fault, faults, spoiled, duration_s) for fault in faults]
+
+
+def _recovery_s(fault: Fault, faults: list[Fault], spoiled: list[tuple[float, float]], end_s: float) -> float | None:
+    from_s = fault.until_s if fault.target == "gateway" or not fault.stops_process else fault.at_s
+    if from_s >= end_s:
+        return None
+    good_s = from_s
+    for start_s, stop_s in spoiled:
+        if start_s >= good_s + _RECOVERED_FOR_S:
+            break
+        good_s = max(good_s, stop_s)
+    if any(max(from_s, fault.at_s + AIR_STEP_S) < later.at_s < good_s for later in faults):
+        return None
+    return min(good_s, end_s) - from_s
+
+
+def air_kbps(run: Run, room: str) -> Floats:
+    """What was offered to the radio in each 100 ms while the room sounded; nothing if the lab kept no log."""
+    steps: defaultdict[int, int] = defaultdict(int)
+    for entry in run.log("air.jsonl", _Air, room):
+        steps[math.floor((entry.at - run.started_at) / AIR_STEP_S + 0.01)] += entry.bytes
+    count = round(run.scenario.duration_s / AIR_STEP_S) if steps else 0
+    return np.asarray(np.array([steps[step] for step in range(count)]) * 8 / 1000 / AIR_STEP_S)
+
+
+def clock_errors_ppm(run: Run, room: str, sounds: list[Sound]) -> Floats:
+    """For each second in which there was filtering: the rms difference in rate between two nodes of one frame."""
+    notes: defaultdict[int, Table] = defaultdict(lambda: Table(true_s="d", room_s="d"))
+    for note in run.log("clocks.jsonl", _Clock, room):
+        notes[note.node].add(note.at - run.started_at if note.true_s is None else note.true_s, note.room_s)
+    seconds = np.arange(SETTLING_S, run.scenario.duration_s - 1) + 0.5
+    rates_ppm = {node: _rates_ppm(np.sort(table.array()), seconds) for node, table in notes.items()}
+    squares, counts = np.zeros(len(seconds)), np.zeros(len(seconds))
+    for sound in sounds:
+        rows = np.flatnonzero(~sound.stream.single & ~sound.stream.frames["lost"])
+        indices, firsts = np.unique(np.floor(sound.timing.starts_s[rows] - SETTLING_S).astype(int), return_index=True)
+        for index, row in zip(indices.tolist(), rows[firsts].tolist(), strict=True):
+            if 0 <= index < len(seconds):
+                rates = np.array([rates_ppm[node][index] for node in sound.stream.label(row).named & rates_ppm.keys()])
+                if len(rates := rates[np.isfinite(rates)]) > 1:
+                    squares[index] += 2 * rates.var(ddof=1)  # the mean square difference over all pairs
+                    counts[index] += 1
+    return np.sqrt(squares[counts > 0] / counts[counts > 0])
+
+
+def _rates_ppm(notes: np.ndarray, seconds: Floats) -> Floats:
+    """How fast a node's room time ran against true time at those moments, or NaN."""
+    gaps_s = np.diff(notes["true_s"])
+    rates = np.diff(notes["room_s"] - notes["true_s"]) / np.maximum(gaps_s, 1e-3) * 1e6
+    padded = np.concatenate([[np.nan], np.where(gaps_s < _LONGEST_CLOCK_GAP_S, rates, np.nan), [np.nan]])
+    return np.asarray(padded[np.searchsorted(notes["true_s"], seconds)])
+
+
+def epochs_after_settling(history: History, duration_s: float) -> int:
+    early = {grouping.epoch for grouping in history.groupings if grouping.received_s < SETTLING_S}
+    return len({grouping.epoch for grouping in history.groupings if grouping.received_s < duration_s} - early)

@@ -1,0 +1,156 @@
+"""report.html: the verdict first, then the figures, then each room, worst first. It needs no other file."""
+
+import base64
+import json
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from html import escape
+from importlib.resources import files
+
+from micmesh.lab.check import plots
+from micmesh.lab.check.clips import Clip, clip
+from micmesh.lab.check.figures import Figures
+from micmesh.lab.check.findings import MEANINGS
+from micmesh.lab.check.room import Evidence, Outcome
+from micmesh.lab.check.run import Run
+from micmesh.lab.check.summary import SECTIONS, shown, verdict
+
+_ROOMS_WITH_AUDIO = 3
+_CASES_SHOWN = 6
+_PROMISES = {
+    "labels": ("Labels", "Every frame says where it came from, and a node has one group an epoch."),
+    "saved": ("Saved", "A saved frame was on two disks, is in the archive, and never changed."),
+    "order": ("Order", "Streams have no gaps, and a late frame is one microphone, marked degraded."),
+    "never": ("Never worse", "No frame is over 1 dB below its best contributing microphone."),
+}
+_HEADLINES = {
+    "gain_db": ("{} dB", "cleaner than the best single microphone"),
+    "wer": ("{}", "word errors, where the best microphone has {wer_best_mic}"),
+    "delay_p99_ms": ("{} ms", "from capture to client, for 99% of frames"),
+    "kbps_mean": ("{} kbps", "on the air in the busiest room"),
+    "recovery_s": ("{} s", "to recover from the worst fault"),
+}
+
+
+@dataclass(frozen=True)
+class Exhibits:
+    timeline: bytes
+    map: bytes | None
+    clips: list[Clip | None]  # by talker
+    cases: list[dict[str, object]]
+
+
+def exhibits(evidence: Evidence, outcome: Outcome) -> Exhibits:
+    scene = evidence.truth.scene
+    return Exhibits(
+        timeline=plots.timeline(evidence, outcome),
+        map=None if scene is None else plots.room_map(evidence, scene),
+        clips=[clip(evidence, talker.number) for talker in outcome.talkers],
+        cases=outcome.findings.cases[:_CASES_SHOWN],
+    )
+
+
+def page(run: Run, report: Figures, rooms: dict[str, Exhibits]) -> str:
+    def trouble(name: str) -> tuple[int, float]:
+        room = report["rooms"][name]
+        return -sum(room["broken"].values()), room["gain_db"] or 0.0
+
+    scenario, name = run.scenario, escape(run.folder.resolve().name)
+    about = (
+        f"{name}: {_counted(len(rooms), 'room')}, {sum(room.nodes for room in scenario.rooms):,} nodes, "
+        f"{scenario.duration_s:g} s {'on virtual time' if run.virtual else 'as real processes'}, "
+        f"{_counted(len(run.faults), 'fault')}, seed {scenario.seed}"
+    )
+    sections = (
+        _room(room, report["rooms"][room], rooms[room], rank) for rank, room in enumerate(sorted(rooms, key=trouble))
+    )
+    return f"""<!doctype html>
+<html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
+<title>micmesh: {name}</title><style>{files(__package__).joinpath("page.css").read_text()}</style>
+<h1 class="{"bad" if report["broken"] or not report["frames"] else "good"}">{verdict(report)}</h1>
+<p class="soft">{about}</p>
+<div class="tiles">{"".join(_promise(prefix, report["broken"]) for prefix in _PROMISES)}</div>
+<div class="tiles">{"".join(_headline(key, report) for key in _HEADLINES if report[key] is not None)}</div>
+<h2>Rooms</h2>{"".join(sections)}
+<h2>All figures</h2><div class="figures">{"".join(_section(title, report) for title in SECTIONS)}</div>
+</html>
+"""
+
+
+def _counted(count: int, noun: str) -> str:
+    return f"{count} {noun}{'s' * (count != 1)}"
+
+
+def _promise(prefix: str, broken: dict[str, int]) -> str:
+    title, text = _PROMISES[prefix]
+    breaks = [
+        f'<p><span class="bad">{count:,} &times;</span> {escape(MEANINGS[name])}</p>'
+        for name, count in broken.items()
+        if name.startswith(prefix)
+    ]
+    state = "broken" if breaks else "kept"
+    return f'<div class="{state}"><h3>{title}: {state}</h3>{"".join(breaks) or text}</div>'
+
+
+def _headline(key: str, report: Figures) -> str:
+    value, text = _HEADLINES[key]
+    text = text.format(wer_best_mic=shown("wer", report["wer_best_mic"]))
+    return f"<div><b>{value.format(shown(key, report[key]))}</b>{text}</div>"
+
+
+def _table(rows: Iterable[Sequence[object]], headings: Sequence[str] = ()) -> str:
+    head = "<tr>" + "".join(f"<th>{heading}</th>" for heading in headings) + "</tr>" if headings else ""
+    body = "".join("<tr>" + "".join(f"<td>{cell}</td>" for cell in row) + "</tr>" for row in rows)
+    return f"<table>{head}{body}</table>"
+
+
+def _section(title: str, report: Figures) -> str:
+    rows = [
+        (f'<span title="{key}">{words}</span>', shown(key, report[key]))
+        for key, words in SECTIONS[title].items()
+        if report[key] is not None
+    ]
+    return f"<section><h3>{title}</h3>{_table(rows)}</section>" if rows else ""
+
+
+def _room(name: str, room: Figures, shows: Exhibits, rank: int) -> str:
+    broken = sum(room["broken"].values())
+    state = f'<span class="bad">{broken:,} broken</span>' if broken else '<span class="good">promises kept</span>'
+    keys = {"gain_db": "gain {} dB", "delay_p99_ms": "delay {} ms", "degraded_share": "{} degraded"}
+    brief = [state, *(text.format(shown(key, room[key])) for key, text in keys.items() if room[key] is not None)]
+    parts = [f"<summary><b>{escape(name)}</b> {' &middot; '.join(brief)}</summary>"]
+    if shows.map is not None:
+        parts.append(
+            f'<div class="pair"><figure><img alt="Map of the room" src="{_inline("image/webp", shows.map)}">'
+            "<figcaption>Talkers are numbered, and dots are nodes. Lines join a talker to its last group. "
+            "The nodes know none of these positions.</figcaption></figure>"
+            f"<div>{_talkers(room['talkers'], shows.clips if rank < _ROOMS_WITH_AUDIO else None)}</div></div>"
+        )
+    parts.append(f'<img alt="Frames, epochs, delay and air over time" src="{_inline("image/webp", shows.timeline)}">')
+    if faults := room["recoveries"]:
+        rows = [(f"{f['do']} {f['target']}", f"{f['at_s']:.1f}", shown("", f["recovery_s"])) for f in faults[:200]]
+        table = _table(rows, ("fault", "at, s", "recovery, s"))
+        parts.append(f'<details><summary>Each fault</summary><div class="figures">{table}</div></details>')
+    if shows.cases:
+        cases = escape("\n".join(json.dumps(case) for case in shows.cases))
+        parts.append(f'<p class="soft">The first of detail/broken.jsonl:</p><pre>{cases}</pre>')
+    return f"<details{' open' * (rank == 0)}>{''.join(parts)}</details>"
+
+
+def _talkers(talkers: list[Figures], clips: list[Clip | None] | None) -> str:
+    keys = {"turns_s": "talked, s", "best_mic_snr_db": "best mic, dB", "snr_db": "stream, dB", "gain_db": "gain, dB"}
+    rows = [[talker["talker"], *(shown(key, talker[key]) for key in keys)] for talker in talkers]
+    if clips is None:
+        return _table(rows, ("talker", *keys.values()))
+    for row, pair in zip(rows, clips, strict=True):
+        row += [_audio(pair.before), _audio(pair.after)] if pair else ["", ""]
+    note = '<p class="soft">Each clip is the turn, in that talker\'s second half, that others talk over most.</p>'
+    return _table(rows, ("talker", *keys.values(), "before: best microphone", "after: the stream")) + note
+
+
+def _audio(mp3: bytes | None) -> str:
+    return "no stream" if mp3 is None else f'<audio controls src="{_inline("audio/mpeg", mp3)}"></audio>'
+
+
+def _inline(kind: str, data: bytes) -> str:
+    return f"data:{kind};base64,{base64.b64encode(data).decode()}"

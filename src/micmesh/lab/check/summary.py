@@ -1,0 +1,83 @@
+"""The report in a few lines of text."""
+
+from micmesh.lab.check.figures import Figures
+from micmesh.lab.check.findings import MEANINGS
+
+SECTIONS = {
+    "sound": {
+        "gain_db": "gain over the best microphone, dB",
+        "worst_gain_db": "for the worst talker",
+        "solo_gain_db": "while nobody else talks",
+        "overlap_gain_db": "while others talk",
+        "first_ten_minutes_gain_db": "in the first ten minutes",
+        "last_ten_minutes_gain_db": "in the last ten minutes",
+        "leak_db": "others' voices in a stream, dB",
+    },
+    "words": {
+        "wer": "errors on the streams",
+        "wer_best_mic": "on the best microphones",
+        "wer_dry": "on the dry voices",
+    },
+    "never worse": {
+        "snr_violations": "frames over 1 dB worse",
+        "snr_checked": "frames checked",
+        "worst_margin_db": "the worst frame, dB",
+        "single_mic_share": "frames from one microphone",
+    },
+    "talkers": {
+        "talkers_found_share": "found",
+        "ghost_streams": "streams of nobody, or doubles",
+        "stream_changes": "changes of stream",
+        "first_word_s": "speech missed at first, s",
+        "epochs_per_min": "epochs a minute",
+    },
+    "delay": {
+        "delay_p50_ms": "median, ms",
+        "delay_p99_ms": "99th percentile, ms",
+        "late_share": "frames past 250 ms",
+        "degraded_share": "frames degraded",
+    },
+    "faults": {
+        "recovery_s": "longest recovery, s",
+        "gain_after_fault_db": "gain just after losing a head, dB",
+        "lost_frames": "frames that nobody recorded",
+    },
+    "saving": {"saved_share": "frames saved", "saved_p99_ms": "99% saved within, ms", "frames": "frames"},
+    "cost": {
+        "kbps_mean": "air, kbps",
+        "kbps_peak": "in the busiest second",
+        "clock_error_ppm": "clock error, ppm",
+        "cores_per_room": "cores a room",
+        "busiest_node_cpu": "busiest node, of one core",
+        "node_mb": "largest node, MB",
+    },
+}
+
+
+def shown(key: str, value: float | None) -> str:
+    if value is None:
+        return "-"
+    if key.endswith(("_share", "_cpu")) or key.startswith("wer"):
+        return f"{value:.2%}" if key.endswith("_share") else f"{value:.1%}"
+    if isinstance(value, int) or key.endswith(("_ms", "_mb")) or key.startswith("kbps"):
+        return f"{value:.0f}"
+    return f"{value:.1f}" if key == "turns_s" else f"{value:.2f}"
+
+
+def verdict(report: Figures) -> str:
+    if broken := len({name.partition("_")[0] for name in report["broken"]}):
+        return f"{broken} of the four promises {'was' if broken == 1 else 'were'} broken."
+    return "All four promises were kept." if report["frames"] else "No frame arrived, so no promise was tested."
+
+
+def summary(report: Figures) -> str:
+    lines = [f"BROKEN {name} x{count}: {MEANINGS[name]}" for name, count in report["broken"].items()]
+    lines.insert(0, verdict(report))
+    for title, keys in SECTIONS.items():
+        if known := [f"{key} {shown(key, report[key])}" for key in keys if report[key] is not None]:
+            lines.append(f"{title:>11}  " + "  ".join(known))
+    for name, room in report["rooms"].items():
+        gains = " ".join(shown("gain_db", talker["gain_db"]) for talker in room["talkers"])
+        broken = sum(room["broken"].values())
+        lines.append(f"{name:>11}  {room['streams']} streams, {broken} broken" + (gains and f", gains {gains}"))
+    return "\n".join(lines)

@@ -1,0 +1,121 @@
+"""A room's radio channel: one capped queue, then each receiver's own loss, delay and jitter.
+
+It does no I/O and reads no clock, so the relay and the virtual-time run share it. Times are true seconds.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from random import Random
+from typing import TypeAlias
+
+import numpy as np
+from msgspec import Struct
+
+from micmesh.lab.scenario import Radio
+from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Tune
+
+HEADER_BYTES = 28
+BACKLOG_S = 0.1
+STAMP_NOISE_S = 20e-6
+METER_S = 0.1
+
+Reception: TypeAlias = tuple[int, float, float, bool]  # receiver, arrival, its stamp, whether it is urgent to it
+
+
+class Partition(Struct, frozen=True):
+    """Stations that hear only each other; or, if `one_way`, that hear everyone but are heard only by each other."""
+
+    cut_off: frozenset[int]
+    one_way: bool = False
+
+    def blocks(self, sender: int, receiver: int) -> bool:
+        if sender in self.cut_off:
+            return receiver not in self.cut_off
+        return receiver in self.cut_off and not self.one_way
+
+
+class Conditions(Struct, frozen=True):
+    radio: Radio
+    partitions: tuple[Partition, ...] = ()
+
+
+class Channel:
+    def __init__(self, radio: Radio, random: Random) -> None:
+        self._conditions = Conditions(radio)
+        self._random = random
+        self._draws = _jitters_and_noises(np.random.default_rng(random.getrandbits(128)))
+        self._free_at_s = -math.inf
+        self._tunes: dict[int, Tune] = {}
+        self._audiences: dict[int, list[tuple[int, bool]]] = {}
+        self._spells: defaultdict[int, tuple[bool, float]] = defaultdict(lambda: (False, -math.inf))  # deaf, until
+        self._offered: Counter[int] = Counter()
+        self._dropped: Counter[int] = Counter()
+
+    def impose(self, conditions: Conditions) -> None:
+        if conditions.radio != self._conditions.radio:
+            self._spells.clear()
+        self._conditions = conditions
+
+    def tune(self, station: int, tune: Tune) -> None:
+        if self._tunes.get(station) != tune:
+            self._tunes[station] = tune
+            self._audiences.clear()
+
+    def transmit(self, sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
+        """Queues a datagram of `size` bytes, and says at once who will get it and when."""
+        radio, partitions = self._conditions.radio, self._conditions.partitions
+        cost = size + HEADER_BYTES
+        period = math.floor(at_s / METER_S)
+        self._offered[period] += cost
+        if size > MAX_DATAGRAM_BYTES or self._free_at_s - at_s > BACKLOG_S:
+            self._dropped[period] += cost
+            return []
+        ends_s = self._free_at_s = max(self._free_at_s, at_s) + cost * 8 / (radio.kbps * 1000)
+        earliest_s, jitter_s = ends_s + radio.delay_ms / 1000, radio.jitter_ms / 1000
+        spells, draws = self._spells, self._draws
+        receptions = []
+        for receiver, urgent in self._audience(topic):
+            if receiver == sender or (partitions and any(each.blocks(sender, receiver) for each in partitions)):
+                continue
+            deaf, until_s = spells[receiver]
+            if ends_s >= until_s:
+                deaf, _ = spells[receiver] = self._next_spell(deaf, ends_s - until_s, ends_s)
+            if not deaf:
+                jitters, noise_s = next(draws)
+                arrives_s = earliest_s + jitters * jitter_s
+                receptions.append((receiver, arrives_s, arrives_s + noise_s, urgent))
+        return receptions
+
+    def read_meter(self, before_s: float = math.inf) -> list[tuple[float, int, int]]:
+        """(start, bytes offered, bytes dropped) for each period that ended by then and has not been read."""
+        periods = sorted(period for period in self._offered if (period + 1) * METER_S <= before_s)
+        return [(period * METER_S, self._offered.pop(period), self._dropped.pop(period, 0)) for period in periods]
+
+    def _audience(self, topic: int) -> list[tuple[int, bool]]:
+        if topic not in self._audiences:
+            self._audiences[topic] = [
+                (station, topic in tune.urgent)
+                for station, tune in self._tunes.items()
+                if topic in tune.urgent or topic in tune.lazy
+            ]
+        return self._audiences[topic]
+
+    def _next_spell(self, was_deaf: bool, ended_ago_s: float, now_s: float) -> tuple[bool, float]:
+        """Deaf and hearing spells alternate, each of exponential length (Gilbert's model, in continuous time).
+
+        The chain's closed form skips however many spells have passed since this receiver was last sent anything.
+        """
+        loss, burst_s = self._conditions.radio.loss, self._conditions.radio.burst_ms / 1000
+        if loss in (0, 1):
+            return loss == 1, math.inf
+        memory = math.exp(-ended_ago_s / (burst_s * (1 - loss))) if burst_s else 0.0
+        deaf = self._random.random() < loss + ((not was_deaf) - loss) * memory
+        mean_s = burst_s if deaf else burst_s * (1 - loss) / loss
+        return deaf, now_s + mean_s * self._random.expovariate(1)
+
+
+def _jitters_and_noises(random: np.random.Generator) -> Iterator[tuple[float, float]]:
+    """Drawn in bulk: a room has some 20,000 receptions a second."""
+    while True:
+        yield from zip(random.exponential(1, 512).tolist(), random.normal(0, STAMP_NOISE_S, 512).tolist(), strict=True)

@@ -1,0 +1,138 @@
+"""When faults strike, and what overlapping faults add up to. The virtual-time run and real processes share it."""
+
+from collections.abc import Sequence
+from typing import Any, Literal, Protocol, TypeAlias
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from micmesh.lab.emulation.channel import Conditions, Partition
+from micmesh.lab.emulation.targets import RoleObserver
+from micmesh.lab.scenario import Fault, Radio, Scenario, random_for
+from micmesh.protocol.plan import GATEWAY_ID
+
+ARCHIVE_SERVERS = 3
+OLD_DISK_S = 20.0
+WATCHDOG_S = 1.0  # a station that crashes by itself is restarted after this long
+
+DiskFate: TypeAlias = Literal["kept", "empty", "old"]
+
+
+class InjectedFault(Struct, frozen=True):
+    """One fault as it struck. Without a room, it struck the archive and its victims are servers."""
+
+    fault: Fault
+    at_s: float
+    room: str | None
+    victims: tuple[int, ...]
+    stream: str | None = None
+
+    @property
+    def until_s(self) -> float | None:
+        return None if self.fault.for_s is None else self.at_s + self.fault.for_s
+
+    def __str__(self) -> str:
+        fault, span = self.fault, "for good" if self.until_s is None else f"for {self.fault.for_s:g} s"
+        if fault.do == "radio":
+            return f"{self.room}: radio set to {fault.radio_changes} {span}"
+        whom = "" if fault.target == "gateway" else f" {list(self.victims)}"
+        return f"{self.room or 'venue'}: {fault.do} {fault.target}{whom} {span}"
+
+    def record(self, started_at: float) -> dict[str, Any]:
+        """Its entry in run.json."""
+        fault = self.fault
+        details: dict[str, dict[str, Any]] = {
+            "kill": {"disk": fault.disk},
+            "partition": {"one_way": fault.one_way},
+            "radio": fault.radio_changes,
+        }
+        return {
+            "at": started_at + self.at_s,
+            "until": None if self.until_s is None else started_at + self.until_s,
+            "room": self.room,
+            "do": fault.do,
+            "target": "radio" if fault.do == "radio" else fault.target,
+            "nodes": [victim for victim in self.victims if self.room is not None and victim != GATEWAY_ID],
+            "stream": self.stream,
+            **({"servers": list(self.victims)} if self.room is None else {}),
+            **details.get(fault.do, {}),
+        }
+
+
+def timetable(scenario: Scenario, room: str | None) -> list[tuple[float, Fault]]:
+    """Every strike in one room, or with `None` on the archive, in order of time."""
+
+    def places(fault: Fault) -> Sequence[str | None]:
+        if fault.target == "archive" and fault.do != "radio":
+            return [None]
+        return [struck.name for struck in scenario.rooms_struck_by(fault)]
+
+    faults = [fault for fault in scenario.faults if room in places(fault)]
+    strikes = [(at_s, fault) for fault in faults for at_s in fault.times_s(scenario.duration_s)]
+    return sorted(strikes, key=lambda strike: strike[0])
+
+
+class Stage(Protocol):
+    """Where faults happen: a room's stations, or the archive's servers. Each call may be repeated harmlessly."""
+
+    def kill(self, victim: int, disk: DiskFate) -> None: ...
+
+    def start(self, victim: int) -> None: ...
+
+    def set_paused(self, victim: int, paused: bool) -> None: ...
+
+    def impose(self, conditions: Conditions) -> None: ...
+
+
+class ActiveFaults:
+    """The faults in force on one stage. A station comes back only when the last fault that holds it has ended."""
+
+    def __init__(self, seed: int, room: str | None, size: int, radio: Radio, stage: Stage) -> None:
+        self.witness = RoleObserver()
+        self.struck: list[InjectedFault] = []
+        self._random = random_for(seed, "faults", room or "")
+        self._room = room
+        self._size = size
+        self._radio = radio
+        self._stage = stage
+        self._in_force: list[InjectedFault] = []
+
+    def aim(self, fault: Fault, now_s: float) -> InjectedFault:
+        if fault.do == "radio":
+            return InjectedFault(fault, now_s, self._room, ())
+        running = [each for each in range(self._size) if not self._holds("kill", each) | self._holds("pause", each)]
+        victims, stream = self.witness.aim(fault, running, self._random)
+        return InjectedFault(fault, now_s, self._room, tuple(victims), stream)
+
+    def begin(self, strike: InjectedFault) -> None:
+        self.struck.append(strike)
+        self._in_force.append(strike)
+        if strike.fault.do == "kill":
+            for victim in strike.victims:
+                self._stage.kill(victim, strike.fault.disk)
+        self._settle(strike)
+
+    def end(self, strike: InjectedFault) -> None:
+        self._in_force.remove(strike)
+        self._settle(strike)
+
+    def revive(self, victim: int) -> None:
+        """Brings a station as far back to life as the faults in force allow."""
+        if not self._holds("kill", victim):
+            self._stage.start(victim)
+            # Archive servers do not use the radio. To their peers, one that is cut off looks like one that is paused.
+            cut_off = self._room is None and self._holds("partition", victim)
+            self._stage.set_paused(victim, cut_off or self._holds("pause", victim))
+
+    def _settle(self, strike: InjectedFault) -> None:
+        for victim in strike.victims:
+            self.revive(victim)
+        radio, partitions = self._radio, []
+        for each in self._in_force:
+            radio = replace(radio, **each.fault.radio_changes)
+            if each.fault.do == "partition":
+                partitions.append(Partition(frozenset(each.victims), each.fault.one_way))
+        self._stage.impose(Conditions(radio, tuple(partitions)))
+
+    def _holds(self, do: str, victim: int) -> bool:
+        return any(strike.fault.do == do and victim in strike.victims for strike in self._in_force)

@@ -1,0 +1,110 @@
+"""The gateway's place in an explored room. It can hold several at once, each with a client of its own."""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from random import Random
+
+from micmesh.archive.log import LogHead, NoAnswer
+from micmesh.gateway.core import Gateway
+from micmesh.gateway.versions import Withheld
+from micmesh.lab.emulation.equipment import Boot
+from micmesh.lab.emulation.memory_archive import MemoryArchive
+from micmesh.lab.fuzz.promises import Reader
+from micmesh.lab.simulator.world import World
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.station import Effect, Input, Note, Tune
+
+ROOM = "explored"
+OFFERING = Note("offer", {})  # marks the moment at which a batch is on its way to the archive
+_BUFFERED = 600  # datagrams, for a gateway that is frozen
+
+
+@dataclass(eq=False)
+class _Hosted:
+    core: Gateway
+    reader: Reader
+    frozen: bool = False
+    inputs: list[Input] = field(default_factory=list)
+    answer: LogHead | NoAnswer | None = None
+    tune: Tune = field(default=Tune(frozenset(), frozenset()))
+
+
+class Gateways:
+    def __init__(
+        self, boot: Boot, world: World, archive: MemoryArchive, new_reader: Callable[[], Reader], slate: Withheld | None
+    ) -> None:
+        self.slate = slate  # the first gateway's; rivals run on other machines
+        self.wake_at_s = -math.inf
+        self.sound_ends_s = math.inf
+        self._boot = boot
+        self._world = world
+        self._archive = archive
+        self._new_reader = new_reader
+        self._hosted: list[_Hosted] = []
+        self.start_another(slate)
+        self._first = self._hosted[0]
+
+    @property
+    def finished(self) -> bool:
+        return all(hosted.core.finished for hosted in self._hosted)
+
+    @property
+    def leading(self) -> bool:
+        return all(hosted.core.caught_up for hosted in self._hosted)
+
+    def start_another(self, withheld: Withheld | None = None) -> None:
+        core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)), withheld)
+        core.close(self.sound_ends_s)
+        self._hosted.append(_Hosted(core, self._new_reader()))
+        self._world.wake(GATEWAY_ID)
+
+    def freeze(self, frozen: bool) -> None:
+        for hosted in self._hosted:
+            hosted.frozen = frozen
+        self._world.wake(GATEWAY_ID)
+
+    def close(self, at_s: float) -> None:
+        self.sound_ends_s = at_s
+        for hosted in self._hosted:
+            hosted.core.close(at_s)
+
+    def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
+        effects: list[Effect] = []
+        for hosted in self._hosted:
+            if len(hosted.inputs) < _BUFFERED:
+                hosted.inputs += inputs
+            if not hosted.frozen:
+                effects += self._step_one(hosted, now_s)
+        self._hosted = [hosted for hosted in self._hosted if not hosted.core.deposed]
+        if not self._hosted:
+            self._world.restart(GATEWAY_ID)
+        self.wake_at_s = min((each.core.wake_at_s for each in self._hosted if not each.frozen), default=math.inf)
+        return effects
+
+    def _step_one(self, hosted: _Hosted, now_s: float) -> list[Effect]:
+        if hosted.answer is not None:
+            hosted.core.answered(hosted.answer)
+        effects = hosted.core.step(now_s, hosted.inputs)
+        hosted.inputs, hosted.answer = [], None
+        for index, effect in enumerate(effects):
+            if isinstance(effect, Tune):
+                hosted.tune = effect
+                urgent = frozenset[int]().union(*(each.tune.urgent for each in self._hosted))
+                lazy = frozenset[int]().union(*(each.tune.lazy for each in self._hosted))
+                effects[index] = Tune(lazy - urgent, urgent)
+        outbox = hosted.core.collect(now_s)
+        if hosted is self._first:
+            self.slate = outbox.withheld or self.slate
+        for event in outbox.events:
+            hosted.reader.read(event, now_s)
+        if outbox.offer is not None:
+            delay_s, answer = self._archive.exchange(ROOM, outbox.offer, self._world.now_s)
+            self._world.at(self._world.now_s + delay_s, partial(self._hear, hosted, answer))
+            effects += [OFFERING] * (outbox.offer.batch is not None)
+        return effects
+
+    def _hear(self, hosted: _Hosted, answer: LogHead | NoAnswer) -> None:
+        hosted.answer = answer
+        self._world.wake(GATEWAY_ID)

@@ -1,0 +1,111 @@
+"""A room and its misfortunes, drawn from a seed."""
+
+import math
+from dataclasses import dataclass
+from random import Random
+from typing import Any, Literal, TypeAlias
+
+from msgspec.structs import replace
+
+from micmesh.lab.fuzz.stubs import Speaker
+from micmesh.lab.scenario import Fault
+
+# A blow waits for its moment: a node adopting a plan, a keeper writing, or the gateway announcing, saving, recalling.
+Moment: TypeAlias = Literal["now", "plan", "sync", "announcement", "offer", "recall"]
+# Beyond a scenario's faults: a second gateway starts, perhaps while the first is frozen; or a keeper's disk misbehaves.
+Mishap: TypeAlias = Literal["rival", "rival while frozen", "flipped bits", "full disk", "slow disk"]
+
+FIRST_BLOW_S = 0.5
+_MOMENTS: tuple[Moment, ...] = ("now", "now", "plan", "plan", "sync", "announcement", "offer")
+_DISKS = ("kept", "empty", "old")
+
+
+@dataclass(frozen=True)
+class ScheduledFault:
+    at_s: float
+    what: Fault | Mishap
+    moment: Moment = "now"
+    on_the_actor: bool = False  # strikes the station whose act the moment is, in mid-step, instead of its target
+    for_s: float = 2.0  # of a mishap
+
+
+@dataclass(frozen=True)
+class Schedule:
+    seed: int
+    blows: tuple[ScheduledFault, ...] = ()
+    nodes: int = 7
+    loss: float = 0.02
+    cast: tuple[Speaker, ...] = (Speaker(-math.inf, math.inf, math.inf),) * 2
+
+
+def draw(seed: int) -> Schedule:
+    """Blows come in clusters, since it takes several at once to break anything."""
+    random = Random(seed)
+    blows = []
+    for _ in range(random.randint(1, 3)):
+        at_s = FIRST_BLOW_S + random.uniform(0, 5)
+        for _ in range(random.randint(1, 4)):
+            blows.append(_blow(random, at_s))
+            at_s += random.choice((0, 0.05, 0.3, 1.5)) * random.random()
+    cast = [Speaker(-math.inf, math.inf, random.uniform(2, 8))]
+    for _ in range(random.randint(1, 2)):
+        arrives_s = random.uniform(-3, 4)
+        cast.append(Speaker(arrives_s, arrives_s + random.uniform(3, 15), random.uniform(2, 8)))
+    nodes, loss = random.randint(5, 9), random.choice((0.02, 0.02, 0.08))
+    if random.random() < 0.3:
+        blows += _gauntlet(random, FIRST_BLOW_S + random.uniform(0, 5))
+    if random.random() < 0.15:
+        blows += _duel(random, FIRST_BLOW_S + random.uniform(0, 5))
+    return Schedule(seed, tuple(blows), nodes, loss, tuple(cast))
+
+
+def _gauntlet(random: Random, at_s: float) -> list[ScheduledFault]:
+    """The gateway dies when few keepers have heard its last choices, and those few are then hard to reach."""
+    faults = [
+        Fault(at_s=at_s, do="radio", loss=random.uniform(0.2, 0.5), for_s=0.6),
+        Fault(at_s=at_s + 0.5, do="kill", target="gateway", for_s=random.uniform(0.05, 0.5)),
+    ]
+    for do in ("kill", random.choice(("pause", "partition")), "partition"):
+        hit = Fault(
+            at_s=at_s + random.uniform(0.3, 0.8), do=do, target="keepers", for_s=2 * random.random() ** 2 + 0.05
+        )
+        faults.append(replace(hit, disk="empty", one_way=random.random() < 0.5))
+    return [ScheduledFault(fault.at_s, fault) for fault in faults]
+
+
+def _duel(random: Random, at_s: float) -> list[ScheduledFault]:
+    """A rival takes its term just before the archive stalls, so that only the keepers can stop the first gateway."""
+    stall = Fault(at_s=at_s, do="pause", target="archive", count=2, for_s=0.1)
+    rival: Mishap = "rival while frozen" if random.random() < 0.5 else "rival"
+    return [ScheduledFault(at_s, rival, for_s=random.uniform(0.1, 2)), ScheduledFault(at_s, stall, "recall")]
+
+
+def _blow(random: Random, at_s: float) -> ScheduledFault:
+    for_s = random.choice((0.2, 1.0, 2.0, 5.0)) * random.uniform(0.3, 1)
+    who = random.choice(("any", "head", "group", "coordinator", "coordinator", "keepers", "keepers", "half"))
+    count, disk, one_way = random.choice((1, 1, 2)), random.choice(_DISKS), random.random() < 0.4
+
+    def fault(do: Any, target: Any = "any", **details: Any) -> Fault:
+        return Fault(at_s=at_s, do=do, target=target, for_s=for_s, **details)
+
+    weighted: list[tuple[Fault | Mishap, float]] = [
+        (fault("kill", who, count=count, disk=disk), 4),
+        (fault("kill", count=99, disk=disk), 0.3),
+        (fault("pause", who, count=count), 2),
+        (fault("partition", who, count=count, one_way=one_way), 4),
+        (fault("kill", "gateway", disk="empty"), 3),
+        (fault("pause", "gateway"), 1),
+        (fault("partition", "gateway", one_way=one_way), 1.5),
+        (fault("kill", "archive", count=random.choice((1, 1, 2, 3)), disk=disk), 1.2),
+        (fault("pause", "archive", count=count), 0.5),
+        (fault("radio", loss=random.uniform(0.1, 0.6), burst_ms=random.choice((0, 20, 200))), 1),
+        (fault("radio", kbps=random.uniform(300, 1000), jitter_ms=random.choice((2, 30))), 0.7),
+        ("rival", 1),
+        ("rival while frozen", 1),
+        ("flipped bits", 0.5),
+        ("full disk", 0.5),
+        ("slow disk", 0.5),
+    ]
+    (what,) = random.choices([what for what, _ in weighted], [weight for _, weight in weighted])
+    moment: Moment = "recall" if random.random() < 0.08 else random.choice(_MOMENTS)
+    return ScheduledFault(at_s, what, moment, random.random() < 0.3, for_s)

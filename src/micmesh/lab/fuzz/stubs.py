@@ -1,0 +1,178 @@
+"""Stand-ins for all that deals in acoustics. Time, elections, plans, senders, keepers and gateways stay real."""
+
+import math
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import cache, partial
+from random import Random
+from unittest.mock import patch
+
+import numpy as np
+
+from micmesh.dsp import codec
+from micmesh.dsp.codec import framing
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats, Samples
+from micmesh.lab.emulation.clocks import Clock
+from micmesh.node import node
+from micmesh.node.coordinator import coordinator
+from micmesh.node.coordinator.talker_tracker import Talker
+from micmesh.node.sender import sketcher
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Frame, FrameRequest, Ready, Topic, inbox_topic
+from micmesh.protocol.plan import Group
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.station import Capture
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+
+LEVEL_A_SECOND = 0.01
+_SWEEP_S = 2.0
+_SOUND_BUFFER = 2 * RATE_HZ
+_HISS = np.random.default_rng(0).normal(0, 3e-4, 4 * RATE_HZ)
+
+
+def level(node: int, true_s: Floats) -> Floats:
+    """What a node records: a slow zigzag in a range of its own, so any block says whose it is and of when."""
+    return LEVEL_A_SECOND * (1.25 * _SWEEP_S * (node - 5) + abs(true_s % (2 * _SWEEP_S) - _SWEEP_S))
+
+
+class ZigzagMicrophone:
+    def __init__(self, node: int, clock: Clock) -> None:
+        self._node = node
+        self._clock = clock
+        self._next: int | None = None
+
+    def read(self, now_s: float) -> Capture | None:
+        taken = math.floor(now_s * RATE_HZ) + 1
+        first = taken if self._next is None else max(self._next, taken - _SOUND_BUFFER)
+        self._next = taken
+        start = first % _SOUND_BUFFER
+        true_s = self._clock.true_s(first / RATE_HZ) + np.arange(taken - first) / RATE_HZ
+        sound = level(self._node, true_s) + _HISS[start : start + taken - first]
+        return Capture(first, sound.astype(np.float32)[None]) if taken > first else None
+
+
+@dataclass(frozen=True)
+class Speaker:
+    arrives_s: float
+    leaves_s: float
+    moves_every_s: float
+
+
+class _ScriptedSurvey:
+    """Knows the talkers from a script, but gives them streams as a real survey would: its own, or those it adopts."""
+
+    def __init__(self, cast: Sequence[Speaker], true_s: Callable[[], float], new_stream: Callable[[], int]) -> None:
+        self.talkers: Mapping[int, Talker] = {}
+        self.faulty = self.moved = frozenset[int]()
+        self.doubts = ()
+        self._cast = cast
+        self._true_s = true_s
+        self._new_stream = new_stream
+        self._streams: dict[int, int] = {}  # by talker
+        self._nodes: set[int] = set()
+        self._refreshes = 0
+
+    def add(self, node: int, slot: int, sketch: bytes) -> None:
+        self._nodes.add(node)
+
+    def refresh(self, until_slot: int) -> None:
+        self._refreshes += 1
+        for talker, speaker in enumerate(self._cast):
+            if not speaker.arrives_s <= self._true_s() < speaker.leaves_s:
+                self._streams.pop(talker, None)
+            elif talker not in self._streams and self._refreshes > 1:
+                self._streams[talker] = self._new_stream()
+        self._publish()
+
+    def signature(self, stream: int) -> bytes:
+        return bytes(talker for talker, its in self._streams.items() if its == stream)
+
+    def adopt(self, stream: int, signature: bytes, slot: int) -> None:
+        self._streams[signature[0]] = min(stream, self._streams.get(signature[0], stream))
+        self._publish()
+
+    def forget(self, stream: int) -> None:
+        self._streams = {talker: its for talker, its in self._streams.items() if its != stream}
+        self._publish()
+
+    def layout(self) -> Mapping[int, tuple[float, float]]:
+        return {}
+
+    def _publish(self) -> None:
+        talkers = {}
+        for talker, stream in self._streams.items():
+            place = Random(1000 * talker + int(self._true_s() / self._cast[talker].moves_every_s))
+            scores = {node: score for node in range(16) if (score := place.uniform(0, 20)) and node in self._nodes}
+            talkers[stream] = Talker(tuple(sorted(scores, key=lambda node: -scores[node])), scores, 0)
+        self.talkers = talkers
+
+
+class _ScriptedHead:
+    """Emits when and what a real head would, but its filtered audio is only a mark of who made it."""
+
+    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, *_: object) -> None:
+        self._link = link
+        self._plans = plans
+        self._time = time
+        self._random = Random(link.boot)
+        self._due_s: dict[int, float] = {}
+        self._blocks: dict[int, Samples] = {}
+        self._emitted: dict[tuple[int, int], Frame] = {}
+
+    def hear(self, slot: int, block: Samples) -> None:
+        self._blocks = {old: kept for old, kept in self._blocks.items() if old > slot - 4} | {slot: block[0]}
+        self._due_s[slot - 1] = (slot + 1) * SLOT_S + 0.025 + self._random.expovariate(1 / 0.012)
+
+    def receive(self, heard: Heard) -> None:
+        wanted = heard.message
+        if isinstance(wanted, FrameRequest) and (frame := self._emitted.get((wanted.stream, wanted.slot))):
+            self._link.send(Topic.FRAMES, frame)
+
+    def step(self, now_s: float) -> float:
+        room_s = self._time.room_s(now_s)
+        for slot in [slot for slot, due_s in self._due_s.items() if due_s <= room_s + 1e-6]:
+            if room_s - self._due_s.pop(slot) < SLOT_S:
+                self._emit(slot)
+        return self._time.local_s(min(self._due_s.values())) if self._due_s else math.inf
+
+    def resign(self) -> None:
+        self._due_s.clear()
+
+    def _emit(self, slot: int) -> None:
+        self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - 4}
+        plan = self._plans.at(slot)
+        for group in plan.groups if plan else ():
+            assert plan is not None
+            if group.head == self._link.me:
+                frame = Frame(
+                    group.stream, slot, plan.epoch, group.reference, group.nodes, (), self._audio(group, slot)
+                )
+                self._emitted[group.stream, slot] = frame
+                self._link.send(Topic.FRAMES, frame)
+            elif group.understudy == self._link.me and slot % 16 == 0:
+                self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
+
+    def _audio(self, group: Group, slot: int) -> bytes:
+        """A frame that names one node must be that node's signal, or silence."""
+        if len(group.nodes) > 1:
+            return _constant(self._link.me) if (slot // 16 + group.stream) % 3 else b""
+        if group.reference == self._link.me and {slot, slot + 1} <= self._blocks.keys():
+            return codec.encode(framing.straddle(self._blocks[slot], self._blocks[slot + 1]), 3e-4)
+        return b""
+
+
+@cache
+def _constant(head: int) -> bytes:
+    return codec.encode(np.array(0.01 * head + _HISS[:BLOCK], np.float32), 3e-4)
+
+
+@contextmanager
+def stubbed_sound(cast: Sequence[Speaker], true_s: Callable[[], float]) -> Iterator[None]:
+    with (
+        patch.object(coordinator, "Survey", partial(_ScriptedSurvey, cast, true_s)),
+        patch.object(framing, "without_rumble", lambda before, block, after: block),  # the stub sound is all rumble
+        patch.object(node, "Head", _ScriptedHead),
+        patch.object(sketcher, "sketch", lambda blocks: [b""] * len(blocks)),
+    ):
+        yield

@@ -1,0 +1,75 @@
+"""The lab's clock, which all processes of a run share, and the stations' own clocks that are made from it."""
+
+import math
+import mmap
+import time
+from pathlib import Path
+
+from micmesh.lab.emulation.equipment import ClockModel
+
+
+class LabTime:
+    """Unix time as the run's first machine has it: this host's monotonic clock plus an offset kept in shared memory."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        with path.open("r+b") as file:
+            self._offset = memoryview(mmap.mmap(file.fileno(), 8)).cast("d")
+
+    @staticmethod
+    def create(path: Path) -> "LabTime":
+        path.write_bytes(bytes(8))
+        lab_time = LabTime(path)
+        lab_time.adjust(time.time() - time.monotonic())
+        return lab_time
+
+    def unix_s(self) -> float:
+        return time.monotonic() + self._offset[0]
+
+    def adjust(self, by_s: float) -> None:
+        self._offset[0] += by_s
+
+    def __reduce__(self) -> tuple[type["LabTime"], tuple[Path]]:
+        return LabTime, (self._path,)
+
+
+class RunTime:
+    """True time: seconds from the rooms' sample 0. It never runs backwards, even when the lab's clock is adjusted."""
+
+    def __init__(self, lab: LabTime, started_at: float) -> None:
+        self.lab = lab
+        self.started_at = started_at
+        self._latest_s = -math.inf
+
+    def now_s(self) -> float:
+        self._latest_s = max(self._latest_s, self.lab.unix_s() - self.started_at)
+        return self._latest_s
+
+
+class Tangent:
+    """A dial that follows another by straight lines. Over a second they part by nanoseconds, and it costs far less."""
+
+    def __init__(self, dial: ClockModel) -> None:
+        self._dial = dial
+        self._touch(0.0)
+
+    def local_s(self, true_s: float) -> float:
+        if not -1 < true_s - self._true_s < 1:
+            self._touch(true_s)
+        return self._local_s + self._rate * (true_s - self._true_s)
+
+    def true_s(self, local_s: float) -> float:
+        return self._true_s + (local_s - self._local_s) / self._rate
+
+    def _touch(self, true_s: float) -> None:
+        self._true_s, self._local_s = true_s, self._dial.local_s(true_s)
+        self._rate = self._dial.local_s(true_s + 1) - self._local_s
+
+
+class StationClock:
+    def __init__(self, run_time: RunTime, dial: ClockModel) -> None:
+        self._run_time = run_time
+        self._dial = dial
+
+    def now_s(self) -> float:
+        return self._dial.local_s(self._run_time.now_s())

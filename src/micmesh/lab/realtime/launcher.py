@@ -1,0 +1,155 @@
+"""Runs this machine's share of a scenario as real processes: gets ready, agrees on a start, runs, and clears up."""
+
+import asyncio
+import hashlib
+import sys
+import time
+from contextlib import AsyncExitStack, closing
+from pathlib import Path
+
+import aiohttp
+
+from micmesh.archive.copy import read_back
+from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
+from micmesh.archive.log import AppendRequest, LogHead
+from micmesh.common import InputError
+from micmesh.gateway.api.access import Access
+from micmesh.gateway.api.web import http_protocol, listening
+from micmesh.lab.emulation.equipment import BOOT_S
+from micmesh.lab.realtime import programs
+from micmesh.lab.realtime.fork_server import ForkServer
+from micmesh.lab.realtime.labtime import LabTime, RunTime
+from micmesh.lab.realtime.peers import Peers, Status
+from micmesh.lab.realtime.placement import Placement
+from micmesh.lab.realtime.programs import Site
+from micmesh.lab.realtime.service import LabService
+from micmesh.lab.realtime.session import Session
+from micmesh.lab.realtime.stages import ArchiveStage
+from micmesh.lab.realtime.supervisor import Supervisor
+from micmesh.lab.runs import run_folder
+from micmesh.lab.runs.job import Job
+from micmesh.lab.runs.run_folder import Manifest
+
+_FORK_S = 0.005  # a generous allowance for starting one node
+_ARCHIVE_PATIENCE_S = 60.0
+_GONE_AFTER_S = 3.0
+
+
+def run_real(job: Job, placement: Placement, disks: Path | None = None) -> Manifest:
+    """`disks` is where the stations and the archive keep their folders; by default, in the run's."""
+    run_folder.create(job.folder)
+    with closing(ForkServer(programs.__name__)) as nursery:
+        lab = LabTime.create(job.folder / "lab-time")
+        crew = Supervisor(nursery, job.folder, placement.me)
+        return asyncio.run(_Launcher(job, placement, disks or job.folder / "disks", lab, crew).run())
+
+
+def earlier_part(folder: Path, placement: Placement) -> Manifest | None:
+    """What this machine left of a run that is still going, and that it may therefore rejoin."""
+    if placement.me == 0 or not (folder / "run.json").exists():
+        return None
+    manifest = Manifest.load(folder)
+    still_sounding = time.time() < manifest.started_at + manifest.scenario["duration_s"]
+    return manifest if str(placement.me) in manifest.machines and still_sounding else None
+
+
+class _Launcher:
+    def __init__(self, job: Job, placement: Placement, disks: Path, lab: LabTime, crew: Supervisor) -> None:
+        self._job = job
+        self._placement = placement
+        self._disks = disks
+        self._lab = lab
+        self._crew = crew
+        self._urls = [server.url for server in placement.archive]
+        self._status = Status(hashlib.sha256(repr((job.scenario, job.settings, placement)).encode()).hexdigest())
+
+    async def run(self) -> Manifest:
+        job, placement = self._job, self._placement
+        service = LabService(job.scenario, self._lab, self._status)
+        access = Access(placement.here.listen_host, placement.here.first_port, placement.token)
+        headers = {"Authorization": f"Bearer {placement.token}"} if placement.token else {}
+        async with AsyncExitStack() as stack:
+            protocol = await stack.enter_async_context(http_protocol(service.routes(), access))
+            await stack.enter_async_context(listening(protocol, access))
+            client = await stack.enter_async_context(aiohttp.ClientSession(headers=headers))
+            peers = Peers(placement, client, self._status.fingerprint)
+            archive = ArchiveStage(self._crew, job.scenario, placement, self._disks)
+            archive.restore()
+
+            started_at = await (self._choose_start(peers) if placement.me == 0 else self._learn_start(peers))
+            manifest = self._manifest(started_at)
+            self._status.started_at = started_at
+            site = Site(job, placement, RunTime(self._lab, started_at), self._disks)
+            with closing(Session(site, manifest, self._crew, archive, peers)) as session:
+                session.boot()
+                print(f"Live at {placement.door_url}/ for {job.scenario.duration_s:g} s", flush=True)
+                service.director = session.director
+                recorded = await session.run()
+            service.director = None
+            self._status.closed = True
+
+            archive.restore()
+            await (self._read_back() if placement.me == 0 else self._outlast_machine_0(peers))
+        manifest.completed = recorded
+        manifest.save(job.folder)
+        return manifest
+
+    async def _choose_start(self, peers: Peers) -> float:
+        placement, rooms = self._placement, self._job.scenario.rooms
+        for machine in range(1, len(placement.machines)):
+            print(f"Waiting for machine {machine} at {placement.lab_url(machine)}", flush=True)
+            if (await peers.wait_for(machine)).started_at is not None:
+                raise InputError(f"machine {machine} is already in a run, and machine 0 cannot rejoin one")
+        try:
+            async with asyncio.timeout(_ARCHIVE_PATIENCE_S):
+                await asyncio.gather(*map(self._open_archive, placement.hosts))
+        except TimeoutError:
+            raise InputError(f"the archive's servers did not start; see {self._job.folder / 'logs'}") from None
+        busiest = max(
+            sum(len(placement.nodes_on(machine, room)) for room in rooms) for machine in range(len(placement.machines))
+        )
+        return self._lab.unix_s() + BOOT_S + _FORK_S * busiest
+
+    async def _learn_start(self, peers: Peers) -> float:
+        print(f"Waiting for machine 0 at {self._placement.lab_url(0)}", flush=True)
+        while True:
+            started_at = await peers.wait_for_start()
+            if await peers.set_clock(self._lab, gently=False) is not None:
+                return started_at
+
+    async def _open_archive(self, room: str) -> None:
+        archive = RoomArchive(self._urls, room, self._placement.token)
+        try:
+            while not isinstance(await archive.exchange(AppendRequest()), LogHead):
+                await asyncio.sleep(0.1)
+        finally:
+            await archive.close()
+
+    def _manifest(self, started_at: float) -> Manifest:
+        job, placement = self._job, self._placement
+        manifest = earlier_part(job.folder, placement) or job.manifest(started_at, virtual=False)
+        if manifest.started_at != started_at:
+            raise InputError(f"{job.folder} holds another run; choose another --out or remove it")
+        if len(placement.machines) > 1:
+            machine = placement.share(job.scenario.rooms) | {"joined_at": []}
+            manifest.machines.setdefault(str(placement.me), machine)["joined_at"].append(self._lab.unix_s())
+        manifest.save(job.folder)
+        return manifest
+
+    async def _read_back(self) -> None:
+        folder, token = self._job.folder / "archive", self._placement.token
+        readings = (read_back(self._urls, room, folder, token) for room in self._placement.hosts)
+        results = await asyncio.gather(*readings, return_exceptions=True)
+        for room, failure in zip(self._placement.hosts, results, strict=True):
+            if isinstance(failure, ArchiveUnreachableError | ValueError):
+                print(f"The archive of {room} could not be read back: {failure!r}", file=sys.stderr)
+            elif failure is not None:
+                raise failure
+
+    async def _outlast_machine_0(self, peers: Peers) -> None:
+        """It still needs this machine's archive servers, to read them back."""
+        heard_s = time.monotonic()
+        while time.monotonic() < heard_s + _GONE_AFTER_S:
+            if await peers.status(0) is not None:
+                heard_s = time.monotonic()
+            await asyncio.sleep(0.2)

@@ -1,0 +1,133 @@
+"""What each of a run's processes does. The nursery imports this module, and so all that they need, before it forks."""
+
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from random import SystemRandom
+from typing import NoReturn
+
+import uvloop
+
+from micmesh.common import log_as_json
+from micmesh.devices.disk import FolderDisk
+from micmesh.devices.driver import Driver
+from micmesh.devices.protocols import Devices, Microphone
+from micmesh.dsp.guard.policy import trained_policy
+from micmesh.dsp.mwf.filter import trained_nets
+from micmesh.gateway.api.access import Access
+from micmesh.gateway.process import serve
+from micmesh.lab.emulation.channel import Channel
+from micmesh.lab.emulation.clocks import Clock
+from micmesh.lab.emulation.equipment import CLOSING_S, ClockModel, SoundCard, UnixClockModel, open_sound, seeded
+from micmesh.lab.emulation.inbox import RECEIVE_BUFFER_BYTES
+from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.realtime.labtime import RunTime, StationClock, Tangent
+from micmesh.lab.realtime.placement import Placement
+from micmesh.lab.realtime.radio import LabRadio
+from micmesh.lab.realtime.relay import Relay
+from micmesh.lab.realtime.wire import RelayContact
+from micmesh.lab.runs.job import Job
+from micmesh.lab.runs.logs import RoomLogs
+from micmesh.lab.runs.recorder import record
+from micmesh.lab.scenario import Room
+from micmesh.node.node import Node
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.proxy.server import serve_door
+
+_GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
+_NODE_NICENESS = 4  # on a full machine a late head costs a degraded frame, but a late relay or gateway a late one
+_WEIGHTS = trained_nets(), trained_policy()  # loaded before the fork, so that all heads share one copy
+
+
+@dataclass(frozen=True)
+class Site:
+    """This machine's part in a run that has a starting time."""
+
+    job: Job
+    placement: Placement
+    time: RunTime
+    disks: Path
+
+
+@dataclass(frozen=True)
+class RoomPrograms:
+    site: Site
+    room: Room
+    key: bytes
+    relay: RelayContact
+
+    def run_node(self, me: int, life: int, disk: Path) -> None:
+        os.nice(_NODE_NICENESS)
+        job = self.site.job
+        clock = Clock(job.scenario, self.room, me, life)
+        sound = open_sound(self.room, job.scenes.get(self.room.name))
+        microphone = SoundCard(LabMicrophone(sound, me, clock, job.scenario.duration_s))
+        devices = self._devices(me, Tangent(clock), disk, RECEIVE_BUFFER_BYTES, microphone)
+        Driver(Node(me, self.key, SystemRandom(), job.settings, devices.disk.load()), devices).run()
+
+    def run_gateway(self, disk: Path) -> None:
+        log_as_json()
+        placement, started_at = self.site.placement, self.site.time.started_at
+        uvloop.run(
+            serve(
+                self.room.name,
+                self.key,
+                self._devices(GATEWAY_ID, UnixClockModel(started_at), disk, _GATEWAY_BUFFER_BYTES),
+                Access(placement.here.listen_host, placement.room_address(self.room.name)[1], placement.token),
+                archive_urls=[server.url for server in placement.archive],
+                archive_token=placement.token,
+                closing_at=started_at + self.site.job.scenario.duration_s,
+            )
+        )
+
+    def run_relay(self) -> None:
+        scenario = self.site.job.scenario
+        channel = Channel(scenario.radio, seeded(scenario, self.room.name, "channel"))
+        Relay(channel, self.relay).run(self.site.time, self._logbook())
+
+    def _devices(
+        self, me: int, dial: ClockModel, disk: Path, buffer_bytes: int, microphone: Microphone | None = None
+    ) -> Devices:
+        time, logbook = self.site.time, self._logbook()
+        return Devices(
+            StationClock(time, dial),
+            LabRadio(me, self.relay, time, dial, buffer_bytes),
+            FolderDisk(disk, lambda data: logbook.synced(me, data, time.now_s())),
+            lambda note: logbook.note(me, note, dial, time.now_s()),
+            microphone,
+        )
+
+    def _logbook(self) -> RoomLogs:
+        return RoomLogs(self.site.job.folder, self.room.name, self.site.time.started_at)
+
+
+def run_door(site: Site) -> None:
+    log_as_json()
+    placement = site.placement
+    uvloop.run(
+        serve_door(
+            {room: placement.gateway_url(room) for room in placement.hosts},
+            Access(placement.here.listen_host, placement.here.door_port, placement.token),
+            lab_url=placement.lab_url(placement.me),
+            names_path=site.job.folder / "names.json",
+        )
+    )
+
+
+def run_recorder(site: Site) -> None:
+    log_as_json()
+    uvloop.run(
+        record(
+            site.placement.door_url,
+            list(site.placement.hosts),
+            site.job.folder,
+            token=site.placement.token,
+            deadline_at=site.time.started_at + site.job.scenario.duration_s + CLOSING_S,
+            unix_s=site.time.lab.unix_s,
+        )
+    )
+
+
+def run_command(words: Sequence[str]) -> NoReturn:
+    os.execv(words[0], list(words))

@@ -1,0 +1,56 @@
+"""A station's radio in the lab: two UDP sockets to the room's relay, of which only one wakes the station.
+
+Datagrams carry their true send and arrival times, so how late the host runs a process never shows in a stamp.
+"""
+
+import math
+
+from micmesh.lab.emulation.equipment import ClockModel
+from micmesh.lab.emulation.inbox import Inbox
+from micmesh.lab.realtime.labtime import RunTime
+from micmesh.lab.realtime.wire import DOWNLINK, Port, RelayContact, Resting, Sent
+from micmesh.protocol.station import Arrival, Send, Tune
+
+
+class LabRadio:
+    def __init__(self, me: int, contact: RelayContact, run_time: RunTime, dial: ClockModel, buffer_bytes: int) -> None:
+        self._me = me
+        self._relay = contact.address
+        self._run_time = run_time
+        self._dial = dial
+        self._bell = Port(contact, buffer_bytes)
+        self._quiet = Port(contact, buffer_bytes)
+        self._quiet_port: int = self._quiet.socket.getsockname()[1]
+        self._tune = Tune(frozenset(), frozenset())
+        self._told: tuple[float, Tune] | None = None
+        self._outgoing: list[Sent | Resting] = []
+        self._inbox = Inbox(dial)
+
+    def fileno(self) -> int:
+        return self._bell.socket.fileno()
+
+    def receive(self) -> list[Arrival]:
+        now_s = self._run_time.now_s()
+        for port in (self._bell,) if self._inbox.is_patient_at(now_s) else (self._bell, self._quiet):
+            for deliveries, _ in port.drain(DOWNLINK):
+                self._inbox.deliveries += deliveries
+        return self._inbox.take(now_s)
+
+    def send(self, send: Send) -> None:
+        self._outgoing.append(Sent(self._me, self._run_time.now_s(), send.topic, send.datagram))
+
+    def tune(self, tune: Tune) -> None:
+        self._tune = tune
+        self._inbox.patience_s = tune.patience_s
+
+    def rest(self, until_s: float) -> float:
+        if self._told != (until_s, self._tune):
+            self._told = (until_s, self._tune)
+            listens_s = self._dial.true_s(until_s)
+            listens_s += self._tune.patience_s * self._inbox.is_patient_at(listens_s)
+            self._outgoing.append(Resting(self._me, listens_s, self._quiet_port, self._tune.lazy, self._tune.urgent))
+        if self._outgoing:
+            self._bell.send(self._outgoing, self._relay)
+            self._outgoing.clear()
+        rings_at_s = self._inbox.rings_at_s()
+        return until_s if rings_at_s == math.inf else min(until_s, self._dial.local_s(rings_at_s))

@@ -1,0 +1,140 @@
+"""This machine's part of a run, from the boot of its stations to their end."""
+
+import asyncio
+import json
+import secrets
+import sys
+from collections.abc import Callable
+from functools import partial
+
+from tqdm import tqdm
+
+from micmesh.lab.emulation.equipment import CLOSING_S
+from micmesh.lab.emulation.faults import WATCHDOG_S, InjectedFault
+from micmesh.lab.realtime.fault_injector import FaultInjector
+from micmesh.lab.realtime.peers import Peers
+from micmesh.lab.realtime.programs import Site, run_door, run_recorder
+from micmesh.lab.realtime.stages import ArchiveStage, ProcessStage, RoomStage
+from micmesh.lab.realtime.supervisor import Role, Supervisor
+from micmesh.lab.runs.run_folder import Crash, Manifest
+
+_TEND_EVERY_S = 0.25
+_SET_CLOCK_EVERY_S = 3.0
+_RECORDER_GRACE_S = 10.0  # to finish its files, after its deadline
+
+
+class Session:
+    def __init__(self, site: Site, manifest: Manifest, crew: Supervisor, archive: ArchiveStage, peers: Peers) -> None:
+        self._site = site
+        self._manifest = manifest
+        self._crew = crew
+        self._peers = peers
+        self._duration_s = site.job.scenario.duration_s
+        self._recording_ended = asyncio.Event()
+        self._recording_failed = False
+        placement = site.placement
+        # Several machines must all come to the same room keys, and the token is the one secret that they share.
+        secret = (placement.token or "").encode() if len(placement.machines) > 1 else secrets.token_bytes()
+        rooms = [room for room in site.job.scenario.rooms if room.name in placement.rooms_here]
+        self._rooms = [RoomStage(crew, site, room, secret) for room in rooms]
+        self._stages: list[ProcessStage] = [archive, *self._rooms]
+        self.director = FaultInjector(site, self._stages, peers, self._record_strike)
+
+    def boot(self) -> None:
+        for room in self._rooms:
+            room.tend_relay()
+            for station in room.roles:
+                room.start(station)
+        if self._site.placement.me == 0:
+            self._start_door()
+            self._crew.start(Role("recorder"), lambda: partial(run_recorder, self._site))
+
+    async def run(self) -> bool:
+        """Returns when the recording is over, and says whether it is whole."""
+        async with asyncio.TaskGroup() as group, self.director.directing():
+            chores = [group.create_task(self._tend())]
+            if self._site.placement.me != 0:
+                chores += [group.create_task(self._keep_time()), group.create_task(self._await_the_close())]
+            await self._measure()
+            await self._await_the_recording()
+            for chore in chores:
+                chore.cancel()
+        return not self._recording_failed
+
+    def close(self) -> None:
+        self._crew.dismiss("node", "gateway", "radio", "door", "recorder")
+        for room in self._rooms:
+            room.discard_slate()
+
+    async def _measure(self) -> None:
+        """CPU counts only while the rooms sound, so that idle seconds before and after do not flatter it."""
+        await self.director.sleep_until(0)
+        from_s = self._site.time.now_s()
+        self._crew.start_metering()
+        await self.director.sleep_until(self._duration_s / 2)
+        await asyncio.to_thread(self._crew.sample_memory)
+        await self.director.sleep_until(self._duration_s)
+        seconds, cpu_s = self._site.time.now_s() - from_s, self._crew.cpu_s()
+        await asyncio.to_thread(self._crew.sample_memory)
+        usage = {"seconds": seconds, "processes": self._crew.usage(cpu_s)}
+        (self._site.job.folder / "usage.json").write_text(json.dumps(usage))
+
+    async def _await_the_recording(self) -> None:
+        try:
+            async with asyncio.timeout(self._duration_s + CLOSING_S + _RECORDER_GRACE_S - self._site.time.now_s()):
+                await self._recording_ended.wait()
+        except TimeoutError:
+            self._recording_failed = self._site.placement.me == 0
+
+    async def _tend(self) -> None:
+        total_s = round(self._duration_s)
+        with tqdm(desc="running", total=total_s, bar_format="{desc} {bar} {n}/{total} s", disable=None) as bar:
+            while True:
+                for role, code in self._crew.reap():
+                    self._exited(role, code)
+                for room in self._rooms:
+                    room.tend_relay()
+                bar.update(min(total_s, max(0, int(self._site.time.now_s()))) - bar.n)
+                await asyncio.sleep(_TEND_EVERY_S)
+
+    def _exited(self, role: Role, code: int) -> None:
+        if code != 0:
+            crash = Crash(self._site.time.lab.unix_s(), str(role), self._crew.log_of(role))
+            if all(earlier.log != crash.log for earlier in self._manifest.crashes):
+                tqdm.write(f"CRASH: {role} exited with {code}; see {self._site.job.folder / crash.log}", sys.stderr)
+            self._manifest.crashes.append(crash)
+        if role.kind == "recorder":
+            self._recording_failed = code != 0
+            self._recording_ended.set()
+        elif (restart := self._restarter(role)) is not None:
+            self.director.later(WATCHDOG_S, restart)
+
+    def _restarter(self, role: Role) -> Callable[[], None] | None:
+        for stage in self._stages:
+            for victim in (victim for victim, its_role in stage.roles.items() if its_role == role):
+                return partial(stage.havoc.revive, victim)
+        return self._start_door if role.kind == "door" else None
+
+    def _start_door(self) -> None:
+        self._crew.start(Role("door"), lambda: partial(run_door, self._site))
+
+    def _record_strike(self, strike: InjectedFault) -> None:
+        self._manifest.faults.append(strike.record(self._site.time.started_at))
+        self.director.later(0, partial(self._manifest.save, self._site.job.folder))
+        tqdm.write(f"{strike.at_s:6.1f} s  {strike}")
+        sys.stdout.flush()  # into a pipe, it would otherwise come only when the run is over
+
+    async def _keep_time(self) -> None:
+        lab = self._site.time.lab
+        while True:
+            if (offset := await self._peers.set_clock(lab, gently=True)) is not None:
+                entry = {"machine": self._site.placement.me, "at": lab.unix_s(), **offset._asdict()}
+                with (self._site.job.folder / "offsets.jsonl").open("a") as log:
+                    print(json.dumps(entry), file=log)
+            await asyncio.sleep(_SET_CLOCK_EVERY_S)
+
+    async def _await_the_close(self) -> None:
+        await self.director.sleep_until(self._duration_s)
+        while (status := await self._peers.status(0)) is None or not status.closed:
+            await asyncio.sleep(_TEND_EVERY_S)
+        self._recording_ended.set()

@@ -1,0 +1,139 @@
+"""Where faults meet processes: a room's stations and the archive's servers, as far as they are on this machine."""
+
+import hmac
+import shutil
+import socket
+from abc import ABC, abstractmethod
+from collections import Counter
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from micmesh.archive.servers import server_command
+from micmesh.gateway.process import open_slate
+from micmesh.lab.emulation.channel import Conditions
+from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, OLD_DISK_S, ActiveFaults, DiskFate
+from micmesh.lab.realtime.placement import Placement
+from micmesh.lab.realtime.programs import RoomPrograms, Site, run_command
+from micmesh.lab.realtime.supervisor import Role, Supervisor
+from micmesh.lab.realtime.wire import Imposed, Port, RelayContact
+from micmesh.lab.scenario import Room, Scenario
+from micmesh.protocol.plan import GATEWAY_ID
+
+
+class ProcessStage(ABC):
+    """Victims that are on other machines are those machines' to strike, and are passed over here."""
+
+    def __init__(
+        self, crew: Supervisor, scenario: Scenario, room: Room | None, roles: dict[int, Role], disks: Path
+    ) -> None:
+        self.room = room.name if room else None
+        self.roles = roles
+        self.havoc = ActiveFaults(
+            scenario.seed, self.room, room.nodes if room else ARCHIVE_SERVERS, scenario.radio, self
+        )
+        self._crew = crew
+        self._disks = disks
+        self._copies: list[Path] = []  # for the faults to come, oldest first
+
+    def start(self, victim: int) -> None:
+        if victim in self.roles:
+            self._crew.start(self.roles[victim], partial(self._program, victim, self._disks / str(victim)))
+
+    def kill(self, victim: int, disk: DiskFate) -> None:
+        if victim not in self.roles:
+            return
+        self._crew.kill(self.roles[victim])
+        if disk != "kept":
+            shutil.rmtree(self._disks / str(victim), ignore_errors=True)
+        if disk == "old" and self._copies:
+            _copy_live(self._copies[0] / str(victim), self._disks / str(victim))
+
+    def set_paused(self, victim: int, paused: bool) -> None:
+        if victim in self.roles:
+            self._crew.set_paused(self.roles[victim], paused)
+
+    def copy_disks(self, strikes_at_s: float) -> Path:
+        """Nobody knows yet whom a fault will strike, so all are copied, `OLD_DISK_S` before it."""
+        copy = self._disks.with_name(f"{self._disks.name}.at-{strikes_at_s - OLD_DISK_S:.1f}-s")
+        _copy_live(self._disks, copy)
+        self._copies.append(copy)
+        return copy
+
+    def discard(self, copy: Path) -> None:
+        self._copies.remove(copy)
+        shutil.rmtree(copy, ignore_errors=True)
+
+    @abstractmethod
+    def impose(self, conditions: Conditions) -> None: ...
+
+    @abstractmethod
+    def _program(self, victim: int, disk: Path) -> Callable[[], object]: ...
+
+
+class RoomStage(ProcessStage):
+    def __init__(self, crew: Supervisor, site: Site, room: Room, secret: bytes) -> None:
+        placement = site.placement
+        self._is_home = placement.home(room.name) == placement.me
+        roles = {node: Role("node", room.name, node) for node in placement.nodes_on(placement.me, room)}
+        if self._is_home:
+            roles = {GATEWAY_ID: Role("gateway", room.name)} | roles
+        super().__init__(crew, site.job.scenario, room, roles, site.disks / "rooms" / room.name)
+
+        def derived(purpose: str) -> bytes:
+            return hmac.digest(secret, f"{purpose} {room.name} {site.time.started_at}".encode(), "sha256")
+
+        host, port = placement.room_address(room.name)
+        relay = RelayContact((socket.gethostbyname(host), port), placement.here.listen_host, derived("mark")[:8])
+        self._programs = RoomPrograms(site, room, derived("key"), relay)
+        self._port = Port(relay, buffer_bytes=0)
+        self._conditions = Conditions(site.job.scenario.radio)
+        self._lives: Counter[int] = Counter()
+        self._first_life = 1000 * max(0, int(site.time.now_s()))  # a machine that rejoins must not repeat a clock
+
+    def tend_relay(self) -> None:
+        """Called often, since a packet can be lost and a relay can crash."""
+        if self._is_home:
+            self._crew.start(Role("radio", self.room), lambda: self._programs.run_relay)
+            self._port.send([Imposed(self._conditions)], self._programs.relay.address)
+
+    def discard_slate(self) -> None:
+        """Once the gateway is dead. One that closes its room does this itself."""
+        if self._is_home:
+            open_slate(self._programs.room.name, self._programs.key).discard()
+
+    def impose(self, conditions: Conditions) -> None:
+        self._conditions = conditions
+        self.tend_relay()
+
+    def _program(self, victim: int, disk: Path) -> Callable[[], object]:
+        if victim == GATEWAY_ID:
+            return partial(self._programs.run_gateway, disk)
+        self._lives[victim] += 1
+        return partial(self._programs.run_node, victim, self._first_life + self._lives[victim] - 1, disk)
+
+
+class ArchiveStage(ProcessStage):
+    def __init__(self, crew: Supervisor, scenario: Scenario, placement: Placement, disks: Path) -> None:
+        hosts: Sequence[int] = placement.archive_hosts
+        roles = {server: Role("archive", number=server) for server, host in enumerate(hosts) if host == placement.me}
+        super().__init__(crew, scenario, None, roles, disks / "archive")
+        self._placement = placement
+
+    def restore(self) -> None:
+        """Whatever faults are in force: the archive is read back after the run."""
+        for server in self.roles:
+            self.start(server)
+            self.set_paused(server, False)
+
+    def impose(self, conditions: Conditions) -> None:
+        """The archive does not use the radio."""
+
+    def _program(self, victim: int, disk: Path) -> Callable[[], object]:
+        return partial(run_command, server_command(victim, self._placement.archive, disk, self._placement.token))
+
+
+def _copy_live(source: Path, target: Path) -> None:
+    with suppress(shutil.Error, FileNotFoundError):  # files come and go meanwhile; the rest are still copied
+        shutil.copytree(source, target, dirs_exist_ok=True)

@@ -1,0 +1,101 @@
+"""This machine's processes by role: starting, stopping and pausing them, and what the system says they cost."""
+
+import os
+import signal
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import psutil
+
+from micmesh.lab.realtime.fork_server import ForkServer
+
+
+class Role(NamedTuple):
+    kind: Literal["node", "gateway", "radio", "archive", "door", "recorder", "lab"]
+    room: str | None = None
+    number: int | None = None
+
+    def __str__(self) -> str:
+        name = self.kind if self.number is None else f"{self.kind} {self.number}"
+        return name if self.room is None else f"{name} of {self.room}"
+
+
+class Supervisor:
+    def __init__(self, nursery: ForkServer, folder: Path, machine: int) -> None:
+        self._nursery = nursery
+        self._folder = folder
+        self._machine = machine
+        self._pids: dict[Role, int] = {}
+        self._overseers = {Role("lab", number=0): os.getpid(), Role("lab", number=1): nursery.process.pid}
+        self._cpu_s: defaultdict[Role, float] = defaultdict(float)  # of lives that have ended, less the warm-up
+        self._pss_mb: defaultdict[Role, float] = defaultdict(float)
+
+    def log_of(self, role: Role) -> str:
+        return f"logs/{role.room or role.kind}.{self._machine}.log"
+
+    def start(self, role: Role, make_program: Callable[[], Callable[[], object]]) -> None:
+        if role not in self._pids:
+            self._pids[role] = self._nursery.start(make_program(), self._folder / self.log_of(role))
+
+    def kill(self, role: Role) -> None:
+        if role in self._pids:
+            self._cpu_s[role] += self._nursery.kill(self._pids.pop(role)).cpu_s
+
+    def set_paused(self, role: Role, paused: bool) -> None:
+        if role in self._pids:
+            os.kill(self._pids[role], signal.SIGSTOP if paused else signal.SIGCONT)
+
+    def dismiss(self, *kinds: str) -> None:
+        roles = [role for role in self._pids if role.kind in kinds]
+        for role in roles:
+            os.kill(self._pids[role], signal.SIGKILL)  # all at once: waiting for each in turn takes seconds
+        for role in roles:
+            self.kill(role)
+
+    def reap(self) -> list[tuple[Role, int]]:
+        """Who has exited without being killed by the lab, and with what code."""
+        exits = []
+        for ended in self._nursery.reap():
+            role = next(role for role, pid in self._pids.items() if pid == ended.pid)
+            del self._pids[role]
+            self._cpu_s[role] += ended.cpu_s
+            exits.append((role, ended.code))
+        return exits
+
+    def start_metering(self) -> None:
+        self._cpu_s = defaultdict(float, {role: -_cpu_s(pid) for role, pid in (self._pids | self._overseers).items()})
+
+    def sample_memory(self) -> None:
+        """Slow with many processes, and safe to call from another thread."""
+        for role, pid in (self._pids | self._overseers).items():
+            with suppress(psutil.Error):
+                memory = psutil.Process(pid).memory_full_info()
+                self._pss_mb[role] = max(self._pss_mb[role], getattr(memory, "pss", memory.rss) / 1e6)
+
+    def cpu_s(self) -> dict[Role, float]:
+        """Since `start_metering`, over all the lives of each role."""
+        living = {role: _cpu_s(pid) for role, pid in (self._pids | self._overseers).items()}
+        return {role: self._cpu_s[role] + living.get(role, 0) for role in living | self._cpu_s}
+
+    def usage(self, cpu_s: dict[Role, float]) -> list[dict[str, object]]:
+        """The entries of usage.json. The recording client is not part of the system."""
+        return [
+            {
+                "room": role.room,
+                "kind": role.kind,
+                "node": role.number if role.kind == "node" else None,
+                "machine": self._machine,
+                "cpu_s": round(seconds, 3),
+                "pss_mb": round(self._pss_mb[role], 1),
+            }
+            for role, seconds in cpu_s.items()
+            if role.kind != "recorder"
+        ]
+
+
+def _cpu_s(pid: int) -> float:
+    times = psutil.Process(pid).cpu_times()
+    return times.user + times.system

@@ -1,0 +1,50 @@
+"""The recording client: follows rooms through the live API alone, and writes down all that it receives."""
+
+import asyncio
+import gc
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from micmesh.client.live import Client
+from micmesh.lab.runs.run_writer import RunWriter
+from micmesh.events import Event
+
+_WRITE_EVERY_S = 0.1
+
+
+async def record(
+    url: str, rooms: Sequence[str], folder: Path, *, token: str | None, deadline_at: float, unix_s: Callable[[], float]
+) -> None:
+    """Returns when every room has closed (all its streams ended and saved), or at `deadline_at`."""
+    client = Client(url, token)
+    received: list[tuple[Event, float]] = []
+
+    async def follow(room: str) -> None:
+        async for event in client.events(room, from_start=True):
+            received.append((event, unix_s()))
+
+    def take() -> list[tuple[Event, float]]:
+        batch = received.copy()
+        received.clear()
+        return batch
+
+    gc.freeze()
+    with RunWriter(folder) as writer:
+        following = asyncio.gather(*map(follow, rooms))
+        try:
+            while not following.done() and unix_s() < deadline_at:
+                await asyncio.wait([following], timeout=_WRITE_EVERY_S)
+                # In a thread, so that neither the encoder nor a slow disk shows up in `received_at`.
+                await asyncio.to_thread(_write, writer, take())
+            if following.done():
+                following.result()
+        finally:
+            following.cancel()
+            await asyncio.gather(following, return_exceptions=True)
+        _write(writer, take())
+
+
+def _write(writer: RunWriter, batch: list[tuple[Event, float]]) -> None:
+    for event, received_at in batch:
+        writer.write(event, received_at)
+    writer.flush()

@@ -1,0 +1,116 @@
+"""A run's folder: claiming it, its run.json, and joining the folders of a run's parts into one."""
+
+import heapq
+import json
+import os
+import shutil
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from micmesh.common import InputError
+
+_LOGS = ("events", "plans", "clocks", "syncs", "air", "notes", "offsets", "footprints")
+_TREES = ("streams", "archive", "logs")
+
+
+class Crash(Struct):
+    """A process that died without being struck."""
+
+    at: float
+    who: str
+    log: str
+
+
+class Manifest(Struct):
+    """run.json."""
+
+    started_at: float
+    virtual: bool
+    scenario: dict[str, Any]
+    caution: float
+    scenes: dict[str, str]
+    faults: list[dict[str, Any]] = []
+    crashes: list[Crash] = []
+    machines: dict[str, dict[str, Any]] = {}  # by number, when there are several
+    completed: bool = False
+
+    def save(self, folder: Path) -> None:
+        draft = folder / "run.json.new"
+        with draft.open("wb") as file:
+            file.write(msgspec.json.format(msgspec.json.encode(self)))
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(folder / "run.json")
+
+    @staticmethod
+    def load(folder: Path) -> "Manifest":
+        try:
+            return msgspec.json.decode((folder / "run.json").read_bytes(), type=Manifest)
+        except (OSError, msgspec.DecodeError) as error:
+            raise InputError(f"{folder} holds no readable run.json: {error}") from error
+
+
+def require_unused(folder: Path, option: str = "--out") -> None:
+    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        what = "holds another run" if (folder / "run.json").exists() else "is not an empty folder"
+        raise InputError(f"{folder} {what}; choose another {option} or remove it")
+    parent = next(path for path in folder.absolute().parents if path.exists())
+    if not folder.exists() and not (parent.is_dir() and os.access(parent, os.W_OK)):
+        raise InputError(f"cannot create {folder}: {parent} is not a folder that may be written")
+
+
+def create(folder: Path) -> None:
+    try:
+        (folder / "logs").mkdir(parents=True, exist_ok=True)
+        for log in _LOGS:
+            (folder / f"{log}.jsonl").touch()
+    except OSError as error:
+        raise InputError(f"cannot write to {folder}: {error.strerror}") from error
+
+
+def merge(parts: Sequence[Path], folder: Path) -> Manifest:
+    """Leaves the parts as they are."""
+    manifests = [Manifest.load(part) for part in parts]
+    whole = msgspec.structs.replace(manifests[0], scenes={}, faults=[], crashes=[], machines={})
+    for part, manifest in zip(parts, manifests, strict=True):
+        if (manifest.started_at, manifest.scenario) != (whole.started_at, whole.scenario):
+            raise InputError(f"{part} and {parts[0]} are not parts of the same run")
+        if manifest.machines.keys() & whole.machines.keys():
+            raise InputError(f"{part} is from the same machine as another of the folders")
+        whole.scenes |= manifest.scenes
+        whole.machines |= manifest.machines
+        whole.crashes += manifest.crashes
+        whole.faults += [fault for fault in manifest.faults if fault not in whole.faults]
+    whole.faults.sort(key=lambda fault: fault["at"])
+    create(folder)
+    for log in _LOGS:
+        entries = heapq.merge(*(_entries(part / f"{log}.jsonl") for part in parts))
+        with (folder / f"{log}.jsonl").open("wb") as file:
+            file.writelines(line for _, _, line in entries)
+    for tree in (part / name for part in parts for name in _TREES):
+        if tree.is_dir():
+            shutil.copytree(tree, folder / tree.name, dirs_exist_ok=True)
+    if usages := [json.loads(path.read_bytes()) for part in parts if (path := part / "usage.json").exists()]:
+        processes = [process for usage in usages for process in usage["processes"]]
+        (folder / "usage.json").write_text(json.dumps(usages[0] | {"processes": processes}))
+    whole.save(folder)
+    return whole
+
+
+class _Stamped(Struct):
+    at: float = 0
+    received_at: float = 0
+
+
+def _entries(path: Path) -> Iterator[tuple[float, int, bytes]]:
+    decode = msgspec.json.Decoder(_Stamped).decode
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        for number, line in enumerate(file):
+            with suppress(msgspec.DecodeError):  # a machine that loses power may leave a torn line
+                stamped = decode(line)
+                yield stamped.at or stamped.received_at, number, line.rstrip() + b"\n"

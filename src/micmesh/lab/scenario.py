@@ -1,0 +1,223 @@
+"""The scenario format: which rooms to run, over what radio, with which faults.
+
+Every key has a default. An unknown key or an impossible value is an `InputError` that names the key.
+"""
+
+import hashlib
+import math
+import re
+import tomllib
+from collections import Counter
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any, Literal, TypeAlias
+
+import msgspec
+import numpy as np
+from msgspec import Meta
+from msgspec.structs import replace
+
+from micmesh.common import InputError
+from micmesh.lab.recording import inspect_recording
+
+_LARGEST = 1e9  # keeps out TOML's inf and nan
+_QUIET_END_S = 10  # a repeating fault stops this long before the end
+
+Positive: TypeAlias = Annotated[float, Meta(gt=0, le=_LARGEST)]
+NotNegative: TypeAlias = Annotated[float, Meta(ge=0, le=_LARGEST)]
+Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
+Number: TypeAlias = Annotated[int, Meta(ge=0)]
+Count: TypeAlias = Annotated[int, Meta(ge=1)]
+Side: TypeAlias = Annotated[float, Meta(ge=2, le=100)]
+Layout: TypeAlias = Literal["rounds", "boardroom", "classroom"]
+Role: TypeAlias = Literal["any", "head", "group", "coordinator", "keepers", "half", "gateway", "archive"]
+
+
+class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class Radio(_Table, frozen=True):
+    """One room's shared channel."""
+
+    kbps: Positive = 4000
+    loss: Share = 0.02
+    burst_ms: NotNegative = 20
+    delay_ms: NotNegative = 3
+    jitter_ms: NotNegative = 2
+
+
+class Walk(_Table, frozen=True):
+    talker: Number = 2
+    at_s: NotNegative = 40
+    for_s: Positive = 6
+    metres: Positive = 4
+
+
+class BadMic(_Table, frozen=True):
+    node: Number = 7
+    kind: Literal["dead", "clipping", "hum", "noisy"] = "dead"
+
+
+class Room(_Table, frozen=True):
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]*\Z", max_length=48)] = "aspen"
+    copies: Annotated[int, Meta(ge=1, le=1000)] = 1
+    size_m: tuple[Side, Side, Side] = (15, 11, 3.4)
+    rt60_s: Positive = 0.5
+    layout: Layout = "rounds"
+    nodes: Annotated[int, Meta(ge=1, le=250)] = 60
+    mics_per_node: Annotated[int, Meta(ge=1, le=8)] = 1
+    talkers: Number = 8
+    at_once: Positive = 1.3
+    skew: Annotated[float, Meta(ge=0, le=10)] = 0.0
+    sway_cm: Annotated[float, Meta(ge=0, le=30)] = 3
+    snr_db: Annotated[float, Meta(ge=-10, le=120)] = 25
+    drift_ppm: Annotated[float, Meta(ge=0, le=2000)] = 100
+    wander_ppm: Annotated[float, Meta(ge=0, le=200)] = 1
+    walks: tuple[Walk, ...] = ()
+    bad_mics: tuple[BadMic, ...] = ()
+    recording: str | None = None  # takes the place of every key above that describes sound
+
+
+class Fault(_Table, frozen=True):
+    at_s: NotNegative = 30
+    do: Literal["kill", "pause", "partition", "radio"] = "kill"
+    target: Number | Role = "head"
+    room: str | None = None
+    count: Count = 1
+    for_s: Positive | None = None
+    disk: Literal["kept", "empty", "old"] = "kept"
+    every_s: Annotated[float, Meta(ge=0.1, le=_LARGEST)] | None = None
+    one_way: bool = False
+    kbps: Positive | None = None
+    loss: Share | None = None
+    burst_ms: NotNegative | None = None
+    delay_ms: NotNegative | None = None
+    jitter_ms: NotNegative | None = None
+
+    @property
+    def radio_changes(self) -> dict[str, float]:
+        """The [radio] keys that this fault sets, for `msgspec.structs.replace`."""
+        return {key: value for key in Radio.__struct_fields__ if (value := getattr(self, key)) is not None}
+
+    def times_s(self, duration_s: float) -> list[float]:
+        """Every time that it strikes."""
+        if self.every_s is None:
+            return [self.at_s]
+        repeats = max(0, math.floor((duration_s - _QUIET_END_S - self.at_s) / self.every_s))
+        return [self.at_s + self.every_s * repeat for repeat in range(repeats + 1)]
+
+
+class Scenario(_Table, frozen=True):
+    seed: Number = 1
+    duration_s: Positive = 120
+    radio: Radio = Radio()
+    room_tables: Annotated[tuple[Room, ...], Meta(min_length=1)] = msgspec.field(name="room", default=(Room(),))
+    faults: tuple[Fault, ...] = msgspec.field(name="fault", default=())
+
+    @property
+    def rooms(self) -> list[Room]:
+        """Every room of the run, with copies spelled out."""
+        return [room for table in self.room_tables for room in _copies(table)]
+
+    def rooms_struck_by(self, fault: Fault) -> list[Room]:
+        return [
+            room for table in self.room_tables for room in _copies(table) if fault.room in (None, table.name, room.name)
+        ]
+
+
+def random_for(seed: int, *purpose: str | int) -> np.random.Generator:
+    """Randomness of its own for each purpose, so that one more draw in one place changes nothing elsewhere."""
+    return np.random.default_rng(int.from_bytes(hashlib.sha256(repr((seed, *purpose)).encode()).digest()))
+
+
+def load(path: Path | str) -> Scenario:
+    """Reads a TOML file. A `recording` is looked for beside the file first, then in the working directory."""
+    path = Path(path)
+    try:
+        return parse(tomllib.loads(path.read_text(encoding="utf-8")), beside=path.parent)
+    except OSError as error:
+        raise InputError(f"cannot read the scenario {path}: {error.strerror}") from error
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path} is not valid TOML: {error}") from error
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def parse(document: Mapping[str, Any], beside: Path = Path()) -> Scenario:
+    """Checks a scenario that is already a mapping, and settles the defaults that depend on other keys."""
+    try:
+        scenario = msgspec.convert(document, Scenario)
+    except msgspec.ValidationError as error:
+        raise InputError(_naming_the_key(str(error))) from error
+    written = zip(scenario.room_tables, document.get("room", [{}]), strict=True)
+    scenario = replace(scenario, room_tables=tuple(_settled(room, keys, beside) for room, keys in written))
+    name, uses = Counter(room.name for room in scenario.rooms).most_common(1)[0]
+    _require(uses == 1, "room.name", f"{uses} rooms are called {name}")
+    for index, room in enumerate(scenario.room_tables):
+        _check_room(room, f"room[{index}]", scenario.duration_s)
+    for index, fault in enumerate(scenario.faults):
+        _check_fault(fault, f"fault[{index}]", scenario)
+    return scenario
+
+
+def _copies(room: Room) -> list[Room]:
+    if room.copies == 1:
+        return [room]
+    return [replace(room, name=f"{room.name}-{copy + 1}", copies=1) for copy in range(room.copies)]
+
+
+def _naming_the_key(message: str) -> str:
+    problem, _, key = message.partition(" - at `$.")
+    problem = re.sub("^Object contains unknown field", "unknown key", problem)
+    return f"{key.rstrip('`')}: {problem}" if key else problem
+
+
+def _settled(room: Room, written: Mapping[str, Any], beside: Path) -> Room:
+    if "at_once" not in written and room.talkers == 1:
+        room = replace(room, at_once=0.9)
+    if room.recording is None:
+        return room
+    folder = beside / room.recording if (beside / room.recording).is_dir() else Path(room.recording)
+    nodes, mics = inspect_recording(folder, room.nodes if "nodes" in written else None)
+    _require(written.get("mics_per_node", mics) == mics, "mics_per_node", f"the recording has {mics} channels a node")
+    return replace(room, recording=str(folder.resolve()), nodes=nodes, mics_per_node=mics)
+
+
+def _check_room(room: Room, key: str, duration_s: float) -> None:
+    if room.recording is None and room.talkers:
+        _require(room.at_once <= room.talkers, f"{key}.at_once", f"the room has only {room.talkers} talkers")
+    for index, walk in enumerate(room.walks):
+        where = f"{key}.walks[{index}]"
+        _require(walk.talker < room.talkers, f"{where}.talker", f"the room has only {room.talkers} talkers")
+        _require(walk.at_s < duration_s, f"{where}.at_s", f"the run ends at {duration_s:g} s")
+        _require(walk.metres <= 10 * walk.for_s, f"{where}.metres", f"nobody walks that far in {walk.for_s:g} s")
+        earlier = [other for other in room.walks[:index] if other.talker == walk.talker]
+        apart = all(
+            max(walk.at_s - other.at_s - other.for_s, other.at_s - walk.at_s - walk.for_s) >= 0 for other in earlier
+        )
+        _require(apart, f"{where}.at_s", f"talker {walk.talker} is on another walk then")
+    for index, bad in enumerate(room.bad_mics):
+        _require(bad.node < room.nodes, f"{key}.bad_mics[{index}].node", f"the room has only {room.nodes} nodes")
+
+
+def _check_fault(fault: Fault, key: str, scenario: Scenario) -> None:
+    _require(fault.at_s < scenario.duration_s, f"{key}.at_s", f"the run ends at {scenario.duration_s:g} s")
+    _require(fault.disk == "kept" or fault.do == "kill", f"{key}.disk", 'goes only with do = "kill"')
+    _require(not fault.one_way or fault.do == "partition", f"{key}.one_way", 'goes only with do = "partition"')
+    for radio_key in fault.radio_changes:
+        _require(fault.do == "radio", f"{key}.{radio_key}", 'goes only with do = "radio"')
+    if fault.target == "archive":
+        _require(fault.count <= 3, f"{key}.count", "the archive has three servers")
+        return
+    rooms = scenario.rooms_struck_by(fault)
+    _require(bool(rooms), f"{key}.room", f"no room is called {fault.room}")
+    fewest = min(room.nodes for room in rooms)
+    _require(fault.count <= fewest, f"{key}.count", f"the room has only {fewest} nodes")
+    if isinstance(fault.target, int):
+        _require(fault.target < fewest, f"{key}.target", f"the room has only {fewest} nodes")
+
+
+def _require(holds: bool, key: str, problem: str) -> None:
+    if not holds:
+        raise InputError(f"{key}: {problem}")

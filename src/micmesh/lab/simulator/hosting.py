@@ -1,0 +1,97 @@
+"""What a gateway's process and the archive's servers would do, on virtual time."""
+
+from collections.abc import Sequence
+from functools import partial
+
+from micmesh.archive.log import LogHead, NoAnswer
+from micmesh.events import Event
+from micmesh.gateway.core import Gateway
+from micmesh.gateway.versions import Withheld
+from micmesh.lab.emulation.channel import Conditions
+from micmesh.lab.emulation.equipment import seeded
+from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, ActiveFaults, DiskFate, timetable
+from micmesh.lab.emulation.memory_archive import MemoryArchive
+from micmesh.lab.scenario import Scenario
+from micmesh.lab.simulator.client import VirtualClient
+from micmesh.lab.simulator.world import World
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.station import Effect, Input
+
+
+class VirtualArchive:
+    """An archive in memory that suffers the scenario's faults, and any more through `world.strike(fault, havoc)`."""
+
+    def __init__(self, world: World, scenario: Scenario) -> None:
+        self.memory = MemoryArchive(seeded(scenario, "archive"))
+        self.havoc = ActiveFaults(scenario.seed, None, ARCHIVE_SERVERS, scenario.radio, self)
+        self._world = world
+        self._down: set[int] = set()
+        self._wiped: set[int] = set()
+        for at_s, fault in timetable(scenario, None):
+            world.at(at_s, partial(world.strike, fault, self.havoc))
+
+    def kill(self, victim: int, disk: DiskFate) -> None:
+        self.set_paused(victim, True)
+        if disk != "kept":
+            self._wiped.add(victim)
+
+    def start(self, victim: int) -> None:
+        """Dead and paused are alike here, so `set_paused` does it all."""
+
+    def set_paused(self, victim: int, paused: bool) -> None:
+        if paused and victim not in self._down:
+            self._down.add(victim)
+            self.memory.stop(victim, self._world.now_s)
+        elif not paused and victim in self._down:
+            self._down.remove(victim)
+            self.memory.start(victim, self._world.now_s, wiped=victim in self._wiped)
+            self._wiped.discard(victim)
+
+    def impose(self, conditions: Conditions) -> None:
+        """The archive does not use the radio."""
+
+
+class HostedGateway:
+    """A gateway as a plain station: it carries offers to the archive and events to a client."""
+
+    def __init__(self, core: Gateway, room: str, world: World, archive: MemoryArchive, client: VirtualClient) -> None:
+        self.core = core
+        self.wake_at_s = core.wake_at_s
+        self.slate: Withheld | None = None
+        self._room = room
+        self._world = world
+        self._archive = archive
+        self._client = client
+        self._held: list[Event] = []  # until the client may connect
+        self._connected = False
+        self._answer: LogHead | NoAnswer | None = None
+
+    def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
+        if self._answer is not None:
+            self.core.answered(self._answer)
+            self._answer = None
+        effects = self.core.step(now_s, inputs)
+        self.wake_at_s = self.core.wake_at_s
+        outbox = self.core.collect(now_s)
+        self.slate = outbox.withheld or self.slate
+        self._held += outbox.events
+        if self.core.caught_up:
+            self._serve()
+        if self.core.deposed:
+            self._world.restart(GATEWAY_ID)
+        if outbox.offer is not None:
+            delay_s, answer = self._archive.exchange(self._room, outbox.offer, self._world.now_s)
+            self._world.at(self._world.now_s + delay_s, partial(self._hear, answer))
+        return effects
+
+    def _serve(self) -> None:
+        if not self._connected:
+            self._connected = True
+            self._client.resume(event for batch in self._archive.logs[self._room] for event in batch.events)
+        for event in self._held:
+            self._client.hear(event)
+        self._held.clear()
+
+    def _hear(self, answer: LogHead | NoAnswer) -> None:
+        self._answer = answer
+        self._world.wake(GATEWAY_ID)

@@ -1,0 +1,150 @@
+"""One room's stations, radio, clocks and disks on virtual time. It needs no folder, and knows no kind of station.
+
+    world = World(scenario, room, lambda boot: MyStation(boot.me, boot.key, boot.random, boot.files))
+    world.at(10, lambda: world.strike(Fault(do="kill", target=3, for_s=2)))
+    world.run_until(20)
+
+Times are true seconds from the room's sample 0. Stations compute in no time at all.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from random import Random
+
+from micmesh.devices.protocols import Microphone
+from micmesh.lab.emulation.channel import Channel, Conditions
+from micmesh.lab.emulation.clocks import Clock
+from micmesh.lab.emulation.equipment import BOOT_S, Boot, ClockModel, UnixClockModel, seeded
+from micmesh.lab.emulation.faults import WATCHDOG_S, ActiveFaults, DiskFate, InjectedFault, timetable
+from micmesh.lab.scenario import Fault, Room, Scenario
+from micmesh.lab.simulator.disk import VirtualDisk
+from micmesh.lab.simulator.process import SimulatedProcess
+from micmesh.lab.simulator.timeline import Timeline
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.station import Append, Effect, Note, Remove, Send, Station, Synced, Tune
+
+STARTED_AT = 1_000_000_000.0  # the Unix time of sample 0, the same in every virtual run
+_SILENCE = Tune(frozenset(), frozenset())
+
+
+class World(Timeline):
+    def __init__(
+        self,
+        scenario: Scenario,
+        room: Room,
+        make_station: Callable[[Boot], Station],
+        make_microphone: Callable[[int, Clock], Microphone] | None = None,
+        gateway: bool = True,
+    ) -> None:
+        """`make_station` is asked at every boot of a node or of the gateway, whose `boot.me` is `GATEWAY_ID`."""
+        super().__init__(-BOOT_S)
+        self._scenario = scenario
+        self._room = room
+        self._make_station = make_station
+        self._make_microphone = make_microphone
+        self._key = self._random("key").randbytes(32)
+        self._boots: Counter[int] = Counter()
+        stations = [*range(room.nodes), *([GATEWAY_ID] if gateway else [])]
+
+        self.channel = Channel(scenario.radio, self._random("channel"))
+        self.havoc = ActiveFaults(scenario.seed, room.name, room.nodes, scenario.radio, self)
+        self.seats: dict[int, SimulatedProcess] = {}  # of the stations that are alive
+        self.disks = {me: VirtualDisk(self, self._random("disk", me), partial(self._synced, me)) for me in stations}
+        # A hook may strike. If that kills the station, the effect and those after it never happen.
+        self.before_effect: list[Callable[[int, Effect], None]] = []
+        self.after_sync: list[Callable[[int, bytes], None]] = []
+        self.on_crash: Callable[[int, Exception], None] | None = None  # without it, a station's exception is raised
+
+        for me in stations:
+            self.at(-BOOT_S + self._random("boot", me).uniform(0, 0.1), partial(self.havoc.revive, me))
+        for at_s, fault in timetable(scenario, room.name):
+            self.at(at_s, partial(self.strike, fault))
+
+    def strike(self, fault: Fault, havoc: ActiveFaults | None = None) -> InjectedFault:
+        """Strikes now, whatever the fault's `at_s`, and schedules its end. `havoc` may be another stage's."""
+        havoc = havoc or self.havoc
+        strike = havoc.aim(fault, self.now_s)
+        havoc.begin(strike)
+        if strike.until_s is not None:
+            self.at(strike.until_s, partial(havoc.end, strike))
+        return strike
+
+    def wake(self, me: int) -> None:
+        """Steps a station as soon as possible, for news that reaches it by another way than its devices."""
+        if me in self.seats:
+            self.seats[me].wake(self.now_s)
+
+    def restart(self, me: int) -> None:
+        """What a station's watchdog does when it exits by itself."""
+        self.kill(me, "kept")
+        self.at(self.now_s + WATCHDOG_S, partial(self.havoc.revive, me))
+
+    def start(self, victim: int) -> None:
+        if victim in self.seats:
+            return
+        life = self._boots[victim]
+        self._boots[victim] += 1
+        clock: ClockModel = UnixClockModel(STARTED_AT)
+        microphone = None
+        if victim != GATEWAY_ID:
+            clock = Clock(self._scenario, self._room, victim, life)
+            microphone = self._make_microphone(victim, clock) if self._make_microphone else None
+        files = {name: bytes(data) for name, data in sorted(self.disks[victim].files.items())}
+        station = self._make_station(Boot(victim, self._key, self._random("station", victim, life), files))
+        self.seats[victim] = SimulatedProcess(station, clock, microphone, self, partial(self._step, victim))
+        self.wake(victim)
+
+    def kill(self, victim: int, disk: DiskFate) -> None:
+        self.set_paused(victim, True)  # silences its timers
+        self.seats.pop(victim, None)
+        self.channel.tune(victim, _SILENCE)
+        self.disks[victim].lose_power(disk)
+
+    def set_paused(self, victim: int, paused: bool) -> None:
+        if victim in self.seats:
+            self.seats[victim].set_paused(paused)
+
+    def impose(self, conditions: Conditions) -> None:
+        self.channel.impose(conditions)
+
+    def _step(self, me: int) -> None:
+        seat = self.seats[me]
+        now_s, inputs = seat.gather()
+        try:
+            effects = seat.station.step(now_s, inputs)
+        except Exception as error:
+            error.add_note(f"in station {me} of {self._room.name}, {self.now_s:.4f} s into seed {self._scenario.seed}")
+            if self.on_crash is None:
+                raise
+            self.on_crash(me, error)
+            self.restart(me)
+            return
+        for effect in effects:
+            for hook in self.before_effect:
+                hook(me, effect)
+            if self.seats.get(me) is not seat:
+                return
+            self._perform(me, effect)
+        seat.sleep(now_s)
+
+    def _perform(self, me: int, effect: Effect) -> None:
+        match effect:
+            case Send(topic, datagram):
+                for receiver, arrives_s, stamp_s, urgent in self.channel.transmit(me, topic, len(datagram), self.now_s):
+                    self.seats[receiver].hear(arrives_s, stamp_s, urgent, datagram)
+            case Tune():
+                self.channel.tune(me, effect)
+                self.seats[me].inbox.patience_s = effect.patience_s
+            case Append() | Remove():
+                self.disks[me].submit(effect)
+            case Note("plan", fields) if me != GATEWAY_ID:
+                self.havoc.witness.see_plan(me, fields)
+
+    def _synced(self, me: int, append: Append, ok: bool) -> None:
+        self.seats[me].report(Synced(append.token, ok))
+        for hook in self.after_sync if ok else ():
+            hook(me, append.data)
+
+    def _random(self, *purpose: str | int) -> Random:
+        return seeded(self._scenario, self._room.name, *purpose)

@@ -1,0 +1,49 @@
+"""Who coordinates. There is no vote, so that each side of a partition can have a coordinator of its own.
+
+A node that hears none for a while takes the job. Of two that hear each other, the one with fewer followers gives it
+up. Two at once are never unsafe, only wasteful: they cannot make the same epoch.
+"""
+
+import math
+from random import Random
+
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Heartbeat
+from micmesh.protocol.plan_follower import SILENCE_S, PlanFollower
+
+_VACANT_S = 1.0
+_SPREAD_S = 0.3  # so that the first to stand is heard before the next does
+_BUSY_S = 0.4  # a node with a signal to send lets the spares go first
+
+
+class Election:
+    def __init__(self, link: Link, plans: PlanFollower, random: Random) -> None:
+        self._link = link
+        self._plans = plans
+        self._patience_s = _VACANT_S + _SPREAD_S * random.random()
+        self._stepped_at_s = self._listening_since_s = -math.inf
+        self.leading = False
+
+    def wake(self, now_s: float) -> None:
+        """A node that has just booted, or has been frozen, knows nothing until it has listened for a while."""
+        if now_s - self._stepped_at_s > SILENCE_S + 0.2:
+            self._stand_down(now_s)
+        self._stepped_at_s = now_s
+
+    def receive(self, heard: Heard, following: int) -> None:
+        rival, mine = heard.message, self._plans.newest
+        if not isinstance(rival, Heartbeat):
+            return
+        if not self.leading:
+            self._listening_since_s = max(self._listening_since_s, heard.at_s)
+        elif mine is None or (rival.following, rival.plan.epoch) > (following, mine.epoch):
+            self._stand_down(heard.at_s)
+
+    def step(self, now_s: float) -> float:
+        busy = self._plans.newest is not None and self._link.me in self._plans.newest.senders
+        stand_at_s = self._listening_since_s + self._patience_s + _BUSY_S * busy
+        self.leading |= now_s >= stand_at_s
+        return math.inf if self.leading else stand_at_s
+
+    def _stand_down(self, now_s: float) -> None:
+        self.leading, self._listening_since_s = False, now_s

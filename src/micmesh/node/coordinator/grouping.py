@@ -1,0 +1,120 @@
+"""Gives each talker a group of nodes and a head, changing as little as it can.
+
+A filter takes many seconds of speech to learn, so a node keeps its place until another is clearly better, and a head
+keeps its stream until its successor has learned the room. When a head dies, a neighbouring group's head stands in:
+its filter already knows every talker.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from micmesh.protocol.plan import Group
+
+SENDERS = 24
+_GROUP_SIZES = (2, 6)
+_REFERENCE_MARGIN_DB = 1.5
+_MEMBER_MARGIN_DB = 3.0
+_STREAMS_PER_HEAD = 3
+_UNRANKED_DB = -100.0
+_UNSTEADY_DB = 10.0  # off the bid of a node whose clock still slews: no filter can use it, nor any frame be its signal
+
+
+class Limits(NamedTuple):
+    """Tightened while processors are short."""
+
+    heads: int | None = None  # understudies included
+    senders: int = SENDERS
+
+
+@dataclass(frozen=True)
+class Situation:
+    scores_db: Mapping[int, Mapping[int, float]]  # by stream, then node: how well it hears that talker
+    usable: Collection[int]  # nodes that are alive and sound
+    ready: Collection[tuple[int, int]] = field(default=())  # (stream, understudy) that have learned enough
+    unsteady: Collection[int] = ()
+    limits: Limits = field(default_factory=Limits)
+
+
+def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
+    """Only what cannot wait: a reference and a head for every talker."""
+    broken = any(not group.nodes or not {group.reference, group.head} <= {*situation.usable} for group in groups)
+    return improve(groups, situation) if broken else tuple(groups)
+
+
+def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
+    seats = _Seating(groups, situation)
+    seats.fill(1, _REFERENCE_MARGIN_DB, [group.nodes[:1] for group in groups])
+    seats.keep_heads()
+    senders = situation.limits.senders
+    least = _GROUP_SIZES[0] if senders == SENDERS else 1
+    for size in range(2, min(max(senders // max(len(groups), 1), least), _GROUP_SIZES[1]) + 1):
+        seats.fill(size, _MEMBER_MARGIN_DB, [group.nodes[:size] for group in groups])
+    return _appoint_heads([replace(g, nodes=tuple(n)) for g, n in zip(groups, seats.nodes, strict=True)], situation)
+
+
+class _Seating:
+    def __init__(self, groups: Sequence[Group], situation: Situation) -> None:
+        self._groups = groups
+        self._situation = situation
+        self._free = set(situation.usable)
+        self.nodes: list[list[int]] = [[] for _ in groups]
+
+    def fill(self, size: int, margin_db: float, incumbents: Sequence[Collection[int]]) -> None:
+        """Brings every group up to `size`, best bid first. A bid is relative, so a quiet talker is not outbid."""
+        bids = []
+        for index, group in enumerate(self._groups):
+            scores_db = self._situation.scores_db.get(group.stream, {})
+            best_db = max(scores_db.values(), default=0)
+            for node in self._free:
+                bonus_db = margin_db * (node in incumbents[index]) + margin_db / 2 * (size > 1 and node in group.nodes)
+                bonus_db -= _UNSTEADY_DB * (node in self._situation.unsteady)
+                bids.append((best_db - scores_db.get(node, _UNRANKED_DB) - bonus_db, index, node))
+        for _, index, node in sorted(bids):
+            if len(self.nodes[index]) < size and node in self._free:
+                self._seat(index, node)
+
+    def keep_heads(self) -> None:
+        """A head that is no longer the reference stays in its group until it is relieved."""
+        for index, group in enumerate(self._groups):
+            relieved = self.nodes[index] and (group.stream, self.nodes[index][0]) in self._situation.ready
+            if group.head in self._free and group.head in group.nodes and not relieved:
+                self._seat(index, group.head)
+
+    def _seat(self, index: int, node: int) -> None:
+        self.nodes[index].append(node)
+        self._free.remove(node)
+
+
+def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
+    seated = {node for group in groups for node in group.nodes}
+    most_heads = situation.limits.heads or 2 * len(groups)
+    serving = Counter(group.head for group in groups if group.head is not None and group.head in seated)
+    load = Counter(dict(serving.most_common(most_heads)))
+    most_streams = max(_STREAMS_PER_HEAD, math.ceil(len(groups) / max(most_heads, 1)))
+    heads: list[int | None] = []
+    for group in groups:
+        if not group.nodes:
+            head = None
+        elif len(load) < most_heads and (group.head is None or (group.stream, group.reference) in situation.ready):
+            head = group.reference
+            load[head] += 1
+        elif group.head in load:
+            head = group.head
+        else:
+            scores_db = situation.scores_db.get(group.stream, {})
+            able = [(load[node], -scores_db.get(node, _UNRANKED_DB), node) for node in load]
+            head = min((bid for bid in able if bid[0] < most_streams), default=(0, 0, group.reference))[-1]
+            load[head] += 1
+        heads.append(head)
+    filterers = {*heads} - {None}
+    appointed = []
+    for group, head in zip(groups, heads, strict=True):
+        studies = group.nodes and head != group.reference and len(filterers | {group.reference}) <= most_heads
+        appointed.append(replace(group, head=head, understudy=group.reference if studies else None))
+        filterers |= {group.reference} if studies else set()
+    return tuple(appointed)

@@ -1,0 +1,77 @@
+"""How many heads and senders a room may have, where its nodes share too few processors.
+
+Every head models every talker, so one that stands in for another's stream saves nearly all of that head's work, for
+little loss. Senders are dearer to give up: a third go only when two heads are losing frames, and another third when
+one has had to rest. A spell of calm gives something back, the senders first.
+"""
+
+import math
+
+from micmesh.node.coordinator.grouping import SENDERS, Limits
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Overloaded, OverloadLevel
+from micmesh.protocol.plan import Plan
+
+_FEWEST_HEADS = 2  # no node ever filters a whole room, or takes every stream with it when it dies
+_SENDERS_A_STEP = 8
+_FEWEST_SENDERS = SENDERS - 2 * _SENDERS_A_STEP
+_SETTLE_S = 1.5  # for new limits to be heard of, and to show whether they are enough
+_CALM_FOR_SENDERS_S, _CALM_FOR_A_HEAD_S = 15.0, 90.0  # a try that fails degrades frames, and a head adds no gain
+_PROVEN_S = 12.0
+_MOST_WARINESS = 16
+
+
+class LoadShedder:
+    def __init__(self, inherited: Plan | None, now_s: float) -> None:
+        self.limits = Limits()
+        self._before_the_try = self.limits
+        self._starved = False
+        self._wariness = 1  # lengthens the calm that is waited for, after tries that failed
+        self._calm_since_s = now_s
+        self._cut_at_s = self._tried_at_s = -math.inf
+        if inherited and any(it.nodes and it.reference not in (it.head, it.understudy) for it in inherited.groups):
+            self.limits = Limits(max(len(inherited.filterers), _FEWEST_HEADS))
+
+    def note(self, heard: Heard) -> None:
+        if isinstance(message := heard.message, Overloaded):
+            if message.hunger > OverloadLevel.SLOW or self.limits.senders > _FEWEST_SENDERS:
+                self._calm_since_s = heard.at_s
+            self._starved |= self._calls_for_a_cut(message.hunger) and heard.at_s > self._cut_at_s + _SETTLE_S
+
+    def judge(self, plan: Plan, now_s: float) -> bool:
+        """Returns whether the limits have changed."""
+        before, starved, self._starved = self.limits, self._starved, False
+        calm_s = _CALM_FOR_SENDERS_S if before.senders < SENDERS else _CALM_FOR_A_HEAD_S
+        if starved and now_s < self._tried_at_s + _PROVEN_S:
+            self.limits, self._wariness = self._before_the_try, min(4 * self._wariness, _MOST_WARINESS)
+            self._cut_at_s, self._tried_at_s = now_s, -math.inf
+        elif starved:
+            self.limits, self._cut_at_s = self._tighter(plan), now_s
+        elif before != Limits() and now_s > self._calm_since_s + self._wariness * calm_s:
+            if self._tried_at_s > self._cut_at_s:  # the last try held
+                self._wariness = 1
+            self.limits, self._before_the_try = self._looser(plan), before
+            self._calm_since_s = self._tried_at_s = now_s
+        return self.limits != before
+
+    def _calls_for_a_cut(self, hunger: OverloadLevel) -> bool:
+        heads, senders = self.limits
+        if heads != _FEWEST_HEADS:
+            return True
+        return (
+            hunger > OverloadLevel.SLOW
+            if senders == SENDERS
+            else hunger == OverloadLevel.RESTING and senders > _FEWEST_SENDERS
+        )
+
+    def _tighter(self, plan: Plan) -> Limits:
+        heads, senders = self.limits
+        if heads == _FEWEST_HEADS:
+            return Limits(heads, senders - _SENDERS_A_STEP)
+        return Limits(max(len(plan.filterers) // 2, _FEWEST_HEADS), senders)
+
+    def _looser(self, plan: Plan) -> Limits:
+        heads, senders = self.limits
+        if senders < SENDERS:
+            return Limits(heads, senders + _SENDERS_A_STEP)
+        return Limits(2 * heads if heads and 2 * heads < len(plan.groups) else None)

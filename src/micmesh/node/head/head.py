@@ -1,0 +1,165 @@
+"""The head of a group: filters its members' signals and the other groups', guards the result, and emits frames."""
+
+import math
+from collections.abc import Mapping
+from random import Random
+
+from micmesh.dsp.mwf.separator import Channel, Separator
+from micmesh.dsp.primitives.units import SLOT_S, Samples
+from micmesh.dsp.tracking.snapshot import paths_in
+from micmesh.node.head.assignment import Assignment, assignment_of
+from micmesh.node.head.emitter import Emitter
+from micmesh.node.head.jitter_buffer import JitterBuffer
+from micmesh.node.head.overload import OverloadDetector
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import FrameRequest, Overloaded, inbox_topic
+from micmesh.protocol.plan import Plan
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.rate_control import BITRATE_PROFILES
+from micmesh.protocol.send_schedule import by_rank, signal_turns_s
+from micmesh.protocol.station import Note
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+
+_STALE_S = 0.13  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
+_DUE_S = 0.112  # and one that is finished later has no time left for a busy radio or gateway
+_COMPLAIN_EVERY_S = 0.25
+
+
+class Head:
+    """Lives for as long as its node heads or understudies a stream, and keeps what it learned through every plan."""
+
+    def __init__(
+        self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: Mapping[int, bytes], settings: NodeSettings
+    ) -> None:
+        self._link = link
+        self._plans = plans
+        self._time = time
+        self._signatures = signatures
+        self._gatherer = JitterBuffer(link)
+        self._separator = Separator()
+        self._emitter = Emitter(link, plans, time, settings, self._gatherer, self._separator)
+        self._own: dict[int, Samples] = {}
+        self._plan: Plan | None = None
+        self._duties = Assignment()
+        self._pushed_slot: int | None = None
+        self._tuned_epoch = -1
+        self.stamina = OverloadDetector(Random(link.boot))
+        self._light = False
+        self._rearranged = False  # in the last slot: that takes time, so it says little about the head's speed
+        self._began_s = self._complained_s = 0.0
+        self._due_s: float | None = None  # when the slot that was filtered in the last step had to be done
+
+    def hear(self, slot: int, block: Samples) -> None:
+        self._own[slot] = block
+
+    def receive(self, heard: Heard) -> None:
+        if isinstance(wanted := heard.message, FrameRequest):
+            crossed = self._due_s is not None and wanted.slot + 1 == self._pushed_slot  # asked while it was being made
+            if not crossed:
+                self._emitter.send_again(wanted)
+        else:
+            self._gatherer.receive(heard, self._time.room_s(heard.at_s))
+
+    def step(self, now_s: float) -> float:
+        room_s = self._time.room_s(now_s)
+        self._tune()
+        self._shed(room_s)
+        self._complain(room_s)
+        if self._own:
+            slot = min(self._own)
+            if (look_at_s := self._wait(slot, room_s)) is not None:
+                return self._time.local_s(look_at_s)
+            self._filter(slot, self._own.pop(slot))
+            self._began_s, self._due_s = room_s, (slot + 1) * SLOT_S + _DUE_S
+            return now_s  # the frames go out before the filter learns from them
+        if not self.stamina.rests(room_s):
+            self._separator.learn()
+            self._aim()
+        return math.inf
+
+    def resign(self) -> None:
+        self._gatherer.tune({})
+
+    def _shed(self, room_s: float) -> None:
+        """Goes light if it is slow. Drops the slots that it is too late for, and all of them while it rests."""
+        if self._due_s is not None and not self._rearranged:
+            self.stamina.worked(room_s - self._began_s, room_s)
+            self._gatherer.worked(room_s - self._began_s)
+        if self._light != self.stamina.goes_light(room_s):
+            self._light, self._plan = not self._light, None
+            self._link.emit(Note("light", {"on": self._light}))
+        stale = [slot for slot in self._own if room_s > (slot + 1) * SLOT_S + _STALE_S]
+        misses = len(stale) + (self._due_s is not None and room_s > self._due_s and not self._rearranged)
+        if misses and not self.stamina.rests(room_s):
+            self.stamina.missed(misses, room_s)
+            if self.stamina.rests(room_s):
+                self._link.emit(Note("rest", {"streams": [str(group.stream) for group in self._duties.emits]}))
+        elif self._due_s is not None:
+            self.stamina.kept_up()
+        self._due_s = None
+        for slot in [*self._own] if self.stamina.rests(room_s) else stale:
+            del self._own[slot]
+            self._gatherer.move_on(slot, repairs=0)
+
+    def _complain(self, room_s: float) -> None:
+        hunger = self.stamina.hunger(room_s)
+        if hunger and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
+            self._complained_s = room_s
+            self._link.send(inbox_topic(self._plans.newest.coordinator), Overloaded(hunger))
+
+    def _tune(self) -> None:
+        """Listens for a coming plan's signals as soon as it is known."""
+        newest = self._plans.newest
+        if newest and newest.epoch != self._tuned_epoch:
+            self.stamina.shares_with(len(newest.filterers) + len(newest.senders))
+            nodes = {*self._duties.nodes, *assignment_of(self._link.me, newest, self._light).nodes}
+            turns_s = signal_turns_s(newest)
+            self._gatherer.tune({node: turns_s.get(node, 0.0) for node in nodes})
+            self._tuned_epoch = newest.epoch
+
+    def _wait(self, slot: int, room_s: float) -> float | None:
+        sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.thrift].depth) if self._plan else []
+        nodes = [node for node in self._duties.nodes if node in sending]
+        return self._gatherer.wait(slot, nodes, [group.reference for group in self._duties.emits], room_s)
+
+    def _filter(self, slot: int, own: Samples) -> None:
+        """The block of one slot completes the frame of the slot before."""
+        plan = self._plans.at(slot - 1)
+        if plan is None or not self._duties.nodes + self._duties.emits:
+            plan = self._plans.newest  # not yet on duty: start early, so that the first frame has a whole window
+        if plan is None:
+            return
+        self._rearranged = plan is not self._plan
+        if self._rearranged:
+            self._arrange(plan, microphones=len(own))
+        if self._pushed_slot is not None and slot > self._pushed_slot + 1:
+            self._separator.skip(slot - self._pushed_slot - 1)
+        self._pushed_slot = slot
+
+        blocks = self._blocks(slot) | {(self._link.me, microphone): block for microphone, block in enumerate(own)}
+        if self._emitter.has_doubts:  # the lookout knows only the old place
+            self._separator.stay_up()
+        estimates = self._separator.push(blocks, self._blocks(slot - 1))
+        self._gatherer.move_on(slot, BITRATE_PROFILES[self._plans.thrift].repairs)
+        self._emitter.move_on(slot)
+        if plan.from_slot < slot:
+            self._emitter.deliver(plan, slot - 1, estimates, self.stamina.on_probation)
+
+    def _blocks(self, slot: int) -> dict[Channel, Samples]:
+        blocks = self._gatherer.take(slot, [group.reference for group in self._duties.groups])
+        return {channel: block for channel, block in blocks.items() if channel[0] in self._duties.nodes}
+
+    def _arrange(self, plan: Plan, microphones: int) -> None:
+        me = self._link.me
+        self._plan, self._duties, self._tuned_epoch = plan, assignment_of(me, plan, self._light), -1
+        self._emitter.arrange(plan, self._duties)
+        if wanted := [group.stream for group in self._duties.groups]:
+            channels = [(me, microphone) for microphone in range(microphones)] + [(n, 0) for n in self._duties.nodes]
+            talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
+            self._separator.arrange(channels, talkers, wanted, self._light)
+            self._aim()
+
+    def _aim(self) -> None:
+        streams = [group.stream for group in self._plan.groups] if self._plan else []
+        self._separator.aim({stream: paths_in(self._signatures.get(stream, b"")) for stream in streams})

@@ -1,0 +1,135 @@
+"""Gathers the signals that a head's filter needs for each slot: waits as briefly as it can, and asks for the lost.
+
+Times are counted from the end of the slot, except for `room_s` and those named `at_s`.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Mapping, Sequence, Set
+
+from micmesh.dsp import codec
+from micmesh.dsp.mwf.estimate import Channel
+from micmesh.dsp.primitives.units import SLOT_S, Samples
+from micmesh.node.head.arrivals import ArrivalEstimator
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Signal, SignalsRequest, inbox_topic, signal_topic
+
+_BUDGET_S = 0.102  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
+_USUAL_WORK_S = 0.018  # a head that takes longer to filter has that much less
+# The references and the head's own group, and one more for each stream that it stands in for.
+_MAJOR_NODES = 9  # each of the rest is worth under 0.1 dB
+_FEW_NODES, _MANY_NODES = 2, 4
+_LOOK_EVERY_S = 0.003
+_ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
+_REPAIRS_SAVED = 32
+
+
+class JitterBuffer:
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._arrivals = ArrivalEstimator()
+        self._work_s = 0.0
+        self._signals: defaultdict[int, dict[int, Signal]] = defaultdict(dict)  # by slot, then node
+        self._taken: defaultdict[int, set[int]] = defaultdict(set)
+        self._newest: dict[int, Signal] = {}
+        self._lacking: set[tuple[int, int]] = set()  # (node, slot) that the last window went without
+        self._repairs = float(_REPAIRS_SAVED)
+        self._asked_at_s: dict[int, float] = {}
+        self._heard_at_s = self._repaired_at_s = self._last_ask_at_s = -math.inf
+
+    def tune(self, turns_s: Mapping[int, float]) -> None:
+        """Listens to these nodes, each with its turn."""
+        self._arrivals.expect(turns_s)
+        self._link.listen(self, lazy=map(signal_topic, turns_s))
+
+    def receive(self, heard: Heard, room_s: float) -> None:
+        node, signal, self._heard_at_s = heard.sender, heard.message, room_s
+        if isinstance(signal, Signal) and node in self._arrivals.turns_s and 0 < room_s / SLOT_S - signal.slot < 4:
+            self._signals[signal.slot][node] = signal
+            if signal.slot >= self._newest.get(node, signal).slot:
+                self._newest[node] = signal
+            if signal.repeated:
+                self._repaired_at_s = room_s
+            else:
+                self._arrivals.note(node, room_s - (signal.slot + 1) * SLOT_S)
+
+    def wait(self, slot: int, nodes: Sequence[int], vital: Collection[int], room_s: float) -> float | None:
+        """The room time at which to look again, or None if the filter should go ahead with what there is.
+
+        `nodes` come most needed first. There is no frame at all without the `vital` ones.
+        """
+        missing = {node: slots for node in nodes if (slots := self._missing(node, slot))}
+        if not missing:
+            return None
+        arrivals, end_s, major = self._arrivals, (slot + 1) * SLOT_S, nodes[: _MAJOR_NODES + max(len(vital) - 1, 0)]
+        since_s = room_s - end_s
+        give_up_s = self._give_up_s(missing.keys(), major, vital)
+        usual_s, due_s = arrivals.usual_s, since_s - arrivals.margin_s
+        late = {node: slots if usual_s[node] < due_s else slots[: slots[0] < slot] for node, slots in missing.items()}
+        overdue = {node: slots for node, slots in late.items() if slots}
+        if sum(usual_s[node] < since_s for node in missing) > _MANY_NODES:  # so many answers would delay every frame
+            overdue = {node: slots for node, slots in overdue.items() if node in major}
+        self._ask(overdue, end_s, room_s)  # even if it goes ahead now, since the next window needs them too
+
+        spent = self._repairs < 1 and room_s > self._last_ask_at_s + arrivals.round_trip_s
+        if since_s >= give_up_s or (spent and all(usual_s[node] < due_s for node in missing)):
+            # Where loss is heavy the major nodes need every repair, and many answers at once would hold up the frames.
+            can_spare = self._repairs > _REPAIRS_SAVED / 2 and len(missing) <= _MANY_NODES
+            self._lacking = {(node, slot) for node in missing if node in major or can_spare}
+            return None
+        likely_s = max(usual_s[node] for node in missing) + arrivals.spread_s
+        return end_s + min(max(since_s + max(_LOOK_EVERY_S, arrivals.spread_s), likely_s), give_up_s) + 1e-4
+
+    def worked(self, for_s: float) -> None:
+        self._work_s += (min(for_s, SLOT_S) - self._work_s) / 16
+
+    def is_fine(self, node: int, slot: int) -> bool:
+        """Whether that block has all the detail of a plain frame."""
+        return node in self._signals[slot] and self._signals[slot][node].fine
+
+    def take(self, slot: int, references: Collection[int] = ()) -> dict[Channel, Samples]:
+        """The blocks of a slot that have come since they were last taken. A reference's counts only if it is plain."""
+        fresh = {node: signal for node, signal in self._signals[slot].items() if node not in self._taken[slot]}
+        self._taken[slot].update(fresh)
+        return codec.decode_each(
+            {(node, 0): signal.coded for node, signal in fresh.items() if not (signal.fused and node in references)}
+        )
+
+    def move_on(self, slot: int, repairs: float) -> None:
+        """Forgets all that a frame made with this slot does not need, and earns some repairs."""
+        for by_slot in (self._signals, self._taken):
+            for old in [old for old in by_slot if old < slot - 1]:
+                del by_slot[old]
+        self._repairs = min(self._repairs + repairs, _REPAIRS_SAVED)
+
+    def _give_up_s(self, missing: Set[int], major: Collection[int], vital: Collection[int]) -> float:
+        """Waiting uses up the time that the frame has for its own losses, so it must be worth it."""
+        arrivals = self._arrivals
+        if missing.isdisjoint(major):
+            return arrivals.all_in_s + (arrivals.spread_s if len(missing) <= _FEW_NODES else arrivals.margin_s)
+        budget_s = _BUDGET_S - max(self._work_s - _USUAL_WORK_S, 0)
+        least_s = min(arrivals.all_in_s + 4.5 * arrivals.spread_s, budget_s - arrivals.transit_s)
+        patience = min(0.5 + self._repairs / _REPAIRS_SAVED * 2, 1)  # repairs run low where loss is heavy
+        most_s = least_s + patience * max(budget_s - 3 * (arrivals.transit_s + arrivals.spread_s) - least_s, 0)
+        much_is_missing = len(missing & {*major}) > _FEW_NODES or not missing.isdisjoint(vital)
+        one_repair_s = arrivals.all_in_s + arrivals.margin_s + arrivals.round_trip_s + 2 * _LOOK_EVERY_S
+        return most_s if much_is_missing else min(most_s, one_repair_s)
+
+    def _missing(self, node: int, slot: int) -> tuple[int, ...]:
+        """A window spans two slots, so a block that came too late for the last is still worth having."""
+        if node not in self._arrivals.usual_s or self._newest[node].slot < slot - _ABSENT_SLOTS:
+            return ()
+        needed = (slot - 1, slot) if (node, slot - 1) in self._lacking else (slot,)
+        return tuple(each for each in needed if node not in self._signals[each])
+
+    def _ask(self, overdue: dict[int, tuple[int, ...]], end_s: float, room_s: float) -> None:
+        """Losses come in spells, and whatever is sent to a deaf node only delays the others' frames."""
+        again_s = self._arrivals.round_trip_s
+        deaf = self._heard_at_s < max(end_s, self._last_ask_at_s)
+        answers_are_coming = room_s < self._repaired_at_s + again_s / 3  # so the rest are queued, not lost
+        for node in list(overdue)[: 1 if deaf else None]:
+            waited_s = room_s - self._asked_at_s.get(node, -math.inf)
+            if waited_s >= again_s * (1 + answers_are_coming) and self._repairs >= 1:
+                self._link.send(inbox_topic(node), SignalsRequest(overdue[node]))
+                self._repairs -= len(overdue[node])
+                self._asked_at_s[node] = self._last_ask_at_s = room_s

@@ -1,0 +1,96 @@
+"""When a head that lacks the processor time for its work should stop trying for a while.
+
+A frame that is made late is thrown away, and a filter that hears only some of the slots learns the room wrongly. Where
+nodes share processors, the effort also makes everyone else late. So the head rests, and the gateway sends its streams
+degraded. Those that were keeping up before it came back outlast it, so the load settles at what the processors carry.
+
+Before it comes to that, a head that has to queue for a processor says so, and the room makes do with fewer heads and
+senders. One whose own processor is slow does less of the work, with fewer microphones and rounds.
+"""
+
+import math
+from random import Random
+
+from micmesh.protocol.messages import OverloadLevel
+
+_MEMORY_SLOTS = 32
+_TOO_LATE_SHARE = 0.35
+_MISSES_AT_ONCE = 2  # one long stall, as from a pause, says little about the next slot
+_PROBATION_SLOTS = 12  # after a rest it must keep up for so many in a row, before its frames are sent again
+_REST_S = (1.0, 48.0)  # grows from the one to the other: a stream is better degraded steadily than by fits
+_FORGIVEN_AFTER_S = 20.0
+_SLOW_S = 0.042  # to filter one slot: any longer, and there is no time left to repair a loss
+_TOO_SLOW_SHARE = 0.3
+_LIGHT_FOR_S = 120.0
+_STRAINED_SHARE = 0.1  # of slots that are slow
+_LOSING_SHARE, _LOSING_MEMORY_SLOTS = 0.05, 128  # so many late frames cost as much gain as a third of the senders
+_OVERSLEPT_SHARE = 0.1  # a slow processor that is all its own wakes it on time, and more streams would only harm it
+
+
+class OverloadDetector:
+    def __init__(self, random: Random) -> None:
+        self._random = random
+        self._late_share = 0.0
+        self._unproven_slots = 0
+        self._slow_share = 0.0
+        self._light_until_s = -math.inf
+        self._overslept_share = self._lost_share = 0.0
+        self._staff = 0
+        self._rest_s = 0.0
+        self._rests_until_s = -math.inf
+
+    @property
+    def on_probation(self) -> bool:
+        return self._unproven_slots > 0
+
+    def rests(self, room_s: float) -> bool:
+        return room_s < self._rests_until_s
+
+    def goes_light(self, room_s: float) -> bool:
+        return room_s < self._light_until_s
+
+    def hunger(self, room_s: float) -> OverloadLevel | None:
+        """None unless it suffers from having to queue for a processor."""
+        if not self._queues:
+            return None
+        if self.rests(room_s):
+            return OverloadLevel.RESTING
+        if self._lost_share > _LOSING_SHARE:
+            return OverloadLevel.LOSING_FRAMES
+        return OverloadLevel.SLOW if self._slow_share > _STRAINED_SHARE else None
+
+    def shares_with(self, staff: int) -> None:
+        """If it was kept waiting, and there are fewer heads and senders to wait for now, it starts afresh."""
+        if staff < self._staff and self._queues:
+            self._slow_share = self._late_share = self._lost_share = 0.0
+            self._light_until_s = self._rests_until_s = -math.inf
+            self._unproven_slots = 0
+        self._staff = staff
+
+    def overslept(self) -> None:
+        self._overslept_share += (1 - self._overslept_share) / _MEMORY_SLOTS
+
+    def worked(self, for_s: float, room_s: float) -> None:
+        self._overslept_share -= self._overslept_share / _MEMORY_SLOTS
+        self._slow_share += ((for_s > _SLOW_S) - self._slow_share) / _MEMORY_SLOTS
+        if self._slow_share > _TOO_SLOW_SHARE and not self._queues:
+            self._light_until_s = room_s + _LIGHT_FOR_S
+
+    def kept_up(self) -> None:
+        self._late_share -= self._late_share / _MEMORY_SLOTS
+        self._lost_share -= self._lost_share / _LOSING_MEMORY_SLOTS
+        self._unproven_slots -= self.on_probation
+
+    def missed(self, slots: int, room_s: float) -> None:
+        self._late_share += min(slots, _MISSES_AT_ONCE) * (1 - self._late_share) / _MEMORY_SLOTS
+        self._lost_share += min(slots, _MISSES_AT_ONCE) * (1 - self._lost_share) / _LOSING_MEMORY_SLOTS
+        if self._late_share > _TOO_LATE_SHARE or self.on_probation:
+            relapsed = room_s < self._rests_until_s + _FORGIVEN_AFTER_S
+            self._rest_s = min(3 * self._rest_s, _REST_S[1]) if relapsed else _REST_S[0]
+            self._rests_until_s = room_s + self._rest_s * self._random.uniform(0.5, 1.5)
+            self._light_until_s = room_s + _LIGHT_FOR_S if relapsed else self._light_until_s
+            self._late_share, self._unproven_slots = 0.0, _PROBATION_SLOTS
+
+    @property
+    def _queues(self) -> bool:
+        return self._overslept_share > _OVERSLEPT_SHARE

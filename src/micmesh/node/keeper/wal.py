@@ -1,0 +1,117 @@
+"""A node's store of choices: bounded, in segment files that are only ever appended to or removed whole.
+
+A station reads its disk only at boot, so the segments are also held in memory.
+"""
+
+import math
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from micmesh.protocol import wal_records
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import FrameVersion
+from micmesh.protocol.station import Append, Remove, Synced
+
+CAPACITY_BYTES = 24 << 20  # about ten minutes of a lively room
+_SEGMENT_BYTES = 256 << 10
+_SYNC_EVERY_S = 0.15
+_SYNC_SLACK_S = 0.04  # by then the next choices have usually woken the node anyway
+_STUCK_AFTER_S = 2.0
+_RETRY_AFTER_S = 10.0
+_FILE = re.compile(r"choices-(\d+)")
+
+
+@dataclass(slots=True)
+class _Segment:
+    data: bytearray = field(default_factory=bytearray)
+    last_seqs: dict[int, int] = field(default_factory=dict)
+    last_emitted_at: float = -math.inf
+
+    def index(self, choice: FrameVersion) -> None:
+        self.last_seqs[choice.stream] = max(choice.seq, self.last_seqs.get(choice.stream, 0))
+        self.last_emitted_at = max(self.last_emitted_at, choice.emitted_at)
+
+
+class WriteAheadLog:
+    def __init__(self, link: Link, files: Mapping[str, bytes]) -> None:
+        self._link = link
+        self._segments: dict[int, _Segment] = {}
+        self.highest_term = 0
+        for name, data in files.items():
+            if found := _FILE.fullmatch(name):
+                segment = self._segments[int(found[1])] = _Segment(bytearray(data))
+                for choice in wal_records.parse(data):
+                    segment.index(choice)
+                    self.highest_term = max(self.highest_term, choice.term)
+        self._bytes = sum(len(segment.data) for segment in self._segments.values())
+        self._open = max(self._segments, default=0) + 1
+        self._waiting: list[FrameVersion] = []
+        self._waiting_bytes = 0
+        self._syncing: list[FrameVersion] = []
+        self._token = 0
+        self._appended_at_s = -math.inf
+        self._failed_at_s = -math.inf
+
+    def is_sound(self, now_s: float) -> bool:
+        """Whether what is put here can be expected to reach the disk."""
+        stuck = bool(self._syncing) and now_s - self._appended_at_s > _STUCK_AFTER_S
+        return not stuck and now_s - self._failed_at_s > _RETRY_AFTER_S and self._bytes < CAPACITY_BYTES
+
+    def put(self, choice: FrameVersion) -> bool:
+        """False if the shelf is full. Nothing is ever pushed out to make room."""
+        if self._bytes >= CAPACITY_BYTES:
+            return False
+        record = wal_records.pack(choice)
+        segment = self._segments.setdefault(self._open, _Segment())
+        segment.data += record
+        segment.index(choice)
+        self._bytes += len(record)
+        self._waiting.append(choice)
+        self._waiting_bytes += len(record)
+        return True
+
+    def step(self, now_s: float) -> float:
+        if not self._waiting or self._syncing:
+            return math.inf
+        if now_s < (due_s := self._appended_at_s + _SYNC_EVERY_S):
+            return due_s + _SYNC_SLACK_S
+        data = self._segments[self._open].data
+        self._token += 1
+        self._link.emit(Append(_name(self._open), bytes(data[-self._waiting_bytes :]), self._token))
+        self._syncing, self._waiting, self._waiting_bytes = self._waiting, [], 0
+        self._appended_at_s = now_s
+        if len(data) >= _SEGMENT_BYTES:
+            self._open += 1
+        return math.inf
+
+    def synced(self, result: Synced) -> list[FrameVersion]:
+        """The choices that are now on the disk."""
+        if result.token != self._token:
+            return []
+        done, self._syncing = self._syncing, []
+        if not result.ok:
+            self._failed_at_s = self._appended_at_s
+        return done if result.ok else []
+
+    def release(self, before: float) -> None:
+        for number, segment in list(self._segments.items()):
+            if segment.last_emitted_at < before and not (self._waiting or self._syncing):
+                self._bytes -= len(self._segments.pop(number).data)
+                self._link.emit(Remove(_name(number)))
+
+    def beyond(self, archived: Mapping[int, int]) -> list[FrameVersion]:
+        """The standing version of each frame that is not among the first `archived[stream]`, in order."""
+        standing: dict[tuple[int, int], FrameVersion] = {}
+        for segment in self._segments.values():
+            if any(seq >= archived.get(stream, 0) for stream, seq in segment.last_seqs.items()):
+                for choice in wal_records.parse(bytes(segment.data)):
+                    if choice.seq >= archived.get(choice.stream, 0):
+                        known = standing.setdefault((choice.stream, choice.seq), choice)
+                        if choice.rank > known.rank:
+                            standing[choice.stream, choice.seq] = choice
+        return [standing[key] for key in sorted(standing)]
+
+
+def _name(number: int) -> str:
+    return f"choices-{number:08d}"

@@ -1,0 +1,160 @@
+"""A node: the one program that every microphone runs. It passes sound and messages to the roles that it holds."""
+
+import math
+from collections.abc import Mapping, Sequence
+from random import Random
+
+from micmesh.dsp.codec.framing import frame_start_s
+from micmesh.dsp.primitives.units import SLOT_S, Samples
+from micmesh.node.coordinator.coordinator import Coordinator
+from micmesh.node.coordinator.election import Election
+from micmesh.node.head.head import Head
+from micmesh.node.keeper.keeper import Keeper
+from micmesh.node.sender.capture_buffer import CaptureBuffer
+from micmesh.node.sender.member import Member
+from micmesh.node.sender.sketcher import Sketcher
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.link import Heard, Link, Role
+from micmesh.protocol.messages import Beacon, Signal, SnapshotRequest, Topic, TrackSnapshot, inbox_topic
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.station import Arrival, Capture, Effect, Input, Note, Overslept, Synced
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+
+_UNTIMED_STEP_S = 0.1
+_SIGNATURES_KEPT = 64
+_PATIENCE_S = 3.2 * SLOT_S  # so that a member listens about as often as a spare does
+
+
+class Node:
+    def __init__(self, me: int, key: bytes, random: Random, settings: NodeSettings, files: Mapping[str, bytes]) -> None:
+        self._link = Link(me, key, random)
+        self._settings = settings
+        self._time = Timekeeper(self._link, random)
+        self._tape = CaptureBuffer(self._time)
+        self._plans = PlanFollower(self._link)
+        self._election = Election(self._link, self._plans, random)
+        self._keeper = Keeper(self._link, files)
+        self._signatures: dict[int, bytes] = {}
+        self._coordinator: Coordinator | None = None
+        self._head: Head | None = None
+        self._on_call: bool | None = None  # whether a question must wake it
+        self._start_era()
+        self.wake_at_s = -math.inf
+
+    def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
+        self._election.wake(now_s)
+        self._hold_office(now_s)
+        for happened in inputs:
+            self._take(happened)
+        wakes_s = [self._election.step(now_s), self._time.step(now_s), self._keeper.step(now_s)]
+        if self._time.era != self._era:
+            self._start_era()
+        self._hold_office(now_s)
+        wakes_s.append(self._pass_sound(now_s) if self._time.locked else now_s + _UNTIMED_STEP_S)
+        if self._coordinator:
+            wakes_s.append(self._coordinator.step(now_s))
+        self.wake_at_s = min(wakes_s)
+        self._economise(now_s)
+        return self._link.flush()
+
+    def _economise(self, now_s: float) -> None:
+        """Most nodes have no use for an exact rate, or for news as soon as it comes."""
+        self._time.is_exacting = bool(self._on_call)
+        has_duties = self._coordinator or self._head or self._member.fuser or self._keeper.is_named(now_s)
+        only_sends = self._on_call and not has_duties and self._time.only_follows
+        self._link.be_patient(_PATIENCE_S if only_sends else 0.0)
+
+    def _start_era(self) -> None:
+        """All that is counted in slots starts again if room time has had to step."""
+        self._era = self._time.era
+        self._tape.start_over()
+        self._member = Member(self._link, self._plans, self._tape)
+        self._sketcher = Sketcher(self._link, self._plans, self._time)
+        self._leave_head()
+
+    def _take(self, happened: Input) -> None:
+        match happened:
+            case Arrival() if heard := self._link.open(happened):
+                self._receive(heard)
+            case Capture():
+                self._tape.record(happened)
+            case Synced():
+                self._keeper.synced(happened)
+            case Overslept() if self._head:
+                self._head.stamina.overslept()
+
+    def _receive(self, heard: Heard) -> None:
+        """Nearly all that a node hears is beacons and signals, so those go only to the roles that want them."""
+        message = heard.message
+        if isinstance(message, Beacon):
+            roles: Sequence[Role | None] = self._time, self._head
+        elif isinstance(message, Signal):
+            roles = self._coordinator, self._keeper, self._member, self._head
+        else:
+            roles = self._coordinator, self._plans, self._time, self._keeper, self._member, self._head
+            self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
+            if isinstance(message, TrackSnapshot):
+                self._remember(message)
+            elif isinstance(message, SnapshotRequest):
+                for stream in sorted(self._signatures.keys() & message.streams):
+                    self._link.send(Topic.SIGNATURES, TrackSnapshot(stream, self._signatures[stream]))
+        for role in roles:
+            if role:
+                role.receive(heard)
+
+    def _remember(self, signed: TrackSnapshot) -> None:
+        self._signatures.pop(signed.stream, None)
+        self._signatures[signed.stream] = signed.signature
+        if len(self._signatures) > _SIGNATURES_KEPT:
+            del self._signatures[next(iter(self._signatures))]
+
+    def _hold_office(self, now_s: float) -> None:
+        if self._election.leading and not self._coordinator:
+            self._coordinator = Coordinator(self._link, self._plans, self._time, self._signatures, now_s)
+        elif self._coordinator and not self._election.leading:
+            self._coordinator.resign()
+            self._coordinator = None
+
+    def _pass_sound(self, now_s: float) -> float:
+        room_s = self._time.room_s(now_s)
+        slot = int(room_s / SLOT_S)
+        self._hold_headship(slot)
+        sent_bytes = self._link.sent_bytes
+        for cut_slot, block in self._tape.cut():
+            self._hear(cut_slot, block, room_s)
+        self._member.step(room_s)
+        wake_at_s, sketches = self._sketcher.step(now_s)
+        if sketches and self._coordinator:  # the radio does not bring a station its own words
+            self._coordinator.receive(Heard(self._link.me, sketches, now_s))
+
+        on_call = self._member.sends(slot) or self._head is not None
+        if on_call != self._on_call:
+            self._on_call, inbox = on_call, [inbox_topic(self._link.me)]
+            self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if on_call else ())
+        if on_call:
+            wake_at_s = min(wake_at_s, self._tape.next_block_at_s(now_s, self._member.turn_s))
+        for role in (self._head, self._member.fuser):
+            if role:  # what is already said must not wait for a filter
+                wake_at_s = min(wake_at_s, now_s if self._link.sent_bytes > sent_bytes else role.step(now_s))
+        return wake_at_s
+
+    def _hear(self, slot: int, block: Samples, room_s: float) -> None:
+        self._member.hear(slot, block, room_s)
+        self._sketcher.hear(slot, block)
+        if self._head:
+            self._head.hear(slot, block)
+        if self._settings.explain:
+            start_s, stop_s = (self._time.local_s(frame_start_s(each)) for each in (slot, slot + 1))
+            self._link.emit(Note("span", {"slot": slot, "start_s": start_s, "stop_s": stop_s}))
+
+    def _hold_headship(self, slot: int) -> None:
+        me, lately, newest = self._link.me, self._plans.at(slot - 3), self._plans.newest
+        if not ((lately and me in lately.filterers) or (newest and me in newest.filterers)):
+            self._leave_head()
+        elif not self._head:
+            self._head = Head(self._link, self._plans, self._time, self._signatures, self._settings)
+
+    def _leave_head(self) -> None:
+        if self._head:
+            self._head.resign()
+            self._head = None

@@ -1,0 +1,139 @@
+"""A node's own audio, cut into blocks on room time and kept for a while in case someone missed it."""
+
+import math
+from bisect import bisect_left
+from collections import OrderedDict, deque
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from micmesh.dsp.codec.framing import plain_frame
+from micmesh.dsp.primitives.resample import REACH, read_at
+from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
+from micmesh.protocol.station import Capture
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+
+KEPT_SLOTS = round(120 / SLOT_S)
+_WHOLE = 2e-3
+_RETRY_S = 0.002
+_STUBS_KEPT = 16
+_UNCUT_SAMPLES = 15 * RATE_HZ  # audio that waits for room time to be known, or for a paused node to wake
+
+
+class _Cut(NamedTuple):
+    start: float  # in this node's own samples
+    stop: float
+    halves: bytes  # the first microphone's block, as 16-bit floats
+
+
+def _joined(cuts: list[_Cut]) -> Samples:
+    return np.frombuffer(b"".join(cut.halves for cut in cuts), np.float16).astype(np.float32)
+
+
+class CaptureBuffer:
+    def __init__(self, time: Timekeeper) -> None:
+        self._time = time
+        self._uncut: Samples = np.zeros((1, 0), np.float32)
+        self._uncut_from = self._uncut_to = 0
+        self._fresh: list[Samples] = []  # follows on from `_uncut`, and is joined to it when there is a block to cut
+        self._whole_at = 0.0  # the sample that will complete the next block
+        self._kept: OrderedDict[int, _Cut] = OrderedDict()
+        self._earlier: list[_Cut] = []
+        self._stubs: deque[tuple[int, Samples]] = deque(maxlen=_STUBS_KEPT)
+        self._next_slot: int | None = None
+
+    @property
+    def steady(self) -> bool:
+        """Whether its blocks are cut at the room's rate."""
+        return self._time.steady
+
+    def record(self, capture: Capture) -> None:
+        if self._uncut.size and capture.first_sample == self._uncut_to:
+            self._fresh.append(capture.samples)
+        else:
+            self._keep_stub()
+            self._uncut, self._uncut_from, self._next_slot = capture.samples, capture.first_sample, None
+            self._fresh = []
+        self._uncut_to = capture.first_sample + capture.samples.shape[1]
+        if self._uncut_to - self._uncut_from > _UNCUT_SAMPLES:
+            self._join()
+            self._let_go(self._uncut_to - _UNCUT_SAMPLES)
+
+    def cut(self) -> Iterator[tuple[int, Samples]]:
+        """Each slot that has been wholly recorded since the last call, with its block, (microphone, sample)."""
+        if not self._uncut.size or (self._next_slot is not None and self._uncut_to < self._whole_at):
+            return
+        self._join()
+        first_whole = math.ceil(self._time.room_s((self._uncut_from + REACH) / RATE_HZ) / SLOT_S)
+        slot = max(first_whole, self._next_slot or 0)
+        start = self._sample_at(slot)
+        while (stop := self._sample_at(slot + 1)) + REACH <= self._uncut_to:
+            block = read_at(self._uncut, start - self._uncut_from, (stop - start) / BLOCK, BLOCK)
+            self._keep(slot, _Cut(start, stop, block[0].astype(np.float16).tobytes()))
+            yield slot, block
+            slot, start = slot + 1, stop
+        self._next_slot, self._whole_at = slot, stop + REACH
+        self._let_go(int(start) - BLOCK)
+
+    def start_over(self) -> None:
+        """Room time has had to step. What was cut before can now be found only by this node's own samples."""
+        self._earlier = [*self._earlier, *self._kept.values()][-KEPT_SLOTS:]
+        self._kept.clear()
+        self._stubs.clear()
+        self._next_slot = None
+
+    def next_block_at_s(self, now_s: float, turn_s: float) -> float:
+        """When to cut again. A sound card that is a little late is tried again soon, not a whole slot later."""
+        slot = int(self._time.room_s(now_s) / SLOT_S)
+        if self._next_slot == slot - 1:
+            return max((self._sample_at(slot) + REACH + 2) / RATE_HZ + turn_s, now_s + _RETRY_S)
+        return (self._sample_at(slot + 1) + REACH + 2) / RATE_HZ + turn_s
+
+    def replay(self, slot: int) -> Samples | None:
+        """What the first microphone recorded during a past slot's frame."""
+        earlier, later = self._block(slot), self._block(slot + 1)
+        if later is None:
+            later = dict(self._stubs).get(slot + 1)
+        return None if earlier is None or later is None else plain_frame(earlier, later)
+
+    def _block(self, slot: int) -> Samples | None:
+        if kept := self._kept.get(slot):
+            return _joined([kept])
+        start, stop = self._sample_at(slot), self._sample_at(slot + 1)
+        first = bisect_left(self._earlier, start - REACH, key=lambda cut: cut.stop)
+        cuts = [cut for cut in self._earlier[first : first + 3] if cut.start < stop + REACH]
+        if not cuts or start < cuts[0].start or stop > cuts[-1].stop:
+            return None
+        step = (cuts[-1].stop - cuts[0].start) / (len(cuts) * BLOCK)
+        if abs(step - 1) > _WHOLE:  # there is a gap between them
+            return None
+        return read_at(_joined(cuts), (start - cuts[0].start) / step, (stop - start) / BLOCK / step, BLOCK)
+
+    def _join(self) -> None:
+        if self._fresh:
+            self._uncut, self._fresh = np.concatenate([self._uncut, *self._fresh], axis=1), []
+
+    def _sample_at(self, slot: int) -> float:
+        return self._time.local_s(slot * SLOT_S) * RATE_HZ
+
+    def _keep(self, slot: int, cut: _Cut) -> None:
+        self._kept[slot] = cut
+        if len(self._kept) > KEPT_SLOTS:
+            self._kept.popitem(last=False)
+            self._earlier.clear()
+
+    def _keep_stub(self) -> None:
+        """The sound has broken off within a block. If half of it is there, that still completes the frame before."""
+        if (slot := self._next_slot) is None:
+            return
+        self._join()
+        start, stop = self._sample_at(slot), self._sample_at(slot + 1)
+        step = (stop - start) / BLOCK
+        if (count := min(int((self._uncut_to - start) / step), BLOCK)) >= FRAME_OFFSET:
+            stub = read_at(self._uncut, start - self._uncut_from, step, count)[0]
+            self._stubs.append((slot, np.pad(stub, (0, BLOCK - count), "symmetric")))
+
+    def _let_go(self, before_sample: int) -> None:
+        if (count := min(before_sample, self._uncut_to) - self._uncut_from) > 0:
+            self._uncut, self._uncut_from = self._uncut[:, count:], self._uncut_from + count

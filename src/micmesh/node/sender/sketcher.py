@@ -1,0 +1,54 @@
+"""Every node sends the coordinator a few sketches at a time, in turns, so that the channel is evenly used."""
+
+import numpy as np
+
+from micmesh.dsp.primitives.units import SLOT_S, Samples
+from micmesh.dsp.tracking.sketch import sketch
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import Sketches, Topic
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.rate_control import BITRATE_PROFILES
+from micmesh.protocol.send_schedule import BATCH_SLOTS, sketch_turn
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+
+_BATCH_S = BATCH_SLOTS * SLOT_S
+_EARLY_S = 0.002  # a node that is awake this soon before its turn saves itself another wake-up
+
+
+class Sketcher:
+    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper) -> None:
+        self._link = link
+        self._plans = plans
+        self._time = time
+        self._blocks: list[Samples] = []
+        self._next_slot = 0
+        lag, into_slot_s = sketch_turn(link.me)
+        self._turn_s = lag * SLOT_S + into_slot_s
+        self._batch = -1
+        self._sent_bytes = link.sent_bytes
+
+    def hear(self, slot: int, block: Samples) -> None:
+        earlier = self._blocks[1 - 2 * BATCH_SLOTS :] if slot == self._next_slot else []
+        self._blocks, self._next_slot = [*earlier, block[0]], slot + 1
+
+    def step(self, now_s: float) -> tuple[float, Sketches | None]:
+        """When its next turn is, and what it sent: it sends even with nothing sketched, to show that it is alive."""
+        batch = int((self._time.room_s(now_s) + _EARLY_S - self._turn_s) // _BATCH_S)
+        sent = self._send(now_s, (batch - self._batch) * _BATCH_S) if batch > self._batch else None
+        self._batch = max(batch, self._batch)
+        return self._time.local_s((batch + 1) * _BATCH_S + self._turn_s), sent
+
+    def _send(self, now_s: float, span_s: float) -> Sketches:
+        plan = self._plans.newest
+        wanted = self._blocks and BITRATE_PROFILES[self._plans.thrift].sketches
+        message = Sketches(
+            first_slot=self._next_slot - len(self._blocks),
+            sketches=tuple(sketch(np.array(self._blocks))) if wanted else (),
+            follows=plan.coordinator if plan else None,
+            drift_ppm=round(1e6 * (1 / (self._time.room_s(now_s + 1) - self._time.room_s(now_s)) - 1)),
+            sent_kbps=round((self._link.sent_bytes - self._sent_bytes) * 8e-3 / span_s),
+            steady=self._time.steady,
+        )
+        self._blocks, self._sent_bytes = [], self._link.sent_bytes
+        self._link.send(Topic.SKETCHES, message)
+        return message

@@ -1,0 +1,114 @@
+"""All that stations say to each other, and the topics that they say it on."""
+
+from typing import TypeAlias
+
+from micmesh.protocol.messages.audio import (
+    LONGEST_GAP_SLOTS,
+    BackfillFrame,
+    Frame,
+    FrameRequest,
+    Signal,
+    SignalsRequest,
+    Unrecorded,
+)
+from micmesh.protocol.messages.groups import (
+    MAX_CONGESTION_LEVEL,
+    Closed,
+    Heartbeat,
+    NodeHealth,
+    NodeStatusReport,
+    Outdated,
+    Overloaded,
+    OverloadLevel,
+    Ready,
+    Sketches,
+    SnapshotRequest,
+    TrackSnapshot,
+)
+from micmesh.protocol.messages.replication import (
+    DurableAck,
+    FrameVersion,
+    MemoryAck,
+    RecoverReply,
+    RecoverRequest,
+    ReplicaSet,
+    Replicate,
+    Superseded,
+    VersionsReply,
+    VersionsRequest,
+)
+from micmesh.protocol.messages.timesync import MOST_CRYSTAL_PPM, Beacon, Echo, RateCorrection, TimeReply, TimeRequest
+from micmesh.protocol.messages.wire import Topic, inbox_topic, signal_topic
+
+__all__ = [
+    "LONGEST_GAP_SLOTS",
+    "MAX_CONGESTION_LEVEL",
+    "MOST_CRYSTAL_PPM",
+    "BackfillFrame",
+    "Beacon",
+    "Closed",
+    "DurableAck",
+    "Echo",
+    "Frame",
+    "FrameRequest",
+    "FrameVersion",
+    "Heartbeat",
+    "MemoryAck",
+    "Message",
+    "NodeHealth",
+    "NodeStatusReport",
+    "Outdated",
+    "OverloadLevel",
+    "Overloaded",
+    "RateCorrection",
+    "Ready",
+    "RecoverReply",
+    "RecoverRequest",
+    "ReplicaSet",
+    "Replicate",
+    "Signal",
+    "SignalsRequest",
+    "Sketches",
+    "SnapshotRequest",
+    "Superseded",
+    "TimeReply",
+    "TimeRequest",
+    "Topic",
+    "TrackSnapshot",
+    "Unrecorded",
+    "VersionsReply",
+    "VersionsRequest",
+    "inbox_topic",
+    "signal_topic",
+]
+
+Message: TypeAlias = (
+    Beacon
+    | Echo
+    | TimeRequest
+    | TimeReply
+    | Heartbeat
+    | Outdated
+    | NodeStatusReport
+    | Sketches
+    | TrackSnapshot
+    | SnapshotRequest
+    | Ready
+    | Overloaded
+    | Closed
+    | Signal
+    | BackfillFrame
+    | Frame
+    | SignalsRequest
+    | Unrecorded
+    | FrameRequest
+    | ReplicaSet
+    | Replicate
+    | MemoryAck
+    | DurableAck
+    | RecoverRequest
+    | RecoverReply
+    | VersionsRequest
+    | VersionsReply
+    | Superseded
+)

@@ -1,0 +1,63 @@
+"""The messages that carry sound, or ask for it: tags 20 to 29."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from micmesh.protocol.messages.wire import Wire
+from micmesh.protocol.plan import NodeId, Serial, Slot
+
+LONGEST_GAP_SLOTS = 256
+
+
+class Signal(Wire, frozen=True, tag=20):
+    """One coded block from one node. A fused one is a blend of its microphones, and so no use as a fallback."""
+
+    slot: Slot
+    coded: bytes
+    fused: bool = False
+    fine: bool = False  # neither its coding noise nor its clock's slew would matter, even in a plain frame
+    repeated: bool = False  # so its time of arrival says nothing about the channel
+    smeared: bool = False  # see `codec.smears`: it is no use as a fallback either
+
+
+class BackfillFrame(Wire, frozen=True, tag=25):
+    """What a node's first microphone recorded during the frame of a slot, for a gateway that missed it."""
+
+    slot: Slot
+    coded: bytes
+
+
+class Frame(Wire, frozen=True, tag=21):
+    """A head's version of one frame of a stream. No bytes means silence."""
+
+    stream: Serial
+    slot: Slot
+    epoch: Serial
+    reference: NodeId
+    nodes: tuple[NodeId, ...]
+    borrowed: tuple[NodeId, ...]
+    coded: bytes
+    fragile_start: bool = False  # it keeps the 1 dB promise only if the frame before is from the same microphone
+    fragile_end: bool = False  # and likewise the frame after
+    faint: bool = False  # it would break that promise by being rounded to 16 bits
+
+
+class SignalsRequest(Wire, frozen=True, tag=22):
+    """Asks a node for its recent audio. A head gets each `Signal` again; the gateway gets an `BackfillFrame`."""
+
+    slots: tuple[Slot, ...]
+
+
+class Unrecorded(Wire, frozen=True, tag=23):
+    """A wanted slot that this node never recorded or has let go, and as many past ones after it as it also lacks."""
+
+    first: Slot
+    count: Annotated[int, Meta(ge=1, le=LONGEST_GAP_SLOTS)]
+
+
+class FrameRequest(Wire, frozen=True, tag=24):
+    """Asks a head to send a frame again, if it has made it."""
+
+    stream: Serial
+    slot: Slot

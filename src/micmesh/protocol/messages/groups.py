@@ -1,0 +1,97 @@
+"""The messages between a coordinator and its room: tags 10 to 19."""
+
+from enum import IntEnum
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct
+
+from micmesh.protocol.messages.wire import Wire
+from micmesh.protocol.plan import GATEWAY_ID, NodeId, Plan, Serial, Slot
+
+MAX_CONGESTION_LEVEL = 5  # how far senders can be told to cut their rates, to fit a shrunken channel
+
+Ppm: TypeAlias = Annotated[int, Meta(ge=-(10**6), le=10**6)]
+Kbps: TypeAlias = Annotated[int, Meta(ge=0, le=10**7)]
+MapCoordinate: TypeAlias = Annotated[int, Meta(ge=-100, le=100)]
+
+
+class Heartbeat(Wire, frozen=True, tag=10):
+    """The coordinator's newest plan, and how many nodes follow it: after a partition the larger side prevails."""
+
+    plan: Plan
+    following: Annotated[int, Meta(ge=0, le=GATEWAY_ID + 1)]
+    thrift: Annotated[int, Meta(ge=0, le=MAX_CONGESTION_LEVEL)] = 0
+    # Streams whose talker may be speaking elsewhere: now (None), or whenever the other stream's talker seems to be.
+    doubts: tuple[tuple[Serial, Serial | None], ...] = ()
+
+
+class Sketches(Wire, frozen=True, tag=11):
+    """One node's sketches of consecutive slots. They also tell the coordinator that the node is alive."""
+
+    first_slot: Slot
+    sketches: tuple[bytes, ...]
+    follows: NodeId | None
+    drift_ppm: Ppm
+    sent_kbps: Kbps
+    steady: bool = True  # see `Timekeeper.steady`
+
+
+class TrackSnapshot(Wire, frozen=True, tag=12):
+    """How to know a stream's talker again, for whoever coordinates next."""
+
+    stream: Serial
+    signature: bytes
+
+
+class Ready(Wire, frozen=True, tag=13):
+    """An understudy has learned enough to head this stream."""
+
+    stream: Serial
+
+
+class Closed(Wire, frozen=True, tag=14):
+    """The gateway has ended this stream for good, so a plan that still has it must give its talker a new one."""
+
+    stream: Serial
+
+
+class Outdated(Wire, frozen=True, tag=15):
+    """Tells a coordinator of a plan above its own, which it must outbid before the sender can follow it."""
+
+    plan: Plan
+
+
+class NodeHealth(Struct, array_like=True, frozen=True):
+    node: NodeId
+    alive: bool
+    faulty: bool
+    drift_ppm: Ppm
+    x: MapCoordinate  # on a map drawn from coherence alone
+    y: MapCoordinate
+
+
+class NodeStatusReport(Wire, frozen=True, tag=16):
+    """What the coordinator knows of some of the nodes, for people to look at, and the air that all of them use."""
+
+    nodes: tuple[NodeHealth, ...]
+    nodes_kbps: Kbps
+
+
+class SnapshotRequest(Wire, frozen=True, tag=17):
+    """A coordinator has inherited these streams but never heard their signatures, having only just started."""
+
+    streams: tuple[Serial, ...]
+
+
+class OverloadLevel(IntEnum):
+    """How far a head has been set back by waiting for a processor."""
+
+    SLOW = 1
+    LOSING_FRAMES = 2
+    RESTING = 3
+
+
+class Overloaded(Wire, frozen=True, tag=19):
+    """A head is kept waiting for a processor."""
+
+    hunger: OverloadLevel

@@ -1,0 +1,69 @@
+"""Which plans a station believes: only ever a higher epoch, and not a small rival's while its own coordinator lives."""
+
+import math
+from collections import deque
+
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Heartbeat, Outdated, ReplicaSet, Topic, inbox_topic
+from micmesh.protocol.plan import Plan
+from micmesh.protocol.station import Note
+
+SILENCE_S = 0.7  # a coordinator unheard for this long has no more claim on its followers
+_PROTEST_EVERY_S = 1.0
+
+
+class PlanFollower:
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._plans: deque[Plan] = deque(maxlen=32)
+        self._following = 0
+        self._protested_at_s = -math.inf
+        self.heard_at_s = -math.inf  # when the newest plan's author last spoke
+        self.mustered_at_s: float | None = None  # when a gateway did, if one ever has
+        self.thrift = 0
+        self.doubts: tuple[tuple[int, int | None], ...] = ()
+        link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
+
+    @property
+    def newest(self) -> Plan | None:
+        return self._plans[-1] if self._plans else None
+
+    def at(self, slot: int) -> Plan | None:
+        """The plan in force for a slot: the newest that has begun."""
+        for plan in reversed(self._plans):
+            if plan.from_slot <= slot:
+                return plan
+        return None
+
+    def receive(self, heard: Heard) -> None:
+        if isinstance(beat := heard.message, Heartbeat) and beat.plan.coordinator == heard.sender:
+            self._consider(beat, heard.at_s)
+        elif isinstance(heard.message, ReplicaSet):
+            self.mustered_at_s = heard.at_s
+
+    def obey(self, beat: Heartbeat, at_s: float) -> None:
+        """Takes a heartbeat unquestioned, as a coordinator takes its own."""
+        self.recall(beat.plan)
+        self._following, self.thrift, self.doubts = beat.following, beat.thrift, beat.doubts
+        self.heard_at_s = max(self.heard_at_s, at_s)
+
+    def recall(self, plan: Plan) -> None:
+        """Takes a plan known from elsewhere, so that no lower epoch is followed again."""
+        if self.newest is None or plan.epoch > self.newest.epoch:
+            self._plans.append(plan)
+            groups = {str(group.stream): list(group.nodes) for group in plan.groups}
+            heads = {str(group.stream): group.head for group in plan.groups}
+            roles = {"coordinator": plan.coordinator, "heads": heads}
+            self._link.emit(Note("plan", {"epoch": plan.epoch, "groups": groups, **roles}))
+
+    def _consider(self, beat: Heartbeat, at_s: float) -> None:
+        newest = self.newest
+        leaderless = at_s - self.heard_at_s > SILENCE_S
+        if newest is None or beat.plan.epoch == newest.epoch:
+            self.obey(beat, at_s)
+        elif beat.plan.epoch > newest.epoch:
+            if leaderless or beat.plan.coordinator == newest.coordinator or beat.following >= self._following:
+                self.obey(beat, at_s)
+        elif leaderless and at_s - self._protested_at_s > _PROTEST_EVERY_S:
+            self._protested_at_s = at_s
+            self._link.send(inbox_topic(beat.plan.coordinator), Outdated(newest))

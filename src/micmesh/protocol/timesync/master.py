@@ -1,0 +1,97 @@
+"""The station whose clock is room time for now. It sends beacons, and learns the radio's least delay from echoes."""
+
+import math
+from collections import deque
+
+from msgspec import Struct
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import Beacon, Echo, RateCorrection, Topic
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.timesync.clock import CountClock
+from micmesh.protocol.timesync.rate_correction import Poll, paced_s
+
+_QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slot
+_DENSE, _SPARSE, _RIVALLED = 14, 4, 1  # beacons a slot
+_DENSE_FOR_S = 4.0
+_TRIPS_FOR_S = 4.0
+_DELAY_SLACK_S = 200e-6
+
+
+class Claim(Struct, frozen=True, order=True):
+    """Who is a source. Of two with the same founding, the lesser prevails."""
+
+    doubt_ppb: int
+    station: int
+    founding: int
+
+    @classmethod
+    def of(cls, sender: int, beacon: Beacon) -> "Claim":
+        return cls(beacon.doubt_ppb, sender, beacon.founding)
+
+    def beacon(self, count_s: float, delay_s: float | None, pace: RateCorrection | None) -> Beacon:
+        return Beacon(count_s, self.founding, self.doubt_ppb, None if delay_s is None else round(delay_s * 1e6), pace)
+
+
+class TimeMaster:
+    def __init__(
+        self, link: Link, claim: Claim, delay_s: float | None, pace: RateCorrection | None, now_s: float
+    ) -> None:
+        self.claim = claim
+        self.pace = pace
+        self._poll = Poll()
+        self._link = link
+        self.delay_s = delay_s
+        self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
+        self._began_s = self._due_s = now_s
+        self._topic = Topic.TIME  # of the next beacon
+        self._delay_due_s = now_s
+        # Several may stand in for a dead source at once, and must not fill the channel before they hear each other.
+        self._rivalled_until_s = now_s + (0.0 if claim.doubt_ppb == 0 else 0.6)
+        self._dense_until_s = now_s + _DENSE_FOR_S
+
+    def hurry(self, at_s: float) -> None:
+        self._dense_until_s = max(self._dense_until_s, at_s + _DENSE_FOR_S)
+
+    def take(self, sender: int, echo: Echo, at_s: float, clock: CountClock) -> None:
+        trip_s = clock.count_s(at_s) - echo.count_s
+        if -_DELAY_SLACK_S < trip_s < 2:
+            self._trips.append((at_s, max(trip_s, 0.0)))
+        if sender != GATEWAY_ID:
+            self._poll.note(sender, echo.drift_ppm, clock.count_s(at_s))
+        if echo.unsure:
+            self.hurry(at_s)
+
+    def step(self, now_s: float, clock: CountClock) -> float:
+        if now_s < self._due_s:
+            return self._due_s
+        self.pace = pace = self.pace or self._poll.result(clock.count_s(now_s))
+        self._link.send_stamped(
+            self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), self.delay_s, pace), now_s
+        )
+        if now_s >= self._delay_due_s:
+            self._delay_due_s = now_s + 2 * SLOT_S
+            self._review_delay(now_s)
+        self._schedule(now_s, paced_s(clock.count_s(now_s), pace) % SLOT_S)
+        return self._due_s
+
+    def _schedule(self, now_s: float, into_slot_s: float) -> None:
+        count = _RIVALLED if now_s < self._rivalled_until_s else _DENSE if now_s < self._dense_until_s else _SPARSE
+        gap_s = (SLOT_S - _QUIET_FROM_S) / count
+        turn = max(0, math.floor((into_slot_s - _QUIET_FROM_S) / gap_s + 0.25) + 1)
+        self._due_s = now_s + _QUIET_FROM_S + (turn * gap_s if turn < count else SLOT_S) - into_slot_s
+        self._topic = Topic.TIME if turn >= count or turn * _SPARSE % count < _SPARSE else Topic.DENSE_TIME
+
+    def _review_delay(self, now_s: float) -> None:
+        """Half the quickest recent round trip. Every follower's time rests on it, so it changes only when it must."""
+        while self._trips and self._trips[0][0] < now_s - _TRIPS_FOR_S:
+            self._trips.popleft()
+        halves_s = sorted(trip_s / 2 for _, trip_s in self._trips)
+        if len(halves_s) < 2:
+            return
+        spacing_s = (halves_s[len(halves_s) // 2] - halves_s[0]) / (len(halves_s) // 2)
+        # The first few trips may all have queued, which is no reason to doubt a predecessor's figure.
+        most_rise_s = _DELAY_SLACK_S + 5 * spacing_s if now_s > self._began_s + _TRIPS_FOR_S else math.inf
+        if self.delay_s is None or not -_DELAY_SLACK_S < halves_s[0] - self.delay_s < most_rise_s:
+            self.delay_s = halves_s[0]

@@ -1,0 +1,44 @@
+"""Brings room time to the mean rate of the nodes' crystals, which is far nearer the truth than the founder's alone.
+
+Beacons go on counting at the founder's rate, so no follower has a change to track. They also name a pace, chosen once
+and announced ahead, which every station lays over that count alike.
+"""
+
+import math
+from statistics import fmean
+
+from micmesh.protocol.messages import RateCorrection
+
+_LISTEN_S = 3.5  # the mean of 20 is then known to 7 ppm; a second more would make that 5
+_NOTICE_S = 0.5
+_FEWEST_NODES = 4
+_LEAST_PPM = 10  # any less may be only the error of measuring it
+
+
+def paced_s(count_s: float, pace: RateCorrection | None) -> float:
+    """Room time, from the beacons' count."""
+    return count_s if pace is None else count_s + max(count_s - pace.from_s, 0) * pace.ppm * 1e-6
+
+
+def unpaced_s(room_s: float, pace: RateCorrection | None) -> float:
+    return room_s if pace is None else room_s - max(room_s - pace.from_s, 0) * pace.ppm / (1e6 + pace.ppm)
+
+
+class Poll:
+    """What the followers have told the source of their crystals."""
+
+    def __init__(self) -> None:
+        self._drifts_ppm: dict[int, int] = {}
+        self._quorate_at_s = math.inf
+
+    def note(self, node: int, drift_ppm: int, count_s: float) -> None:
+        self._drifts_ppm[node] = drift_ppm
+        if len(self._drifts_ppm) >= _FEWEST_NODES:
+            self._quorate_at_s = min(self._quorate_at_s, count_s)
+
+    def result(self, count_s: float) -> RateCorrection | None:
+        """None while it is too soon to say."""
+        if count_s < self._quorate_at_s + _LISTEN_S:
+            return None
+        ppm = round(fmean(self._drifts_ppm.values()))
+        return RateCorrection(math.ceil(count_s + _NOTICE_S), ppm if abs(ppm) >= _LEAST_PPM else 0)

@@ -1,7 +1,0 @@
-"""The truth about a simulated room: what its microphones recorded, and who said what, where and when."""
-
-from micmesh.recording import Recording
-from micmesh.scene.scene import Scene
-from micmesh.scene.truth import Layout, Table, Turn
-
-__all__ = ["Layout", "Recording", "Scene", "Table", "Turn"]

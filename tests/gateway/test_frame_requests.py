@@ -1,0 +1,91 @@
+"""When the gateway asks for a frame again, when it gives one up, and whom it serves first."""
+
+from random import Random
+from typing import Any
+
+import pytest
+
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.playout.backfill import Backfill
+from micmesh.gateway.playout.frame_requests import FrameRequester
+from micmesh.gateway.playout.speculation import SpeculativeVersion
+from micmesh.gateway.receive_buffer import ReceiveBuffer
+from micmesh.gateway.repair_budget import RepairBudget
+from micmesh.gateway.replication.replicator import Replicator
+from micmesh.lab.fuzz import stubs
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import FrameVersion, Ready, inbox_topic
+from micmesh.protocol.plan import GATEWAY_ID, Group
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.station import Send
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+from tests.gateway.stories import blow, delay_s, frames_of, trial
+
+HEAD, STAND_IN = 1, 2
+
+
+def asks_ms(node: int, quiet_ms: range, air: RepairBudget | None = None) -> list[int]:
+    """The ages at which a node is asked for a frame that never comes, on a channel that is busy but for a while."""
+    link = Link(GATEWAY_ID, bytes(16), Random(0))
+    senses = GatewayContext(
+        link, Timekeeper(link, Random(0)), PlanFollower(link), ReceiveBuffer(), air or RepairBudget()
+    )
+    unseen = SpeculativeVersion(Replicator(link, senses.earshot, senses.air, 1))
+    chaser = FrameRequester(7, senses, Backfill(link, senses.earshot, senses.air), unseen)
+    blank, ages_ms = FrameVersion(7, 1, 1, 1, 0, (), (), False, 0, 0, b"", b""), []
+    for age_ms in range(246):
+        if age_ms not in quiet_ms:
+            senses.earshot.receive(Heard(STAND_IN, Ready(0), age_ms / 1000))
+        chaser.chase(blank, HEAD, [STAND_IN], 0.246, age_ms / 1000)
+        ages_ms += [age_ms for it in link.flush() if isinstance(it, Send) and it.topic == inbox_topic(node)]
+    return ages_ms
+
+
+def test_a_frame_that_may_only_be_queued_is_not_asked_for() -> None:
+    assert asks_ms(HEAD, quiet_ms=range(0)) == []
+
+
+def test_one_that_was_missed_in_a_spell_of_deafness_is_asked_for_as_that_ends_and_no_fallback_with_it() -> None:
+    assert asks_ms(HEAD, quiet_ms=range(140, 190)) == [190]
+    assert asks_ms(STAND_IN, quiet_ms=range(140, 190)) == []
+
+
+def test_a_queue_that_has_passed_does_not_stop_it_from_asking() -> None:
+    air = RepairBudget()
+    for _ in range(50):
+        air.timed(0.06)
+    assert asks_ms(HEAD, range(140, 215), air) == [215]
+
+
+def test_a_standing_queue_does_until_one_answer_is_quick() -> None:
+    air = RepairBudget()
+    for _ in range(100):
+        air.timed(0.15)
+    assert asks_ms(HEAD, range(140, 190), air) == []
+    air.timed(0.012)
+    assert asks_ms(HEAD, range(140, 190), air) == [190]
+
+
+def test_once_a_head_has_fallen_silent_its_fallbacks_do_not_wait_for_the_last_moment() -> None:
+    degraded = [frame for frame in frames_of(trial(blow(1, "kill", "head", 1), loss=0), 1, 2) if frame.degraded]
+    assert len(degraded) > 4 and max(map(delay_s, degraded[2:])) < 0.21
+
+
+def test_a_head_that_dies_while_the_gateway_is_deaf_is_not_asked_for_its_signal_for_long() -> None:
+    played = trial(blow(1, "kill", "head", 3), blow(0.95, "partition", "gateway", 0.2), loss=0)
+    assert max(map(delay_s, frames_of(played, 0.5, 3))) < 0.65
+
+
+@pytest.mark.parametrize("talker", [min, max])
+def test_after_an_outage_whoever_is_talking_is_live_again_first(talker: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    streams: set[int] = set()
+
+    def audio(head: object, group: Group, slot: int) -> bytes:
+        streams.add(group.stream)
+        return stubs._constant(0) if group.stream == talker(streams) else b""
+
+    monkeypatch.setattr(stubs._ScriptedHead, "_audio", audio)
+    monkeypatch.setattr("micmesh.gateway.repair_budget._MOST_KBPS", 400)
+    frames = frames_of(trial(blow(1, "partition", "gateway", 3), loss=0), 1, 9)
+    behind_until = {int(frame.stream): frame.emitted_at for frame in frames if delay_s(frame) > 0.25}
+    assert min(behind_until, key=behind_until.__getitem__) == talker(streams)

@@ -1,0 +1,126 @@
+"""A fragile frame is never left beside another microphone, silence or the stream's end, and pays little for that."""
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from itertools import pairwise
+from random import Random
+from statistics import median
+from typing import Any
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from micmesh.events import Frame
+from micmesh.lab.emulation.channel import Reception
+from micmesh.lab.fuzz import stubs
+from micmesh.lab.fuzz.schedule import ScheduledFault, draw
+from micmesh.lab.fuzz.trial import Trial, play
+from micmesh.protocol import messages
+from micmesh.protocol.messages import inbox_topic, signal_topic
+from micmesh.protocol.plan import GATEWAY_ID
+from tests.gateway.stories import blow, delay_s, frames_of, trial
+
+
+@pytest.fixture(autouse=True)
+def all_that_sounds_is_fragile() -> Iterator[None]:
+    def fragile(*fields: Any) -> messages.Frame:
+        frame = messages.Frame(*fields)
+        return replace(frame, fragile_start=bool(frame.coded), fragile_end=bool(frame.coded))
+
+    with patch.object(stubs, "Frame", fragile):
+        yield
+
+
+def gateway_missing(played: Trial, misses: Callable[[int, int, float], bool]) -> AbstractContextManager[object]:
+    """`misses` picks datagrams by sender, topic and time."""
+    transmit = played.world.channel.transmit
+
+    def lossy(sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
+        lost = misses(sender, topic, at_s)
+        return [it for it in transmit(sender, topic, size, at_s) if not (lost and it[0] == GATEWAY_ID)]
+
+    return patch.object(played.world.channel, "transmit", lossy)
+
+
+def streams_of(frames: list[Frame]) -> list[list[Frame]]:
+    return [[frame for frame in frames if frame.stream == stream] for stream in {frame.stream for frame in frames}]
+
+
+def is_vouched_for(frame: Frame) -> bool:
+    return bool(frame.audio) and not frame.degraded
+
+
+@pytest.mark.parametrize(
+    "blows",
+    [
+        [blow(at_s, "kill", "head", 0.5) for at_s in (1, 2.7, 4.4, 6.1)],
+        [blow(at_s, "partition", "head", 0.1) for at_s in (1, 1.7, 2.4, 3.1, 3.8, 4.5)],
+        [blow(1, "kill", "gateway", 0.5), blow(4, "pause", "group", 1)],
+    ],
+    ids=["dead heads", "brief silences", "a new gateway"],
+)
+def test_every_seam_lies_between_degraded_or_silent_frames(blows: list[ScheduledFault]) -> None:
+    streams = streams_of(frames_of(trial(*blows, loss=0)))
+    pairs = [pair for stream in streams for pair in pairwise(stream)]
+    changes = [(one, other) for one, other in pairs if one.reference != other.reference]
+    mutes = [(one, other) for one, other in pairs if bool(one.audio) != bool(other.audio)]
+    ends = [(stream[0], stream[-1]) for stream in streams]
+    assert changes and mutes
+    assert not [frame.seq for seam in changes + mutes + ends for frame in seam if is_vouched_for(frame)]
+
+
+def test_waiting_for_the_next_block_makes_no_frame_late_and_a_lost_one_is_asked_for() -> None:
+    played, random = trial(blow(6, "pause", "any", 0.01), loss=0), Random(0)
+    with gateway_missing(played, lambda sender, topic, _: topic == signal_topic(sender) and random.random() < 0.1):
+        frames = frames_of(played, 0.5, 6)
+    amid_sound = [
+        frame
+        for stream in streams_of(frames)
+        for before, frame, after in zip(stream, stream[1:], stream[2:], strict=False)
+        if before.audio and frame.audio and after.audio
+    ]
+    assert sum(frame.degraded for frame in amid_sound) < 0.04 * len(amid_sound)
+    assert not any(frame.degraded and delay_s(frame) > 0.21 for frame in amid_sound)  # none was given up
+    assert median(map(delay_s, amid_sound)) < 0.175
+    assert max(map(delay_s, amid_sound)) < 0.235
+
+
+def test_a_frame_too_faint_for_16_bits_goes_out_degraded_and_at_once() -> None:
+    with patch.object(stubs, "Frame", lambda *fields: replace(messages.Frame(*fields), faint=fields[1] % 20 < 5)):
+        frames = frames_of(trial(blow(3, "pause", "any", 0.01), loss=0), 0.5, 3)
+    degraded = [frame for frame in frames if frame.degraded]
+    assert 0.2 < len(degraded) / len(frames) < 0.3
+    assert median(map(delay_s, degraded)) < 0.17
+
+
+@pytest.mark.parametrize("deaf_s", [1.5, 1.516, 1.532, 1.548])  # around one slot
+def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_were_heard(deaf_s: float) -> None:
+    played = trial(blow(deaf_s, "partition", "gateway", 1), loss=0)
+
+    def references_just_before(sender: int, _: int, at_s: float) -> bool:
+        return 0 < deaf_s - at_s < 0.03 and any(frame.reference == sender for frame in played.promises.live.values())
+
+    with gateway_missing(played, references_just_before):
+        pairs = [pair for stream in streams_of(frames_of(played)) for pair in pairwise(stream)]
+    assert not [one.seq for one, other in pairs if is_vouched_for(one) and one.reference != other.reference]
+
+
+@pytest.mark.parametrize("dead_s", [1.5 + 0.016 * step for step in range(4)])
+def test_a_node_that_sent_half_of_a_sequel_and_then_died_is_not_taken_to_be_well(dead_s: float) -> None:
+    played = trial(blow(dead_s, "kill", "head", 2), loss=0)
+
+    def its_block_before_last_and_its_answers(sender: int, topic: int, at_s: float) -> bool:
+        early_s = dead_s - at_s - (0.064 if topic == signal_topic(sender) else 0)
+        heads = {frame.reference for frame in played.promises.live.values()}
+        return sender in heads and topic in (signal_topic(sender), inbox_topic(GATEWAY_ID)) and 0 < early_s < 0.064
+
+    with gateway_missing(played, its_block_before_last_and_its_answers):
+        pairs = [pair for stream in streams_of(frames_of(played)) for pair in pairwise(stream)]
+    assert not [one.seq for one, other in pairs if is_vouched_for(one) and one.reference != other.reference]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_frames_that_are_held_and_taken_back_break_no_promise_under_random_faults(seed: int) -> None:
+    verdict = play(draw(seed))
+    assert not verdict.broken, "\n".join(verdict.story + verdict.broken)

@@ -1,0 +1,76 @@
+"""Random schedules of faults break no promise; and with any one safeguard taken out, the explorer says so."""
+
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.archive.log import AppendRequest, LogHead, NoAnswer
+from micmesh.gateway.playout.stream import StreamPlayout
+from micmesh.gateway.versions import Entry, Withheld
+from micmesh.lab.emulation.memory_archive import MemoryArchive
+from micmesh.lab.fuzz.schedule import draw
+from micmesh.lab.fuzz.trial import play
+from micmesh.lab.scenario import Fault
+from micmesh.node.coordinator import coordinator
+from micmesh.node.keeper.keeper import Keeper
+
+SCHEDULES = 24
+_exchange = MemoryArchive.exchange
+_a_frame_behind = property(lambda track: track.published.seq - 1)  # as if the slate were written after publishing
+
+
+def _follow_every_gateway(keeper: Keeper, term: int) -> bool:
+    """Serves each term as if there were no other."""
+    by_term = vars(keeper).setdefault("by_term", {})
+    by_term[keeper._term] = keeper._held, keeper._on_disk, keeper._recalled
+    if term not in by_term:
+        keeper._enter(term)
+    else:
+        keeper._term, (keeper._held, keeper._on_disk, keeper._recalled) = term, by_term[term]
+    return True
+
+
+def _append_regardless(
+    archive: MemoryArchive, room: str, offer: AppendRequest, now_s: float
+) -> tuple[float, LogHead | NoAnswer]:
+    return _exchange(archive, room, AppendRequest(offer.batch, after=len(archive.logs[room])), now_s)
+
+
+# Each safeguard, how to take it out, and what then goes wrong.
+SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = {
+    "fencing": (lambda: patch.object(Keeper, "_follows", _follow_every_gateway), "two versions"),
+    "compare-and-set": (lambda: patch.object(MemoryArchive, "exchange", _append_regardless), "out of turn"),
+    "second copy": (lambda: patch.object(Entry, "is_kept", property(lambda it: it.holders)), "is on the disks of"),
+    "epoch rule": (lambda: patch.object(StreamPlayout, "_follows_on", lambda *_: True), "goes back in epoch"),
+    "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda old, *_: old + 1), "two groups"),
+    "last word": (lambda: patch.object(StreamPlayout, "withheld_from_seq", _a_frame_behind), "two versions"),
+    "echo": (lambda: patch.object(Entry, "is_witnessed", True), "two versions"),
+}
+
+
+@pytest.mark.parametrize("seed", range(SCHEDULES))
+def test_a_random_schedule_breaks_no_promise(seed: int) -> None:
+    verdict = play(draw(seed))
+    assert not verdict.broken, "\n".join(verdict.story + verdict.broken)
+    assert verdict.counts["frames"] > 30
+
+
+def _leaves_a_slate(seed: int) -> bool:
+    faults = [blow.what for blow in draw(seed).blows if isinstance(blow.what, Fault)]
+    return any((fault.do, fault.target, fault.disk) == ("kill", "gateway", "kept") for fault in faults)
+
+
+@pytest.mark.parametrize("seed", [*filter(_leaves_a_slate, range(SCHEDULES))])
+def test_nor_does_it_if_no_successor_finds_a_slate(seed: int) -> None:
+    with patch.object(Withheld, "covers", lambda *_: False):
+        test_a_random_schedule_breaks_no_promise(seed)
+
+
+@pytest.mark.parametrize("safeguard", SABOTAGE)
+def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
+    """Only drawn schedules count: one that was aimed by hand says nothing of what `micmesh explore` would find."""
+    take_out, symptom = SABOTAGE[safeguard]
+    with take_out():
+        assert any(symptom in line for seed in range(100) for line in play(draw(seed)).broken)

@@ -1,0 +1,72 @@
+"""Groups are disjoint, follow clear changes, ignore small ones, and never hand a stream to a cold filter needlessly."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import replace
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from micmesh.node.coordinator.grouping import Situation, improve, mend
+from micmesh.node.head.assignment import assignment_of
+from micmesh.protocol.plan import Group, Plan
+
+NODES = range(40)
+
+
+def along_a_table(seats: Mapping[int, float], dead: Collection[int] = ()) -> Situation:
+    """Nodes in a line, each hearing a talker 2 dB worse for every place that it is further away."""
+    scores_db = {stream: {node: -2 * abs(node - seat) for node in NODES} for stream, seat in seats.items()}
+    return Situation(scores_db, set(NODES) - set(dead))
+
+
+def founded(situation: Situation) -> tuple[Group, ...]:
+    return mend([Group(stream, 0, (), None) for stream in situation.scores_db], situation)
+
+
+@given(st.lists(st.floats(0, 39), min_size=1, max_size=12), st.sets(st.sampled_from(NODES)))
+def test_groups_are_disjoint_living_and_settled(seats: list[float], dead: set[int]) -> None:
+    after = along_a_table(dict(enumerate(seats)), dead)
+    groups = improve(founded(along_a_table(dict(enumerate(seats)))), after)
+    seated = [node for group in groups for node in group.nodes]
+    assert len(seated) == len(set(seated))
+    assert dead.isdisjoint(seated)
+    assert sum(bool(group.nodes) for group in groups) == min(len(seats), len(NODES) - len(dead))
+    assert all(group.head in seated for group in groups if group.nodes)
+    assert mend(groups, after) == groups
+
+
+def test_two_neighbours_who_share_a_best_node_both_get_a_reference() -> None:
+    assert {group.reference for group in founded(along_a_table({1: 10.0, 2: 10.2}))} == {10, 11}
+
+
+def test_a_slightly_better_node_changes_nothing() -> None:
+    groups = founded(along_a_table({1: 10.4, 2: 30}))
+    assert improve(groups, along_a_table({1: 10.6, 2: 30}))[0].nodes[:2] == groups[0].nodes[:2]
+
+
+def test_a_head_keeps_a_moved_talker_until_the_understudy_is_ready() -> None:
+    moved = along_a_table({1: 20, 2: 30})
+    groups = improve(founded(along_a_table({1: 10, 2: 30})), moved)
+    assert (groups[0].reference, groups[0].head, groups[0].understudy) == (20, 10, 20)
+    assert 10 in groups[0].nodes
+
+    group, _ = improve(groups, Situation(moved.scores_db, moved.usable, {(1, 20)}))
+    assert (group.head, group.understudy) == (20, None)
+    assert 10 not in group.nodes
+
+
+def test_the_nearest_other_head_stands_in_for_a_dead_one() -> None:
+    seats = {1: 10.2, 2: 18, 3: 30}
+    groups = mend(founded(along_a_table(seats)), along_a_table(seats, dead=[10]))
+    assert (groups[0].reference, groups[0].head, groups[0].understudy) == (11, 18, 11)
+
+    duties = assignment_of(18, Plan(1, 0, 0, groups))
+    assert [group.stream for group in duties.emits] == [1, 2]
+    assert {11, 30} <= set(duties.nodes)
+
+
+def test_a_node_that_has_just_rebooted_gets_its_stream_back_only_when_its_clock_is_steady() -> None:
+    back = along_a_table({1: 10.0})
+    [group] = improve(founded(along_a_table({1: 10.0}, dead=[10])), replace(back, unsteady=[10]))
+    assert group.reference != 10
+    assert improve([group], back)[0].reference == 10

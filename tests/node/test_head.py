@@ -1,0 +1,97 @@
+"""A head whose own processor is slow goes on filtering, with fewer nodes; and a stand-in knows when not to filter."""
+
+import math
+from random import Random
+
+import numpy as np
+import pytest
+
+from micmesh.dsp import codec
+from micmesh.dsp.primitives.units import BLOCK, SLOT_S
+from micmesh.node.head.head import Head
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Frame, Signal
+from micmesh.protocol.plan import Group, Plan
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+from tests.dsp.toy_room import LATE, SLOTS, frames_of, room
+from tests.protocol.bare_link import BareLink
+
+NODES, TALKERS = 12, 3
+
+
+class TrueTime(Timekeeper):
+    def room_s(self, local_s: float) -> float:
+        return local_s
+
+    def local_s(self, room_s: float) -> float:
+        return room_s
+
+
+def late_frames(filtering_s: float) -> list[Frame]:
+    """What node 0 sends for talker 0, unguarded, while everyone talks, if each slot takes it so long."""
+    link, mics = BareLink(0), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    groups = tuple(Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first) for first in range(TALKERS))
+    plans.recall(Plan(1, 0, 1, groups))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
+    for slot in range(SLOTS):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        head.step(now_s)
+        for node in range(1, NODES):
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
+        head.hear(slot, mics[:1, slot])
+        head.step(now_s)
+        head.step(now_s + filtering_s)
+    return [frame for _, frame in link.said() if isinstance(frame, Frame) and frame.slot in range(SLOTS)[LATE]]
+
+
+def gain_db(frames: list[Frame]) -> float:
+    scene = room(TALKERS, NODES)
+    before = frames_of(scene.mics[0])[LATE] - scene.voice[LATE]
+    after = np.array([codec.decode(frame.coded) for frame in frames]) - scene.voice[LATE]
+    return float(10 * np.log10(np.square(before).sum() / np.square(after).sum()))
+
+
+def test_a_slow_head_goes_light_and_still_filters_every_frame() -> None:
+    quick, slow = late_frames(0.01), late_frames(0.05)
+    assert [frame.slot for frame in slow] == [*range(SLOTS)[LATE]]
+    assert {len(frame.nodes + frame.borrowed) for frame in quick} == {NODES}
+    assert {len(frame.nodes + frame.borrowed) for frame in slow} == {10}
+    assert gain_db(quick) > gain_db(slow) > 6
+
+
+def test_a_stand_in_sends_the_plain_reference_when_a_spell_of_loss_takes_the_rest_of_its_group() -> None:
+    link, mics = BareLink(1), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    groups = [Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first or 1) for first in range(TALKERS)]
+    plans.recall(Plan(1, 0, 1, tuple(groups)))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
+    for slot in range(SLOTS):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        for node in {*range(TALKERS if SLOTS - 9 < slot < SLOTS - 5 else NODES)} - {1}:
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4), fine=True), now_s))
+        head.hear(slot, mics[1:2, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    frames = {frame.slot: frame for _, frame in link.said() if isinstance(frame, Frame) and frame.stream == 100}
+    assert len(frames[SLOTS - 12].nodes) > 1
+    assert (frames[SLOTS - 7].nodes, frames[SLOTS - 7].borrowed) == ((0,), ())
+
+
+@pytest.mark.parametrize("steady", [True, False])
+def test_a_new_stream_s_plain_frames_are_left_to_the_gateway_while_the_clock_slews(
+    steady: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", steady)
+    link, noise = BareLink(0), np.random.default_rng(0).normal(0, 0.01, (20, 1, BLOCK)).astype(np.float32)
+    plans = PlanFollower(link)
+    plans.recall(Plan(1, 0, 1, (Group(100, 0, (0,), 0),)))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings())
+    for slot, block in enumerate(noise):
+        head.hear(slot, block)
+        now_s = (slot + 1) * SLOT_S + 0.01
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    assert any(isinstance(frame, Frame) for _, frame in link.said()) == steady

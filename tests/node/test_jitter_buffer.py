@@ -1,0 +1,146 @@
+"""A head goes ahead as soon as it can, asks only for what is lost, and never lets waiting or asking run away."""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from random import Random
+
+import pytest
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.node.head.jitter_buffer import JitterBuffer
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Signal, SignalsRequest, inbox_topic
+from tests.protocol.bare_link import BareLink
+
+NODES = range(1, 16)
+
+
+@dataclass
+class Outcome:
+    waited_s: float = 0.0
+    looks: int = 0
+    got: set[int] = field(default_factory=set)
+    asks: list[tuple[int, tuple[int, ...]]] = field(default_factory=list)
+
+
+class Air:
+    """Fifteen members who send in turn and answer every ask, to a head that has had time to get used to them."""
+
+    def __init__(self, delay_s: float = 0.005, jitter_s: float = 0.001) -> None:
+        self.delay_s, self._jitter_s, self._random = delay_s, jitter_s, Random(0)
+        self.slot, self._link = 0, BareLink(0)
+        self._coming: list[tuple[float, int, Signal]] = []
+        self.gatherer = JitterBuffer(self._link)
+        self.take_turns(NODES)
+        for _ in range(300):
+            self.play()
+
+    def take_turns(self, order: Iterable[int]) -> None:
+        self._turns_s = {node: 0.001 * turn for turn, node in enumerate(order, 1)}
+        self.gatherer.tune(self._turns_s)
+
+    def play(
+        self, lost: Collection[int] = (), dead: Collection[int] = (), deaf_s: float = 0, vital: Collection[int] = ()
+    ) -> Outcome:
+        self.slot += 1
+        end_s, outcome = (self.slot + 1) * SLOT_S, Outcome()
+        for node in {*NODES} - {*lost, *dead}:
+            self._send(end_s + self._turns_s[node], node, Signal(self.slot, b""))
+        look_at_s: float | None = end_s
+        while (now_s := look_at_s) is not None:
+            for at_s, node, signal in sorted(self._coming, key=lambda each: each[0]):
+                if at_s <= now_s and not end_s < at_s < end_s + deaf_s:
+                    self.gatherer.receive(Heard(node, signal, at_s), at_s)
+            self._coming = [each for each in self._coming if each[0] > now_s]
+            look_at_s = self.gatherer.wait(self.slot, NODES, vital, now_s)
+            outcome.waited_s, outcome.looks = now_s - end_s, outcome.looks + 1
+            for topic, wanted in self._link.said():
+                assert isinstance(wanted, SignalsRequest)
+                outcome.asks.append((node := topic - inbox_topic(0), wanted.slots))
+                for slot in wanted.slots * (node not in dead):
+                    self._send(now_s + self.delay_s, node, Signal(slot, b"", repeated=True))
+        outcome.got = {node for node, _ in self.gatherer.take(self.slot)}
+        self.gatherer.move_on(self.slot, repairs=2)
+        return outcome
+
+    def _send(self, at_s: float, node: int, signal: Signal) -> None:
+        self._coming.append((at_s + self.delay_s + self._jitter_s * self._random.expovariate(1), node, signal))
+
+
+@pytest.mark.parametrize(("delay_s", "jitter_s"), [(0.002, 0), (0.005, 0.002), (0.012, 0.008)])
+def test_without_loss_a_head_seldom_asks_or_wakes_or_waits_for_nothing(delay_s: float, jitter_s: float) -> None:
+    air = Air(delay_s, jitter_s)
+    outcomes = [air.play() for _ in range(200)]
+    assert sum(len(outcome.asks) for outcome in outcomes) < 30
+    assert sum(outcome.got >= {*NODES[:9]} for outcome in outcomes) > 190
+    assert sum(len(outcome.got) for outcome in outcomes) > 14.3 * 200
+    assert sum(outcome.looks for outcome in outcomes) < 3.2 * 200
+    assert sorted(outcome.waited_s for outcome in outcomes)[100] < 0.017 + delay_s + 3 * jitter_s
+
+
+def test_only_the_lost_are_asked_for() -> None:
+    air = Air()
+    outcome = air.play(lost=[3, 8])
+    assert outcome.got == {*NODES}
+    assert {*outcome.asks} == {(3, (air.slot,)), (8, (air.slot,))}
+
+
+@pytest.mark.parametrize("node", [10, 14])
+def test_a_minor_node_is_not_waited_for_but_is_fetched_for_the_next_window(node: int) -> None:
+    air = Air()
+    assert air.play(lost=[node]).waited_s < 0.025
+    air.play()
+    assert (node, 0) in air.gatherer.take(air.slot - 1)
+
+
+def test_a_spell_of_deafness_is_waited_out_and_the_most_needed_are_then_asked_for() -> None:
+    outcome = Air().play(deaf_s=0.04)
+    assert outcome.got >= {*NODES[:9]}
+    assert len(outcome.asks) <= 20
+
+
+def test_a_block_that_came_too_late_for_one_window_is_fetched_for_the_next() -> None:
+    air = Air()
+    assert 1 not in air.play(dead=[1]).got
+    air.play()
+    assert [*air.gatherer.take(air.slot - 1)] == [(1, 0)]
+
+
+def test_the_streams_own_reference_is_waited_for_longest_but_not_past_the_frames_deadline() -> None:
+    assert Air().play(dead=[2]).waited_s + 0.015 < Air().play(dead=[2], vital=[2]).waited_s < 0.08
+
+
+def test_a_dead_node_is_soon_neither_waited_for_nor_asked() -> None:
+    air = Air()
+    outcome = [air.play(dead=[2]) for _ in range(6)][-1]
+    assert outcome.waited_s < 0.03
+    assert not outcome.asks
+
+
+def test_lasting_loss_cannot_make_a_head_ask_for_more_than_its_ration() -> None:
+    air, random = Air(), Random(1)
+    outcomes = [air.play(lost=random.sample(NODES, 7)) for _ in range(100)]
+    assert sum(len(slots) for outcome in outcomes for _, slots in outcome.asks) < 2.4 * 100
+
+
+def test_a_new_order_of_turns_sets_off_no_asking() -> None:
+    air = Air(jitter_s=0)
+    air.take_turns(reversed(NODES))
+    assert not air.play().asks
+
+
+def test_a_radio_that_has_slowed_is_not_taken_for_a_lossy_one_for_long() -> None:
+    air = Air()
+    air.delay_s = 0.025
+    before = [air.play() for _ in range(21)][-1]
+    for _ in range(20):
+        assert before.got >= {*NODES[:9]} and len(before.got) >= 13 and not before.asks
+        after = air.play()
+        assert before.got | {node for node, _ in air.gatherer.take(air.slot - 1)} == {*NODES}
+        before = after
+
+
+def test_a_spell_of_loss_does_not_jam_the_next_slot_with_repairs() -> None:
+    air = Air()
+    air.play(dead=NODES[8:])
+    assert air.play().asks == [(NODES[8], (air.slot - 1,))]

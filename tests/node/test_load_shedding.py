@@ -1,0 +1,99 @@
+"""A room that is short of processors gives up heads, then senders, and takes them back when it can."""
+
+from collections import Counter
+
+from micmesh.node.coordinator.grouping import Limits, Situation, improve
+from micmesh.node.coordinator.load_shedding import LoadShedder
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Overloaded, OverloadLevel
+from micmesh.protocol.plan import Group, Plan
+
+NODES = range(40)
+SCORES_DB = {stream: {node: -2.0 * abs(node - 5 * stream) for node in NODES} for stream in range(8)}
+
+
+class Room:
+    """Eight talkers along a table. An understudy is ready a second after it is named."""
+
+    def __init__(self) -> None:
+        self.now_s = 0.0
+        self.alive = set(NODES)
+        self.staffing = LoadShedder(None, 0)
+        self.plan = Plan(1, 0, 0, tuple(Group(stream, 0, (), None) for stream in SCORES_DB))
+        self.play(1)
+
+    def play(self, seconds: int, most_heads: int = 8, hunger: OverloadLevel = OverloadLevel.RESTING) -> int:
+        """Its heads are starved while it has more than so many. Returns for how many seconds they were."""
+        starved_s = 0
+        for _ in range(seconds):
+            self.now_s += 1
+            if len(self.plan.filterers) > most_heads:
+                starved_s += 1
+                self.staffing.note(Heard(0, Overloaded(hunger), self.now_s))
+            self.staffing.judge(self.plan, self.now_s)
+            ready = {(group.stream, group.understudy) for group in self.plan.groups if group.understudy is not None}
+            situation = Situation(SCORES_DB, self.alive, ready, limits=self.staffing.limits)
+            self.plan = Plan(1, 0, 0, improve(self.plan.groups, situation))
+        return starved_s
+
+    @property
+    def loads(self) -> list[int]:
+        return sorted(Counter(group.head for group in self.plan.groups).values())
+
+
+def test_heads_are_halved_down_to_two_that_already_know_the_room_and_share_it_evenly() -> None:
+    room = Room()
+    heads = room.plan.filterers
+    room.play(6, most_heads=0, hunger=OverloadLevel.SLOW)
+    assert room.loads == [4, 4]
+    assert room.plan.filterers < heads
+    assert len(room.plan.senders) == 24
+
+
+def test_senders_go_only_when_frames_are_lost_and_every_talker_keeps_a_reference() -> None:
+    room = Room()
+    references = [group.reference for group in room.plan.groups]
+    room.play(12, most_heads=0, hunger=OverloadLevel.LOSING_FRAMES)
+    assert len(room.plan.senders) == 16
+    room.play(2, most_heads=0)
+    assert room.plan.senders == {*references}
+    assert [group.reference for group in room.plan.groups] == references
+
+
+def test_a_dead_head_is_replaced_by_one_node_and_not_by_one_for_each_of_its_streams() -> None:
+    room = Room()
+    room.play(6, most_heads=2)
+    room.alive.remove(dead := min(room.plan.filterers))
+    room.play(1)
+    assert room.loads == [4, 4]
+    assert dead not in room.plan.filterers
+
+
+def test_a_room_settles_at_what_fits_and_tries_for_more_ever_less_often() -> None:
+    room = Room()
+    room.play(600, most_heads=5)
+    assert len(room.plan.filterers) == 4
+    assert 0 < room.play(2000, most_heads=5) <= 2
+
+
+def test_when_the_shortage_is_over_every_group_filters_for_itself_again() -> None:
+    room = Room()
+    room.play(12, most_heads=0)
+    room.play(220)
+    assert room.staffing.limits == Limits()
+    assert all(group.head == group.reference for group in room.plan.groups)
+    assert len(room.plan.senders) == 24
+
+
+def test_heads_that_are_merely_slow_get_some_senders_back_but_not_all() -> None:
+    room = Room()
+    room.play(12, most_heads=0)
+    room.play(60, most_heads=0, hunger=OverloadLevel.SLOW)
+    assert room.staffing.limits == Limits(heads=2, senders=16)
+
+
+def test_a_new_coordinator_does_not_put_every_head_back_to_work() -> None:
+    room = Room()
+    assert LoadShedder(room.plan, room.now_s).limits == Limits()
+    room.play(6, most_heads=2)
+    assert LoadShedder(room.plan, room.now_s).limits.heads == 2

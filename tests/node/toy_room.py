@@ -1,0 +1,77 @@
+"""A small room for testing the survey: buzzing voices, a direct path that follows the mouth, and random echoes."""
+
+from collections.abc import Callable, Iterable
+from itertools import count
+
+import numpy as np
+from scipy.signal import oaconvolve
+
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
+from micmesh.dsp.tracking.sketch import sketch
+from micmesh.node.coordinator.talker_tracker import REFRESH_SLOTS, TalkerTracker
+
+Place = tuple[float, float]
+
+
+class ToyRoom:
+    """Twenty nodes on a grid 1 m apart: node 5 y + x is near (x, y)."""
+
+    def __init__(self, duration_s: float, seed: int = 0) -> None:
+        self._random = np.random.default_rng(seed)
+        grid = np.array([(x, y) for y in range(4) for x in range(5)], float)
+        self.nodes_m = grid + self._random.uniform(-0.12, 0.12, grid.shape)
+        self.gains = 10 ** self._random.uniform(-0.15, 0.15, (len(grid), 1))
+        self.sound = 1e-4 * self._random.standard_normal((len(grid), round(duration_s * RATE_HZ)))
+
+    def talk(self, start_s: float, stop_s: float, place: Place, to: Place | None = None, pitch_hz: float = 120) -> None:
+        times_s = np.arange(round((stop_s - start_s) * RATE_HZ)) / RATE_HZ
+        phases = self._random.uniform(0, 7, 2)
+        cycles = np.cumsum(pitch_hz * (1 + 0.08 * np.sin(7 * times_s + phases[0]))) / RATE_HZ
+        harmonics = np.arange(1, 3500 / pitch_hz)
+        buzz: Floats = np.cos(2 * np.pi * (np.outer(cycles, harmonics) + harmonics**2 / 37)) @ harmonics**-0.5
+        syllables: Floats = np.maximum(np.sin(19 * times_s + phases[1]) + 0.3, 0)
+        self.play(buzz * syllables / 100, start_s, place, to)
+
+    def blow(self, place: Place, level: float) -> None:
+        self.play(self._random.normal(0, level, len(self.sound[0])), 0, place)
+
+    def play(self, signal: Floats, start_s: float, place: Place, to: Place | None = None) -> None:
+        samples = np.arange(len(signal))
+        path_m = np.linspace(place, to or place, len(signal))
+        tail = np.arange(4000)
+        echoes = np.random.default_rng([round(100 * each) for each in place]).standard_normal((len(self.sound), 4000))
+        heard = oaconvolve(0.022 * echoes * np.exp(-tail / 1000) * (tail > 250), signal[None], axes=1)[:, samples]
+        for node, node_m in enumerate(self.nodes_m):
+            distances_m = np.hypot(np.hypot(*(path_m - node_m).T), 0.45)
+            heard[node] += np.interp(samples - distances_m * RATE_HZ / 343, samples, signal, left=0) / distances_m
+        self.sound[:, round(start_s * RATE_HZ) + samples] += self.gains * heard
+
+    def nearest(self, place: Place) -> int:
+        return int(np.linalg.norm(self.nodes_m - place, axis=1).argmin())
+
+    def feed(
+        self,
+        survey: TalkerTracker,
+        start_s: float,
+        stop_s: float,
+        arrives: Callable[[int, int], bool] = lambda *_: True,
+    ) -> list[set[int]]:
+        """Surveys a span of time, and returns the streams that there were after each refresh."""
+        streams = []
+        for slot in _slots(start_s, stop_s):
+            blocks = self.sound[:, slot * BLOCK : (slot + 1) * BLOCK].astype(np.float32)
+            for node, sketched in enumerate(sketch(blocks)):
+                if arrives(node, slot):
+                    survey.add(node, slot, sketched)
+            if (slot + 1) % REFRESH_SLOTS == 0:
+                survey.refresh(slot + 1)
+                streams.append(set(survey.talkers))
+        return streams
+
+
+def new_survey(first_stream: int = 1) -> TalkerTracker:
+    return TalkerTracker(count(first_stream).__next__)
+
+
+def _slots(start_s: float, stop_s: float) -> Iterable[int]:
+    return range(int(start_s / SLOT_S), int(stop_s / SLOT_S))

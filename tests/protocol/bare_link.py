@@ -1,0 +1,20 @@
+"""A link whose messages a test can read, with no radio and no room time."""
+
+from random import Random
+
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import Message
+
+
+class BareLink(Link):
+    def __init__(self, me: int) -> None:
+        super().__init__(me, bytes(16), Random(me))
+        self._said: list[tuple[int, Message]] = []
+
+    def send(self, topic: int, message: Message) -> None:
+        self._said.append((topic, message))
+
+    def said(self) -> list[tuple[int, Message]]:
+        """Each topic and message since the last call."""
+        said, self._said = self._said, []
+        return said

@@ -1,0 +1,127 @@
+"""What a link lets through, and what it refuses."""
+
+import math
+from random import Random
+
+import pytest
+
+from micmesh.protocol.anti_replay import WINDOW, ReplayFilter
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Echo, Message, Signal, TimeRequest
+from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Arrival, Note, Send
+
+KEY = bytes(range(32))
+FOUNDING = 77
+SIGNAL = Signal(5, b"the words of a talker")
+
+
+def booted(me: int, room_s: float = 1000, life: int = 0, key: bytes = KEY) -> Link:
+    link = Link(me, key, Random(f"{me} {life}"))
+    link.keep_time(FOUNDING, room_s)
+    return link
+
+
+def seal(link: Link, message: Message = SIGNAL) -> bytes:
+    link.send(0, message)
+    (send,) = link.flush()
+    assert isinstance(send, Send)
+    return send.datagram
+
+
+def hears(link: Link, datagram: bytes) -> bool:
+    return link.open(Arrival(datagram, 0)) is not None
+
+
+def test_a_message_arrives_with_its_sender_and_cannot_be_read_on_the_way() -> None:
+    datagram = seal(booted(1))
+    heard = booted(2).open(Arrival(datagram, 0))
+    assert heard is not None
+    assert (heard.sender, heard.message) == (1, SIGNAL)
+    assert b"talker" not in datagram
+    assert not hears(booted(2, key=bytes(32)), datagram)
+
+
+def test_any_flipped_bit_or_cut_is_refused_and_does_not_shut_out_the_real_datagram() -> None:
+    datagram, receiver = seal(booted(1)), booted(2)
+    for bit in range(8 * len(datagram)):
+        assert not hears(receiver, (int.from_bytes(datagram) ^ 1 << bit).to_bytes(len(datagram)))
+        assert not hears(receiver, datagram[: bit // 8])
+    assert hears(receiver, datagram)
+
+
+@pytest.mark.parametrize("message", [SIGNAL, TimeRequest(1)])
+def test_each_datagram_is_heard_once_in_whatever_order(message: Message) -> None:
+    senders, receiver = [booted(1), booted(1, life=1), booted(3)], booted(2)
+    datagrams = [seal(sender, message) for sender in senders for _ in range(500)]
+    twice = Random(0).sample(datagrams * 2, 2 * len(datagrams))
+    assert sorted(datagram for datagram in twice if hears(receiver, datagram)) == sorted(datagrams)
+
+
+def test_what_has_fallen_out_of_the_window_is_refused() -> None:
+    seen = ReplayFilter()
+    assert [seen.admits(1, b"", count) for count in (1, WINDOW + 1, 1, 2, 2**32 - 1, 3)] == [1, 1, 0, 1, 1, 0]
+
+
+def test_a_station_refuses_its_own_datagrams() -> None:
+    link = booted(1)
+    assert not hears(link, seal(link))
+    assert not hears(link, seal(link, TimeRequest(1)))
+
+
+@pytest.mark.parametrize("later_s", [0.2, 3, 255 * 0.125, 86_400])
+def test_a_wiped_receiver_refuses_what_was_sent_before_it_booted(later_s: float) -> None:
+    assert not hears(booted(2, room_s=1000 + later_s), seal(booted(1)))
+
+
+def test_a_datagram_that_was_held_back_for_seconds_is_refused() -> None:
+    sender, receiver = booted(1), booted(2)
+    first, second = seal(sender), seal(sender)
+    receiver.keep_time(FOUNDING, 1001.5)
+    assert hears(receiver, first)
+    receiver.keep_time(FOUNDING, 1002.5)
+    assert not hears(receiver, second)
+
+
+def test_traffic_from_the_same_second_of_another_day_is_refused() -> None:
+    receiver = booted(2)
+    receiver.keep_time(FOUNDING + 1, 1000)
+    assert not hears(receiver, seal(booted(1)))
+
+
+def test_recordings_of_old_boots_do_not_make_a_receiver_forget() -> None:
+    datagram, receiver = seal(booted(1)), booted(2)
+    assert hears(receiver, datagram)
+    for life in range(1, 50):
+        hears(receiver, seal(booted(1, life=life), TimeRequest(1)))
+    assert not hears(receiver, datagram)
+
+
+def test_no_nonce_comes_twice_over_wiped_boots_or_a_count_that_runs_over() -> None:
+    links = [booted(1, life=life) for life in range(100)]
+    nonces = [seal(link)[:14] for link in links for _ in range(10)]
+    links[0]._sent = 2**32 - 5
+    nonces += [seal(links[0])[:14] for _ in range(20)]
+    assert len(set(nonces)) == len(nonces)
+
+
+def test_a_message_that_does_not_fit_is_logged_and_not_sent() -> None:
+    link = booted(1)
+    room_left = MAX_DATAGRAM_BYTES - len(seal(link, Signal(5, bytes(1000)))) + 1000
+    assert hears(booted(2), seal(link, Signal(5, bytes(room_left))))
+    link.send(0, Signal(5, bytes(room_left + 1)))
+    assert link.flush() == [Note("oversize", {"message": "Signal", "bytes": MAX_DATAGRAM_BYTES + 1})]
+
+
+def test_a_stamped_message_can_be_sealed_again_as_it_leaves_under_a_new_nonce() -> None:
+    link = booted(1)
+    link.send_stamped(0, lambda at_s: Echo(at_s, unsure=False), now_s=5.0)
+    (send,) = link.flush()
+    assert isinstance(send, Send) and send.restamp
+    datagram = send.restamp(5.25)
+    assert booted(2).open(Arrival(datagram, 0)) == Heard(1, Echo(5.25, unsure=False), 0)
+    assert datagram[:14] != send.datagram[:14]
+
+
+@pytest.mark.parametrize("message", [Signal(-1, b""), Signal(2**40, b""), Echo(math.nan, False), Echo(1e300, False)])
+def test_an_authentic_message_with_an_absurd_field_is_refused(message: Message) -> None:
+    assert not hears(booted(2), seal(booted(1), message))

@@ -1,0 +1,45 @@
+"""A station's epoch only rises, and a small rival cannot take it from a living coordinator."""
+
+from random import Random
+
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Heartbeat, inbox_topic
+from micmesh.protocol.plan import Plan, next_serial
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.station import Send
+
+
+def beat(coordinator: int, epoch: int, following: int, at_s: float, from_slot: int = 0) -> Heard:
+    return Heard(coordinator, Heartbeat(Plan(epoch, from_slot, coordinator), following), at_s)
+
+
+def follower_of(*heard: Heard) -> tuple[PlanFollower, Link]:
+    link = Link(0, bytes(16), Random(0))
+    follower = PlanFollower(link)
+    for each in heard:
+        follower.receive(each)
+    return follower, link
+
+
+def test_serials_rise_and_differ_between_authors_and_lives() -> None:
+    serials = {next_serial(12345, author, boot) for author in (1, 2) for boot in (7, 8)}
+    assert len(serials) == 4
+    assert next_serial(max(serials), 0, 0) > max(serials) > min(serials) > 12345
+
+
+def test_a_plan_is_in_force_from_its_slot() -> None:
+    follower, _ = follower_of(beat(1, 5, 9, 0, from_slot=10), beat(1, 6, 9, 0.1, from_slot=20))
+    assert [plan and plan.epoch for plan in map(follower.at, (9, 19, 20))] == [None, 5, 6]
+
+
+def test_a_small_rival_is_followed_only_once_the_coordinator_is_silent() -> None:
+    follower, _ = follower_of(beat(1, 5, 50, 0), beat(2, 9, 3, 0.1))
+    assert follower.newest == Plan(5, 0, 1)
+    follower.receive(beat(2, 9, 3, 1))
+    assert follower.newest == Plan(9, 0, 2)
+
+
+def test_a_lower_epoch_is_never_followed_and_its_author_is_told() -> None:
+    follower, link = follower_of(beat(1, 9, 3, 0), beat(2, 5, 50, 2))
+    assert follower.newest == Plan(9, 0, 1)
+    assert [effect.topic for effect in link.flush() if isinstance(effect, Send)] == [inbox_topic(2)]

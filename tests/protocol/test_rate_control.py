@@ -1,0 +1,125 @@
+"""Thrift follows the channel's queue and heavy loss, and nothing else."""
+
+from random import Random
+
+import pytest
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, ReplicaSet, Signal
+from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
+from micmesh.protocol.rate_control import BITRATE_PROFILES, RateController
+from micmesh.protocol.send_schedule import by_rank, signal_turns_s
+
+PLAN = Plan(1, 0, 99, tuple(Group(stream, 0, (stream, 10 + stream, 20 + stream), stream) for stream in range(8)))
+
+
+class Room:
+    """A queue that is offered each level's signals, then the frames, the sketches and the rest."""
+
+    def __init__(self, delay_s: float = 0.003, jitter_s: float = 0.002, loss: float = 0.02) -> None:
+        self.thrift, self._random = RateController(0), Random(0)
+        self.thrift.follow(PLAN)
+        self._delay_s, self._jitter_s, self._loss = delay_s, jitter_s, loss
+        self.slot, self._free_at_s = 0, 0.0
+
+    def play(self, span_s: float, kbps: int, repairs: int = 0) -> list[tuple[int, float]]:
+        """For each slot, the level and the queue at its start."""
+        history = []
+        for _ in range(round(span_s / SLOT_S)):
+            self.slot += 1
+            end_s, ration = (self.slot + 1) * SLOT_S, BITRATE_PROFILES[self.thrift.level]
+            history.append((self.thrift.level, self._free_at_s - end_s))
+            for node in by_rank(PLAN, ration.depth):
+                at_s = self._queue(end_s + signal_turns_s(PLAN)[node], ration.signal_bytes + 70, kbps)
+                if self._random.random() > self._loss:
+                    at_s += self._delay_s + self._jitter_s * self._random.expovariate(1)
+                    self.thrift.note(Heard(node, Signal(self.slot, b""), at_s), at_s)
+            self._queue(end_s + 0.025, 3500 + 2500 * ration.frames + 3600 * ration.sketches, kbps)
+            for _ in range(repairs):
+                self.thrift.note(Heard(0, Signal(self.slot, b"", repeated=True), end_s + 0.04), end_s + 0.04)
+            self.thrift.judge(end_s + SLOT_S)
+        return history
+
+    def _queue(self, at_s: float, size: int, kbps: int) -> float:
+        self._free_at_s = min(max(self._free_at_s, at_s) + size * 8e-3 / kbps, at_s + 0.1)
+        return self._free_at_s
+
+
+def test_each_level_allows_no_more_than_the_last() -> None:
+    assert len(BITRATE_PROFILES) == MAX_CONGESTION_LEVEL + 1
+    for column in zip(*(ration._replace(depth=ration.depth or 99) for ration in BITRATE_PROFILES), strict=True):
+        assert list(column) == sorted(column, reverse=True)
+
+
+@pytest.mark.parametrize("radio", [(0.003, 0.002, 0.25), (0.01, 0.008, 0.02), (0.04, 0, 0)])
+def test_loss_alone_or_delay_or_jitter_is_not_congestion(radio: tuple[float, float, float]) -> None:
+    assert not any(level for level, _ in Room(*radio).play(30, 4000))
+
+
+def test_a_signal_that_is_sent_before_its_turn_does_not_make_the_radios_delay_look_like_a_queue() -> None:
+    room = Room(delay_s=0.012)
+    for _ in range(20):
+        early_s = (room.slot + 2) * SLOT_S + 0.013
+        room.thrift.note(Heard(27, Signal(room.slot + 1, b""), early_s), early_s)
+        assert room.play(1, 4000)[-1][0] == 0
+
+
+def test_a_shrunken_channel_soon_drains_and_seldom_queues_again() -> None:
+    room = Room()
+    room.play(2, 4000)
+    settled = room.play(30, 1500)[24:]
+    assert sum(queue_s > 0.02 for _, queue_s in settled) < 0.05 * len(settled)
+    assert BITRATE_PROFILES[settled[-1][0]].frames
+
+
+@pytest.mark.parametrize("kbps", [600, 1500, 2000])
+def test_full_rates_are_back_within_three_seconds(kbps: int) -> None:
+    room = Room()
+    room.play(2, 4000)
+    assert room.play(10, kbps)[-1][0] > 0
+    assert room.play(3, 4000)[-1][0] == 0
+
+
+def test_a_coordinator_that_takes_over_in_a_jam_neither_starts_afresh_nor_takes_it_for_normal() -> None:
+    room = Room()
+    room.play(3, 600)
+    room.thrift = RateController((room.slot + 2) * SLOT_S, level=3)
+    room.thrift.follow(PLAN)
+    levels = [level for level, _ in room.play(3, 600)]
+    assert (min(levels), levels[-1]) == (3, MAX_CONGESTION_LEVEL)
+
+
+def test_a_channel_with_no_room_for_repairs_is_given_some() -> None:
+    levels = [level for level, _ in Room().play(40, 2400)[50:]]
+    assert levels.count(0) < 0.2 * len(levels)
+    assert BITRATE_PROFILES[max(levels)].sketches
+
+
+def test_many_repairs_call_for_one_level_while_they_last() -> None:
+    room = Room()
+    assert room.play(10, 4000, repairs=4)[-1][0] == 0
+    assert room.play(10, 4000, repairs=12)[-1][0] == 1
+    assert room.play(3, 4000, repairs=2)[-1][0] == 0
+
+
+def test_a_gateway_that_is_behind_gets_the_air_only_while_it_asks() -> None:
+    room = Room()
+    room.thrift.note(Heard(GATEWAY_ID, ReplicaSet(1, 1, (), (), (), 0.0, wants_air=True), SLOT_S), SLOT_S)
+    assert room.play(0.5, 4000)[-1][0] > 0
+    assert room.play(0.7, 4000)[-1][0] == 0
+
+
+def test_nodes_that_have_lost_the_gateway_leave_the_air_to_those_that_have_not_until_they_hear_it_again() -> None:
+    thrift, levels = RateController(0), []
+    for now_s, mustered_at_s in ((5, None), (6, 5), (7, 5), (7.5, 7.4), (8, 7.9)):
+        thrift.judge(now_s, mustered_at_s)
+        levels.append(thrift.level)
+    assert levels == [0, 0, 3, 3, 0]
+
+
+def test_a_jam_stops_the_sketches_at_once_and_they_are_not_tried_while_the_channel_is_plainly_narrow() -> None:
+    room = Room()
+    room.play(2, 4000)
+    levels = [level for level, _ in room.play(10, 1200) if level]
+    assert not any(BITRATE_PROFILES[level].sketches for level in levels)

@@ -1,0 +1,280 @@
+"""Room time, held against the true clock while sources die, sleep and meet, and the radio misbehaves."""
+
+import numpy as np
+import pytest
+
+from micmesh.lab.emulation.channel import Partition
+from micmesh.lab.scenario import Radio
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.timesync.kalman import MinDelayKalman
+from tests.protocol.clock_room import READING_S, ClockRoom
+
+NODES = list(range(8))
+
+
+def settled_room(seed: int) -> ClockRoom:
+    room = ClockRoom(seed)
+    room.run_to(20)
+    assert room.sources() == {0}
+    return room
+
+
+def assert_in_step(room: ClockRoom, from_s: float, stations: list[int], within_s: float = 60e-6) -> None:
+    """No station has moved against the others, and none has stepped, either alone or with all the rest."""
+    assert np.ptp(room.errors_s(from_s, room.now_s, stations), axis=1).max() < within_s
+    for station in stations:
+        life = room.lives[station]
+        gained_s = np.diff([room_s for at_s, room_s in life.readings.items() if at_s >= from_s]) - READING_S
+        assert life.keeper.era == 0
+        assert np.ptp(gained_s) < within_s / 2
+
+
+def assert_agreed(room: ClockRoom, within_s: float = 1e-3) -> None:
+    assert len(room.sources()) == 1
+    assert np.abs(room.errors_s(room.now_s - 1, room.now_s, list(room.lives))).max() < within_s
+
+
+def test_a_room_is_in_step_from_its_first_sound() -> None:
+    room = ClockRoom(seed=1)
+    room.run_to(60)
+    assert all(min(life.readings) <= -1.5 for life in room.lives.values())
+    assert_in_step(room, 0, NODES, within_s=200e-6)
+    assert max(room.errors_s(from_s, from_s + 20).std(axis=1).max() for from_s in (20, 40)) < 15e-6
+    assert room.rate_error_ppm(30, 60) < 1.5
+    assert_agreed(room, within_s=0.5e-3)
+    assert room.kbps(1, 2) < 150
+    assert room.kbps(30, 60) < 50
+
+
+@pytest.mark.parametrize(
+    ("radio", "lateness_s"),
+    [
+        (Radio(jitter_ms=0), 0),
+        (Radio(jitter_ms=10), 0),
+        (Radio(loss=0.25), 0),
+        (Radio(delay_ms=40), 0),
+        (Radio(), 2e-4),
+    ],
+)
+def test_other_radios_and_a_slow_sender_cost_only_precision(radio: Radio, lateness_s: float) -> None:
+    room = ClockRoom(2, radio=radio, lateness_s=lateness_s)
+    room.run_to(30)
+    assert_in_step(room, 15, NODES, within_s=150e-6)
+    assert_agreed(room, within_s=2.5e-3)
+
+
+def test_a_wrong_first_guess_of_drift_is_not_kept_once_it_has_lost_the_edge() -> None:
+    edge = MinDelayKalman(0, 0)
+    random = np.random.default_rng(0)
+    for at_s in np.arange(0, 12, 0.005):
+        edge.add(at_s, (300e-6 * at_s if at_s < 3 else 0) - random.exponential(2e-3))
+    assert abs(edge.drift(12)) < 5e-6
+
+
+def test_a_follower_carries_on_when_the_source_dies() -> None:
+    room = settled_room(3)
+    del room.lives[0]
+    room.run_to(40)
+    assert_in_step(room, 18, NODES[1:])
+    assert_agreed(room)
+
+
+def test_a_source_that_wakes_from_a_pause_disturbs_nobody() -> None:
+    room = settled_room(4)
+    room.lives[0].paused_until_s = 30
+    room.run_to(45)
+    assert_in_step(room, 18, NODES[1:])
+    assert_in_step(room, 18, NODES, within_s=150e-6)
+    assert_agreed(room)
+
+
+@pytest.mark.parametrize("away_s", [0, 0.5, 5])
+def test_a_source_that_returns_wiped_takes_the_rooms_time(away_s: float) -> None:
+    room = settled_room(5)
+    del room.lives[0]
+    room.run_to(20 + away_s)
+    room.boot(0)
+    room.run_to(40)
+    assert_in_step(room, 18, NODES[1:])
+    assert room.lives[0].keeper.era == 0
+    assert_agreed(room)
+
+
+def test_a_restarted_node_is_locked_in_a_second_and_steady_in_four() -> None:
+    room = settled_room(6)
+    room.boot(2)
+    room.run_to(35)
+    assert min(room.lives[2].readings) <= 21
+    assert_in_step(room, 24, NODES, within_s=100e-6)
+    assert_agreed(room)
+
+
+@pytest.mark.parametrize("cut", [Partition(frozenset({2, 3})), Partition(frozenset({0}), one_way=True)])
+def test_two_sources_that_meet_after_a_partition_become_one(cut: Partition) -> None:
+    room = settled_room(7)
+    room.impose(None, cut)
+    room.run_to(30)
+    assert len(room.sources()) == 2
+    room.impose()
+    room.run_to(45)
+    assert_in_step(room, 18, NODES, within_s=150e-6)
+    assert_agreed(room)
+
+
+@pytest.mark.parametrize("radio", [Radio(kbps=1500), Radio(delay_ms=20), Radio(delay_ms=1), Radio(loss=1)])
+@pytest.mark.parametrize("for_s", [10, 30])
+def test_a_spell_of_bad_radio_moves_no_clock(radio: Radio, for_s: float) -> None:
+    room = settled_room(8)
+    room.impose(radio)
+    room.run_to(20 + for_s)
+    room.impose()
+    room.run_to(35 + for_s)
+    assert_in_step(room, 18, NODES, within_s=15e-6 * for_s)
+    assert_agreed(room)
+
+
+@pytest.mark.parametrize("younger_by_s", [0, 0.1, 5])
+def test_of_two_rooms_founded_apart_the_younger_steps_forward(younger_by_s: float) -> None:
+    room = ClockRoom(9)
+    room.impose(None, Partition(frozenset(NODES[:2])))
+    room.run_to(-3 + younger_by_s)
+    for node in NODES[:2]:
+        room.boot(node)
+    room.run_to(10)
+    room.impose()
+    room.run_to(16)
+    assert_agreed(room)
+    assert all(np.diff(list(life.readings.values())).min() > 0.24 for life in room.lives.values())
+    if younger_by_s > 1:
+        assert [room.lives[node].keeper.era for node in NODES] == [1, 1, 0, 0, 0, 0, 0, 0]
+
+
+def test_a_station_that_takes_up_another_founding_gives_up_its_old_time_at_once() -> None:
+    room = ClockRoom(13)
+    room.impose(None, Partition(frozenset({3})))
+    room.run_to(2)
+    room.boot(3)
+    room.run_to(5)
+    room.impose()
+    life = room.lives[3]
+    while life.link._founding != room.lives[0].link._founding:
+        room.run_to(room.now_s + 0.01)
+    assert (life.keeper.locked, life.keeper.era) == (False, 1)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_station_that_boots_behind_a_queue_does_not_take_the_queue_for_an_offset(seed: int) -> None:
+    room = ClockRoom(seed)
+    room.run_to(5)
+    room.impose(Radio(kbps=1900, jitter_ms=30))
+    room.run_to(5.5)
+    room.boot(2)
+    room.run_to(9)
+    room.impose()
+    room.run_to(16)
+    true_s = room.lives[0].readings
+    assert max(abs(room_s - true_s[at_s]) for at_s, room_s in room.lives[2].readings.items()) < 5e-3
+    assert_agreed(room, within_s=3e-3)
+
+
+def test_the_gateway_carries_room_time_over_a_reboot_of_every_node() -> None:
+    room = settled_room(10)
+    before_s = room.lives[0].readings[20]
+    for node in NODES:
+        room.boot(node)
+    room.run_to(45)
+    assert all(life.readings[25] == pytest.approx(before_s + 5, abs=0.02) for life in room.lives.values())
+    assert all(min(life.readings.values()) > before_s for node, life in room.lives.items() if node != GATEWAY_ID)
+    assert_agreed(room, within_s=2.5e-3)
+
+
+@pytest.mark.parametrize("jump_s", [-100, -0.5, 100])
+def test_a_gateway_whose_own_clock_is_set_finds_room_time_again(jump_s: float) -> None:
+    room = settled_room(11)
+    room.lives[GATEWAY_ID].jump_s = jump_s
+    room.run_to(40)
+    assert_agreed(room)
+
+
+def test_a_recording_of_an_older_room_is_not_taken_for_room_time() -> None:
+    yesterday, room = settled_room(14), ClockRoom(15)
+    room.play_back([each for each in yesterday.sent if each[0] > 10], later_by_s=-13)
+    room.play_back(yesterday.sent, later_by_s=0)
+    room.run_to(10)
+    assert room.lives[0].readings[10] < yesterday.lives[0].readings[10] + 2
+    assert room.lives[0].link._founding != yesterday.lives[0].link._founding
+    assert_in_step(room, 3, NODES, within_s=150e-6)
+
+
+def test_a_wiped_node_is_not_taken_back_by_a_recording_of_its_own_room() -> None:
+    room = settled_room(16)
+    room.boot(2)
+    room.play_back(room.sent, later_by_s=23)
+    room.run_to(25)
+    assert min(room.lives[2].readings.values()) > room.lives[0].readings[20]
+    assert_agreed(room)
+
+
+def test_the_two_ways_of_the_map_agree_and_its_past_is_kept() -> None:
+    room = ClockRoom(12)
+    room.run_to(0)
+    life = room.lives[3]
+    locals_s = life.clock.local_s(0) - np.linspace(0, 1.2, 20)
+    rooms_s = [life.keeper.room_s(local_s) for local_s in locals_s[5:]]
+    room.run_to(3)
+    assert [life.keeper.room_s(local_s) for local_s in locals_s[5:]] == rooms_s
+    assert [life.keeper.local_s(room_s) for room_s in rooms_s] == pytest.approx(locals_s[5:], abs=1e-9, rel=0)
+
+
+def test_a_rebooted_node_is_steady_within_seconds_but_not_while_it_slews() -> None:
+    room, rebooted = settled_room(seed=3), NODES[1:]
+    for node in rebooted:
+        room.boot(node)
+    errors_ppm: dict[bool, list[float]] = {False: [], True: []}
+    for to_s in np.arange(21.25, 26.1, READING_S).tolist():
+        steady = [room.lives[node].keeper.steady for node in rebooted]
+        room.run_to(to_s)
+        rooms_s = room.errors_s(to_s - READING_S, to_s, NODES)
+        for was_steady, error_s in zip(steady, np.diff(rooms_s[1:] - rooms_s[0]).ravel(), strict=True):
+            errors_ppm[was_steady].append(abs(error_s) / READING_S * 1e6)
+    assert all(life.keeper.steady for life in room.lives.values())
+    assert max(errors_ppm[True]) < 40 < max(errors_ppm[False]) / 2
+
+
+def true_rate_ppm(room: ClockRoom, node: int, from_s: float) -> float:
+    readings = room.lives[node].readings
+    return 1e6 * ((readings[room.now_s] - readings[from_s]) / (room.now_s - from_s) - 1)
+
+
+@pytest.mark.parametrize("source_dies_s", [1.0, 8.0])
+def test_room_time_runs_at_the_mean_of_the_crystals_and_not_at_the_founders(source_dies_s: float) -> None:
+    room = ClockRoom(seed=1, nodes=12)
+    crystals_ppm = [room.lives[node].clock.rate_ppm(10) for node in range(12)]
+    assert abs(crystals_ppm[0] - np.mean(crystals_ppm)) > 60
+    room.run_to(source_dies_s)
+    room.boot(0)
+    room.run_to(20)
+    assert_agreed(room)
+    assert_in_step(room, 2, list(range(1, 12)), within_s=200e-6)
+    assert true_rate_ppm(room, 0, 15) == pytest.approx(np.mean(crystals_ppm), abs=15)
+
+
+def test_a_node_that_was_cut_off_when_the_pace_was_set_takes_it_up_later() -> None:
+    room = ClockRoom(seed=1, nodes=12)
+    room.run_to(1)
+    room.lives[5].paused_until_s = 12
+    room.run_to(20)
+    assert_agreed(room)
+    assert true_rate_ppm(room, 5, 17) == pytest.approx(true_rate_ppm(room, 0, 17), abs=30)
+
+
+def test_no_clock_is_steady_before_the_pace_has_begun() -> None:
+    room = ClockRoom(seed=1, nodes=12)
+    while not any(life.keeper.steady for life in room.lives.values()):
+        room.run_to(room.now_s + READING_S)
+    steady_s = room.now_s
+    room.run_to(steady_s + 1)
+    first_ppm = true_rate_ppm(room, 0, steady_s)
+    room.run_to(15)
+    assert steady_s < 5
+    assert first_ppm == pytest.approx(true_rate_ppm(room, 0, 10), abs=2)
