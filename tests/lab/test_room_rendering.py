@@ -160,7 +160,9 @@ def test_copies_differ_and_any_number_of_workers_makes_the_same_bytes(
     alone = render(parse(document))
     monkeypatch.setenv("MICMESH_CACHE", str(tmp_path))
     monkeypatch.setenv("MICMESH_JOBS", "2")
-    program = f"from micmesh import scenario; from micmesh.lab import rooms; rooms.render(scenario.parse({document}))"
+    program = (
+        f"from micmesh.lab import scenario; from micmesh.lab import rooms; rooms.render(scenario.parse({document}))"
+    )
     subprocess.run([sys.executable, "-c", program], check=True)
     sounds = {name: (folder / "5.wav").read_bytes() for name, folder in alone.items()}
     assert sounds["aspen-1"] != sounds["aspen-2"]

@@ -171,7 +171,7 @@ def _constant(head: int) -> bytes:
 def stubbed_sound(cast: Sequence[Speaker], true_s: Callable[[], float]) -> Iterator[None]:
     with (
         patch.object(coordinator, "TalkerTracker", partial(_ScriptedSurvey, cast, true_s)),
-        patch.object(framing, "without_rumble", lambda before, block, after: block),  # the stub sound is all rumble
+        patch.object(framing, "highpass", lambda before, block, after: block),  # the stub sound is all rumble
         patch.object(node, "Head", _ScriptedHead),
         patch.object(sketcher, "sketch", lambda blocks: [b""] * len(blocks)),
     ):
