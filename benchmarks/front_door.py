@@ -24,7 +24,7 @@ import uvloop
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.api.access import Access
 from micmesh.lab.runs.recorder import record
-from micmesh.proxy.server import serve_door
+from micmesh.proxy.server import serve_proxy
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, free_access
 
@@ -66,7 +66,7 @@ def main() -> None:
     gateways, outer = [(f"room-{n}", free_access()) for n in range(arguments.rooms)], free_access()
     for first in range(0, len(gateways), _ROOMS_A_PROCESS):
         _start(partial(_sound, dict(gateways[first : first + _ROOMS_A_PROCESS])))
-    door = _start(partial(serve_door, {room: access.url for room, access in gateways}, outer))
+    door = _start(partial(serve_proxy, {room: access.url for room, access in gateways}, outer))
     with tempfile.TemporaryDirectory() as folder:
         rooms, began = [room for room, _ in gateways], time.time() + _SETTLE_S
         deadline_at = began + arguments.seconds + 1

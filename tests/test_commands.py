@@ -94,6 +94,15 @@ def test_bad_input_gets_one_line_and_loses_nothing(
     assert contents(desk) == before
 
 
+def test_a_command_whose_extra_is_missing_names_it(
+    monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    monkeypatch.delitem(sys.modules, "micmesh.commands.door", raising=False)
+    monkeypatch.setitem(sys.modules, "uvloop", None)
+    assert main(["door", "--help"]) == 2
+    assert capsys.readouterr().err == "micmesh: `door` needs the module uvloop; run `pip install 'micmesh[gateway]'`\n"
+
+
 def test_a_key_is_random_and_private(desk: Path, tmp_path: Path) -> None:
     assert main(["key", str(tmp_path / "key")]) == 0
     assert (tmp_path / "key").read_text() != (desk / "room.key").read_text()

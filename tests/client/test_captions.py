@@ -52,7 +52,7 @@ def test_phrases_end_at_pauses_or_else_at_the_quietest_moment() -> None:
 def test_speech_is_offered_for_recognition_within_a_second() -> None:
     captioner, captioned_until = Captioner(), 1000.0
     for frame in frames("1", bursts(20, (0, 20))):
-        captioner.hear(frame)
+        captioner.receive(frame)
         while task := captioner.next_task():
             captioned_until = max(captioned_until, task[0].end)
             captioner.done("1")
@@ -62,8 +62,8 @@ def test_speech_is_offered_for_recognition_within_a_second() -> None:
 def test_a_slow_recogniser_skips_updates_but_no_audio() -> None:
     captioner, heard = Captioner(), frames("1", bursts(20, (0, 20)))
     for frame in heard:
-        captioner.hear(frame)
-    captioner.hear(End("aspen", "1", len(heard) - 1))
+        captioner.receive(frame)
+    captioner.receive(End("aspen", "1", len(heard) - 1))
     tasks = []
     while task := captioner.next_task():
         assert captioner.next_task() is None  # or a stream's captions could overtake each other

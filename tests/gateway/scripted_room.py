@@ -1,4 +1,4 @@
-"""A room whose events follow a script, behind the real live API and front door."""
+"""A room whose events follow a script, behind the real live API and proxy."""
 
 import asyncio
 import socket
@@ -18,7 +18,7 @@ from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent, extent_up_to
 from micmesh.gateway.api.web import http_protocol, listening
 from micmesh.protocol.link import Link
-from micmesh.proxy.server import serve_door
+from micmesh.proxy.server import serve_proxy
 
 
 def tone(stream: str, seq: int) -> bytes:
@@ -134,8 +134,8 @@ def free_access(token: str | None = None) -> Access:
 
 
 @asynccontextmanager
-async def door(gateways: dict[str, str], access: Access, lab_url: str | None = None) -> AsyncIterator[None]:
-    task = asyncio.create_task(serve_door(gateways, access, lab_url=lab_url))
+async def proxy(gateways: dict[str, str], access: Access, lab_url: str | None = None) -> AsyncIterator[None]:
+    task = asyncio.create_task(serve_proxy(gateways, access, lab_url=lab_url))
     while not task.done():
         try:
             _, writer = await asyncio.open_connection(access.host, access.port)
@@ -152,9 +152,9 @@ async def door(gateways: dict[str, str], access: Access, lab_url: str | None = N
 
 @asynccontextmanager
 async def venue(room: ScriptedRoom, token: str | None = None) -> AsyncIterator[Access]:
-    """The room behind a front door, whose address this gives."""
+    """The room behind a proxy, whose address this gives."""
     inner, outer = free_access(token), free_access(token)
-    async with room.serving(inner), door({room.name: inner.url}, outer):
+    async with room.serving(inner), proxy({room.name: inner.url}, outer):
         yield outer
 
 

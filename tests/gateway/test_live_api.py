@@ -1,4 +1,4 @@
-"""The live API over real sockets, through the front door."""
+"""The live API over real sockets, through the proxy."""
 
 import asyncio
 import logging
@@ -20,7 +20,7 @@ from micmesh.gateway.api import live
 from micmesh.gateway.api.access import TOO_SLOW, Access
 from micmesh.gateway.api.web import accept_websocket, http_protocol, listening
 from tests.gateway.certificate import self_signed
-from tests.gateway.scripted_room import ScriptedRoom, door, free_access, until_connected, venue
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected, venue
 
 
 async def everything(url: str, room: str = "aspen", token: str | None = None) -> list[Event]:
@@ -43,7 +43,7 @@ def test_the_client_rides_out_a_gateway_restart() -> None:
     async def story() -> None:
         room, inner, outer = ScriptedRoom(), free_access(), free_access()
         room.begin("1")
-        async with door({"aspen": inner.url}, outer):
+        async with proxy({"aspen": inner.url}, outer):
             async with room.serving(inner):
                 following = asyncio.create_task(everything(outer.url))
                 await until_connected(room)
@@ -113,7 +113,7 @@ def test_a_frozen_gateway_is_reported_and_holds_up_no_other_room() -> None:
         frozen = await asyncio.start_server(lambda *connection: held.append(connection), "127.0.0.1", 0)
         room, inner, outer = short_meeting(), free_access(), free_access()
         gateways = {"aspen": inner.url, "birch": f"http://127.0.0.1:{frozen.sockets[0].getsockname()[1]}"}
-        async with room.serving(inner), door(gateways, outer), aiohttp.ClientSession(outer.url) as session:
+        async with room.serving(inner), proxy(gateways, outer), aiohttp.ClientSession(outer.url) as session:
             waiting = asyncio.create_task(everything(outer.url, "birch"))
             assert len(frames(await everything(outer.url))) == 70
             assert await Client(outer.url).rooms() == ["birch", "aspen"]
@@ -160,14 +160,14 @@ def test_another_web_site_cannot_listen_through_a_browser(header: dict[str, str]
     uvloop.run(story())
 
 
-def test_the_front_door_speaks_tls_when_given_a_certificate(tmp_path: Path) -> None:
+def test_the_proxy_speaks_tls_when_given_a_certificate(tmp_path: Path) -> None:
     async def story() -> None:
-        pem, inner = self_signed(tmp_path / "door.pem"), free_access()
+        pem, inner = self_signed(tmp_path / "proxy.pem"), free_access()
         outer = replace(free_access(), tls_cert=pem)
         trusting = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=pem))
         async with (
             short_meeting().serving(inner),
-            door({"aspen": inner.url}, outer),
+            proxy({"aspen": inner.url}, outer),
             aiohttp.ClientSession(outer.url, connector=trusting) as session,
         ):
             assert (await session.get("/health")).status == 200
@@ -215,7 +215,7 @@ async def fuzz(requests: int, seed: int) -> None:
 
     random, room, inner, outer = Random(seed), ScriptedRoom(), free_access(), free_access()
     room.begin("1")
-    async with room.serving(inner), door({"aspen": inner.url}, outer):
+    async with room.serving(inner), proxy({"aspen": inner.url}, outer):
         following = asyncio.create_task(everything(outer.url))
         for _ in range(requests // 200):
             room.advance()

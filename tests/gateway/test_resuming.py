@@ -81,7 +81,7 @@ def test_nothing_is_missed_or_repeated_across_absences_and_restarts(seed: int, s
                 if last:
                     room.close()
             kept = received if last else received[: random.randrange(len(received) + 1)]
-            got += [event for event in kept if progress.note(event)]
+            got += [event for event in kept if progress.record(event)]
             if not last:
                 live_a_while(room, random, streams)
                 if random.random() < 0.6:

@@ -18,7 +18,7 @@ _UPDATE_S = 0.7
 
 @dataclass(frozen=True, order=True)
 class Caption:
-    """Replaces its stream's last caption, unless that one was final."""
+    """A caption replaces its stream's last caption, unless that one was final."""
 
     start: float  # Unix time
     end: float
@@ -28,10 +28,10 @@ class Caption:
 
 
 @dataclass
-class _Voice:
+class _Stream:
     origin_at: float  # of sample 0, by the newest frame, so that clock drift does not pile up
     cutter: PhraseCutter = field(default_factory=lambda: PhraseCutter(_LONGEST_PHRASE_S))
-    heard: int = 0
+    received: int = 0
     captioned: int = 0
 
     def time_of(self, sample: int) -> float:
@@ -42,23 +42,23 @@ class Captioner:
     """Decides what to recognise next. When the recogniser lags, updates are skipped but finished phrases never are."""
 
     def __init__(self) -> None:
-        self._voices: dict[str, _Voice] = {}
+        self._streams: dict[str, _Stream] = {}
         self._finished: list[tuple[Caption, Samples]] = []
         self._busy: dict[str, float] = {}  # the start of what is being recognised
 
-    def hear(self, event: Event) -> None:
+    def receive(self, event: Event) -> None:
         if isinstance(event, Frame):
-            voice = self._voices.setdefault(event.stream, _Voice(event.captured_at))
-            voice.origin_at = event.captured_at - voice.heard / RATE_HZ
-            voice.heard += event.samples
+            voice = self._streams.setdefault(event.stream, _Stream(event.captured_at))
+            voice.origin_at = event.captured_at - voice.received / RATE_HZ
+            voice.received += event.samples
             for phrase in voice.cutter.push(event.waveform):
                 self._finished.append(self._task(event.stream, phrase, final=True))
                 voice.captioned = 0  # words after the cut leave the screen with that phrase, so read them again at once
-        elif isinstance(event, End) and event.stream in self._voices:
+        elif isinstance(event, End) and event.stream in self._streams:
             self._end(event.stream)
 
     def close(self) -> None:
-        for stream in list(self._voices):
+        for stream in list(self._streams):
             self._end(stream)
 
     def next_task(self) -> tuple[Caption, Samples] | None:
@@ -73,8 +73,8 @@ class Captioner:
 
     @property
     def settled_until(self) -> float:
-        """No caption that is still to come starts before this, among the streams heard so far."""
-        unfinished = (voice.time_of(voice.cutter.unfinished_from) for voice in self._voices.values())
+        """No caption that is still to come starts before this, among the streams received so far."""
+        unfinished = (voice.time_of(voice.cutter.unfinished_from) for voice in self._streams.values())
         waiting = (blank.start for blank, _ in self._finished)
         return min([*unfinished, *waiting, *self._busy.values()], default=math.inf)
 
@@ -85,21 +85,21 @@ class Captioner:
         return None
 
     def _next_update(self) -> tuple[Caption, Samples] | None:
-        waits = {name: v.heard - max(v.captioned, v.cutter.unfinished_from) for name, v in self._voices.items()}
+        waits = {name: v.received - max(v.captioned, v.cutter.unfinished_from) for name, v in self._streams.items()}
         for stream in sorted(waits.keys() - self._busy.keys(), key=waits.__getitem__, reverse=True):
-            voice = self._voices[stream]
+            voice = self._streams[stream]
             if waits[stream] >= _UPDATE_S * RATE_HZ and (phrase := voice.cutter.unfinished()):
-                voice.captioned = voice.heard
+                voice.captioned = voice.received
                 return self._task(stream, phrase, final=False)
         return None
 
     def _end(self, stream: str) -> None:
-        if phrase := self._voices[stream].cutter.unfinished():
+        if phrase := self._streams[stream].cutter.unfinished():
             self._finished.append(self._task(stream, phrase, final=True))
-        del self._voices[stream]
+        del self._streams[stream]
 
     def _task(self, stream: str, phrase: Phrase, *, final: bool) -> tuple[Caption, Samples]:
-        start = self._voices[stream].time_of(phrase.start)
+        start = self._streams[stream].time_of(phrase.start)
         return Caption(start, start + len(phrase.samples) / RATE_HZ, stream, "", final), phrase.samples
 
 
@@ -142,24 +142,24 @@ async def caption(
     threads: int = 1,
 ) -> None:
     """Captions a room until its events end. Recognition runs on threads, so the connection is never kept waiting."""
-    captioner, news = Captioner(), asyncio.Event()
+    captioner, changed = Captioner(), asyncio.Event()
 
     async def listen() -> None:
         try:
             async for event in events:
                 if subtitles and isinstance(event, Frame):
                     subtitles.begin(event.captured_at)
-                captioner.hear(event)
-                news.set()
+                captioner.receive(event)
+                changed.set()
         finally:
             captioner.close()
-            news.set()
+            changed.set()
 
     async def recognise() -> None:
         while (task := captioner.next_task()) or not listening.done():
             if task is None:
-                news.clear()
-                await news.wait()
+                changed.clear()
+                await changed.wait()
                 continue
             blank, samples = task
             show(line := replace(blank, text=await asyncio.to_thread(transcribe, samples)))

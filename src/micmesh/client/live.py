@@ -26,9 +26,9 @@ _log = logging.getLogger(__name__)
 
 
 class Client:
-    """`url` is the front door's address, or one gateway's.
+    """`url` is the proxy's address, or one gateway's.
 
-    A server that has answered once is waited for until it has been away for `patience_s`.
+    Once the server has answered, the client keeps reconnecting until the server has been away for `patience_s`.
     """
 
     def __init__(self, url: str = DEFAULT_URL, token: str | None = None, patience_s: float = math.inf) -> None:
@@ -56,7 +56,7 @@ class Client:
                         async for message in socket:
                             if message.type is aiohttp.WSMsgType.ERROR:
                                 break
-                            if progress.note(event := from_message(message.data)):
+                            if progress.record(event := from_message(message.data)):
                                 yield event
                         if socket.close_code == aiohttp.WSCloseCode.OK:
                             return
@@ -67,7 +67,7 @@ class Client:
                         _log.warning("connection lost", extra={"room": room, "code": socket.close_code})
                         give_up_at = clock() + self._patience_s
                 except (aiohttp.ClientError, OSError) as error:
-                    # A refusal with 503 comes from a front door that is up, and waiting for the room's gateway.
+                    # A refusal with 503 comes from a proxy that is up, and is waiting for the room's gateway.
                     if isinstance(error, aiohttp.WSServerHandshakeError) and self._patience_s == math.inf:
                         give_up_at = math.inf
                     give_up_at = min(give_up_at, clock() + self._patience_s)

@@ -15,8 +15,8 @@ class Progress:
         self._ended: list[str] = []
         self._epoch = 0
 
-    def note(self, event: Event) -> bool:
-        """Whether the event is news. A frame always counts as news: the client hides no fault of the server's."""
+    def record(self, event: Event) -> bool:
+        """Returns whether the event is new. A frame always counts as new, so that the client hides no server fault."""
         match event:
             case Frame():
                 self._next_seq[event.stream] = event.seq + 1

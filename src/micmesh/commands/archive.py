@@ -45,7 +45,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         parsers[action].add_argument("--start", metavar="TIME", required=action is _delete)
         parsers[action].add_argument("--stop", metavar="TIME", required=action is _delete)
     parsers[_export].add_argument("--out", type=Path, required=True, metavar="FOLDER", help="a new folder")
-    parsers[_export].add_argument("--names", type=Path, metavar="JSON", help="the front door's file of talkers' names")
+    parsers[_export].add_argument("--names", type=Path, metavar="JSON", help="the proxy's file of talkers' names")
     parsers[_retain].add_argument("--days", type=float, required=True, help="'inf' keeps everything, as at first")
     for action in (_retain, _delete):
         parsers[action].add_argument("--yes", action="store_true", help="do it; without this, only say what would go")

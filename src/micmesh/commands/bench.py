@@ -1,4 +1,4 @@
-"""Puts micmesh and its peers side by side on the same rooms. Prints a Markdown table, and writes every figure as JSON.
+"""Puts micmesh and its baselines side by side on the same rooms. Prints a table, and writes every figure as JSON.
 
     micmesh bench scenarios/{meeting,lively,babble}.toml --speech LibriSpeech/test-clean --out bench.json
 

@@ -13,7 +13,7 @@ COMMANDS = {
     "run": "run a scenario, as real processes or on virtual time",
     "merge": "join the folders that several machines left of one run",
     "check": "hold a run against the promises and measure it",
-    "bench": "put micmesh and its peers side by side on the same rooms",
+    "bench": "put micmesh and its baselines side by side on the same rooms",
     "train-filter": "train the Wiener filter's nets again on simulated rooms",
     "train-guard": "train the guard again on simulated rooms",
     "explore": "play random schedules of faults on virtual time, and check the promises",
@@ -23,14 +23,41 @@ COMMANDS = {
     "node": "run one microphone node, on a sound card or piped PCM",
     "gateway": "run a room's gateway",
     "archive-server": "run one of the archive's three servers",
-    "door": "serve a venue's rooms and the live page at one address",
+    "door": "run the reverse proxy: a venue's rooms and pages at one address",
     "archive": "list, export, verify and delete what has been saved",
     "listen": "write one talker's stream to standard output as PCM",
+}
+# The extra that brings each command's libraries. A command that is not listed needs the lab.
+_EXTRAS = dict.fromkeys(("gateway", "door", "archive", "archive-server", "listen"), "gateway") | {
+    "captions": "captions",
+    "train-filter": "train",
+    "train-guard": "train",
 }
 
 
 def main(argv: Sequence[str] | None = None) -> int:
     words = list(sys.argv[1:] if argv is None else argv)
+    try:
+        arguments = _parser(words[:1]).parse_args(words or ["--help"])
+        return int(arguments.run(arguments))
+    except InputError as error:
+        problem = str(error)
+    except ModuleNotFoundError as error:
+        if (error.name or "micmesh").startswith("micmesh"):
+            raise
+        extra = _EXTRAS.get(words[0], "lab")
+        problem = f"`{words[0]}` needs the module {error.name}; run `pip install 'micmesh[{extra}]'`"
+    except OSError as error:
+        if error.filename is None:
+            raise
+        problem = f"cannot use {error.filename}: {error.strerror}"
+    except KeyboardInterrupt:
+        return 130
+    print(f"micmesh: {problem}", file=sys.stderr)
+    return 2
+
+
+def _parser(chosen: Sequence[str]) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="micmesh",
         description="One clean live audio stream per talker.",
@@ -39,21 +66,9 @@ def main(argv: Sequence[str] | None = None) -> int:
     commands = parser.add_subparsers(metavar="COMMAND", required=True)
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, formatter_class=argparse.RawDescriptionHelpFormatter)
-        if words[:1] == [name]:
+        if name in chosen:
             module = importlib.import_module(f"micmesh.commands.{name.replace('-', '_')}")
             command.description = module.__doc__
             command.set_defaults(run=module.run)
             module.add_arguments(command)
-    arguments = parser.parse_args(words or ["--help"])
-    try:
-        return int(arguments.run(arguments))
-    except InputError as error:
-        print(f"micmesh: {error}", file=sys.stderr)
-        return 2
-    except OSError as error:
-        if error.filename is None:
-            raise
-        print(f"micmesh: cannot use {error.filename}: {error.strerror}", file=sys.stderr)
-        return 2
-    except KeyboardInterrupt:
-        return 130
+    return parser

@@ -9,7 +9,7 @@ from micmesh.gateway.api.access import Access
 
 
 def add_client_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--url", default=DEFAULT_URL, help="the front door (default: %(default)s)")
+    parser.add_argument("--url", default=DEFAULT_URL, help="the venue's address (default: %(default)s)")
     _add_token(parser)
 
 

@@ -1,4 +1,4 @@
-"""Serves a whole venue at one address: the live page, and every room's live API.
+"""Runs the reverse proxy, which serves a whole venue at one address: the pages, and every room's live API.
 
 examples:
   micmesh door aspen=http://127.0.0.1:8701 birch=http://127.0.0.1:8702
@@ -13,7 +13,7 @@ import uvloop
 from micmesh.client.live import parse_url
 from micmesh.commands.connecting import access_from, add_server_arguments
 from micmesh.common import InputError, log_as_json
-from micmesh.proxy.server import serve_door
+from micmesh.proxy.server import serve_proxy
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,5 +30,5 @@ def run(arguments: argparse.Namespace) -> int:
             raise InputError(f"give each room once, as ROOM=URL, not {item!r}")
         gateways[room] = str(parse_url(url))
     log_as_json()
-    uvloop.run(serve_door(gateways, access_from(arguments), names_path=arguments.names))
+    uvloop.run(serve_proxy(gateways, access_from(arguments), names_path=arguments.names))
     return 0

@@ -1,1 +1,1 @@
-"""The front door: one address for a whole venue, and the page. It is a process of its own."""
+"""The reverse proxy (`micmesh door`): one address for a whole venue, and the web pages. It is a process of its own."""

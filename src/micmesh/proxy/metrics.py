@@ -18,7 +18,7 @@ _METRICS: dict[str, tuple[str, Callable[[RoomStatus], float | None]]] = {
     "nodes_alive": ("Nodes that the coordinator hears.", lambda room: sum(node.alive for node in room.nodes)),
     "nodes_silent": ("Nodes that it no longer hears.", lambda room: sum(not node.alive for node in room.nodes)),
     "nodes_faulty": ("Nodes whose microphone is faulty.", lambda room: sum(node.faulty for node in room.nodes)),
-    "air_bits_per_second": ("What the nodes put on the radio.", lambda room: _scaled(room.air_kbps, 1000)),
+    "air_bits_per_second": ("Airtime that the nodes use.", lambda room: _scaled(room.air_kbps, 1000)),
     "delay_p50_seconds": ("Capture to emission, over the last 5 s.", lambda room: _scaled(room.delay_p50_ms, 0.001)),
     "delay_p99_seconds": ("Capture to emission, over the last 5 s.", lambda room: _scaled(room.delay_p99_ms, 0.001)),
     "unsaved_seconds": ("How far saving lags behind the live streams.", lambda room: room.unsaved_s),

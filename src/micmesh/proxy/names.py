@@ -10,7 +10,7 @@ from micmesh.common import InputError
 
 
 class Names:
-    """With a path they outlive the process, as JSON: {room: {stream: name}}."""
+    """If a path is given, the names are kept there as JSON: {room: {stream: name}}."""
 
     def __init__(self, path: Path | None) -> None:
         self._path = path
@@ -20,8 +20,8 @@ class Names:
     def of(self, room: str) -> dict[str, str]:
         return self._names.get(room, {})
 
-    async def give(self, room: str, stream: str, name: str) -> None:
-        """An empty name takes the old one away."""
+    async def set(self, room: str, stream: str, name: str) -> None:
+        """An empty name removes the old one."""
         self._names[room] = {key: value for key, value in (self.of(room) | {stream: name}).items() if value}
         if self._path is not None:
             async with self._writing:

@@ -1,4 +1,4 @@
-"""The front door's web server. It serves the page, and joins each client to its room's gateway."""
+"""The reverse proxy's web server. It serves the pages, and connects each client to its room's gateway."""
 
 import asyncio
 import gc
@@ -17,7 +17,7 @@ from micmesh.gateway.api.web import accept_websocket, http_protocol, json_respon
 from micmesh.proxy.captioning import Captioning
 from micmesh.proxy.metrics import exposition
 from micmesh.proxy.names import Names
-from micmesh.proxy.splice import Router, gateway_of
+from micmesh.proxy.router import Router, gateway_of
 
 _PAGE = Path(__file__).with_name("page")
 _STATUS_WITHIN = aiohttp.ClientTimeout(total=0.8)
@@ -30,22 +30,22 @@ class _Naming(msgspec.Struct):
     name: Annotated[str, msgspec.Meta(max_length=80)]
 
 
-async def serve_door(
+async def serve_proxy(
     gateways: Mapping[str, str], access: Access, *, lab_url: str | None = None, names_path: Path | None = None
 ) -> None:
-    """Runs until it is cancelled. `gateways` maps each room to its gateway's URL; all share the door's token."""
+    """Runs until it is cancelled. `gateways` maps each room to its gateway's URL; all share the proxy's token."""
     headers = {"Authorization": f"Bearer {access.token}"} if access.token else {}
     async with aiohttp.ClientSession(headers=headers, connector=aiohttp.TCPConnector(limit=0)) as session:
-        door = _Door(gateways, session, access.token, lab_url, Names(names_path))
+        endpoints = _Endpoints(gateways, session, access.token, lab_url, Names(names_path))
         async with (
-            http_protocol(door.routes(), access) as own,
+            http_protocol(endpoints.routes(), access) as own,
             listening(lambda: Router(gateways, access, own), access),
         ):
             gc.freeze()
             await asyncio.Future()
 
 
-class _Door:
+class _Endpoints:
     def __init__(
         self,
         gateways: Mapping[str, str],
@@ -59,8 +59,8 @@ class _Door:
         self._lab_url = lab_url
         self._names = names
         self._captioning = {room: Captioning(room, url, token) for room, url in gateways.items()}
-        self._survey: asyncio.Future[list[RoomStatus]] | None = None
-        self._surveyed_at_s = 0.0
+        self._poll: asyncio.Future[list[RoomStatus]] | None = None
+        self._polled_at_s = 0.0
 
     def routes(self) -> list[web.AbstractRouteDef]:
         return [
@@ -85,7 +85,7 @@ class _Door:
         rooms = await self._statuses()
         up = sum(room.reachable for room in rooms)
         body = {"rooms": len(rooms), "gateways_up": up, "rooms_in_trouble": sum(bool(room.troubles) for room in rooms)}
-        return json_response(body, 200 if up else 503)  # one broken room must not get the door restarted
+        return json_response(body, 200 if up else 503)  # one broken room must not get the proxy restarted
 
     async def _metrics(self, _: web.Request) -> web.StreamResponse:
         return web.Response(body=exposition(await self._statuses()), headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -103,7 +103,7 @@ class _Door:
             naming = msgspec.json.decode(await request.read(), type=_Naming)
         except (msgspec.DecodeError, ValueError) as error:
             raise RefusalError(400, f'send {{"name": "..."}}: {error}') from None
-        await self._names.give(room, request.match_info["stream"], naming.name.strip())
+        await self._names.set(room, request.match_info["stream"], naming.name.strip())
         return json_response(self._names.of(room))
 
     async def _captions(self, request: web.Request) -> web.StreamResponse:
@@ -113,7 +113,7 @@ class _Door:
 
     async def _lab(self, request: web.Request) -> web.StreamResponse:
         if self._lab_url is None:
-            raise RefusalError(404, "this is not a lab; faults can be struck only under `micmesh run` or `demo`")
+            raise RefusalError(404, "this is not a lab; faults can be injected only under `micmesh run` or `demo`")
         url, body = self._lab_url.rstrip("/") + request.path, await request.read()
         try:
             async with self._session.request(request.method, url, data=body or None, timeout=_LAB_WITHIN) as answer:
@@ -126,11 +126,11 @@ class _Door:
         return request.match_info["room"]
 
     async def _statuses(self) -> list[RoomStatus]:
-        """However many ask, a gateway is asked at most twice a second."""
+        """Polls each gateway at most twice a second, however many clients ask."""
         now_s = asyncio.get_running_loop().time()
-        if self._survey is None or (self._survey.done() and now_s - self._surveyed_at_s > _STATUS_FRESH_S):
-            self._survey, self._surveyed_at_s = asyncio.gather(*map(self._status, self._gateways)), now_s
-        return await asyncio.shield(self._survey)
+        if self._poll is None or (self._poll.done() and now_s - self._polled_at_s > _STATUS_FRESH_S):
+            self._poll, self._polled_at_s = asyncio.gather(*map(self._status, self._gateways)), now_s
+        return await asyncio.shield(self._poll)
 
     async def _status(self, room: str) -> RoomStatus:
         url = gateway_of(room, self._gateways).joinpath("v1", "rooms", room, "status")

@@ -1,4 +1,4 @@
-"""Cuts endless audio into phrases that a recogniser can take: at pauses, or else where it is quietest."""
+"""Energy-based endpointing: cuts endless audio into phrases, at pauses, or else where a long phrase is quietest."""
 
 from typing import NamedTuple
 

@@ -1,4 +1,4 @@
-"""What the gateway's and the front door's web servers have in common: admission, errors as JSON, and listening."""
+"""What the gateway's and the proxy's web servers have in common: admission, errors as JSON, and listening."""
 
 import asyncio
 import logging
@@ -61,7 +61,7 @@ async def http_protocol(routes: Iterable[web.AbstractRouteDef], access: Access) 
         except Exception:
             _log.exception("request failed", extra={"path": request.path})
             raise
-        response.force_close()  # the front door routes a connection by its first request, so there must be no second
+        response.force_close()  # the proxy routes a connection by its first request, so there must be no second
         return response
 
     app = web.Application(middlewares=[guard], client_max_size=16_384)

@@ -33,7 +33,7 @@ from micmesh.lab.runs.recorder import record
 from micmesh.lab.scenario import Room
 from micmesh.node.node import Node
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.proxy.server import serve_door
+from micmesh.proxy.server import serve_proxy
 
 _GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
 _NODE_NICENESS = 4  # on a full machine a late head costs a degraded frame, but a late relay or gateway a late one
@@ -106,7 +106,7 @@ def run_door(site: Site) -> None:
     log_as_json()
     placement = site.placement
     uvloop.run(
-        serve_door(
+        serve_proxy(
             {room: placement.gateway_url(room) for room in placement.hosts},
             Access(placement.here.listen_host, placement.here.door_port, placement.token),
             lab_url=placement.lab_url(placement.me),

@@ -1,4 +1,4 @@
-// The front door's API, as docs/api.md describes it.
+// The proxy's API, as docs/api.md describes it.
 
 const RECONNECT_MS = 1000;
 

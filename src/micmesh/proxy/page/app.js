@@ -41,7 +41,7 @@ async function poll() {
     venue = await ask("rooms");
   } catch (error) {
     if (error.status === 401) return askForToken();
-    notify(error.status ? error.message : "The front door does not answer. Trying again.");
+    notify(error.status ? error.message : "The server does not answer. Trying again.");
     return setTimeout(poll, POLL_MS);
   }
   setTimeout(poll, POLL_MS);

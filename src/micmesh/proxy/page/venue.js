@@ -1,4 +1,4 @@
-// Every room at a glance. The front door lists those in trouble first.
+// Every room at a glance. The proxy lists those in trouble first.
 
 import { NodeMap } from "./map.js";
 import { fromTemplate, measure, nodesHeard, showFigures, showTroubles } from "./parts.js";

@@ -1,4 +1,4 @@
-"""The front door's fast path: a connection for a room is joined to that room's gateway, and its bytes copied unread."""
+"""The proxy's fast path: it passes a connection for a room through to that room's gateway, copying the bytes unread."""
 
 import asyncio
 import re
@@ -15,7 +15,7 @@ from micmesh.gateway.api.web import MAX_LINE_BYTES, limit_buffers
 
 _FOR_A_ROOM = re.compile(rb"GET (/v1/rooms/[^/?\s]+/(?:live|status|streams/|nodes/)\S*) HTTP/")
 _HEAD_WITHIN_S = 10.0
-_HOLD_S = 3.0  # a client that comes while its gateway restarts is held, so that it is served the moment that is up
+_HOLD_S = 3.0  # a client that comes while its gateway restarts is held, and served as soon as the gateway is up
 _RETRY_S = 0.05
 
 
@@ -26,7 +26,7 @@ def gateway_of(room: str, gateways: Mapping[str, str]) -> URL:
 
 
 class Router(asyncio.Protocol):
-    """Reads the head of a connection's request, then hands the connection to a gateway or to the door's own server."""
+    """Reads the head of a connection's request, then hands the connection to a gateway or to the proxy's own server."""
 
     _transport: asyncio.Transport
 
@@ -105,7 +105,7 @@ class Router(asyncio.Protocol):
 
 
 class _Copier(asyncio.Protocol):
-    """One end of a joined pair. It holds nothing: a slow reader pushes back on its own gateway connection alone."""
+    """One direction of a connection. It buffers nothing, so a slow reader slows only its own gateway connection."""
 
     def __init__(self, other: asyncio.Transport | None = None) -> None:
         self.other = other

@@ -16,8 +16,8 @@ from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat, NodeHealth, NodeStatusReport, Signal
 from micmesh.protocol.plan import Group, Plan
 from micmesh.proxy import captioning
-from tests.gateway.browser import CHROMIUM, Browser, browser
-from tests.gateway.scripted_room import ScriptedRoom, door, free_access
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
+from tests.proxy.browser import CHROMIUM, Browser, browser
 
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
 
@@ -105,7 +105,7 @@ def test_a_technician_can_watch_listen_name_and_strike(tmp_path: Path, monkeypat
         async with (
             room.serving(inner),
             lab(struck) as lab_url,
-            door({"aspen": inner.url, "birch": "http://127.0.0.1:1"}, outer, lab_url),
+            proxy({"aspen": inner.url, "birch": "http://127.0.0.1:1"}, outer, lab_url),
             browser(tmp_path) as page,
         ):
             await visit(page, outer.url, struck)
