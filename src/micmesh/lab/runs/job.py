@@ -7,8 +7,8 @@ from pathlib import Path
 import msgspec
 
 from micmesh.lab.runs.run_folder import Manifest
-from micmesh.node.settings import NodeSettings
 from micmesh.lab.scenario import Scenario
+from micmesh.node.settings import NodeSettings
 
 
 @dataclass(frozen=True)

@@ -6,8 +6,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from micmesh.client.live import Client
-from micmesh.lab.runs.run_writer import RunWriter
 from micmesh.events import Event
+from micmesh.lab.runs.run_writer import RunWriter
 
 _WRITE_EVERY_S = 0.1
 

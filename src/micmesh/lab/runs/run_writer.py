@@ -6,11 +6,7 @@ from typing import Self
 import numpy as np
 import soundfile
 
-from micmesh.events import RATE_HZ
-from micmesh.events import End
-from micmesh.events import Event
-from micmesh.events import Frame
-from micmesh.events import labels
+from micmesh.events import RATE_HZ, End, Event, Frame, labels
 
 _BATCH_BYTES = 16_384  # half a second: calling the encoder costs more than encoding one frame
 
