@@ -7,10 +7,10 @@ import pytest
 
 from micmesh.dsp.mwf import _cues, features_reference
 from micmesh.dsp.mwf._spatial import LANES
-from micmesh.dsp.mwf.features import BIN_CUES
-from micmesh.dsp.mwf.vad import OPINIONS
+from micmesh.dsp.mwf.features import BIN_FEATURES
+from micmesh.dsp.mwf.vad import LOGITS
 
-MICS, CLASSES, HIDDEN, CUES = 7, 5, 12, BIN_CUES + OPINIONS
+MICS, CLASSES, HIDDEN, CUES = 7, 5, 12, BIN_FEATURES + LOGITS
 
 
 def arguments(name: str, bins: int) -> list[Any]:
@@ -36,7 +36,7 @@ def arguments(name: str, bins: int) -> list[Any]:
         "measure": [frame, present, signed(MICS, bins), signed(bins), signed(bins)],
         "steer": [frame, abs(frame) ** 2 + 0.1, spectra(CLASSES, MICS, LANES), turns, signed(CLASSES, min(bins, 464))],
         "guess": [heard, positive(bins), positive(bins), past, signed(bins), share, signed(*by_class)],
-        "refine": [*fit, *view, signed(OPINIONS, CLASSES), *net, signed(3, *by_class), signed(*by_class)],
+        "refine": [*fit, *view, signed(LOGITS, CLASSES), *net, signed(3, *by_class), signed(*by_class)],
     }[name]
 
 

@@ -46,14 +46,14 @@ def sounds(count: int, level: float = 0.01) -> Samples:
     return np.asarray(level * np.fft.irfft(spectra), np.float32)
 
 
-def taught(own: Samples, others: Samples, voice: Samples) -> DanseFusion:
+def adapted(own: Samples, others: Samples, voice: Samples) -> DanseFusion:
     fusion, windows = DanseFusion(len(own)), [slice(slot * BLOCK, (slot + 2) * BLOCK) for slot in range(15)]
     for window in windows * 24:
         fusion.learn(own[:, window], dict(enumerate(others[:, window])), voice[window])
     return fusion
 
 
-def test_an_untaught_fusion_is_the_first_microphone_across_blocks() -> None:
+def test_an_unadapted_fusion_is_the_first_microphone_across_blocks() -> None:
     mics = sounds(3)
     assert np.allclose(through(DanseFusion(3), mics), mics[0], atol=1e-6)
 
@@ -63,7 +63,7 @@ def test_it_passes_the_talker_and_cancels_what_no_other_node_tells(level: float)
     """Two microphones can cancel one of two rivals. The louder is already on the air, so the other must go."""
     voice, known, unknown = sounds(3, level)
     parts = heard(voice, (0, 1)), heard(3 * known, (0, 0)), heard(unknown, (1, 0))
-    fusion = taught(np.sum(parts, axis=0), known[None], np.roll(voice, 100))
+    fusion = adapted(np.sum(parts, axis=0), known[None], np.roll(voice, 100))
     assert (through(fusion, parts[0]) - voice)[BLOCK:].std() < 0.15 * voice.std()
     assert through(fusion, parts[2])[BLOCK:].std() < 0.2 * unknown.std()
 

@@ -12,7 +12,7 @@ from micmesh.dsp.guard.features import Observer
 from micmesh.dsp.guard.fragility import fragile_ends, is_faint
 from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose, error_costs
 from micmesh.dsp.mwf.estimate import Estimate, Evidence
-from micmesh.dsp.mwf.residual import ORIGIN_CUES
+from micmesh.dsp.mwf.residual import RESIDUAL_FEATURES
 from micmesh.dsp.primitives.highpass import highpass
 from micmesh.dsp.primitives.stft import BINS
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ
@@ -23,7 +23,7 @@ ONE = np.ones(1)
 def estimate_at(level: float, seed: int) -> Estimate:
     voice, noise = level * np.random.default_rng(seed).standard_normal((2, BLOCK), np.float32)
     powers, classes = np.full(4, level**2), np.array([0.9, 0.5, 0, 0.1])
-    error, origins = np.full(BINS, level**2 / 9), np.zeros((ORIGIN_CUES, 2))
+    error, origins = np.full(BINS, level**2 / 9), np.zeros((RESIDUAL_FEATURES, 2))
     evidence = Evidence(
         error, 2 * powers, powers, powers, classes, classes, 99 * classes, origins, np.ones(3), 0, 50, 50
     )

@@ -1,4 +1,4 @@
-"""The native loops over samples do what their twin does with numpy and constriction."""
+"""The native loops over samples match their numpy reference."""
 
 import numpy as np
 import pytest
@@ -13,10 +13,10 @@ from micmesh.dsp.primitives.units import BLOCK
 @pytest.mark.parametrize(("start", "step", "count"), [(30.3, 1.0001, 1024), (-70.5, 0.99, 1001), (1400.9, 1, 200)])
 def test_both_read_the_same_between_samples_and_beyond_the_ends(start: float, step: float, count: int) -> None:
     noise = np.random.default_rng(0).standard_normal(1500, np.float32)
-    native, twin = np.zeros((2, count), np.float32)
+    native, reference = np.zeros((2, count), np.float32)
     _samples.interpolate(EXPANSIONS, noise, start, step, native)
-    samples_reference.interpolate(EXPANSIONS, noise, start, step, twin)
-    np.testing.assert_allclose(native, twin, atol=1e-5)
+    samples_reference.interpolate(EXPANSIONS, noise, start, step, reference)
+    np.testing.assert_allclose(native, reference, atol=1e-5)
 
 
 def test_both_pack_to_the_same_bytes_and_unpack_to_the_nearest_step() -> None:

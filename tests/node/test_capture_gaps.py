@@ -5,7 +5,7 @@ from typing import cast
 import numpy as np
 import pytest
 
-from micmesh.dsp.codec.framing import straddle
+from micmesh.dsp.codec.framing import join_halves
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.protocol.station import Capture
@@ -24,15 +24,15 @@ class RoomClock:
 
 @pytest.mark.parametrize("spare", [-40, 40, 400])
 def test_a_frame_that_was_recorded_whole_before_a_pause_is_not_lost(spare: int) -> None:
-    tape = CaptureBuffer(cast(Timekeeper, RoomClock()))
+    capture = CaptureBuffer(cast(Timekeeper, RoomClock()))
     broke_at = 5 * BLOCK + FRAME_OFFSET + spare
     for start, stop in ((0, 5 * BLOCK + 100), (5 * BLOCK + 100, broke_at), (30 * BLOCK, 40 * BLOCK)):
-        tape.record(Capture(start, TONE[:, start:stop]))
-        list(tape.cut())
-    assert tape.replay(5) is None
+        capture.record(Capture(start, TONE[:, start:stop]))
+        list(capture.cut())
+    assert capture.replay(5) is None
     if spare < 0:
-        assert tape.replay(4) is None
+        assert capture.replay(4) is None
     else:
-        frame = tape.replay(4)
+        frame = capture.replay(4)
         assert frame is not None
-        np.testing.assert_allclose(frame, straddle(*TONE.reshape(-1, BLOCK)[4:6]), atol=0.01)
+        np.testing.assert_allclose(frame, join_halves(*TONE.reshape(-1, BLOCK)[4:6]), atol=0.01)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from micmesh.dsp import codec
-from micmesh.dsp.codec.framing import straddle
+from micmesh.dsp.codec.framing import join_halves
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Samples
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.sender.capture_buffer import CaptureBuffer
@@ -21,7 +21,7 @@ from micmesh.protocol.timesync.timekeeper import Timekeeper
 ME, STREAM = 5, 1
 
 
-class Seat:
+class Harness:
     def __init__(self, nodes: tuple[int, ...], mics: int = 3) -> None:
         self.mics = mics
         self.link, self._ear = Link(ME, bytes(16), Random(0)), Link(0, bytes(16), Random(1))
@@ -33,7 +33,7 @@ class Seat:
         self.topics: frozenset[int] = frozenset()
 
     def send(self, slot: int, block: Samples) -> Signal:
-        self.member.hear(slot, block, (slot + 1) * SLOT_S)
+        self.member.push_block(slot, block, (slot + 1) * SLOT_S)
         effects = self.link.flush()
         self.topics = [self.topics, *(effect.lazy for effect in effects if isinstance(effect, Tune))][-1]
         (sent,) = (effect for effect in effects if isinstance(effect, Send))
@@ -45,7 +45,7 @@ class Seat:
         """A talker, and hiss at each microphone. For each signal sent: is it fused, and how much hiss has it left?"""
         (voice, rival, *hiss), sent = noise(2 + self.mics, slots), []
         for slot in range(2, slots):
-            frame = Frame(STREAM, slot - 2, 1, 1, (1,), (), codec.encode(straddle(*voice[slot - 2 : slot]), 1e-3))
+            frame = Frame(STREAM, slot - 2, 1, 1, (1,), (), codec.encode(join_halves(*voice[slot - 2 : slot]), 1e-3))
             at_reference = Signal(slot - 1, codec.encode(voice[slot - 1] + rivals * rival[slot - 1], 1e-3))
             for message in frame, at_reference:
                 self.member.receive(Heard(1, message, 0))
@@ -62,29 +62,29 @@ def noise(*shape: int) -> Samples:
 
 @pytest.mark.parametrize(("nodes", "mics"), [((ME, 1, 2), 3), ((1, ME, 2), 3), ((1, 2, ME), 1)])
 def test_the_first_members_and_single_microphones_stay_plain(nodes: tuple[int, ...], mics: int) -> None:
-    seat = Seat(nodes, mics)
-    assert not any(fused for fused, _ in seat.listen(60))
-    assert Topic.FRAMES not in seat.topics
+    harness = Harness(nodes, mics)
+    assert not any(fused for fused, _ in harness.listen(60))
+    assert Topic.FRAMES not in harness.topics
 
 
 def test_a_later_member_learns_to_fuse_from_its_groups_frames() -> None:
-    seat = Seat((1, 2, ME))
-    (first_fused, first_hiss), *_, (fused, hiss) = seat.listen(300)
-    assert Topic.FRAMES in seat.topics
+    harness = Harness((1, 2, ME))
+    (first_fused, first_hiss), *_, (fused, hiss) = harness.listen(300)
+    assert Topic.FRAMES in harness.topics
     assert not first_fused and first_hiss > 0.9
     assert fused and hiss < 0.65
 
 
 def test_it_stays_plain_for_a_talker_who_speaks_alone() -> None:
-    assert not any(fused for fused, _ in Seat((1, 2, ME)).listen(60, rivals=0.3))
+    assert not any(fused for fused, _ in Harness((1, 2, ME)).listen(60, rivals=0.3))
 
 
 def test_it_goes_plain_as_soon_as_it_hears_that_it_will_be_the_reference() -> None:
-    seat = Seat((1, 2, ME))
-    assert seat.listen(60)[-1][0]
-    seat.plans.recall(Plan(2, 70, 0, (Group(STREAM, 0, (ME, 1, 2), 1),)))
-    assert not seat.send(60, noise(3)).fused
-    assert Topic.FRAMES not in seat.topics
+    harness = Harness((1, 2, ME))
+    assert harness.listen(60)[-1][0]
+    harness.plans.recall(Plan(2, 70, 0, (Group(STREAM, 0, (ME, 1, 2), 1),)))
+    assert not harness.send(60, noise(3)).fused
+    assert Topic.FRAMES not in harness.topics
 
 
 @pytest.mark.parametrize(("fused", "references", "taken"), [(True, [], 1), (False, [ME], 1), (True, [ME], 0)])

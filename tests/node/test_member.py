@@ -25,7 +25,7 @@ HISS = np.random.default_rng(0).standard_normal(BLOCK, np.float32)
 VOICE = np.convolve(HISS, np.hanning(12), "same").astype(np.float32) / 20 + FLOOR * HISS[::-1]
 
 
-class Seat:
+class Harness:
     def __init__(
         self, nodes: tuple[int, ...], head: int, thrift: int = 0, first: Samples = FLOOR * HISS, timed: bool = True
     ) -> None:
@@ -40,7 +40,7 @@ class Seat:
         self.hear(9, first)
 
     def hear(self, slot: int, block: Samples, late_s: float = 0) -> list[Signal]:
-        self.member.hear(slot, block[None], (slot + 1) * SLOT_S + late_s)
+        self.member.push_block(slot, block[None], (slot + 1) * SLOT_S + late_s)
         return self._signals()
 
     def ask(self, heads: range, slot: int, room_s: float) -> list[Signal]:
@@ -57,68 +57,68 @@ def error_power(signal: Signal, block: Samples) -> float:
     return float(np.mean((codec.decode(signal.coded) - block) ** 2))
 
 
-def test_references_have_the_first_turns_and_no_two_share_one() -> None:
+def test_references_have_the_first_send_offsets_and_no_two_share_one() -> None:
     turns_s = signal_turns_s(Plan(1, 0, 0, (Group(1, 0, (1, 2, 3), 1), Group(2, 0, (), None), Group(3, 0, (7, 8), 7))))
     assert sorted(turns_s, key=turns_s.__getitem__) == [1, 7, 2, 8, 3]
     assert len({*turns_s.values()}) == 5
-    assert Seat((ME, 1), ME).member.turn_s < Seat((1, ME), 1).member.turn_s
+    assert Harness((ME, 1), ME).member.send_offset_s < Harness((1, ME), 1).member.send_offset_s
 
 
-def test_a_signal_keeps_to_its_ration_and_thrift_silences_the_last_of_a_group_first() -> None:
+def test_a_signal_keeps_to_its_bitrate_profile_and_congestion_silences_the_last_of_a_group_first() -> None:
     for thrift, ration in enumerate(BITRATE_PROFILES):
-        (signal,) = Seat((ME, 1, 2), ME, thrift).hear(10, VOICE)
+        (signal,) = Harness((ME, 1, 2), ME, thrift).hear(10, VOICE)
         assert 0.8 * ration.signal_bytes < len(signal.coded) <= ration.signal_bytes
-    assert Seat((1, 2, ME), 1).hear(10, VOICE)
-    assert not Seat((1, 2, ME), 1, thrift=1).hear(10, VOICE)
+    assert Harness((1, 2, ME), 1).hear(10, VOICE)
+    assert not Harness((1, 2, ME), 1, thrift=1).hear(10, VOICE)
 
 
 @pytest.mark.parametrize("block", [VOICE, 0.1 * HISS], ids=["voice", "hiss"])
-def test_under_any_thrift_a_signal_is_fit_to_be_a_degraded_frame(block: Samples) -> None:
-    (signal,) = Seat((ME, 1), ME, MAX_CONGESTION_LEVEL).hear(10, block)
+def test_under_any_congestion_a_signal_is_fit_to_be_a_degraded_frame(block: Samples) -> None:
+    (signal,) = Harness((ME, 1), ME, MAX_CONGESTION_LEVEL).hear(10, block)
     assert error_power(signal, block) < 0.045 * block.var()
 
 
 @pytest.mark.parametrize(("rise_db", "usable"), [(15, True), (45, False)])
 def test_a_block_whose_onset_drowns_its_quiet_half_is_no_fallback(rise_db: float, usable: bool) -> None:
-    seat, quiet, fallbacks = Seat((ME, 1), ME), FLOOR * HISS, Fallbacks()
+    harness, quiet, fallbacks = Harness((ME, 1), ME), FLOOR * HISS, Fallbacks()
     onset = np.append(quiet[: BLOCK // 2], quiet[BLOCK // 2 :] * 10 ** (rise_db / 20))
-    signals = [*seat.hear(10, quiet), *seat.hear(11, onset)]
+    signals = [*harness.hear(10, quiet), *harness.hear(11, onset)]
     assert (error_power(signals[1], onset) < 0.1 * FLOOR**2) == usable
     assert bool([frame for signal in signals for frame in fallbacks.hear(ME, signal)]) == usable
 
 
 def test_a_node_that_has_heard_only_speech_since_it_booted_still_sends_a_quiet_block_faithfully() -> None:
-    seat, quiet = Seat((ME, 1), ME, first=0.1 * HISS), (0.1 * VOICE).astype(np.float32)
-    (signal,) = seat.hear(10, quiet)
+    harness, quiet = Harness((ME, 1), ME, first=0.1 * HISS), (0.1 * VOICE).astype(np.float32)
+    (signal,) = harness.hear(10, quiet)
     assert error_power(signal, quiet) < 0.045 * quiet.var()
 
 
 def test_a_reference_that_another_node_filters_sends_all_its_detail_or_says_that_it_has_not() -> None:
-    (signal,) = Seat((ME, 1), 1).hear(10, VOICE)
+    (signal,) = Harness((ME, 1), 1).hear(10, VOICE)
     assert signal.fine
     assert error_power(signal, VOICE) < 0.03 * FLOOR**2
-    assert not Seat((ME, 1), 1, MAX_CONGESTION_LEVEL).hear(10, VOICE)[0].fine
-    assert not Seat((ME, 1), 1).hear(10, HISS)[0].fine  # too loud for a datagram
+    assert not Harness((ME, 1), 1, MAX_CONGESTION_LEVEL).hear(10, VOICE)[0].fine
+    assert not Harness((ME, 1), 1).hear(10, HISS)[0].fine  # too loud for a datagram
 
 
-def test_a_signal_cut_on_an_unsteady_clock_is_not_fit_for_a_plain_frame() -> None:
-    assert not Seat((ME, 1), 1, timed=False).hear(10, VOICE)[0].fine
+def test_a_signal_cut_on_an_unsteady_clock_is_not_fit_for_a_passthrough() -> None:
+    assert not Harness((ME, 1), 1, timed=False).hear(10, VOICE)[0].fine
 
 
-def test_one_repair_serves_every_head_that_asks_at_once() -> None:
-    seat, room_s = Seat((ME, 1), ME), 11.4 * SLOT_S
-    (sent,) = seat.hear(10, VOICE)
-    (repair,) = seat.ask(range(10, 18), 10, room_s)
+def test_one_retransmission_serves_every_head_that_asks_at_once() -> None:
+    harness, room_s = Harness((ME, 1), ME), 11.4 * SLOT_S
+    (sent,) = harness.hear(10, VOICE)
+    (repair,) = harness.ask(range(10, 18), 10, room_s)
     assert (repair.coded, repair.repeated, sent.repeated) == (sent.coded, True, False)
-    assert not seat.ask(range(1), 10, room_s + 0.003)
-    assert seat.ask(range(1), 10, room_s + 0.012)
+    assert not harness.ask(range(1), 10, room_s + 0.003)
+    assert harness.ask(range(1), 10, room_s + 0.012)
 
 
 def test_a_node_that_wakes_from_a_pause_does_not_send_its_backlog() -> None:
-    assert not Seat((ME, 1), ME).hear(10, VOICE, late_s=0.2)
+    assert not Harness((ME, 1), ME).hear(10, VOICE, late_s=0.2)
 
 
-def test_sketches_wait_for_their_turn_even_if_the_node_is_awake_for_its_signal() -> None:
+def test_sketches_wait_for_their_send_offset_even_if_the_node_is_awake_for_its_signal() -> None:
     class TrueTime(Timekeeper):
         def room_s(self, local_s: float) -> float:
             return local_s
@@ -128,7 +128,7 @@ def test_sketches_wait_for_their_turn_even_if_the_node_is_awake_for_its_signal()
 
     link = BareLink(ME)
     sketcher = Sketcher(link, PlanFollower(link), TrueTime(BareLink(ME), Random(0)))
-    turn_s, _ = sketcher.step(10.0)
-    assert turn_s % SLOT_S > SLOT_S / 4
-    assert sketcher.step(turn_s - turn_s % SLOT_S + 0.002) == (turn_s, None)
-    assert isinstance(sketcher.step(turn_s)[1], Sketches)
+    send_offset_s, _ = sketcher.step(10.0)
+    assert send_offset_s % SLOT_S > SLOT_S / 4
+    assert sketcher.step(send_offset_s - send_offset_s % SLOT_S + 0.002) == (send_offset_s, None)
+    assert isinstance(sketcher.step(send_offset_s)[1], Sketches)

@@ -1,7 +1,10 @@
-"""DANSE (Bertrand and Moonen 2010): a node with several microphones fuses them into the one signal that it sends.
+"""Distributed adaptive node-specific signal estimation, DANSE (Bertrand and Moonen 2010), with relaxed updates.
 
-The node solves the Wiener filter for its talker on its own microphones and the other nodes' signals, and keeps the part
-for its own: what it knows that they do not. All nodes do so at once, so each goes only part of the way.
+A node with several microphones y sends one fused signal, z = w^H y. It solves the multichannel Wiener filter for its
+talker on its own microphones and the other nodes' signals, and keeps as w the part that applies to its own. All nodes
+update at once, so each moves only a fraction of the way: w <- w + relaxation * (w_best - w).
+
+Weights are (bin, mic). Covariances are (bin, channel, channel).
 """
 
 from collections.abc import Mapping
@@ -20,10 +23,10 @@ Complexes: TypeAlias = NDArray[np.complexfloating]
 _REACH = 24  # taps on either side of the present
 _TAPER = np.hanning(2 * _REACH + 3)[1:-1]
 _SMOOTHED_BINS = 17  # finer detail changes whenever the talker sways
-_FRAMES_AN_UPDATE = 24
-_KEPT_AN_UPDATE = 0.9
+_FRAMES_PER_UPDATE = 24
+_FORGETTING_FACTOR = 0.9
 _RELAXATION = 0.2
-_LOADING = 0.03  # keeps the filter from trading on tiny differences between microphones
+_LOADING = 0.03  # diagonal loading, so that the filter does not rely on tiny differences between microphones
 
 
 def danse_step(
@@ -37,8 +40,8 @@ def danse_step(
     """
     mics = weights.shape[1]
     own, others = covariance[:, :mics], covariance[:, mics:-1]
-    news = own - own[..., mics:-1] @ np.linalg.solve(_loaded(others[..., mics:-1], 1e-9), others)
-    mixture, voice = news[..., :mics], news[..., -1:]  # of what the others' signals do not tell
+    innovation = own - own[..., mics:-1] @ np.linalg.solve(_loaded(others[..., mics:-1], 1e-9), others)
+    mixture, voice = innovation[..., :mics], innovation[..., -1:]  # conditioned on the other nodes' signals
     voice = voice @ voice.conj().mT / (covariance[:, -1:, -1:].real + 1e-20)
     mixture, voice = (uniform_filter1d(part, smoothed_bins, axis=0, mode="nearest") for part in (mixture, voice))
 
@@ -46,7 +49,7 @@ def danse_step(
     root = np.linalg.cholesky(_loaded(mixture, loading))
     whitener = np.linalg.inv(root)
     whitened = whitener @ voice @ whitener.conj().mT
-    whitened[:, 0, 0] += 1e-12  # where there is no voice to go by, the first microphone
+    whitened[:, 0, 0] += 1e-12  # with no voice in a bin, choose the first microphone
     leading = np.linalg.eigh(whitened)[1][..., -1:]
     best = (whitener.conj().mT @ leading * (root @ leading)[:, :1].conj())[..., 0]
     return np.asarray(weights + relaxation * (best - weights))
@@ -58,49 +61,51 @@ def _loaded(matrices: Complexes, share: float) -> Complexes:
 
 
 class DanseFusion:
-    """A short filter for each microphone, with no delay. It starts as the first microphone alone, and changes slowly.
+    """A short zero-delay FIR filter for each microphone. It starts as the first microphone alone, and adapts slowly.
 
-    So a head need not tell a fused signal from a plain one, and keeps what it has learned when one becomes the other.
+    A head can therefore keep its statistics when a node switches between its fused signal and its first microphone.
     """
 
     def __init__(self, mics: int) -> None:
         self._weights: Complexes = np.tile(np.eye(1, mics, dtype=complex), (BINS, 1))
         self._taps = _taps(self._weights)
         self._past = np.zeros((mics, _REACH), np.float32)
-        self.is_taught = False
+        self.has_adapted = False
         self._others: list[int] = []
         self._covariance = np.zeros((BINS, mics + 1, mics + 1), complex)
         self._frames: list[Complexes] = []
 
     def fuse(self, block: Samples) -> Samples:
-        """From (mic, sample), for each block in turn. Its last few samples go without the small taps on the future."""
-        heard = np.concatenate([self._past, block, np.zeros_like(self._past)], axis=1)
+        """(mic, sample) to (sample,), for consecutive blocks. The non-causal taps read zeros past the block's end."""
+        padded = np.concatenate([self._past, block, np.zeros_like(self._past)], axis=1)
         self._past = block[:, -_REACH:]
-        return np.asarray(np.sum([np.convolve(*pair, "valid") for pair in zip(heard, self._taps, strict=True)], axis=0))
+        return np.asarray(
+            np.sum([np.convolve(*pair, "valid") for pair in zip(padded, self._taps, strict=True)], axis=0)
+        )
 
     def learn(self, own: Samples, others: Mapping[int, Samples], target: Samples) -> None:
-        """One window of the node's microphones, of other nodes' signals (zeros where lost), and of the voice."""
+        """Adapts to one window of the node's microphones, other nodes' signals (zeros where lost) and the target."""
         if list(others) != self._others:
             self._rearrange(list(others))
         frame = analyse(np.vstack([own, *others.values(), target]))
-        # Heads follow each bin's level, so a quiet frame matters to them as much as a loud one.
+        # Heads normalise each bin's level, so a quiet frame matters to them as much as a loud one.
         level = uniform_filter1d(np.square(abs(frame[: len(own)])).mean(0, dtype=float), 9, mode="nearest")
         self._frames.append(frame / np.sqrt(np.maximum(level, 1e-6 * level.mean() + 1e-20)))
-        if len(self._frames) == _FRAMES_AN_UPDATE:
-            self._gather()
+        if len(self._frames) == _FRAMES_PER_UPDATE:
+            self._accumulate()
             self._weights = danse_step(self._covariance, self._weights, _RELAXATION, _SMOOTHED_BINS, _LOADING)
-            self._taps, self.is_taught = _taps(self._weights), True
-            self._covariance *= _KEPT_AN_UPDATE
+            self._taps, self.has_adapted = _taps(self._weights), True
+            self._covariance *= _FORGETTING_FACTOR
 
-    def _gather(self) -> None:
+    def _accumulate(self) -> None:
         if self._frames:
             frames = np.stack(self._frames).T.copy()
             self._covariance += frames @ frames.conj().mT
             self._frames = []
 
     def _rearrange(self, others: list[int]) -> None:
-        """A signal that is new counts as having been lost so far."""
-        self._gather()
+        """Reorders the covariance for a new set of nodes. A new node's signal counts as lost until now."""
+        self._accumulate()
         mics = len(self._past)
         rows = {node: mics + index for index, node in enumerate(self._others)}
         moved = [*range(mics), *(rows.get(node, -1) for node in others), -2]

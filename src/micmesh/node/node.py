@@ -21,8 +21,8 @@ from micmesh.protocol.station import Arrival, Capture, Effect, Input, Note, Over
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _UNTIMED_STEP_S = 0.1
-_SIGNATURES_KEPT = 64
-_PATIENCE_S = 3.2 * SLOT_S  # so that a member listens about as often as a spare does
+_SNAPSHOTS_KEPT = 64
+_RECEIVE_BATCHING_S = 3.2 * SLOT_S  # so that a member wakes to receive about as often as an idle node
 
 
 class Node:
@@ -30,54 +30,54 @@ class Node:
         self._link = Link(me, key, random)
         self._settings = settings
         self._time = Timekeeper(self._link, random)
-        self._tape = CaptureBuffer(self._time)
+        self._capture = CaptureBuffer(self._time)
         self._plans = PlanFollower(self._link)
         self._election = Election(self._link, self._plans, random)
         self._keeper = Keeper(self._link, files)
-        self._signatures: dict[int, bytes] = {}
+        self._snapshots: dict[int, bytes] = {}
         self._coordinator: Coordinator | None = None
         self._head: Head | None = None
-        self._on_call: bool | None = None  # whether a question must wake it
-        self._start_era()
+        self._is_active: bool | None = None  # in a group or a head, so a request must wake it
+        self._reset_time_base()
         self.wake_at_s = -math.inf
 
     def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
         self._election.wake(now_s)
-        self._hold_office(now_s)
+        self._update_coordinator_role(now_s)
         for happened in inputs:
-            self._take(happened)
+            self._dispatch(happened)
         wakes_s = [self._election.step(now_s), self._time.step(now_s), self._keeper.step(now_s)]
         if self._time.era != self._era:
-            self._start_era()
-        self._hold_office(now_s)
-        wakes_s.append(self._pass_sound(now_s) if self._time.locked else now_s + _UNTIMED_STEP_S)
+            self._reset_time_base()
+        self._update_coordinator_role(now_s)
+        wakes_s.append(self._process_audio(now_s) if self._time.locked else now_s + _UNTIMED_STEP_S)
         if self._coordinator:
             wakes_s.append(self._coordinator.step(now_s))
         self.wake_at_s = min(wakes_s)
-        self._economise(now_s)
+        self._reduce_wakeups(now_s)
         return self._link.flush()
 
-    def _economise(self, now_s: float) -> None:
-        """Most nodes have no use for an exact rate, or for news as soon as it comes."""
-        self._time.is_exacting = bool(self._on_call)
-        has_duties = self._coordinator or self._head or self._member.fuser or self._keeper.is_named(now_s)
-        only_sends = self._on_call and not has_duties and self._time.only_follows
-        self._link.be_patient(_PATIENCE_S if only_sends else 0.0)
+    def _reduce_wakeups(self, now_s: float) -> None:
+        """Most nodes need neither a precise clock rate nor each datagram as soon as it arrives."""
+        self._time.is_exacting = bool(self._is_active)
+        has_other_roles = self._coordinator or self._head or self._member.fuser or self._keeper.is_named(now_s)
+        only_sends = self._is_active and not has_other_roles and self._time.only_follows
+        self._link.be_patient(_RECEIVE_BATCHING_S if only_sends else 0.0)
 
-    def _start_era(self) -> None:
-        """All that is counted in slots starts again if room time has had to step."""
+    def _reset_time_base(self) -> None:
+        """Room time has stepped, so all state that is indexed by slot starts again."""
         self._era = self._time.era
-        self._tape.start_over()
-        self._member = Member(self._link, self._plans, self._tape)
+        self._capture.start_over()
+        self._member = Member(self._link, self._plans, self._capture)
         self._sketcher = Sketcher(self._link, self._plans, self._time)
         self._leave_head()
 
-    def _take(self, happened: Input) -> None:
+    def _dispatch(self, happened: Input) -> None:
         match happened:
             case Arrival() if heard := self._link.open(happened):
                 self._receive(heard)
             case Capture():
-                self._tape.record(happened)
+                self._capture.record(happened)
             case Synced():
                 self._keeper.synced(happened)
             case Overslept() if self._head:
@@ -94,65 +94,65 @@ class Node:
             roles = self._coordinator, self._plans, self._time, self._keeper, self._member, self._head
             self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
             if isinstance(message, TrackSnapshot):
-                self._remember(message)
+                self._cache_snapshot(message)
             elif isinstance(message, SnapshotRequest):
-                for stream in sorted(self._signatures.keys() & message.streams):
-                    self._link.send(Topic.SIGNATURES, TrackSnapshot(stream, self._signatures[stream]))
+                for stream in sorted(self._snapshots.keys() & message.streams):
+                    self._link.send(Topic.SIGNATURES, TrackSnapshot(stream, self._snapshots[stream]))
         for role in roles:
             if role:
                 role.receive(heard)
 
-    def _remember(self, signed: TrackSnapshot) -> None:
-        self._signatures.pop(signed.stream, None)
-        self._signatures[signed.stream] = signed.signature
-        if len(self._signatures) > _SIGNATURES_KEPT:
-            del self._signatures[next(iter(self._signatures))]
+    def _cache_snapshot(self, snapshot: TrackSnapshot) -> None:
+        self._snapshots.pop(snapshot.stream, None)
+        self._snapshots[snapshot.stream] = snapshot.signature
+        if len(self._snapshots) > _SNAPSHOTS_KEPT:
+            del self._snapshots[next(iter(self._snapshots))]
 
-    def _hold_office(self, now_s: float) -> None:
+    def _update_coordinator_role(self, now_s: float) -> None:
         if self._election.leading and not self._coordinator:
-            self._coordinator = Coordinator(self._link, self._plans, self._time, self._signatures, now_s)
+            self._coordinator = Coordinator(self._link, self._plans, self._time, self._snapshots, now_s)
         elif self._coordinator and not self._election.leading:
             self._coordinator.resign()
             self._coordinator = None
 
-    def _pass_sound(self, now_s: float) -> float:
+    def _process_audio(self, now_s: float) -> float:
         room_s = self._time.room_s(now_s)
         slot = int(room_s / SLOT_S)
-        self._hold_headship(slot)
+        self._update_head_role(slot)
         sent_bytes = self._link.sent_bytes
-        for cut_slot, block in self._tape.cut():
-            self._hear(cut_slot, block, room_s)
+        for cut_slot, block in self._capture.cut():
+            self._push_block(cut_slot, block, room_s)
         self._member.step(room_s)
         wake_at_s, sketches = self._sketcher.step(now_s)
-        if sketches and self._coordinator:  # the radio does not bring a station its own words
+        if sketches and self._coordinator:  # the radio does not deliver a station's own datagrams
             self._coordinator.receive(Heard(self._link.me, sketches, now_s))
 
-        on_call = self._member.sends(slot) or self._head is not None
-        if on_call != self._on_call:
-            self._on_call, inbox = on_call, [inbox_topic(self._link.me)]
-            self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if on_call else ())
-        if on_call:
-            wake_at_s = min(wake_at_s, self._tape.next_block_at_s(now_s, self._member.turn_s))
+        is_active = self._member.sends(slot) or self._head is not None
+        if is_active != self._is_active:
+            self._is_active, inbox = is_active, [inbox_topic(self._link.me)]
+            self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if is_active else ())
+        if is_active:
+            wake_at_s = min(wake_at_s, self._capture.next_block_at_s(now_s, self._member.send_offset_s))
         for role in (self._head, self._member.fuser):
-            if role:  # what is already said must not wait for a filter
+            if role:  # queued datagrams must not wait for a filter
                 wake_at_s = min(wake_at_s, now_s if self._link.sent_bytes > sent_bytes else role.step(now_s))
         return wake_at_s
 
-    def _hear(self, slot: int, block: Samples, room_s: float) -> None:
-        self._member.hear(slot, block, room_s)
-        self._sketcher.hear(slot, block)
+    def _push_block(self, slot: int, block: Samples, room_s: float) -> None:
+        self._member.push_block(slot, block, room_s)
+        self._sketcher.push_block(slot, block)
         if self._head:
             self._head.hear(slot, block)
         if self._settings.explain:
             start_s, stop_s = (self._time.local_s(frame_start_s(each)) for each in (slot, slot + 1))
             self._link.emit(Note("span", {"slot": slot, "start_s": start_s, "stop_s": stop_s}))
 
-    def _hold_headship(self, slot: int) -> None:
+    def _update_head_role(self, slot: int) -> None:
         me, lately, newest = self._link.me, self._plans.at(slot - 3), self._plans.newest
         if not ((lately and me in lately.filterers) or (newest and me in newest.filterers)):
             self._leave_head()
         elif not self._head:
-            self._head = Head(self._link, self._plans, self._time, self._signatures, self._settings)
+            self._head = Head(self._link, self._plans, self._time, self._snapshots, self._settings)
 
     def _leave_head(self) -> None:
         if self._head:

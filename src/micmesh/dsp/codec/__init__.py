@@ -1,7 +1,9 @@
-"""A waveform codec: one DCT a block, one quantiser step for every coefficient, and an entropy coder.
+"""Transform codec: one DCT per block, a uniform quantiser with one step for all coefficients, and an ANS entropy coder.
 
-The error is white and of known power, step^2 / 12, which is all that a multichannel filter asks. Blocks do not
-overlap, so coding adds no delay and a lost block spoils no other.
+The coding error is white, with the known power step^2 / 12, which a multichannel filter can treat as sensor noise.
+Blocks do not overlap, so coding adds no delay and a lost block does not affect its neighbours.
+
+A block is (BLOCK,) samples. A coded block is one byte that indexes the step, then the entropy coder's words.
 """
 
 import math
@@ -19,9 +21,9 @@ from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 
 MAX_BYTES = 1200  # leaves room in a datagram for a frame's labels
 
-_RUMBLE_BINS = 100 * 2 * BLOCK // RATE_HZ + 1
+_LOW_BIN = 100 * 2 * BLOCK // RATE_HZ + 1
 _TOP_BIN = 7000 * 2 * BLOCK // RATE_HZ
-_HEARD = np.isin(np.arange(BLOCK), range(_RUMBLE_BINS, _TOP_BIN)).astype(np.float32)
+_PASSBAND = np.isin(np.arange(BLOCK), range(_LOW_BIN, _TOP_BIN)).astype(np.float32)
 _MOST_PAIRED_BYTES = MAX_BYTES // 2 - 2  # two such blocks fit in one frame
 _COARSEST_STEP_PER_RMS = 0.65  # leaves an error of 3.5%, so that the block still sounds like itself
 _STEPS: list[float] = [2.0 ** (index / 4 - 24) for index in range(128)]
@@ -30,52 +32,52 @@ _MOST_BYTES_SAVED = BLOCK // 32  # by the next coarser step: a quarter of a bit 
 _Key = TypeVar("_Key")
 
 
-def encode(block: Samples, step: float, aim_bytes: int = MAX_BYTES) -> bytes:
-    """Codes a block with a step no larger than `step`, or with the smallest that fits `aim_bytes`.
+def encode(block: Samples, step: float, target_bytes: int = MAX_BYTES) -> bytes:
+    """Codes a block with a step no larger than `step`, or with the smallest that fits `target_bytes`.
 
-    With an aim, the block stays recognisable whatever the aim and the step, for which a hiss or an onset takes more.
+    Given a target, the step is capped so that the block stays intelligible. Hiss or an onset may then take more bytes.
     """
     spectrum = dct(np.asarray(block, np.float32))
     most_bytes, coarsest = MAX_BYTES, len(_STEPS)
-    if aim_bytes < MAX_BYTES:
-        most_bytes = max(aim_bytes, _MOST_PAIRED_BYTES)
+    if target_bytes < MAX_BYTES:
+        most_bytes = max(target_bytes, _MOST_PAIRED_BYTES)
         coarsest = _index_below(_COARSEST_STEP_PER_RMS * _quieter_half_rms(spectrum))
     index = min(_index_below(step), coarsest)
     while index < len(_STEPS):
         packed = pack(BOOK, spectrum, _STEPS[index])
         if packed is None:
             index += 1
-        elif (excess := 1 + len(packed) - (aim_bytes if index < coarsest else most_bytes)) > 0:
+        elif (excess := 1 + len(packed) - (target_bytes if index < coarsest else most_bytes)) > 0:
             index = max(index + 1, min(index + excess // _MOST_BYTES_SAVED, coarsest))
         else:
             return bytes([index]) + packed
     raise ValueError("not a block of sound")
 
 
-def smears(block: Samples, coded: bytes) -> bool:
-    """Whether an onset was too much even for the most bytes, so that its coding noise drowns the block's quiet half."""
+def has_pre_echo(block: Samples, coded: bytes) -> bool:
+    """Whether an onset's coding noise drowns the quiet half of the block, even at the largest size allowed."""
     if len(coded) < _MOST_PAIRED_BYTES - 2 * _MOST_BYTES_SAVED:
         return False
     return step_of(coded) > 1.5 * _COARSEST_STEP_PER_RMS * _quieter_half_rms(dct(np.asarray(block, np.float32)))
 
 
 def decode(coded: bytes) -> Samples:
-    """The block again; silence for no bytes. Raises ValueError if the bytes cannot have come from `encode`."""
+    """The block, or silence for no bytes. Raises ValueError if the bytes cannot have come from `encode`."""
     if blocks := decode_each({0: coded}):
         return blocks[0]
     raise ValueError("not a coded block")
 
 
-def decode_each(codeds: Mapping[_Key, bytes]) -> dict[_Key, Samples]:
-    """Many blocks, for little more than the cost of one. Any that cannot have come from `encode` is left out."""
-    if not codeds:
+def decode_each(coded_blocks: Mapping[_Key, bytes]) -> dict[_Key, Samples]:
+    """Decodes a batch, for little more than the cost of one block. Invalid blocks are left out."""
+    if not coded_blocks:
         return {}
-    spectra = np.zeros((len(codeds), BLOCK), np.float32)
+    spectra = np.zeros((len(coded_blocks), BLOCK), np.float32)
     valid = [
         not coded or (coded[0] < len(_STEPS) and unpack(BOOK, coded[1:], step_of(coded), spectrum))
-        for coded, spectrum in zip(codeds.values(), spectra, strict=True)
+        for coded, spectrum in zip(coded_blocks.values(), spectra, strict=True)
     ]
-    return dict(compress(zip(codeds, idct(spectra), strict=True), valid))
+    return dict(compress(zip(coded_blocks, idct(spectra), strict=True), valid))
 
 
 def step_of(coded: bytes) -> float:
@@ -84,7 +86,7 @@ def step_of(coded: bytes) -> float:
 
 def _quieter_half_rms(spectrum: Samples) -> float:
     """The error is spread over the whole block, but each half may go out in a different frame."""
-    halves = idct(spectrum * _HEARD).reshape(2, -1)
+    halves = idct(spectrum * _PASSBAND).reshape(2, -1)
     return math.sqrt(min(np.vecdot(halves, halves).tolist()) * 2 / BLOCK)
 
 
@@ -93,30 +95,30 @@ def _index_below(step: float) -> int:
 
 
 class NoiseFloor:
-    """The rms of a microphone's quietest recent blocks, rumble aside: detail far below it is not worth sending."""
+    """Minimum tracking of a microphone's rms above 100 Hz. Detail far below this floor is not worth sending."""
 
     _RISE = 10 ** (0.1 * BLOCK / RATE_HZ / 20)  # 0.1 dB a second: slow enough to outlast minutes of talk
     _LEAST = 2.0**-21  # anything quieter than the best of converters is a muted input, not a room
-    _BATCH = 16  # while nobody asks, blocks are measured this many at a time, for little more than the cost of one
+    _BATCH = 16  # until `rms` is read, blocks are measured this many at a time, for little more than the cost of one
 
     def __init__(self) -> None:
-        self._waiting: list[Samples] = []
+        self._unmeasured: list[Samples] = []
         self._rms = math.inf
 
     @property
     def rms(self) -> float:
-        if self._waiting:
+        if self._unmeasured:
             self._measure()
         return self._rms if self._rms < math.inf else self._LEAST
 
     def update(self, block: Samples) -> None:
-        self._waiting.append(block)
-        if len(self._waiting) == self._BATCH:
+        self._unmeasured.append(block)
+        if len(self._unmeasured) == self._BATCH:
             self._measure()
 
     def _measure(self) -> None:
-        heard = dct(np.array(self._waiting))[:, _RUMBLE_BINS:]
-        self._waiting.clear()
-        for energy in np.vecdot(heard, heard).tolist():
+        in_band = dct(np.array(self._unmeasured))[:, _LOW_BIN:]
+        self._unmeasured.clear()
+        for energy in np.vecdot(in_band, in_band).tolist():
             if (rms := math.sqrt(energy / BLOCK)) > self._LEAST:
                 self._rms = min(self._rms * self._RISE, rms)

@@ -1,7 +1,8 @@
-"""The codec's probabilities, and the flat table of them that `_samples.c` reads.
+"""The entropy coder's probability model, and the flat table of it that `_samples.c` reads.
 
-A band's levels are coded with the row of the first size that is at least their rms. A band of size 0 is empty, so
-row 0 serves instead for the changes of size from band to band.
+A spectrum is 32 bands of 32 quantised levels. Each band has a size class: the smallest that is at least its rms. Each
+class has a row of generalised Gaussian probabilities for its levels. A band of class 0 is all zeros and needs no row,
+so row 0 codes the change of class from one band to the next.
 """
 
 import math
@@ -28,7 +29,7 @@ def weights_of(row: int) -> Floats:
 
 
 def _edges(weights: Floats) -> NDArray[np.int32]:
-    """Where each symbol's share of the whole begins. Every symbol gets some."""
+    """The cumulative distribution in fixed point. Every symbol has a probability above zero."""
     below = np.append(0, np.cumsum(weights))
     edges = np.floor(below[:-1] * ((_WHOLE - len(weights)) / below[-1])) + np.arange(len(weights))
     return np.append(edges, _WHOLE).astype(np.int32)

@@ -1,6 +1,6 @@
-"""A stream's frame n is the second half of block n and the first half of block n + 1.
+"""Frames from blocks: a stream's frame n is the second half of block n and the first half of block n + 1.
 
-That leaves the filter half a block to look ahead, where frames in step with blocks would cost a whole one.
+This offset gives the filter half a block of look-ahead. Frames aligned with blocks would need a whole block.
 """
 
 import struct
@@ -20,15 +20,15 @@ def frame_start_s(slot: int) -> float:
     return slot * SLOT_S + FRAME_OFFSET / RATE_HZ
 
 
-def straddle(earlier: Samples, later: Samples) -> Samples:
+def join_halves(earlier: Samples, later: Samples) -> Samples:
     """The frame in two consecutive blocks, or equally the block in two consecutive frames."""
     return np.concatenate([earlier[FRAME_OFFSET:], later[:FRAME_OFFSET]])
 
 
-def plain_frame(earlier: Samples, later: Samples) -> Samples:
-    """One microphone's frame, less its rumble, like those that a head sends before and after it."""
+def passthrough_frame(earlier: Samples, later: Samples) -> Samples:
+    """One microphone's frame from two consecutive blocks, high-passed to match the filtered frames around it."""
     behind, ahead = earlier[:FRAME_OFFSET], later[FRAME_OFFSET:]
-    return highpass(np.append(behind[::-1], behind), straddle(earlier, later), np.append(ahead, ahead[::-1]))
+    return highpass(np.append(behind[::-1], behind), join_halves(earlier, later), np.append(ahead, ahead[::-1]))
 
 
 def pair(earlier: bytes, later: bytes) -> bytes:
@@ -41,4 +41,4 @@ def decode_frame(coded: bytes) -> Samples:
     if len(coded) < _PAIR.size or coded[0] != _PAIR_MARK:
         return codec.decode(coded)
     cut = _PAIR.size + _PAIR.unpack_from(coded)[1]
-    return plain_frame(codec.decode(coded[_PAIR.size : cut]), codec.decode(coded[cut:]))
+    return passthrough_frame(codec.decode(coded[_PAIR.size : cut]), codec.decode(coded[cut:]))

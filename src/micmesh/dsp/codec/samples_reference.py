@@ -1,4 +1,4 @@
-"""What `_samples.c` does, said with numpy and with constriction's entropy coder. Tests hold the one against the other.
+"""The numpy reference for `_samples.c`, with constriction as the entropy coder. Tests compare the two.
 
 Arrays are contiguous, and samples and spectra are float32.
 """

@@ -10,14 +10,23 @@ import numpy as np
 
 from micmesh.dsp.codec import NoiseFloor
 from micmesh.dsp.guard.features import BAND_WIDTHS, Observer
-from micmesh.dsp.guard.policy import DEPTHS, PLAIN, SILENCE, WORRY_RATE, choose, error_costs, trained_policy, trouble
+from micmesh.dsp.guard.policy import (
+    DEPTHS,
+    MEAN_COST_RATE,
+    PLAIN,
+    SILENCE,
+    choose,
+    error_costs,
+    trained_policy,
+    trouble,
+)
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.primitives.fft import idct
 from micmesh.dsp.primitives.units import BLOCK, Samples
 
 _STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
 _STEP_PER_FLOOR = 0.6
-_FIRST_WORRY = 10.0
+_FIRST_MEAN_COST = 10.0
 _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest block so far may be loud
 
 
@@ -35,7 +44,7 @@ class Guard:
         self._observer = Observer()
         self._floor = NoiseFloor()
         self._blocks = 0
-        self._worry = np.full(1, _FIRST_WORRY)
+        self._mean_cost = np.full(1, _FIRST_MEAN_COST)
 
     @property
     def floor_rms(self) -> float:
@@ -66,8 +75,8 @@ class Guard:
         look = self._observer.look(estimate)
         opinion = trained_policy().consider(look.features[None])
         costs = error_costs(opinion, np.array([look.heard / look.level]), np.array([estimate.joint]))
-        self._worry += WORRY_RATE * (trouble(costs, opinion.risks) - self._worry)
-        option = int(choose(costs, opinion.risks, self._worry, np.array([look.resting]), self._caution)[0])
+        self._mean_cost += MEAN_COST_RATE * (trouble(costs, opinion.risks) - self._mean_cost)
+        option = int(choose(costs, opinion.risks, self._mean_cost, np.array([look.resting]), self._caution)[0])
         if elsewhere and look.resting:
             option = PLAIN
         step = _STEP_PER_ERROR * float(np.sqrt(opinion.errors[0, option] * look.heard / BLOCK))

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from micmesh.dsp.mwf.estimate import Estimate, Evidence
-from micmesh.dsp.mwf.residual import ORIGIN_CUES
+from micmesh.dsp.mwf.residual import RESIDUAL_FEATURES
 from micmesh.dsp.primitives.fft import dct
 from micmesh.dsp.primitives.stft import JUDGED
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats, Samples
@@ -47,8 +47,8 @@ class Observer:
         self._last_window: Floats = np.zeros(_WINDOW_FEATURES)
         self._trends: Floats = np.zeros((len(_MEMORIES), _TREND_FEATURES))
         self._usual: Floats = np.array([-0.5, -0.5, 0.0, 0.0])
-        self._last_origins: Floats = np.zeros((ORIGIN_CUES, 2))
-        self._origin_sums = np.zeros((len(_ORIGIN_MEMORIES), ORIGIN_CUES + 1, 2))  # the last row sums the weights
+        self._last_origins: Floats = np.zeros((RESIDUAL_FEATURES, 2))
+        self._origin_sums = np.zeros((len(_ORIGIN_MEMORIES), RESIDUAL_FEATURES + 1, 2))  # the last row sums the weights
 
     def look(self, estimate: Estimate) -> Look:
         assert estimate.reference is not None
@@ -126,16 +126,16 @@ def _window_features(evidence: Evidence) -> Floats:
     heard = np.append(evidence.heard_power, [_TINY] * 2) + _TINY
     others = slice(1, -2)
     activity, audible = np.append(evidence.activity[others], [0, 0]), np.append(evidence.audible[others], [0, 0])
-    schooling = np.log1p(np.minimum(np.append(evidence.learned_frames[others], [0, 0]), 300)) / 3
+    frames_adapted = np.log1p(np.minimum(np.append(evidence.learned_frames[others], [0, 0]), 300)) / 3
     order = np.argsort(-activity)[:2]
     ratios = [snrs[0] if snrs.size else 1, rivals[0], rivals[2], heard[1:].max() / heard[0], heard.mean() / heard[0]]
     chance = min(max(evidence.audible[0], 1e-4), 1 - 1e-4)
     return np.array(
         [
             *_bels([*ratios, chance / (1 - chance), evidence.activity[0]]),
-            *_bels(np.where(evidence.misfit > 0, evidence.misfit, 1)),
+            *_bels(np.where(evidence.mismatch > 0, evidence.mismatch, 1)),
             *activity[order],
-            *schooling[order],
+            *frames_adapted[order],
             evidence.activity[0],
             *evidence.activity[-2:],
             evidence.audible[-2],

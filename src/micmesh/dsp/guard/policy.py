@@ -24,7 +24,7 @@ SILENCE, PLAIN = len(DEPTHS), len(DEPTHS) + 1  # the plain reference, last, is t
 OPTIONS = PLAIN + 1
 MARGINS_DB = np.array([-0.8, 0.5, 2.0, 4.0])  # misses are rare, so the jury also learns from near misses
 
-WORRY_RATE = 0.04  # a frame
+MEAN_COST_RATE = 0.04  # a frame
 
 # Of a broken promise, by option. Between turns the alternative to silence is other people's words, in the captions.
 _PRICES = np.array([1e3, 1e3, 1e3, 3e3, 0])

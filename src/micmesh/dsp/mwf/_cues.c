@@ -1,6 +1,6 @@
 /* The hot loops between one fit of the model and the next: what each bin shows, and the net that reads it.
  * features_reference.py says the same in numpy, and documents each function. */
-enum { LOGARITHMS = 29, BIN_CUES = 38, OPINIONS = 8, CUES = BIN_CUES + OPINIONS, OUTPUTS = 3 };
+enum { LOGARITHMS = 29, BIN_FEATURES = 38, LOGITS = 8, CUES = BIN_FEATURES + LOGITS, OUTPUTS = 3 };
 #define FIXED_AXES ['i'] = CUES
 #include "_kernel.h"
 
@@ -177,15 +177,15 @@ LOOP(refine, "cb *cb 6cb *cb cb cb c3b cb 5b 4c 8c hi hh 3h 3i 3cb cb",
                 near * OWN(NEAR + HEARD), near * OWN(NEAR + POSTERIOR), far * far_heard[at], far * OWN(FAR + POSTERIOR),
                 OWN(FAR + EXPLAINED) / OWN(FAR + DUE), far_heard[at] / ALL(LOUDEST), unit * ALL(FAR_TYPICAL),
             };
-            const Real rest[BIN_CUES - LOGARITHMS - 1] = {
+            const Real rest[BIN_FEATURES - LOGARITHMS - 1] = {
                 ROW(room, LOG_KHZ)[t], zero + scalars[c], zero + (mics / 12 - 1), zero + scalars[2 * classes + c],
                 0.3f * scores[at], 0.3f * OWN(SCORES), 0.3f * ALL(BEST_SCORE), zero + 0.5f * scalars[3 * classes + c],
             };
             Real cues[CUES], outputs[OUTPUTS];
             cues[0] = zero + 1;
             EACH(k, LOGARITHMS) cues[1 + k] = SCALES[k] * logarithm(ratios[k] + 1e-6f);
-            EACH(k, BIN_CUES - LOGARITHMS - 1) cues[1 + LOGARITHMS + k] = rest[k];
-            EACH(k, OPINIONS) cues[BIN_CUES + k] = zero + opinions[k * classes + c];
+            EACH(k, BIN_FEATURES - LOGARITHMS - 1) cues[1 + LOGARITHMS + k] = rest[k];
+            EACH(k, LOGITS) cues[BIN_FEATURES + k] = zero + opinions[k * classes + c];
             perceive(arrays + 11, n['h'], cues, padded, outputs);
             EACH(k, OUTPUTS) ((Real *)arrays[15])[k * each + at] = outputs[k];
             ((Real *)arrays[16])[at] = power[at] * correction;

@@ -19,10 +19,10 @@ from micmesh.dsp.mwf.steering import MATCHED_BINS, SteeringVectors
 from micmesh.dsp.primitives.mlp import Mlp
 from micmesh.dsp.primitives.units import Floats, Spectra
 
-TRIM_SCALE = 0.2
+POSTFILTER_SCALE = 0.2
 
 _COHERENCE_PER_STRENGTH = 1.35  # the survey sees only coarse phases, so it understates a path
-_DOUBT, _DOUBT_IF_MISSING = 1e-4, 1e6
+_LOADING, _LOADING_IF_MISSING = 1e-4, 1e6
 _YOUNG_FRAMES = 60  # until then, a shape is updated twice as often
 
 
@@ -72,7 +72,7 @@ class Band:
         """Starts on a frame. `classes` are those that may be sounding, in order, and end with stranger and noise."""
         self.frame = hearing.spectra[self.mics, self.bins]
         self._present = hearing.present[self.mics]
-        self._doubt = np.where(self._present, _DOUBT, _DOUBT_IF_MISSING).astype(np.float32)
+        self._loading = np.where(self._present, _LOADING, _LOADING_IF_MISSING).astype(np.float32)
         references, past = self.shapes.references[classes], self._past[classes]
         heard = hearing.power[np.take(self.mics, references), self.bins]
         room = np.empty((5, len(self._log_khz)), np.float32)
@@ -82,7 +82,7 @@ class Band:
         _cues.guess(heard, room[NOW], room[FLOOR], past, room[TYPICAL], share, power)
         scalars = np.empty((4, len(classes)), np.float32)
         scalars[0], scalars[1] = self.rested, np.count_nonzero(self._present) or 1
-        scalars[2], scalars[3] = self.schooling()[classes], hearing.matches.clarity[classes]
+        scalars[2], scalars[3] = self.frames_adapted()[classes], hearing.matches.clarity[classes]
         scores = hearing.matches.scores[classes, self.bins]
         self._view = View(self.frame[references], heard, share, past, scores, room, scalars)
         self._bounds = 1e-6 * room[TYPICAL], 1e3 * room[TYPICAL]
@@ -96,7 +96,7 @@ class Band:
         """Solves the frame again with better powers. Returns two last gains (class, bin), for `voices`."""
         outputs, power = self._consult(net, opinions.take(self.fit.classes, 1))
         self._solve(self.fit.classes, power * np.exp(np.minimum(outputs[0], 20)), last)
-        return TRIM_SCALE * outputs[1:]
+        return POSTFILTER_SCALE * outputs[1:]
 
     def voices(self, trims: Floats) -> Spectra:
         """Each Wiener estimate, trimmed, with a little of what it left out of its reference put back."""
@@ -133,10 +133,10 @@ class Band:
         """(wanted, mic, bin): each takes from a reference all that the other classes, as they lately were, foretell."""
         others = np.array([index for index in range(len(self._past)) if index not in wanted], np.int32)
         _, echo, usual = self._past[others].swapaxes(0, 1)
-        self.shapes.fit(self.frame, self._doubt, others, echo + 0.1 * usual + 1e-3 * self._view.room[FLOOR])
+        self.shapes.fit(self.frame, self._loading, others, echo + 0.1 * usual + 1e-3 * self._view.room[FLOOR])
         return np.array([self.shapes.canceller(self.shapes.references[index]) for index in wanted])
 
-    def schooling(self) -> Floats:
+    def frames_adapted(self) -> Floats:
         """How much each class has been learned from, as a cue."""
         return np.asarray(np.log1p(np.minimum(self.learned_frames, 200)) / 2 - 1.5)
 
@@ -168,4 +168,4 @@ class Band:
 
     def _solve(self, classes: Indices, power: Floats, last: bool) -> None:
         power = np.minimum(np.maximum(power, self._bounds[0]), self._bounds[1])
-        self.fit = self.shapes.fit(self.frame, self._doubt, classes, power, last)
+        self.fit = self.shapes.fit(self.frame, self._loading, classes, power, last)

@@ -24,7 +24,7 @@ class Evidence:
     activity: Floats  # (class,), the share of the spectrum in which it is the loudest
     learned_frames: Floats  # (class,)
     origins: Floats  # see `wiener.origins`
-    misfit: Floats  # at low, middle and high frequencies: 1 if the sound is as the model expects; 0 if not fitted
+    mismatch: Floats  # at low, middle and high frequencies: 1 if the sound is as the model expects; 0 if not fitted
     missing_channels: int
     slots_since_change: int  # of the channels or talkers
     slots_at_reference: int  # since this talker's reference last moved

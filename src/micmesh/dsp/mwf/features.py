@@ -5,7 +5,7 @@ from typing import NamedTuple
 from micmesh.dsp.mwf.covariances import Indices
 from micmesh.dsp.primitives.units import Floats, Spectra
 
-BIN_CUES = 38  # `features_reference.describe` lists them; the judge's opinions of the class as a whole follow
+BIN_FEATURES = 38  # `features_reference.describe` lists them; the judge's opinions of the class as a whole follow
 
 # The rows of `View.room`: the noise floor; the mics' mean power in the last frame, in this one, and a little smoothed;
 # and the logarithm of the frequency in kHz.
@@ -21,7 +21,9 @@ class View(NamedTuple):
     past: Floats  # (class, 3, bin): the last frame's power, its echo, and its long mean
     scores: Floats  # the match to the direct path
     room: Floats  # (5, bin)
-    scalars: Floats  # (4, class): whether the band rested, the mics present, the class's schooling, its path's clarity
+    scalars: (
+        Floats  # (4, class): whether the band rested, the mics present, the class's frames_adapted, its path's clarity
+    )
 
     def only(self, rows: Indices) -> "View":
         by_class = self.heard[rows], self.share[rows], self.past[rows], self.scores[rows]

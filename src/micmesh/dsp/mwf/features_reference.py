@@ -9,7 +9,7 @@ import numpy as np
 from scipy.ndimage import correlate1d
 
 from micmesh.dsp.mwf.covariances import NOISE, UNKNOWN_SOURCE
-from micmesh.dsp.mwf.features import BIN_CUES, FLOOR, LOG_KHZ, NOW, TYPICAL
+from micmesh.dsp.mwf.features import BIN_FEATURES, FLOOR, LOG_KHZ, NOW, TYPICAL
 from micmesh.dsp.primitives.units import Floats, Spectra
 
 _MEMORY = 0.8  # how much of the first guess is the last frame's power
@@ -78,7 +78,7 @@ def describe(
 ) -> tuple[Floats, Floats]:
     """A refining net's cues, (cue, class, bin), and the powers that a round of plain EM would give."""
     explained, due, voiced, error, level, posterior = figures
-    (rested, mics, schooling, clarity), typical = scalars[..., None], room[TYPICAL]
+    (rested, mics, frames_adapted, clarity), typical = scalars[..., None], room[TYPICAL]
     correction = _smooth(explained, 3) / _smooth(due, 3)
     corrected = power * correction
     corrected[NOISE] = power[NOISE]
@@ -96,11 +96,11 @@ def describe(
     fits += [far[1] / far[1].max(0), far[4] / typical]
 
     ratios = np.array(np.broadcast_arrays(*(each / typical for each in powers), *fits))
-    cues = np.empty((BIN_CUES + len(opinions), *power.shape), np.float32)
+    cues = np.empty((BIN_FEATURES + len(opinions), *power.shape), np.float32)
     cues[0], cues[1:30] = 1, _SCALES * np.log(ratios + 1e-6)
-    cues[30], cues[31], cues[32], cues[33] = room[LOG_KHZ], rested, mics / 12 - 1, schooling
+    cues[30], cues[31], cues[32], cues[33] = room[LOG_KHZ], rested, mics / 12 - 1, frames_adapted
     cues[34], cues[35], cues[36], cues[37] = 0.3 * scores, 0.3 * _smooth(scores, 5), 0.3 * scores.max(0), 0.5 * clarity
-    cues[BIN_CUES:] = opinions[..., None]
+    cues[BIN_FEATURES:] = opinions[..., None]
     return cues, corrected
 
 

@@ -14,7 +14,7 @@ from micmesh.dsp.mwf.observation import Observation, power_of
 from micmesh.dsp.primitives.stft import BINS, JUDGED
 from micmesh.dsp.primitives.units import Floats, Spectra
 
-ORIGIN_CUES = 12
+RESIDUAL_FEATURES = 12
 
 
 def origins(
@@ -29,13 +29,13 @@ def origins(
     own_path, paths = _apart(scores @ weights * scale[:, None], talker, leaving=0)
     own_level, levels = _apart(np.log(hearing.power / hearing.typical) @ weights, reference, leaving=-4)
     shares: Floats = np.zeros((len(scores), 2))
-    misfit = np.zeros(2)
+    mismatch = np.zeros(2)
     for band in fitted:
         explained = band.fit.explained.sum(0)
         shares[band.fit.classes] += band.fit.explained / explained @ weights[band.bins]
-        misfit += np.log(explained / band.fit.due.sum(0)) @ weights[band.bins]
+        mismatch += np.log(explained / band.fit.due.sum(0)) @ weights[band.bins]
     own_share, shares = _apart(shares, talker, leaving=0)
-    others, schooling = (
+    others, frames_adapted = (
         shares[:UNKNOWN_SOURCE],
         np.log1p(np.minimum(fitted[0].learned_frames[:UNKNOWN_SOURCE], 300)) / 5,
     )
@@ -43,7 +43,7 @@ def origins(
     cues = [
         *(own_path, paths.max(0), (paths[:UNKNOWN_SOURCE] * others).sum(0)),
         *(own_level, own_level - levels[references].max(0), own_level - levels.max(0)),
-        *(own_share, others.max(0), schooling @ others, shares[UNKNOWN_SOURCE], shares[NOISE], misfit),
+        *(own_share, others.max(0), frames_adapted @ others, shares[UNKNOWN_SOURCE], shares[NOISE], mismatch),
     ]
     return np.array(cues, np.float32).clip(-8, 8)
 

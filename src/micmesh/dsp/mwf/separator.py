@@ -6,7 +6,7 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.codec.framing import plain_frame
+from micmesh.dsp.codec.framing import passthrough_frame
 from micmesh.dsp.mwf.estimate import Channel, Estimate, Evidence
 from micmesh.dsp.mwf.filter import Separation, WienerFilter
 from micmesh.dsp.mwf.normaliser import GainNormaliser
@@ -23,7 +23,7 @@ Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream,
 _MATURE_FRAMES = 40
 _MAYBE = 0.03  # the least chance of being audible that counts
 _LINGERING_SLOTS = round(10 / SLOT_S)  # a dropped channel stays in the model this long, in case it comes back
-_STAY_UP_SLOTS = round(5 / SLOT_S)
+_HANGOVER_SLOTS = round(5 / SLOT_S)
 _SILENCE = np.zeros(BLOCK + OVERLAP, np.float32)
 
 
@@ -40,7 +40,7 @@ class Separator:
 
     def __init__(self) -> None:
         self._filter = WienerFilter()
-        self._leveller = GainNormaliser()
+        self._normaliser = GainNormaliser()
         self._arranged: list[Channel] = []
         self._channels: list[Channel] = []  # those arranged, then those that linger
         self._dropped_at: dict[Channel, int] = {}
@@ -119,7 +119,7 @@ class Separator:
 
     def stay_up(self) -> None:
         """Keeps the filter from sleeping for a while, as when the guard doubts that the talker is silent."""
-        self._filter.stay_up(_STAY_UP_SLOTS)
+        self._filter.stay_up(_HANGOVER_SLOTS)
 
     def skip(self, slots: int) -> None:
         """Lets slots go by unheard."""
@@ -152,7 +152,7 @@ class Separator:
         stale = self._unheard_slots > _LINGERING_SLOTS
         self._unheard_slots[stale] = 0
         mics = [None if forget else rows.get(channel) for channel, forget in zip(self._channels, stale, strict=True)]
-        self._leveller.rearrange(mics)
+        self._normaliser.rearrange(mics)
         if not talkers:
             self._filter = WienerFilter()
             return
@@ -171,14 +171,14 @@ class Separator:
 
     def _separate(self, energy: Floats, present: NDArray[np.bool_]) -> Separation | None:
         self._unheard_slots = np.where(present, 0, self._unheard_slots + 1)
-        self._gains = self._leveller.gains(energy, present)
+        self._gains = self._normaliser.gains(energy, present)
         spectra = analyse(self._windows.samples * self._gains[:, None])
         spectra[~present] = 0
         with np.errstate(all="ignore"):
             found = self._filter.separate(spectra, present, [*map(self._class_of, self._wanted)], self._light)
         if not found.fitted:
             return found
-        if np.isfinite(found.misfit).all() and np.isfinite(found.voices.sum()):
+        if np.isfinite(found.mismatch).all() and np.isfinite(found.voices.sum()):
             references = self._gains[self._references, None]
             return found._replace(voices=found.voices * (1 / references), error=found.error / references**2)
         # Nothing known gets here. But a head runs for days, and one NaN would otherwise stay in its shapes for ever.
@@ -215,7 +215,7 @@ class Separator:
             activity=presence.activity[classes],
             learned_frames=low.learned_frames[classes],
             origins=origins(self._filter.hearing, fitted, self._references, index, voice),
-            misfit=found.misfit,
+            mismatch=found.mismatch,
             missing_channels=len(self._arranged) - int(present.sum()),
             slots_since_change=self._slot - self._changed_at,
             slots_at_reference=self._slot - self._referenced_at[stream],
@@ -226,7 +226,7 @@ class Separator:
 
     def _plain(self, stream: int) -> Samples | None:
         window = self._reference_window(stream)
-        return None if window is None else plain_frame(window[:BLOCK], window[BLOCK:])
+        return None if window is None else passthrough_frame(window[:BLOCK], window[BLOCK:])
 
     def _reference_window(self, stream: int) -> Samples | None:
         return self._windows.whole(self._channels.index(self._talkers[stream]))

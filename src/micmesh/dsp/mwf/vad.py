@@ -16,13 +16,13 @@ from micmesh.dsp.mwf.steering import MATCHED_BINS
 from micmesh.dsp.primitives.mlp import Mlp
 from micmesh.dsp.primitives.units import Floats
 
-CLASS_CUES = 69
-OPINIONS = 8  # a net's outputs: the log odds of `audible` and `activity`, then whatever helps it to refine powers
-OPINION_SCALE = 0.3
+SOURCE_FEATURES = 69
+LOGITS = 8  # a net's outputs: the log odds of `audible` and `activity`, then whatever helps it to refine powers
+LOGIT_SCALE = 0.3
 
 _TREBLE_EDGES = [200, 456]  # bins: above the band that is always filtered, only levels can show a hiss beginning
 _MATCH_EDGES = [32, 200]
-_CUE_EDGES = [1, 27, 37, 53]  # where each kind of cue begins
+_FEATURE_EDGES = [1, 27, 37, 53]  # where each kind of cue begins
 _MEMORIES = np.array([1, 0.15, 0.02], np.float32)  # how fast each running mean of activity follows it
 _OLD_FRAMES = 500
 
@@ -63,9 +63,9 @@ class TalkerVad:
             claims @ hearing.matches.scores[:, band.bins].T * hearing.matches.per_clarity
         )
 
-        cues = np.empty((CLASS_CUES, len(share)), np.float32)
+        cues = np.empty((SOURCE_FEATURES, len(share)), np.float32)
         cues[0] = 1
-        _, levels, paths, fit, circumstances = np.split(cues, _CUE_EDGES)
+        _, levels, paths, fit, circumstances = np.split(cues, _FEATURE_EDGES)
         self._note_circumstances(circumstances, hearing, band)
         self._note_levels(levels, hearing, band, claimed_levels)
         _note_paths(paths[:-4], hearing, loud)
@@ -79,7 +79,7 @@ class TalkerVad:
         self._usual_levels += 0.06 * activity * self._present * (claimed_levels - self._usual_levels)
         self._usual_matches += 0.15 * activity * (claimed_matches.T - self._usual_matches)
         self._age += self._age < _OLD_FRAMES
-        return OPINION_SCALE * opinions
+        return LOGIT_SCALE * opinions
 
     def _note_levels(self, cues: Floats, hearing: Observation, band: Band, claimed: Floats) -> None:
         """Whether a class's own mic is the loudest. The mics' floors hint at their unknown gains."""
@@ -98,7 +98,7 @@ class TalkerVad:
         cues[23:] = (self._own_mean @ np.log(energy / quiet)).T / 4
 
     def _note_circumstances(self, cues: Floats, hearing: Observation, band: Band) -> None:
-        ages, learned = np.log1p(self._age) / 3 - 1, band.schooling()
+        ages, learned = np.log1p(self._age) / 3 - 1, band.frames_adapted()
         cues[0], cues[1:4], cues[4], cues[5] = 2 * self.audible, 2 * self._mean_activity.T, ages, learned
         cues[6], cues[7:9] = self._own_mean @ (1 - self._present), 0
         cues[7, UNKNOWN_SOURCE] = cues[8, NOISE] = 1

@@ -1,5 +1,5 @@
 /* The loops that visit every sample of every block: reading between samples, and entropy coding.
- * codec/samples_reference.py says the same with numpy and constriction, and documents each function. */
+ * codec/samples_reference.py is the numpy reference, and documents each function. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <math.h>

@@ -1,7 +1,7 @@
-"""The transforms that run on every block, along the last axis, as `scipy.fft` has them.
+"""Real FFT and DCT along the last axis, with the conventions of `scipy.fft`.
 
-They call scipy's own kernels, but not through its dispatch: on the cold caches of a node that has just woken, that
-takes over three times as long as the transform. The kernels are not public, so scipy's version is capped.
+These call scipy's kernels directly. Its dispatch takes over three times as long as the transform itself on the cold
+caches of a node that has just woken. The kernels are not public, so pyproject.toml caps scipy's version.
 """
 
 from importlib import import_module
@@ -19,13 +19,13 @@ def rfft(samples: Samples) -> Spectra:
 
 
 def irfft(spectra: Spectra) -> Samples:
-    """From all the bins of an even number of samples."""
+    """(..., n / 2 + 1) to (..., n), for even n."""
     samples: Samples = _kernels.c2r(spectra, _LAST, 2 * spectra.shape[-1] - 2, False, _OVER_LENGTH)
     return samples
 
 
 def dct(samples: Samples) -> Samples:
-    """Of type II, orthonormal."""
+    """Orthonormal DCT-II."""
     coefficients: Samples = _kernels.dct(samples, 2, _LAST, _ORTHONORMAL)
     return coefficients
 

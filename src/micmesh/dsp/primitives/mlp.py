@@ -1,4 +1,4 @@
-"""A small neural net: two hidden layers, and a straight path from the inputs to the outputs."""
+"""Multilayer perceptron (MLP): two hidden ReLU layers, and a linear skip connection from the inputs to the outputs."""
 
 import numpy as np
 
@@ -6,7 +6,7 @@ from micmesh.dsp.primitives.units import Floats
 
 
 class Mlp:
-    """Columns are cases. The first input must be the constant 1, which stands in for every bias."""
+    """Maps (input, case) to (output, case). The first input must be the constant 1, which provides the biases."""
 
     def __init__(self, weights: Floats, inputs: int, hidden: int, outputs: int) -> None:
         """`weights` is flat, and is not copied."""

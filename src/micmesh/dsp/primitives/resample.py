@@ -1,7 +1,7 @@
-"""Reads audio between its samples, at a rate close to its own: how one clock's samples become another's.
+"""Farrow resampler (Farrow 1988), for ratios close to 1: it turns one clock's samples into another's.
 
-At such a rate the fraction of a sample hardly moves from one output to the next. So one windowed sinc, expanded as a
-cubic in that small movement (a Farrow filter), serves a whole run of outputs.
+At such a ratio the fractional delay hardly changes from one output to the next. So one Kaiser-windowed sinc, expanded
+as a cubic polynomial in that small change, serves a whole run of outputs.
 """
 
 import numpy as np

@@ -1,7 +1,8 @@
-"""Between blocks and spectra.
+"""Short-time Fourier transform (STFT) with asymmetric low-delay windows (Mauler and Martin 2007).
 
-A window spans two blocks, and completes the frame that straddles them, so the delay is 96 ms. It rises slowly and
-falls fast: its length is what lets a shape hold a room's echoes, and only its fall is waited for.
+A window spans two blocks and completes the frame that lies across their boundary, so the algorithmic delay is 96 ms.
+The analysis window rises slowly and falls fast. Its length lets a spatial covariance matrix model a room's echoes,
+and only its fall adds delay.
 """
 
 import numpy as np
@@ -10,7 +11,7 @@ from micmesh.dsp.primitives.fft import irfft, rfft
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, Samples, Spectra
 
 WINDOW = 2 * BLOCK
-BINS = 944  # to 7.4 kHz: a hiss does not stop at the 7 kHz to which sound is judged, nor does the judging filter
+BINS = 944  # to 7.4 kHz: quality is measured up to 7 kHz, but the measuring filter has a transition band above that
 OVERLAP = BLOCK - FRAME_OFFSET  # a frame's first samples come partly from the window before
 _HZ = np.arange(BLOCK) * RATE_HZ / WINDOW  # of each bin, and equally of each coefficient of a block's DCT
 JUDGED = (_HZ >= 100) & (_HZ < 7000)
@@ -38,5 +39,5 @@ def synthesise(spectrum: Spectra) -> Samples:
 
 
 def pass_through(window: Samples) -> Samples:
-    """The same for a window that is not filtered."""
+    """What `synthesise(analyse(window))` gives at full bandwidth, without the transforms."""
     return np.asarray(window[FRAME_OFFSET:] * _SHARES, np.float32)

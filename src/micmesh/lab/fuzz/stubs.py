@@ -158,7 +158,7 @@ class _ScriptedHead:
         if len(group.nodes) > 1:
             return _constant(self._link.me) if (slot // 16 + group.stream) % 3 else b""
         if group.reference == self._link.me and {slot, slot + 1} <= self._blocks.keys():
-            return codec.encode(framing.straddle(self._blocks[slot], self._blocks[slot + 1]), 3e-4)
+            return codec.encode(framing.join_halves(self._blocks[slot], self._blocks[slot + 1]), 3e-4)
         return b""
 
 

@@ -1,1 +1,1 @@
-"""What every node does with its own sound: tapes it, sketches it, and sends it while it is a member."""
+"""The sender role: a node buffers its own audio, sketches it for the tracker, and sends it while it is in a group."""

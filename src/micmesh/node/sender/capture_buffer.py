@@ -1,4 +1,4 @@
-"""A node's own audio, cut into blocks on room time and kept for a while in case someone missed it."""
+"""Capture ring buffer: resamples a node's audio into blocks on room time, and keeps two minutes for backfill."""
 
 import math
 from bisect import bisect_left
@@ -8,27 +8,27 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.codec.framing import plain_frame
+from micmesh.dsp.codec.framing import passthrough_frame
 from micmesh.dsp.primitives.resample import REACH, read_at
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
 from micmesh.protocol.station import Capture
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 KEPT_SLOTS = round(120 / SLOT_S)
-_WHOLE = 2e-3
+_MOST_RATE_ERROR = 2e-3
 _RETRY_S = 0.002
-_STUBS_KEPT = 16
+_PARTIAL_BLOCKS_KEPT = 16
 _UNCUT_SAMPLES = 15 * RATE_HZ  # audio that waits for room time to be known, or for a paused node to wake
 
 
 class _Cut(NamedTuple):
     start: float  # in this node's own samples
     stop: float
-    halves: bytes  # the first microphone's block, as 16-bit floats
+    float16: bytes  # the first microphone's block
 
 
 def _joined(cuts: list[_Cut]) -> Samples:
-    return np.frombuffer(b"".join(cut.halves for cut in cuts), np.float16).astype(np.float32)
+    return np.frombuffer(b"".join(cut.float16 for cut in cuts), np.float16).astype(np.float32)
 
 
 class CaptureBuffer:
@@ -40,7 +40,7 @@ class CaptureBuffer:
         self._whole_at = 0.0  # the sample that will complete the next block
         self._kept: OrderedDict[int, _Cut] = OrderedDict()
         self._earlier: list[_Cut] = []
-        self._stubs: deque[tuple[int, Samples]] = deque(maxlen=_STUBS_KEPT)
+        self._partial_blocks: deque[tuple[int, Samples]] = deque(maxlen=_PARTIAL_BLOCKS_KEPT)
         self._next_slot: int | None = None
 
     @property
@@ -52,13 +52,13 @@ class CaptureBuffer:
         if self._uncut.size and capture.first_sample == self._uncut_to:
             self._fresh.append(capture.samples)
         else:
-            self._keep_stub()
+            self._keep_partial_block()
             self._uncut, self._uncut_from, self._next_slot = capture.samples, capture.first_sample, None
             self._fresh = []
         self._uncut_to = capture.first_sample + capture.samples.shape[1]
         if self._uncut_to - self._uncut_from > _UNCUT_SAMPLES:
             self._join()
-            self._let_go(self._uncut_to - _UNCUT_SAMPLES)
+            self._discard(self._uncut_to - _UNCUT_SAMPLES)
 
     def cut(self) -> Iterator[tuple[int, Samples]]:
         """Each slot that has been wholly recorded since the last call, with its block, (microphone, sample)."""
@@ -74,28 +74,28 @@ class CaptureBuffer:
             yield slot, block
             slot, start = slot + 1, stop
         self._next_slot, self._whole_at = slot, stop + REACH
-        self._let_go(int(start) - BLOCK)
+        self._discard(int(start) - BLOCK)
 
     def start_over(self) -> None:
-        """Room time has had to step. What was cut before can now be found only by this node's own samples."""
+        """Room time has had to step. Older blocks can now be found only by their local sample numbers."""
         self._earlier = [*self._earlier, *self._kept.values()][-KEPT_SLOTS:]
         self._kept.clear()
-        self._stubs.clear()
+        self._partial_blocks.clear()
         self._next_slot = None
 
-    def next_block_at_s(self, now_s: float, turn_s: float) -> float:
+    def next_block_at_s(self, now_s: float, send_offset_s: float) -> float:
         """When to cut again. A sound card that is a little late is tried again soon, not a whole slot later."""
         slot = int(self._time.room_s(now_s) / SLOT_S)
         if self._next_slot == slot - 1:
-            return max((self._sample_at(slot) + REACH + 2) / RATE_HZ + turn_s, now_s + _RETRY_S)
-        return (self._sample_at(slot + 1) + REACH + 2) / RATE_HZ + turn_s
+            return max((self._sample_at(slot) + REACH + 2) / RATE_HZ + send_offset_s, now_s + _RETRY_S)
+        return (self._sample_at(slot + 1) + REACH + 2) / RATE_HZ + send_offset_s
 
     def replay(self, slot: int) -> Samples | None:
         """What the first microphone recorded during a past slot's frame."""
         earlier, later = self._block(slot), self._block(slot + 1)
         if later is None:
-            later = dict(self._stubs).get(slot + 1)
-        return None if earlier is None or later is None else plain_frame(earlier, later)
+            later = dict(self._partial_blocks).get(slot + 1)
+        return None if earlier is None or later is None else passthrough_frame(earlier, later)
 
     def _block(self, slot: int) -> Samples | None:
         if kept := self._kept.get(slot):
@@ -106,7 +106,7 @@ class CaptureBuffer:
         if not cuts or start < cuts[0].start or stop > cuts[-1].stop:
             return None
         step = (cuts[-1].stop - cuts[0].start) / (len(cuts) * BLOCK)
-        if abs(step - 1) > _WHOLE:  # there is a gap between them
+        if abs(step - 1) > _MOST_RATE_ERROR:  # there is a gap between them
             return None
         return read_at(_joined(cuts), (start - cuts[0].start) / step, (stop - start) / BLOCK / step, BLOCK)
 
@@ -123,17 +123,17 @@ class CaptureBuffer:
             self._kept.popitem(last=False)
             self._earlier.clear()
 
-    def _keep_stub(self) -> None:
-        """The sound has broken off within a block. If half of it is there, that still completes the frame before."""
+    def _keep_partial_block(self) -> None:
+        """Capture stopped within a block. If the block's first half is there, it still completes the previous frame."""
         if (slot := self._next_slot) is None:
             return
         self._join()
         start, stop = self._sample_at(slot), self._sample_at(slot + 1)
         step = (stop - start) / BLOCK
         if (count := min(int((self._uncut_to - start) / step), BLOCK)) >= FRAME_OFFSET:
-            stub = read_at(self._uncut, start - self._uncut_from, step, count)[0]
-            self._stubs.append((slot, np.pad(stub, (0, BLOCK - count), "symmetric")))
+            partial = read_at(self._uncut, start - self._uncut_from, step, count)[0]
+            self._partial_blocks.append((slot, np.pad(partial, (0, BLOCK - count), "symmetric")))
 
-    def _let_go(self, before_sample: int) -> None:
+    def _discard(self, before_sample: int) -> None:
         if (count := min(before_sample, self._uncut_to) - self._uncut_from) > 0:
             self._uncut, self._uncut_from = self._uncut[:, count:], self._uncut_from + count

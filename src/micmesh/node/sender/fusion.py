@@ -1,6 +1,6 @@
-"""A member with several microphones: learns to fuse them from what is on the air anyway, and so sends nothing extra.
+"""Runs DANSE on a member with several microphones. It adapts on datagrams that are sent anyway, so it costs no airtime.
 
-Its target is its own group's frames. The signals that it need not repeat are the references' and its own group's.
+The target is its own group's output frames. The other nodes' signals are those of its group and of every reference.
 """
 
 import math
@@ -17,11 +17,11 @@ from micmesh.protocol.messages import Frame, Signal, Topic, signal_topic
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 
-# A group's first nodes stay plain: the reference, and the node that is its fallback and its likely successor.
+# A group's first nodes send their first microphone: the reference, and its fallback and likely successor.
 PLAIN_NODES = 2
 _LAG_SLOTS = 3  # by the time that a block is cut, the frame of this many slots before has come
-_CROWDED_SHARE = 0.5  # of the reference's power; a talker who has more is best served by the plain microphone
-_ATTENTIVE_SLOTS = 16  # after the talker was last heard; then only frames are listened for
+_MOST_TARGET_SHARE = 0.5  # of the reference's power; a talker who has more is best served by the first microphone
+_HANGOVER_SLOTS = 16  # this long after the talker stops, the node unsubscribes from other nodes' signals
 _SILENCE = np.zeros(BLOCK, np.float32)
 
 
@@ -34,56 +34,56 @@ class Fuser:
         self._reference = link.me
         self._others: list[int] = []
         self._own: dict[int, Samples] = {}
-        self._voice: dict[int, bytes] = {}
+        self._target: dict[int, bytes] = {}
         self._signals: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # by node, then slot
-        self._voiced_slot = -_ATTENTIVE_SLOTS
+        self._voiced_slot = -_HANGOVER_SLOTS
 
     def fuse(self, slot: int, block: Samples) -> Samples | None:
         """The signal for a block, (mic, sample), or None if this node is to send its first microphone."""
         plan, me = self._plans.newest, self._link.me
         plans = [each for each in (self._plans.at(slot - 1), plan) if each]
-        seats = [(each, group) for each in plans for group in each.groups if me in group.nodes]
-        if not seats or any(me in group.nodes[:PLAIN_NODES] for _, group in seats):
+        memberships = [(each, group) for each in plans for group in each.groups if me in group.nodes]
+        if not memberships or any(me in group.nodes[:PLAIN_NODES] for _, group in memberships):
             self.rest()
             return None
-        self._join(*seats[-1])
+        self._join(*memberships[-1])
         self._own[slot] = block
-        stores: list[dict[int, Samples] | dict[int, bytes]] = [self._own, self._voice, *self._signals.values()]
+        stores: list[dict[int, Samples] | dict[int, bytes]] = [self._own, self._target, *self._signals.values()]
         for kept in stores:
             for old in [old for old in kept if not slot - _LAG_SLOTS - 2 <= old <= slot + 1]:
                 del kept[old]
-        attentive = slot < self._voiced_slot + _ATTENTIVE_SLOTS
-        self._link.listen(Fuser, lazy=[Topic.FRAMES, *map(signal_topic, self._others if attentive else ())])
-        return self._fusion.fuse(block) if self._fusion.is_taught else None
+        talker_active = slot < self._voiced_slot + _HANGOVER_SLOTS
+        self._link.listen(Fuser, lazy=[Topic.FRAMES, *map(signal_topic, self._others if talker_active else ())])
+        return self._fusion.fuse(block) if self._fusion.has_adapted else None
 
     def receive(self, heard: Heard) -> None:
         message = heard.message
         if not isinstance(message, Frame | Signal) or abs(message.slot - max(self._own, default=0)) > _LAG_SLOTS:
             return
         if isinstance(message, Frame) and message.stream == self._stream and message.coded:
-            self._voice[message.slot] = message.coded
+            self._target[message.slot] = message.coded
         elif isinstance(message, Signal) and heard.sender in self._others:
             self._signals[heard.sender][message.slot] = message.coded
 
     def step(self, now_s: float) -> float:
-        """Learns only while the talker speaks among others, so silence costs nothing and forgets nothing."""
+        """Adapts only during overlapped speech, so silence costs no CPU and causes no forgetting."""
         slot = max(self._own, default=0) - _LAG_SLOTS
-        window, frames = [slot - 1, slot], [slot - 2, slot - 1, slot]  # frames straddle slots
-        if slot > self._voiced_slot and self._own.keys() >= {*window} and self._voice.keys() >= {*frames}:
+        window, frames = [slot - 1, slot], [slot - 2, slot - 1, slot]  # frames are offset by half a slot
+        if slot > self._voiced_slot and self._own.keys() >= {*window} and self._target.keys() >= {*frames}:
             self._voiced_slot = slot
-            voice = _joined(self._voice, frames)[BLOCK - FRAME_OFFSET : -FRAME_OFFSET]
+            target = _joined(self._target, frames)[BLOCK - FRAME_OFFSET : -FRAME_OFFSET]
             reference = self._signals[self._reference]
-            if reference.keys() >= {*window} and voice.var() < _CROWDED_SHARE * _joined(reference, window).var():
+            if reference.keys() >= {*window} and target.var() < _MOST_TARGET_SHARE * _joined(reference, window).var():
                 others = {node: _joined(self._signals[node], window) for node in self._others}
-                self._fusion.learn(np.hstack([self._own[at] for at in window]), others, voice)
+                self._fusion.learn(np.hstack([self._own[at] for at in window]), others, target)
         return math.inf
 
     def rest(self) -> None:
-        self._link.listen(Fuser)  # by class, so that this also ends what an earlier era's fuser listened to
+        self._link.listen(Fuser)  # by class, so that this also ends what an earlier Fuser subscribed to
         self._stream, self._others, self._own = None, [], {}
 
     def _join(self, plan: Plan, group: Group) -> None:
-        """A filter that was learned for another talker is a fair start, and it changes too slowly to upset a head."""
+        """Keeps the weights: those for another talker are a fair start, and a jump would disturb the head."""
         references = [other.reference for other in plan.groups if other.nodes]
         self._others = sorted({*references, *group.nodes} - {self._link.me})
         self._stream, self._reference = group.stream, group.reference

@@ -1,4 +1,4 @@
-"""What any node does with its own audio: sends it while it is in a group, and sends it again to whoever asks."""
+"""Sends a node's audio while it is in a group, and answers heads' NACKs and the gateway's backfill requests."""
 
 import math
 from collections.abc import Sequence
@@ -26,26 +26,26 @@ from micmesh.protocol.send_schedule import signal_turns_s
 
 _STEP_PER_FLOOR = 0.7
 _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
-_FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has not yet heard its floor
-_FLOOR_HEARD_SLOTS = round(12 / SLOT_S)  # nobody talks for so long without a breath
-_REPAIR_EVERY_S = 0.008
+_FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has no estimate of its floor yet
+_FLOOR_SETTLING_SLOTS = round(12 / SLOT_S)  # nobody talks for so long without a breath
+_RETRANSMIT_EVERY_S = 0.008
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
 
 class Member:
-    def __init__(self, link: Link, plans: PlanFollower, tape: CaptureBuffer) -> None:
+    def __init__(self, link: Link, plans: PlanFollower, capture: CaptureBuffer) -> None:
         self._link = link
         self._plans = plans
-        self._tape = tape
+        self._capture = capture
         self._sent: dict[int, Signal] = {}
-        self._asked: list[tuple[int, SignalsRequest]] = []
-        self._repaired_at_s: dict[int, float] = {}  # by slot
+        self._requests: list[tuple[int, SignalsRequest]] = []
+        self._retransmitted_at_s: dict[int, float] = {}  # by slot
         self._floor = codec.NoiseFloor()
-        self._slots_heard = 0
+        self._slots_captured = 0
         self.fuser: Fuser | None = None  # only on a node with several microphones
 
     @property
-    def turn_s(self) -> float:
+    def send_offset_s(self) -> float:
         """How long after a slot's end its block is to be sent."""
         return signal_turns_s(plan).get(self._link.me, 0.0) if (plan := self._plans.newest) else 0.0
 
@@ -53,72 +53,72 @@ class Member:
         me, depth = self._link.me, BITRATE_PROFILES[self._plans.thrift].depth or math.inf
         return any(plan.ranks.get(me, math.inf) < depth for plan in self._plans_for(slot))
 
-    def hear(self, slot: int, block: Samples, room_s: float) -> None:
+    def push_block(self, slot: int, block: Samples, room_s: float) -> None:
         self._floor.update(block[0])
-        self._slots_heard += 1
+        self._slots_captured += 1
         if len(block) > 1 and not self.fuser:
             self.fuser = Fuser(self._link, self._plans, len(block))
         if room_s / SLOT_S < slot + 1 + _FRESH_SLOTS and self.sends(slot):
             fused = self.fuser.fuse(slot, block) if self.fuser else None
-            signal = self._live(slot, block[0]) if fused is None else replace(self._code(slot, fused), fused=True)
-            self._sent[slot], self._repaired_at_s[slot] = signal, -math.inf
+            signal = self._code_live(slot, block[0]) if fused is None else replace(self._code(slot, fused), fused=True)
+            self._sent[slot], self._retransmitted_at_s[slot] = signal, -math.inf
             for old in [old for old in self._sent if old < slot - _FRESH_SLOTS]:
-                del self._sent[old], self._repaired_at_s[old]
+                del self._sent[old], self._retransmitted_at_s[old]
             self._link.send(signal_topic(self._link.me), signal)
         elif self.fuser:
             self.fuser.rest()
 
     def receive(self, heard: Heard) -> None:
         if isinstance(heard.message, SignalsRequest):
-            self._asked.append((heard.sender, heard.message))
+            self._requests.append((heard.sender, heard.message))
         elif self.fuser:
             self.fuser.receive(heard)
 
     def step(self, room_s: float) -> None:
-        """Answers only now, when the tape has been cut up to date."""
-        for asker, wanted in self._asked:
-            if asker == GATEWAY_ID:
-                self._replay(wanted.slots, int(room_s / SLOT_S) - 3)
+        """Answers the queued requests. The caller has just brought the capture buffer up to date."""
+        for requester, request in self._requests:
+            if requester == GATEWAY_ID:
+                self._backfill(request.slots, int(room_s / SLOT_S) - 3)
             else:
-                self._repair(wanted.slots, room_s)
-        self._asked.clear()
+                self._retransmit(request.slots, room_s)
+        self._requests.clear()
 
-    def _replay(self, slots: Sequence[int], cut_before: int) -> None:
-        """A gap is told whole: the gateway must hear it from every node, which is slow if done slot by slot."""
-        told_until = 0
+    def _backfill(self, slots: Sequence[int], cut_before: int) -> None:
+        """Reports a gap as one range: the gateway needs the report from every node, which is slow slot by slot."""
+        reported_until = 0
         for slot in slots:
-            if (block := self._tape.replay(slot)) is not None:
+            if (block := self._capture.replay(slot)) is not None:
                 self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, self._code(slot, block).coded))
-            elif told_until <= slot < cut_before:
+            elif reported_until <= slot < cut_before:
                 later = range(slot + 1, min(slot + LONGEST_GAP_SLOTS, cut_before))
-                told_until = next((one for one in later if self._tape.replay(one) is not None), later.stop)
-                self._link.send(inbox_topic(GATEWAY_ID), Unrecorded(slot, told_until - slot))
+                reported_until = next((one for one in later if self._capture.replay(one) is not None), later.stop)
+                self._link.send(inbox_topic(GATEWAY_ID), Unrecorded(slot, reported_until - slot))
 
-    def _repair(self, slots: Sequence[int], room_s: float) -> None:
-        """One answer serves every head that asked, so that eight impatient heads cannot jam the channel."""
+    def _retransmit(self, slots: Sequence[int], room_s: float) -> None:
+        """One retransmission serves every head that sent a NACK, so that eight heads cannot jam the channel."""
         for slot in self._sent.keys() & slots:
-            if room_s > self._repaired_at_s[slot] + _REPAIR_EVERY_S:
-                self._repaired_at_s[slot] = room_s
+            if room_s > self._retransmitted_at_s[slot] + _RETRANSMIT_EVERY_S:
+                self._retransmitted_at_s[slot] = room_s
                 self._link.send(signal_topic(self._link.me), replace(self._sent[slot], repeated=True))
 
     def _plans_for(self, slot: int) -> list[Plan]:
         """A frame needs the block after its own, and a coming plan needs a first block to start from."""
         return [plan for plan in (self._plans.at(slot - 1), self._plans.newest) if plan]
 
-    def _live(self, slot: int, block: Samples) -> Signal:
-        """Where another node heads this one's stream, a plain frame is this very signal, coding noise and all."""
+    def _code_live(self, slot: int, block: Samples) -> Signal:
+        """A reference whose head is another node codes finely, as a reference passthrough is this very signal."""
         me = self._link.me
         groups = [group for plan in self._plans_for(slot) if plan.ranks.get(me) == 0 for group in plan.groups]
-        lends = any(group.nodes[:1] == (me,) and group.head != me for group in groups)
-        if not (lends and BITRATE_PROFILES[self._plans.thrift].fine_references):
+        has_remote_head = any(group.nodes[:1] == (me,) and group.head != me for group in groups)
+        if not (has_remote_head and BITRATE_PROFILES[self._plans.thrift].fine_references):
             return self._code(slot, block)
         step = _FINE_STEP_PER_FLOOR * self._floor.rms
-        if self._slots_heard < _FLOOR_HEARD_SLOTS:
+        if self._slots_captured < _FLOOR_SETTLING_SLOTS:
             step = min(step, _FINE_STEP_PER_RMS * float(block.std()))
         coded = codec.encode(block, step)
-        return Signal(slot, coded, fine=codec.step_of(coded) <= step and self._tape.steady)
+        return Signal(slot, coded, fine=codec.step_of(coded) <= step and self._capture.steady)
 
     def _code(self, slot: int, block: Samples) -> Signal:
-        aim_bytes = BITRATE_PROFILES[self._plans.thrift].signal_bytes
-        coded = codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, aim_bytes)
-        return Signal(slot, coded, smeared=codec.smears(block, coded))
+        target_bytes = BITRATE_PROFILES[self._plans.thrift].signal_bytes
+        coded = codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, target_bytes)
+        return Signal(slot, coded, smeared=codec.has_pre_echo(block, coded))

@@ -1,4 +1,4 @@
-"""Every node sends the coordinator a few sketches at a time, in turns, so that the channel is evenly used."""
+"""Sends the coordinator this node's sketches in batches. Each node has its own send offset, to spread the load."""
 
 import numpy as np
 
@@ -12,7 +12,7 @@ from micmesh.protocol.send_schedule import BATCH_SLOTS, sketch_turn
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _BATCH_S = BATCH_SLOTS * SLOT_S
-_EARLY_S = 0.002  # a node that is awake this soon before its turn saves itself another wake-up
+_EARLY_S = 0.002  # a node that is awake this soon before its send time saves itself another wake-up
 
 
 class Sketcher:
@@ -23,20 +23,20 @@ class Sketcher:
         self._blocks: list[Samples] = []
         self._next_slot = 0
         lag, into_slot_s = sketch_turn(link.me)
-        self._turn_s = lag * SLOT_S + into_slot_s
+        self._send_offset_s = lag * SLOT_S + into_slot_s
         self._batch = -1
         self._sent_bytes = link.sent_bytes
 
-    def hear(self, slot: int, block: Samples) -> None:
+    def push_block(self, slot: int, block: Samples) -> None:
         earlier = self._blocks[1 - 2 * BATCH_SLOTS :] if slot == self._next_slot else []
         self._blocks, self._next_slot = [*earlier, block[0]], slot + 1
 
     def step(self, now_s: float) -> tuple[float, Sketches | None]:
-        """When its next turn is, and what it sent: it sends even with nothing sketched, to show that it is alive."""
-        batch = int((self._time.room_s(now_s) + _EARLY_S - self._turn_s) // _BATCH_S)
+        """The next send time, and what was sent now. Even an empty batch is sent, to show that the node is alive."""
+        batch = int((self._time.room_s(now_s) + _EARLY_S - self._send_offset_s) // _BATCH_S)
         sent = self._send(now_s, (batch - self._batch) * _BATCH_S) if batch > self._batch else None
         self._batch = max(batch, self._batch)
-        return self._time.local_s((batch + 1) * _BATCH_S + self._turn_s), sent
+        return self._time.local_s((batch + 1) * _BATCH_S + self._send_offset_s), sent
 
     def _send(self, now_s: float, span_s: float) -> Sketches:
         plan = self._plans.newest

@@ -18,7 +18,7 @@ class Signal(Wire, frozen=True, tag=20):
     fused: bool = False
     fine: bool = False  # neither its coding noise nor its clock's slew would matter, even in a plain frame
     repeated: bool = False  # so its time of arrival says nothing about the channel
-    smeared: bool = False  # see `codec.smears`: it is no use as a fallback either
+    smeared: bool = False  # see `codec.has_pre_echo`: it is no use as a fallback either
 
 
 class BackfillFrame(Wire, frozen=True, tag=25):

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from micmesh.dsp.mwf import _spatial
-from micmesh.dsp.mwf.band import TRIM_SCALE, Band
+from micmesh.dsp.mwf.band import POSTFILTER_SCALE, Band
 from micmesh.dsp.mwf.covariances import NOISE, UNKNOWN_SOURCE, Fit
 from micmesh.dsp.mwf.observation import Observation, power_of
 from micmesh.dsp.primitives.units import Floats, Spectra
@@ -74,7 +74,7 @@ def error_slope(band: Band, fit: Fit, trims: Floats, voices: Spectra, usual: Flo
     slope = np.zeros((3, *fit.power.shape), np.float32)
     slope[0, :UNKNOWN_SOURCE] = (miss.conj() * trim * estimates).real
     slope[1:] = _TRIM_DECAY * trims
-    slope[1:, :UNKNOWN_SOURCE] += TRIM_SCALE * (miss.conj() * [estimates, left_out]).real
+    slope[1:, :UNKNOWN_SOURCE] += POSTFILTER_SCALE * (miss.conj() * [estimates, left_out]).real
 
     # Voice j is v_j r_j^H Q x, and raising any v_i takes Q R_i Q from Q.
     pull, whitened_pull = np.zeros((2, *fit.whitened.shape), np.complex64)

@@ -7,10 +7,10 @@ import numpy as np
 
 from micmesh.dsp.mwf.band import Band, Span
 from micmesh.dsp.mwf.covariances import Fit
-from micmesh.dsp.mwf.features import BIN_CUES
+from micmesh.dsp.mwf.features import BIN_FEATURES
 from micmesh.dsp.mwf.features_reference import describe
 from micmesh.dsp.mwf.filter import LOW, WienerFilter, nets_from
-from micmesh.dsp.mwf.vad import OPINION_SCALE, OPINIONS
+from micmesh.dsp.mwf.vad import LOGIT_SCALE, LOGITS
 from micmesh.dsp.primitives.mlp import Mlp
 from micmesh.dsp.primitives.units import Floats
 from micmesh.lab.training.filter.losses import Truth, presence_targets, refiner_slope
@@ -37,7 +37,7 @@ class _Tutored(Mlp):
         self._parts.second += at_late @ early.T
         self._parts.third += slope @ late.T
         self._parts.direct += slope @ inputs.T
-        return self.first[:, BIN_CUES:].T @ at_early + self.direct[:, BIN_CUES:].T @ slope
+        return self.first[:, BIN_FEATURES:].T @ at_early + self.direct[:, BIN_FEATURES:].T @ slope
 
 
 class _WatchedBand(Band):
@@ -67,13 +67,13 @@ class Pupil(WienerFilter):
         """Adds the latest frame's losses to the gradient. Call it after every `separate`."""
         assert self.hearing is not None
         targets, weights = presence_targets(truth, self.hearing, self.bands[0])
-        at_opinions = np.zeros((OPINIONS, targets.shape[1]), np.float32)
+        at_opinions = np.zeros((LOGITS, targets.shape[1]), np.float32)
         for band in self._watched:
             for net, fit, trims in band.rounds:
                 assert isinstance(net, _Tutored)
                 last = net in (self._nets.second_low, self._nets.second_high)
                 at_inputs = net.blame(refiner_slope(band, fit, trims if last else None, truth, self.hearing))
-                at_opinions[:, fit.classes] += OPINION_SCALE * at_inputs.reshape(-1, *fit.power.shape).sum(2)
+                at_opinions[:, fit.classes] += LOGIT_SCALE * at_inputs.reshape(-1, *fit.power.shape).sum(2)
             band.rounds.clear()
         at_opinions[:2] = weights * (np.array([self.presence.audible, self.presence.activity]) - targets)
         self._tutored[0].blame(at_opinions)

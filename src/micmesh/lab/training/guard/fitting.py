@@ -14,9 +14,9 @@ from micmesh.dsp.guard.net import Layer, activations
 from micmesh.dsp.guard.policy import (
     DEPTHS,
     MARGINS_DB,
+    MEAN_COST_RATE,
     OPTIONS,
     PLAIN,
-    WORRY_RATE,
     Opinion,
     Policy,
     choose,
@@ -123,7 +123,7 @@ def _checked(lesson: Lesson) -> Mask:
 def _outcome(lesson: Lesson, opinion: Opinion, caution: float) -> _Outcome:
     errors = _errors(lesson, opinion.gains)
     costs = error_costs(opinion, lesson.heard / lesson.level, lesson.joint)
-    worry = np.asarray(lfilter([WORRY_RATE], [1, WORRY_RATE - 1], trouble(costs, opinion.risks)))
+    worry = np.asarray(lfilter([MEAN_COST_RATE], [1, MEAN_COST_RATE - 1], trouble(costs, opinion.risks)))
     options = choose(costs, opinion.risks, worry, lesson.resting, caution)
     chosen = np.arange(len(options)), options
     missed = np.pad(_margins_db(lesson, errors) < -1, ((0, 0), (0, 1)))[chosen]
