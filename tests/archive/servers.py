@@ -58,8 +58,8 @@ class Servers:
         return info["cluster"]
 
 
-async def settle(archive: RoomArchive, offer: AppendRequest) -> LogHead:
+async def settle(archive: RoomArchive, request: AppendRequest) -> LogHead:
     """Offers until there is an answer, as a gateway does."""
-    while not isinstance(answer := await archive.exchange(offer), LogHead):
+    while not isinstance(answer := await archive.exchange(request), LogHead):
         await asyncio.sleep(0.2)
     return answer

@@ -58,13 +58,13 @@ def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
 def store(url: str, room: str, batches: list[Batch]) -> LogHead:
     async def append() -> LogHead:
         log = RoomArchive([url], room)
-        while not isinstance(tip := await log.exchange(AppendRequest()), LogHead):
+        while not isinstance(head := await log.exchange(AppendRequest()), LogHead):
             await asyncio.sleep(0.1)
         for batch in batches:
-            tip = await log.exchange(AppendRequest(batch, tip.position))
-            assert isinstance(tip, LogHead) and tip.batch == batch
+            head = await log.exchange(AppendRequest(batch, head.position))
+            assert isinstance(head, LogHead) and head.batch == batch
         await log.close()
-        return tip
+        return head
 
     return asyncio.run(append())
 

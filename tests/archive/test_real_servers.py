@@ -23,10 +23,10 @@ def batch(number: int, writer: str = "first") -> Batch:
 
 async def append(archive: RoomArchive, numbers: range) -> None:
     for number in numbers:
-        offer = AppendRequest(batch(number), after=number)
-        while (tip := await settle(archive, offer)).position == number:
+        request = AppendRequest(batch(number), after=number)
+        while (head := await settle(archive, request)).position == number:
             await asyncio.sleep(0.2)
-        assert (tip.position, tip.batch) == (number + 1, offer.batch)
+        assert (head.position, head.batch) == (number + 1, request.batch)
 
 
 async def stored(servers: Servers) -> list[Batch]:
@@ -115,7 +115,7 @@ def test_of_two_writers_only_one_is_taken_even_across_a_frozen_leader(servers: S
             if number in (4, 8):
                 leader.send_signal(signal.SIGSTOP if number == 4 else signal.SIGCONT)
             race = [settle(archive, AppendRequest(batch(number, name), number)) for name, archive in archives.items()]
-            taken = [tip.batch for tip in await asyncio.gather(*race) if tip.position == number + 1]
+            taken = [head.batch for head in await asyncio.gather(*race) if head.position == number + 1]
             assert taken and all(each == taken[0] for each in taken)
         for archive in archives.values():
             await archive.close()
@@ -128,9 +128,9 @@ def test_the_tail_of_a_log_says_what_it_follows(servers: Servers) -> None:
     async def story() -> None:
         archive = RoomArchive(servers.urls, "fir", TOKEN)
         await append(archive, range(5))
-        tip = await settle(archive, AppendRequest())
-        assert await archive.tail(tip, 2) == Tail([batch(3), batch(4)], before=batch(2))
-        assert await archive.tail(tip, 5) == Tail([batch(number) for number in range(5)])
+        head = await settle(archive, AppendRequest())
+        assert await archive.tail(head, 2) == Tail([batch(3), batch(4)], before=batch(2))
+        assert await archive.tail(head, 5) == Tail([batch(number) for number in range(5)])
         await archive.close()
 
     asyncio.run(story())
@@ -157,7 +157,7 @@ def test_a_tail_that_does_not_come_in_time_is_done_without() -> None:
         assert asyncio.run(archive.tail(LogHead(9, batch(8)), 48)) == Tail([], before=batch(8))
 
 
-def test_a_frozen_server_is_passed_over_within_one_offer() -> None:
+def test_a_frozen_server_is_passed_over_within_one_request() -> None:
     with socket.create_server(("127.0.0.1", 0)) as frozen, socket.create_server(("127.0.0.1", 0)) as second:
         urls = [f"nats://127.0.0.1:{server.getsockname()[1]}" for server in (frozen, second)]
         asyncio.run(RoomArchive(urls, "fir").exchange(AppendRequest()))

@@ -21,19 +21,19 @@ def wipe(servers: Servers) -> None:
 
 
 async def write(archive: RoomArchive, writer: Checkpoint, count: int) -> LogHead:
-    tip = await settle(archive, AppendRequest())
+    head = await settle(archive, AppendRequest())
     for _ in range(count):
-        tip = await settle(archive, AppendRequest(writer.batch(0), tip.position))
-    return tip
+        head = await settle(archive, AppendRequest(writer.batch(0), head.position))
+    return head
 
 
 def test_a_shorter_log_is_believed_even_while_a_rival_refills_it(servers: Servers) -> None:
     async def story() -> None:
         old, rival = (RoomArchive(servers.urls, "fir", TOKEN) for _ in range(2))
-        offer = AppendRequest(OLD.batch(1), (await write(old, OLD, 20)).position)
+        request = AppendRequest(OLD.batch(1), (await write(old, OLD, 20)).position)
         wipe(servers)
         await write(rival, RIVAL, 1)
-        while not isinstance(answer := await old.exchange(offer), LogHead):
+        while not isinstance(answer := await old.exchange(request), LogHead):
             await write(rival, RIVAL, 1)
         assert Checkpoint.at(answer) == RIVAL
         await asyncio.gather(old.close(), rival.close())
@@ -44,12 +44,12 @@ def test_a_shorter_log_is_believed_even_while_a_rival_refills_it(servers: Server
 def test_a_gateway_that_slept_until_the_new_log_reached_its_old_position_adds_nothing(servers: Servers) -> None:
     async def story() -> list[Batch]:
         old, rival = (RoomArchive(servers.urls, "fir", TOKEN) for _ in range(2))
-        saver = ArchiveWriter("fir", await write(old, OLD, 5))
-        saver.regroup(Plan(1, 0, 0))
+        writer = ArchiveWriter("fir", await write(old, OLD, 5))
+        writer.regroup(Plan(1, 0, 0))
         wipe(servers)
         await write(rival, RIVAL, 5)
-        while not (saver.deposed or saver.idle):
-            saver.answered(await old.exchange(saver.offer(9, ReplicaSet(1, 1, (), (), (), 0), ())), 9)
+        while not (writer.deposed or writer.idle):
+            writer.answered(await old.exchange(writer.request(9, ReplicaSet(1, 1, (), (), (), 0), ())), 9)
         stored = [batch async for batch in rival.batches()]
         await asyncio.gather(old.close(), rival.close())
         return stored

@@ -111,10 +111,10 @@ class ScriptedRoom:
     def _next_frame(self, stream: str, degraded: bool) -> Frame:
         seq, node, audio = self._next_seq[stream], int(stream), tone(stream, self._next_seq[stream])
         self._next_seq[stream] += 1
-        mark = digest(stream, seq, self._epoch, (node,), node, degraded, audio or bytes(2 * BLOCK))
+        audio_hash = digest(stream, seq, self._epoch, (node,), node, degraded, audio or bytes(2 * BLOCK))
         times = self.now - 0.18, self.now
         frame = Frame(
-            self.name, stream, seq, self._epoch, (node,), (), node, degraded, False, BLOCK, mark, *times, audio
+            self.name, stream, seq, self._epoch, (node,), (), node, degraded, False, BLOCK, audio_hash, *times, audio
         )
         self._note(frame)
         return frame

@@ -9,19 +9,19 @@ from micmesh.lab.scenario import Fault
 from micmesh.lab.simulator.world import STARTED_AT
 
 
-def blow(at_s: float, do: Any, target: Any, for_s: float, moment: Moment = "now", **details: Any) -> ScheduledFault:
+def fault_at(at_s: float, do: Any, target: Any, for_s: float, moment: Moment = "now", **details: Any) -> ScheduledFault:
     return ScheduledFault(at_s, Fault(at_s=at_s, do=do, target=target, for_s=for_s, **details), moment)
 
 
-def trial(*blows: ScheduledFault, nodes: int = 6, loss: float = 0.02) -> Trial:
-    return Trial(Schedule(1, blows, nodes, loss))
+def trial(*faults: ScheduledFault, nodes: int = 6, loss: float = 0.02) -> Trial:
+    return Trial(Schedule(1, faults, nodes, loss))
 
 
 def frames_of(played: Trial, start_s: float = -9, stop_s: float = 99) -> list[Frame]:
     """Runs it to its end, which must break no promise. Returns the frames captured in a span of time."""
     verdict = played.run()
-    assert not verdict.broken, "\n".join(verdict.story + verdict.broken)
-    assert not verdict.counts["softened"], "a blow was not struck as written"
+    assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
+    assert not verdict.counts["softened"], "a fault_at was not struck as written"
     frames = [frame for frame in played.promises.live.values() if start_s <= frame.captured_at - STARTED_AT < stop_s]
     assert frames
     return frames

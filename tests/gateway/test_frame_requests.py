@@ -19,7 +19,7 @@ from micmesh.protocol.plan import GATEWAY_ID, Group
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.station import Send
 from micmesh.protocol.timesync.timekeeper import Timekeeper
-from tests.gateway.stories import blow, delay_s, frames_of, trial
+from tests.gateway.stories import delay_s, fault_at, frames_of, trial
 
 HEAD, STAND_IN = 1, 2
 
@@ -67,12 +67,12 @@ def test_a_standing_queue_does_until_one_answer_is_quick() -> None:
 
 
 def test_once_a_head_has_fallen_silent_its_fallbacks_do_not_wait_for_the_last_moment() -> None:
-    degraded = [frame for frame in frames_of(trial(blow(1, "kill", "head", 1), loss=0), 1, 2) if frame.degraded]
+    degraded = [frame for frame in frames_of(trial(fault_at(1, "kill", "head", 1), loss=0), 1, 2) if frame.degraded]
     assert len(degraded) > 4 and max(map(delay_s, degraded[2:])) < 0.21
 
 
 def test_a_head_that_dies_while_the_gateway_is_deaf_is_not_asked_for_its_signal_for_long() -> None:
-    played = trial(blow(1, "kill", "head", 3), blow(0.95, "partition", "gateway", 0.2), loss=0)
+    played = trial(fault_at(1, "kill", "head", 3), fault_at(0.95, "partition", "gateway", 0.2), loss=0)
     assert max(map(delay_s, frames_of(played, 0.5, 3))) < 0.65
 
 
@@ -86,6 +86,6 @@ def test_after_an_outage_whoever_is_talking_is_live_again_first(talker: Any, mon
 
     monkeypatch.setattr(stubs._ScriptedHead, "_audio", audio)
     monkeypatch.setattr("micmesh.gateway.repair_budget._MOST_KBPS", 400)
-    frames = frames_of(trial(blow(1, "partition", "gateway", 3), loss=0), 1, 9)
+    frames = frames_of(trial(fault_at(1, "partition", "gateway", 3), loss=0), 1, 9)
     behind_until = {int(frame.stream): frame.emitted_at for frame in frames if delay_s(frame) > 0.25}
     assert min(behind_until, key=behind_until.__getitem__) == talker(streams)

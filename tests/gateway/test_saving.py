@@ -10,16 +10,18 @@ from micmesh.lab.fuzz.schedule import ScheduledFault
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.keeper import wal
 from micmesh.protocol import wal_records
-from tests.gateway.stories import blow, delay_s, frames_of, trial
+from tests.gateway.stories import delay_s, fault_at, frames_of, trial
 
 
 def test_the_live_stream_does_not_wait_for_the_archive() -> None:
-    frames = frames_of(trial(blow(0.5, "pause", "archive", 1, count=3), loss=0), 0.5)
+    frames = frames_of(trial(fault_at(0.5, "pause", "archive", 1, count=3), loss=0), 0.5)
     assert max(map(delay_s, frames)) < 0.25
 
 
 def test_a_copy_lost_while_the_archive_is_away_is_made_again() -> None:
-    played = trial(blow(0.5, "pause", "archive", 1, count=3), blow(2, "kill", "keepers", 9, count=2, disk="empty"))
+    played = trial(
+        fault_at(0.5, "pause", "archive", 1, count=3), fault_at(2, "kill", "keepers", 9, count=2, disk="empty")
+    )
     frames_of(played)
     dead = played.world.havoc.struck[0].victims
     batches = [batch for batch in played.promises.archive if 3 < batch.at - STARTED_AT < 11]
@@ -41,7 +43,7 @@ def test_keepers_with_full_disks_are_replaced() -> None:
 def test_full_keepers_hold_on_to_their_frames_while_others_take_over(monkeypatch: pytest.MonkeyPatch) -> None:
     """Their copies once counted as lost, and making them again filled the next keepers at once, and so on."""
     monkeypatch.setattr(wal, "CAPACITY_BYTES", 45_000)
-    played = trial(blow(0, "pause", "archive", 0.1, count=3), nodes=16, loss=0)
+    played = trial(fault_at(0, "pause", "archive", 0.1, count=3), nodes=16, loss=0)
     frames = frames_of(played)
     stored = [
         len(list(wal_records.parse(bytes(data))))
@@ -52,17 +54,19 @@ def test_full_keepers_hold_on_to_their_frames_while_others_take_over(monkeypatch
 
 
 def test_an_archive_that_loses_everything_is_refilled_by_the_gateway() -> None:
-    frames_of(trial(blow(1, "kill", "archive", 0.1, count=3, disk="empty")))
+    frames_of(trial(fault_at(1, "kill", "archive", 0.1, count=3, disk="empty")))
 
 
 def test_or_by_the_keepers_if_the_gateway_is_lost_with_it() -> None:
-    played = trial(blow(1, "kill", "gateway", 0.5, disk="empty"))
+    played = trial(fault_at(1, "kill", "gateway", 0.5, disk="empty"))
     played.world.at(1.2, played.promises.archive.clear)
     frames_of(played)
 
 
 def test_plans_that_waited_for_the_archive_are_told_with_frames_between_them() -> None:
-    played = trial(blow(0.5, "pause", "archive", 0.1, count=3), blow(1, "kill", "head", 1), blow(3, "kill", "head", 9))
+    played = trial(
+        fault_at(0.5, "pause", "archive", 0.1, count=3), fault_at(1, "kill", "head", 1), fault_at(3, "kill", "head", 9)
+    )
     frames_of(played)
     told = [[event for event in batch.events if isinstance(event, Groups)] for batch in played.promises.archive]
     assert sum(map(len, told)) >= 3 and max(map(len, told)) == 1
@@ -70,8 +74,8 @@ def test_plans_that_waited_for_the_archive_are_told_with_frames_between_them() -
 
 def test_so_are_plans_that_were_made_while_no_frame_could_be_published() -> None:
     """A client that says only which frames it has could not be told which of them it had missed."""
-    unheard = blow(0.5, "partition", "gateway", 5, one_way=True)
-    played = trial(unheard, blow(2, "kill", "head", 1), blow(3.5, "kill", "head", 1))
+    unheard = fault_at(0.5, "partition", "gateway", 5, one_way=True)
+    played = trial(unheard, fault_at(2, "kill", "head", 1), fault_at(3.5, "kill", "head", 1))
     frames_of(played)
     told = "".join(
         "G" if isinstance(event, Groups) else "s"

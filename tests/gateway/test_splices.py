@@ -19,7 +19,7 @@ from micmesh.lab.fuzz.trial import Trial, play
 from micmesh.protocol import messages
 from micmesh.protocol.messages import inbox_topic, signal_topic
 from micmesh.protocol.plan import GATEWAY_ID
-from tests.gateway.stories import blow, delay_s, frames_of, trial
+from tests.gateway.stories import delay_s, fault_at, frames_of, trial
 
 
 @pytest.fixture(autouse=True)
@@ -52,16 +52,16 @@ def is_vouched_for(frame: Frame) -> bool:
 
 
 @pytest.mark.parametrize(
-    "blows",
+    "faults",
     [
-        [blow(at_s, "kill", "head", 0.5) for at_s in (1, 2.7, 4.4, 6.1)],
-        [blow(at_s, "partition", "head", 0.1) for at_s in (1, 1.7, 2.4, 3.1, 3.8, 4.5)],
-        [blow(1, "kill", "gateway", 0.5), blow(4, "pause", "group", 1)],
+        [fault_at(at_s, "kill", "head", 0.5) for at_s in (1, 2.7, 4.4, 6.1)],
+        [fault_at(at_s, "partition", "head", 0.1) for at_s in (1, 1.7, 2.4, 3.1, 3.8, 4.5)],
+        [fault_at(1, "kill", "gateway", 0.5), fault_at(4, "pause", "group", 1)],
     ],
     ids=["dead heads", "brief silences", "a new gateway"],
 )
-def test_every_seam_lies_between_degraded_or_silent_frames(blows: list[ScheduledFault]) -> None:
-    streams = streams_of(frames_of(trial(*blows, loss=0)))
+def test_every_seam_lies_between_degraded_or_silent_frames(faults: list[ScheduledFault]) -> None:
+    streams = streams_of(frames_of(trial(*faults, loss=0)))
     pairs = [pair for stream in streams for pair in pairwise(stream)]
     changes = [(one, other) for one, other in pairs if one.reference != other.reference]
     mutes = [(one, other) for one, other in pairs if bool(one.audio) != bool(other.audio)]
@@ -71,7 +71,7 @@ def test_every_seam_lies_between_degraded_or_silent_frames(blows: list[Scheduled
 
 
 def test_waiting_for_the_next_block_makes_no_frame_late_and_a_lost_one_is_asked_for() -> None:
-    played, random = trial(blow(6, "pause", "any", 0.01), loss=0), Random(0)
+    played, random = trial(fault_at(6, "pause", "any", 0.01), loss=0), Random(0)
     with gateway_missing(played, lambda sender, topic, _: topic == signal_topic(sender) and random.random() < 0.1):
         frames = frames_of(played, 0.5, 6)
     amid_sound = [
@@ -88,7 +88,7 @@ def test_waiting_for_the_next_block_makes_no_frame_late_and_a_lost_one_is_asked_
 
 def test_a_frame_too_faint_for_16_bits_goes_out_degraded_and_at_once() -> None:
     with patch.object(stubs, "Frame", lambda *fields: replace(messages.Frame(*fields), faint=fields[1] % 20 < 5)):
-        frames = frames_of(trial(blow(3, "pause", "any", 0.01), loss=0), 0.5, 3)
+        frames = frames_of(trial(fault_at(3, "pause", "any", 0.01), loss=0), 0.5, 3)
     degraded = [frame for frame in frames if frame.degraded]
     assert 0.2 < len(degraded) / len(frames) < 0.3
     assert median(map(delay_s, degraded)) < 0.17
@@ -96,7 +96,7 @@ def test_a_frame_too_faint_for_16_bits_goes_out_degraded_and_at_once() -> None:
 
 @pytest.mark.parametrize("deaf_s", [1.5, 1.516, 1.532, 1.548])  # around one slot
 def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_were_heard(deaf_s: float) -> None:
-    played = trial(blow(deaf_s, "partition", "gateway", 1), loss=0)
+    played = trial(fault_at(deaf_s, "partition", "gateway", 1), loss=0)
 
     def references_just_before(sender: int, _: int, at_s: float) -> bool:
         return 0 < deaf_s - at_s < 0.03 and any(frame.reference == sender for frame in played.promises.live.values())
@@ -108,7 +108,7 @@ def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_we
 
 @pytest.mark.parametrize("dead_s", [1.5 + 0.016 * step for step in range(4)])
 def test_a_node_that_sent_half_of_a_sequel_and_then_died_is_not_taken_to_be_well(dead_s: float) -> None:
-    played = trial(blow(dead_s, "kill", "head", 2), loss=0)
+    played = trial(fault_at(dead_s, "kill", "head", 2), loss=0)
 
     def its_block_before_last_and_its_answers(sender: int, topic: int, at_s: float) -> bool:
         early_s = dead_s - at_s - (0.064 if topic == signal_topic(sender) else 0)
@@ -123,4 +123,4 @@ def test_a_node_that_sent_half_of_a_sequel_and_then_died_is_not_taken_to_be_well
 @pytest.mark.parametrize("seed", range(6))
 def test_frames_that_are_held_and_taken_back_break_no_promise_under_random_faults(seed: int) -> None:
     verdict = play(draw(seed))
-    assert not verdict.broken, "\n".join(verdict.story + verdict.broken)
+    assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)

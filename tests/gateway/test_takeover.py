@@ -16,27 +16,27 @@ from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
 from micmesh.protocol.messages import FrameVersion, Topic
 from micmesh.protocol.station import Effect, Send
-from tests.gateway.stories import blow, delay_s, frames_of, keepers, trial
+from tests.gateway.stories import delay_s, fault_at, frames_of, keepers, trial
 
 
 def test_a_successor_adopts_what_was_published_while_the_archive_was_away() -> None:
     played = trial(
-        blow(0.5, "pause", "archive", 0.1, count=3),
-        blow(2, "kill", "gateway", 0.5, "announcement", disk="empty"),
-        blow(2.1, "kill", "keepers", 20, disk="empty"),
+        fault_at(0.5, "pause", "archive", 0.1, count=3),
+        fault_at(2, "kill", "gateway", 0.5, "announcement", disk="empty"),
+        fault_at(2.1, "kill", "keepers", 20, disk="empty"),
     )
     assert not all(frame.degraded for frame in frames_of(played, 1, 1.7))
     assert played.promises.counts["adopted"] > 30
 
 
 def test_a_gateway_that_is_not_heard_publishes_nothing_that_dies_with_it() -> None:
-    unheard = blow(1, "partition", "gateway", 1, one_way=True)
-    frames = frames_of(trial(unheard, blow(1.9, "kill", "gateway", 0.3, disk="empty")), 1, 1.6)
+    unheard = fault_at(1, "partition", "gateway", 1, one_way=True)
+    frames = frames_of(trial(unheard, fault_at(1.9, "kill", "gateway", 0.3, disk="empty")), 1, 1.6)
     assert all(frame.degraded for frame in frames)
 
 
 def test_a_successor_waits_for_keepers_that_are_cut_off() -> None:
-    played = trial(blow(1, "kill", "gateway", 0.3, "announcement"), blow(4, "pause", "gateway", 0.01), nodes=8)
+    played = trial(fault_at(1, "kill", "gateway", 0.3, "announcement"), fault_at(4, "pause", "gateway", 0.01), nodes=8)
 
     def cut_off_the_keepers() -> None:
         for node in keepers(played):
@@ -49,7 +49,7 @@ def test_a_successor_waits_for_keepers_that_are_cut_off() -> None:
 
 def test_a_keeper_that_has_rebooted_does_not_count_as_heard() -> None:
     """Of the two keepers that hold the last frames, one comes back empty and answers, and the other is frozen."""
-    played = trial(blow(1.18, "kill", "gateway", 0.1), blow(4, "pause", "gateway", 0.01), nodes=8, loss=0)
+    played = trial(fault_at(1.18, "kill", "gateway", 0.1), fault_at(4, "pause", "gateway", 0.01), nodes=8, loss=0)
     world = played.world
 
     def begin() -> None:
@@ -66,7 +66,7 @@ def test_a_keeper_that_has_rebooted_does_not_count_as_heard() -> None:
 
 def test_nor_does_it_for_the_gateway_after_that() -> None:
     """The first successor finds the last frames on one keeper, and dies before it has passed them on."""
-    played = trial(blow(1.18, "kill", "gateway", 1.5), blow(6, "pause", "gateway", 0.01), nodes=8, loss=0)
+    played = trial(fault_at(1.18, "kill", "gateway", 1.5), fault_at(6, "pause", "gateway", 0.01), nodes=8, loss=0)
     world, survivors = played.world, []
 
     def begin() -> None:
@@ -77,7 +77,7 @@ def test_nor_does_it_for_the_gateway_after_that() -> None:
         world.at(1.19, lambda: world.strike(Fault(do="kill", target=wiped, disk="empty", for_s=0.05)))
 
     def kill_the_successor(station: int, effect: Effect) -> None:
-        if survivors and world.now_s > 2 and isinstance(effect, Send) and effect.topic == Topic.CHOICES:
+        if survivors and world.now_s > 2 and isinstance(effect, Send) and effect.topic == Topic.REPLICATION:
             world.strike(Fault(do="kill", target="gateway", for_s=0.1))
             world.strike(Fault(do="pause", target=survivors.pop(), for_s=1.8))
 
@@ -97,22 +97,22 @@ def test_a_gateway_that_wakes_after_being_replaced_cannot_contradict_its_success
 
 
 def test_a_successor_adopts_a_frame_that_was_chosen_unseen() -> None:
-    played = trial(blow(3, "pause", "any", 0.01), loss=0)
+    played = trial(fault_at(3, "pause", "any", 0.01), loss=0)
     world, settle = played.world, SpeculativeVersion.settle
     kill = Fault(do="kill", target="gateway", for_s=0.3)
     unseen: list[FrameVersion] = []
 
-    def die_before_announcing_it_in_full(choice: SpeculativeVersion, chosen: Entry | None) -> None:
-        settle(choice, chosen)
-        if chosen and chosen.is_witnessed and not unseen and world.now_s > 1:
-            unseen.append(chosen.choice)
+    def die_before_announcing_it_in_full(version: SpeculativeVersion, chosen: Entry | None) -> None:
+        settle(version, chosen)
+        if chosen and chosen.has_quorum and not unseen and world.now_s > 1:
+            unseen.append(chosen.version)
             world.strike(kill)
 
     world.at(1, lambda: world.strike(Fault(do="radio", loss=0.1, for_s=2)))
     with patch.object(SpeculativeVersion, "settle", die_before_announcing_it_in_full):
         frames_of(played)
-    (choice,) = unseen
-    assert played.promises.live[str(choice.stream), choice.seq].digest == choice.digest.hex()
+    (version,) = unseen
+    assert played.promises.live[str(version.stream), version.seq].digest == version.digest.hex()
 
 
 def unmarked_and_late(played: Trial) -> list[Frame]:
@@ -134,11 +134,11 @@ def unmarked_and_late(played: Trial) -> list[Frame]:
 def test_what_a_dead_gateway_had_only_announced_is_chosen_again_if_its_slate_survives(
     disk: Any, any_late: bool
 ) -> None:
-    played = trial(blow(3, "pause", "any", 0.01), loss=0)
+    played = trial(fault_at(3, "pause", "any", 0.01), loss=0)
     world, kills = played.world, [Fault(do="kill", target="gateway", for_s=0.5, disk=disk)]
 
     def kill_before_the_echoes(station: int, effect: Effect) -> None:
-        if kills and world.now_s > 1 and isinstance(effect, Send) and effect.topic == Topic.CHOICES:
+        if kills and world.now_s > 1 and isinstance(effect, Send) and effect.topic == Topic.REPLICATION:
             world.at(world.now_s + 0.001, partial(played._strike_fault, kills.pop()))
 
     world.before_effect.append(kill_before_the_echoes)
@@ -146,7 +146,7 @@ def test_what_a_dead_gateway_had_only_announced_is_chosen_again_if_its_slate_sur
 
 
 def test_a_gateway_frozen_in_the_middle_of_a_step_does_not_then_publish_a_late_frame() -> None:
-    played, collect = trial(blow(3, "pause", "any", 0.01), loss=0), Gateway.collect
+    played, collect = trial(fault_at(3, "pause", "any", 0.01), loss=0), Gateway.collect
 
     def collect_late(core: Gateway, now_s: float) -> Outbox:
         return collect(core, now_s + 5 * (1 < played.world.now_s < 1.1))

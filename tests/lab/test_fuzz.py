@@ -24,41 +24,41 @@ _a_frame_behind = property(lambda track: track.published.seq - 1)  # as if the s
 def _follow_every_gateway(keeper: Keeper, term: int) -> bool:
     """Serves each term as if there were no other."""
     by_term = vars(keeper).setdefault("by_term", {})
-    by_term[keeper._term] = keeper._held, keeper._on_disk, keeper._recalled
+    by_term[keeper._term] = keeper._held, keeper._on_disk, keeper._recovered
     if term not in by_term:
         keeper._enter(term)
     else:
-        keeper._term, (keeper._held, keeper._on_disk, keeper._recalled) = term, by_term[term]
+        keeper._term, (keeper._held, keeper._on_disk, keeper._recovered) = term, by_term[term]
     return True
 
 
 def _append_regardless(
-    archive: MemoryArchive, room: str, offer: AppendRequest, now_s: float
+    archive: MemoryArchive, room: str, request: AppendRequest, now_s: float
 ) -> tuple[float, LogHead | NoAnswer]:
-    return _exchange(archive, room, AppendRequest(offer.batch, after=len(archive.logs[room])), now_s)
+    return _exchange(archive, room, AppendRequest(request.batch, after=len(archive.logs[room])), now_s)
 
 
 # Each safeguard, how to take it out, and what then goes wrong.
 SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = {
     "fencing": (lambda: patch.object(Keeper, "_follows", _follow_every_gateway), "two versions"),
     "compare-and-set": (lambda: patch.object(MemoryArchive, "exchange", _append_regardless), "out of turn"),
-    "second copy": (lambda: patch.object(Entry, "is_kept", property(lambda it: it.holders)), "is on the disks of"),
+    "second copy": (lambda: patch.object(Entry, "is_durable", property(lambda it: it.synced_by)), "is on the disks of"),
     "epoch rule": (lambda: patch.object(StreamPlayout, "_follows_on", lambda *_: True), "goes back in epoch"),
     "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda old, *_: old + 1), "two groups"),
     "last word": (lambda: patch.object(StreamPlayout, "withheld_from_seq", _a_frame_behind), "two versions"),
-    "echo": (lambda: patch.object(Entry, "is_witnessed", True), "two versions"),
+    "quorum": (lambda: patch.object(Entry, "has_quorum", True), "two versions"),
 }
 
 
 @pytest.mark.parametrize("seed", range(SCHEDULES))
 def test_a_random_schedule_breaks_no_promise(seed: int) -> None:
     verdict = play(draw(seed))
-    assert not verdict.broken, "\n".join(verdict.story + verdict.broken)
+    assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
     assert verdict.counts["frames"] > 30
 
 
 def _leaves_a_slate(seed: int) -> bool:
-    faults = [blow.what for blow in draw(seed).blows if isinstance(blow.what, Fault)]
+    faults = [scheduled.what for scheduled in draw(seed).faults if isinstance(scheduled.what, Fault)]
     return any((fault.do, fault.target, fault.disk) == ("kill", "gateway", "kept") for fault in faults)
 
 

@@ -29,9 +29,9 @@ KEY = bytes(32)
 STREAM = 2**52
 
 
-def choice(seq: int, term: int = 1, coded: bytes = b"audio") -> FrameVersion:
+def version(seq: int, term: int = 1, coded: bytes = b"audio") -> FrameVersion:
     return FrameVersion(
-        STREAM, seq, 100 + seq, 3, 2, (2, 4), (), False, 50.0, 50.2, bytes(16), coded, term, ticket=seq + 1
+        STREAM, seq, 100 + seq, 3, 2, (2, 4), (), False, 50.0, 50.2, bytes(16), coded, term, lsn=seq + 1
     )
 
 
@@ -62,9 +62,9 @@ class Bench:
                 del self.files[effect.file]
         return said
 
-    def announce(self, *choices: FrameVersion) -> list[Message]:
-        term = choices[0].term
-        return self.tell(muster(term), Replicate(term, choices[-1].ticket, tuple((each, 0) for each in choices)))
+    def replicate(self, *versions: FrameVersion) -> list[Message]:
+        term = versions[0].term
+        return self.tell(replica_set(term), Replicate(term, versions[-1].lsn, tuple((each, 0) for each in versions)))
 
     def sync(self, ok: bool = True) -> list[Message]:
         append = self.appends.pop(0)
@@ -73,19 +73,19 @@ class Bench:
         return self.tell()
 
     def recall(self, term: int, archived: int = 0) -> list[FrameVersion]:
-        choices: list[FrameVersion] = []
+        versions: list[FrameVersion] = []
         while True:
-            after = (STREAM, choices[-1].seq) if choices else None
+            after = (STREAM, versions[-1].seq) if versions else None
             (page,) = [
                 it for it in self.tell(RecoverRequest(term, {STREAM: archived}, after)) if isinstance(it, RecoverReply)
             ]
             said = self.tell(VersionsRequest(term, tuple(version[:2] for version in page.versions)))
-            choices += [message.choice for message in said if isinstance(message, VersionsReply)]
+            versions += [message.version for message in said if isinstance(message, VersionsReply)]
             if not page.more:
-                return choices
+                return versions
 
 
-def muster(term: int, release_before: float = 0) -> ReplicaSet:
+def replica_set(term: int, release_before: float = 0) -> ReplicaSet:
     return ReplicaSet(term, 1, (5, 300, 301, 302), tuple(range(400, 464)), tuple(range(500, 512)), release_before)
 
 
@@ -94,43 +94,44 @@ def claims_a_copy(said: list[Message]) -> bool:
 
 
 def test_damage_costs_only_the_record_that_it_hits() -> None:
-    choices = [choice(seq) for seq in range(3)]
-    first, second, third = map(wal_records.pack, choices)
+    versions = [version(seq) for seq in range(3)]
+    first, second, third = map(wal_records.pack, versions)
     for cut in range(len(second)):
-        assert list(wal_records.parse(first + second[:cut] + third)) == [choices[0], choices[2]]
+        assert list(wal_records.parse(first + second[:cut] + third)) == [versions[0], versions[2]]
     for bit in range(8 * len(second)):
         flipped = (int.from_bytes(second) ^ 1 << bit).to_bytes(len(second))
-        assert list(wal_records.parse(first + flipped + third)) == [choices[0], choices[2]]
+        assert list(wal_records.parse(first + flipped + third)) == [versions[0], versions[2]]
 
 
-def test_a_choice_is_echoed_at_once_but_called_kept_only_when_synced() -> None:
+def test_a_version_is_acknowledged_at_once_but_called_durable_only_when_synced() -> None:
     bench = Bench()
-    said = bench.announce(choice(0))
+    said = bench.replicate(version(0))
     assert MemoryAck(1, 1, 0b1) in said and not claims_a_copy(said + bench.tell())
     assert claims_a_copy(bench.sync())
 
 
 def test_a_failed_write_is_never_acknowledged_and_the_keeper_asks_to_be_relieved() -> None:
     bench = Bench()
-    bench.announce(choice(0))
-    assert bench.sync(ok=False) == [DurableAck(1, 0, bytes(16), takes_more=False)]
+    bench.replicate(version(0))
+    assert bench.sync(ok=False) == [DurableAck(1, 0, bytes(16), accepts_writes=False)]
 
 
-def test_a_choice_whose_audio_was_not_overheard_is_not_echoed() -> None:
+def test_a_version_whose_audio_was_not_overheard_is_not_acknowledged() -> None:
     bench = Bench()
     marked = [
-        (replace(choice(seq), coded=b""), wal_records.mark(coded)) for seq, coded in enumerate([b"heard", b"lost"])
+        (replace(version(seq), coded=b""), wal_records.audio_hash(coded))
+        for seq, coded in enumerate([b"heard", b"lost"])
     ]
-    said = bench.tell(muster(1), Frame(STREAM, 100, 3, 2, (2, 4), (), b"heard"), Replicate(1, 2, tuple(marked)))
+    said = bench.tell(replica_set(1), Frame(STREAM, 100, 3, 2, (2, 4), (), b"heard"), Replicate(1, 2, tuple(marked)))
     assert MemoryAck(1, 2, 0b10) in said
-    assert bench.recall(2) == [choice(0, coded=b"heard")]
+    assert bench.recall(2) == [version(0, coded=b"heard")]
 
 
 def test_a_recall_shuts_out_lower_terms() -> None:
     bench = Bench()
-    bench.announce(choice(0))
+    bench.replicate(version(0))
     bench.recall(2)
-    assert not any(isinstance(message, MemoryAck) for message in bench.announce(choice(1)))
+    assert not any(isinstance(message, MemoryAck) for message in bench.replicate(version(1)))
 
 
 def test_a_refusal_cannot_be_taken_for_the_end_of_a_list() -> None:
@@ -140,33 +141,35 @@ def test_a_refusal_cannot_be_taken_for_the_end_of_a_list() -> None:
     assert bench.tell(RecoverRequest(2, {})) == [Superseded(3)]
 
 
-def test_a_node_that_has_just_booted_listens_before_it_echoes() -> None:
-    assert Bench(listened_s=0).announce(choice(0)) == []
+def test_a_node_that_has_just_booted_listens_before_it_acknowledges() -> None:
+    assert Bench(listened_s=0).replicate(version(0)) == []
 
 
 def test_after_a_reboot_the_standing_versions_come_back_in_pages_that_fit() -> None:
     bench = Bench()
-    choices = [choice(seq, coded=bytes(size)) for seq, size in enumerate([1200, 5, 1050, 560, 560, 1200, 0, 1130] * 12)]
-    revised = replace(choices[3], degraded=True, ticket=200)
-    bench.announce(*choices[:4], revised, *choices[4:])
+    versions = [
+        version(seq, coded=bytes(size)) for seq, size in enumerate([1200, 5, 1050, 560, 560, 1200, 0, 1130] * 12)
+    ]
+    revised = replace(versions[3], degraded=True, lsn=200)
+    bench.replicate(*versions[:4], revised, *versions[4:])
     bench.sync()
     rebooted = Bench(bench.files)
-    rebooted.tell(muster(1))
-    assert rebooted.recall(2, archived=1) == [*choices[1:3], revised, *choices[4:]]
+    rebooted.tell(replica_set(1))
+    assert rebooted.recall(2, archived=1) == [*versions[1:3], revised, *versions[4:]]
 
 
 def test_nothing_is_let_go_until_the_gateway_says_that_the_archive_has_it() -> None:
     bench = Bench()
-    bench.announce(choice(0))
+    bench.replicate(version(0))
     bench.sync()
-    bench.tell(muster(1, release_before=50.1))
+    bench.tell(replica_set(1, release_before=50.1))
     assert bench.files
-    bench.tell(muster(1, release_before=50.3))
+    bench.tell(replica_set(1, release_before=50.3))
     assert not bench.files
 
 
-def test_a_full_shelf_refuses_rather_than_forgets() -> None:
-    shelf = WriteAheadLog(Link(5, KEY, Random(1)), {})
-    taken = sum(shelf.put(choice(seq, coded=bytes(60_000))) for seq in range(CAPACITY_BYTES // 50_000))
-    assert taken * 60_000 < CAPACITY_BYTES + 60_000 and not shelf.is_sound(0)
-    assert [each.seq for each in shelf.beyond({})] == list(range(taken))
+def test_a_full_wal_refuses_rather_than_forgets() -> None:
+    wal = WriteAheadLog(Link(5, KEY, Random(1)), {})
+    taken = sum(wal.put(version(seq, coded=bytes(60_000))) for seq in range(CAPACITY_BYTES // 50_000))
+    assert taken * 60_000 < CAPACITY_BYTES + 60_000 and not wal.is_healthy(0)
+    assert [each.seq for each in wal.beyond({})] == list(range(taken))

@@ -1,4 +1,4 @@
-"""What an archivist may do to a room's log that a gateway never does: list, set retention, and erase."""
+"""Archive administration, which a gateway never does: listing rooms, setting retention, and erasing."""
 
 import re
 from collections.abc import AsyncIterator

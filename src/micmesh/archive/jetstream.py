@@ -37,15 +37,15 @@ class RoomArchive:
         self._token = token
         self._name = "micmesh-" + "".join(c if c.isascii() and c.isalnum() else f"_{ord(c):x}_" for c in room)
         self._client: Client | None = None
-        self._everywhere = False
+        self._fully_replicated = False
         self._found_shorter = False
         self._polled_at_s = time.monotonic()
 
-    async def exchange(self, offer: AppendRequest) -> LogHead | NoAnswer:
+    async def exchange(self, request: AppendRequest) -> LogHead | NoAnswer:
         """Never raises, and answers within a few seconds."""
         try:
             async with self._connected() as jetstream:
-                return await self._exchange(jetstream, offer)
+                return await self._exchange(jetstream, request)
         except ArchiveUnreachableError:
             return NoAnswer()
 
@@ -54,17 +54,17 @@ class RoomArchive:
         async for _, batch in self._numbered_batches(since):
             yield batch
 
-    async def tail(self, tip: LogHead, count: int) -> Tail:
+    async def tail(self, head: LogHead, count: int) -> Tail:
         """The last `count` batches up to that tip, or as many as come within one timeout. Never raises.
 
         They only spare clients a visit to the archive, so neither a slow link nor a damaged batch is waited for.
         """
-        if tip.batch is None:
+        if head.batch is None:
             return Tail()
-        found = {tip.position: tip.batch}
+        found = {head.position: head.batch}
         with contextlib.suppress(ArchiveUnreachableError):
             async with self._connected() as jetstream:
-                backwards = range(tip.position - 1, max(tip.position - count, 1) - 1, -1)
+                backwards = range(head.position - 1, max(head.position - count, 1) - 1, -1)
                 reads = (self._read(jetstream, position) for position in backwards)
                 for outcome in await asyncio.gather(*reads, return_exceptions=True):
                     if isinstance(outcome, BaseException):
@@ -72,7 +72,7 @@ class RoomArchive:
                     position, batch = outcome
                     found[position] = batch
         batches = [found[position] for position in sorted(found)]
-        return Tail(batches) if len(batches) == tip.position <= count else Tail(batches[1:], before=batches[0])
+        return Tail(batches) if len(batches) == head.position <= count else Tail(batches[1:], before=batches[0])
 
     async def close(self) -> None:
         client, self._client = self._client, None
@@ -80,13 +80,13 @@ class RoomArchive:
             with contextlib.suppress(*_FAILURES):
                 await asyncio.wait_for(client.close(), _CLOSE_WITHIN_S)
 
-    async def _exchange(self, jetstream: JetStreamContext, offer: AppendRequest) -> LogHead:
-        if offer.batch is not None:
-            expected = {api.Header.EXPECTED_LAST_SUBJECT_SEQUENCE.value: str(offer.after)}
+    async def _exchange(self, jetstream: JetStreamContext, request: AppendRequest) -> LogHead:
+        if request.batch is not None:
+            expected = {api.Header.EXPECTED_LAST_SUBJECT_SEQUENCE.value: str(request.after)}
             try:
-                ack = await jetstream.publish(self._name, pack(offer.batch), headers=expected)
+                ack = await jetstream.publish(self._name, pack(request.batch), headers=expected)
                 self._found_shorter = False
-                return LogHead(ack.seq, offer.batch, await self._is_everywhere(jetstream))
+                return LogHead(ack.seq, request.batch, await self._is_fully_replicated(jetstream))
             except NoStreamResponseError:
                 pass  # either a leader is being elected, or every server has lost its disk
             except APIError as error:
@@ -101,8 +101,8 @@ class RoomArchive:
             raise TimeoutError("no leader, so the answer may be stale")
         if not info.state.messages:  # none yet, or all expired
             return LogHead(0, None)
-        if offer.batch is not None:
-            self._doubt(info.state.last_seq, offer.after)
+        if request.batch is not None:
+            self._doubt(info.state.last_seq, request.after)
         return LogHead(*await self._read(jetstream, info.state.last_seq))
 
     def _doubt(self, position: int, after: int) -> None:
@@ -136,13 +136,13 @@ class RoomArchive:
         message = await jetstream.get_msg(self._name, position, subject=self._name, next=True)
         return message.seq or position, unpack(message.data or b"")
 
-    async def _is_everywhere(self, jetstream: JetStreamContext) -> bool:
+    async def _is_fully_replicated(self, jetstream: JetStreamContext) -> bool:
         if time.monotonic() - self._polled_at_s > _POLL_REPLICAS_EVERY_S:
-            self._polled_at_s, self._everywhere = time.monotonic(), False
+            self._polled_at_s, self._fully_replicated = time.monotonic(), False
             cluster = (await jetstream.stream_info(self._name)).cluster
             followers = (cluster.replicas if cluster else None) or []
-            self._everywhere = all(peer.current and not peer.offline for peer in followers)
-        return self._everywhere
+            self._fully_replicated = all(peer.current and not peer.offline for peer in followers)
+        return self._fully_replicated
 
     @contextlib.asynccontextmanager
     async def _connected(self) -> AsyncIterator[JetStreamContext]:

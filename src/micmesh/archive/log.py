@@ -27,7 +27,7 @@ class Batch(Struct, frozen=True):
 
 @dataclass(frozen=True, slots=True)
 class AppendRequest:
-    """Appends a batch, but only if the log still ends at position `after`. With no batch it only asks."""
+    """Compare-and-set: appends a batch only if the log still ends at position `after`. With no batch it only asks."""
 
     batch: Batch | None = None
     after: int = 0
@@ -35,11 +35,11 @@ class AppendRequest:
 
 @dataclass(frozen=True, slots=True)
 class LogHead:
-    """How the log ended after an offer: with the offered batch if it was taken."""
+    """How the log ended after a request: with the request's batch if it was appended."""
 
     position: int  # counts from 1; 0 is an empty log
     batch: Batch | None
-    everywhere: bool = False  # every replica was up to date a few seconds ago
+    fully_replicated: bool = False  # every replica was up to date a few seconds ago
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,10 +52,10 @@ class Tail:
 
 @dataclass(frozen=True, slots=True)
 class NoAnswer:
-    """The offer may or may not have been taken.
+    """The batch may or may not have been appended.
 
     Nor need the log be the same one any more: if it was lost and filled again, a position names another batch. So the
-    next offer should only ask.
+    next request should only ask.
     """
 
 

@@ -58,11 +58,11 @@ class Servers:
 
     async def numbered_batches(self, room: str, since: float) -> AsyncGenerator[tuple[int, Batch], None]:
         """Carries on from the next server if one fails halfway."""
-        custody, last_position, failures = ArchiveAdmin(self._urls, room, self._token), 0, 0
+        admin, last_position, failures = ArchiveAdmin(self._urls, room, self._token), 0, 0
         try:
             while True:
                 try:
-                    async for position, batch in custody.numbered_batches(since if math.isfinite(since) else None):
+                    async for position, batch in admin.numbered_batches(since if math.isfinite(since) else None):
                         if position > last_position:
                             last_position, since, failures = position, batch.at, 0
                             yield position, batch
@@ -70,18 +70,18 @@ class Servers:
                 except ArchiveUnreachableError as error:
                     await self._bear(error, failures := failures + 1)
         finally:
-            await custody.close()
+            await admin.close()
 
     async def ask(self, room: str, request: Callable[[ArchiveAdmin], Awaitable[T]]) -> T:
-        custody, failures = ArchiveAdmin(self._urls, room, self._token), 0
+        admin, failures = ArchiveAdmin(self._urls, room, self._token), 0
         try:
             while True:
                 try:
-                    return await request(custody)
+                    return await request(admin)
                 except ArchiveUnreachableError as error:
                     await self._bear(error, failures := failures + 1)
         finally:
-            await custody.close()
+            await admin.close()
 
     async def _bear(self, error: ArchiveUnreachableError, failures: int) -> None:
         if failures >= 2 * len(self._urls):

@@ -105,7 +105,7 @@ async def _retain(store: Store, arguments: argparse.Namespace) -> int:
     held = await spans.held(store, room)
     if held and held.start < time.time() - seconds and not arguments.yes:
         raise InputError(f"this would delete all of {room} before {stamp(time.time() - seconds)}; add --yes to do so")
-    await servers.ask(room, lambda custody: custody.retain(seconds if math.isfinite(seconds) else None))
+    await servers.ask(room, lambda admin: admin.retain(seconds if math.isfinite(seconds) else None))
     print(f"{room} is kept for {arguments.days:g} days")
     return 0
 
@@ -132,7 +132,7 @@ async def _delete(store: Store, arguments: argparse.Namespace) -> int:
     if not positions:
         raise InputError(f"the archive has no audio of {room} from {span}")
     if arguments.yes:
-        await servers.ask(room, lambda custody: custody.erase(positions))
+        await servers.ask(room, lambda admin: admin.erase(positions))
     done = "deleted" if arguments.yes else "with --yes this deletes"
     print(f"{done} {frames} frames of {room}, {Span(start, stop)} (the span, widened to whole batches)")
     return 0

@@ -36,7 +36,7 @@ def run(arguments: argparse.Namespace) -> int:
             totals += verdict.counts
             failures += bool(verdict.broken)
             if verdict.broken or len(seeds) == 1:
-                tqdm.write("\n  ".join([f"seed {verdict.seed}", *verdict.story, *verdict.broken[:3]]))
+                tqdm.write("\n  ".join([f"seed {verdict.seed}", *verdict.trace, *verdict.broken[:3]]))
     print(f"{len(seeds)} schedules, {failures} with a broken promise")
     print(", ".join(f"{count} {name}" for name, count in sorted(totals.items())))
     return 1 if failures else 0

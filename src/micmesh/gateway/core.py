@@ -28,7 +28,7 @@ _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
 @dataclass(slots=True)
 class Outbox:
     events: list[Event] = field(default_factory=list)
-    offer: AppendRequest | None = None
+    request: AppendRequest | None = None
     withheld: Withheld | None = None  # a host that passes this on to the next gateway must note it before the events go
 
 
@@ -74,7 +74,7 @@ class Gateway:
     @property
     def deposed(self) -> bool:
         """Another gateway has taken over. This one will do nothing more."""
-        return self._term.saver.deposed if self._term else self._takeover.deposed
+        return self._term.writer.deposed if self._term else self._takeover.deposed
 
     def close(self, at_s: float) -> None:
         """Says when the sound stops, best in advance. Each stream then ends with its last whole frame."""
@@ -88,8 +88,8 @@ class Gateway:
             outbox.withheld = self._term.withheld() if outbox.events else None
         return outbox
 
-    def wins_term_by(self, tip: LogHead) -> bool:
-        return self._term is None and self._takeover.is_won_by(tip)
+    def wins_term_by(self, head: LogHead) -> bool:
+        return self._term is None and self._takeover.is_won_by(head)
 
     def answered(self, answer: LogHead | NoAnswer) -> None:
         self._answer, self.wake_at_s = answer, -math.inf
@@ -115,16 +115,16 @@ class Gateway:
         else:
             wake_at_s = min(wake_at_s, self._term.step(now_s, self._sound_ends_s))
             self.finished = now_s >= self._sound_ends_s and self._term.idle
-        writer = self._term.saver if self._term else self._takeover
+        writer = self._term.writer if self._term else self._takeover
         if now_s >= writer.due_at_s():
-            self._outbox.offer = (self._term or self._takeover).offer(now_s)
+            self._outbox.request = (self._term or self._takeover).request(now_s)
         self.wake_at_s = min(wake_at_s, writer.due_at_s())
         return self.link.flush()
 
     def _take_answer(self, now_s: float) -> None:
         answer, self._answer = self._answer, None
         if answer is not None and self._term is not None:
-            self._outbox.events += self._term.saver.answered(answer, now_s)
+            self._outbox.events += self._term.writer.answered(answer, now_s)
         elif answer is not None:
             self._takeover.answered(answer, now_s)
 
@@ -142,22 +142,22 @@ class Gateway:
         self._senders.update(dict.fromkeys(self._plan.senders if self._plan else (), now_s))
         self._senders = {node: at_s for node, at_s in self._senders.items() if now_s - at_s < 3}
         lazy = [Topic.SKETCHES, Topic.REPORTS, *map(signal_topic, self._senders)]
-        self.link.listen(self, lazy=lazy, urgent=[Topic.FRAMES, Topic.RECEIPTS, inbox_topic(GATEWAY_ID)])
+        self.link.listen(self, lazy=lazy, urgent=[Topic.FRAMES, Topic.ACKS, inbox_topic(GATEWAY_ID)])
         earshot = self._senses.earshot
         self._senses.air.measure(earshot.nodes_kbps(now_s), self.link.sent_bytes, now_s)
         if self._term is None and len(earshot.slots) > _WAITING_SLOTS:
             earshot.keep_only(sorted(earshot.slots)[-_WAITING_SLOTS], max(earshot.slots))
 
     def _lead(self, now_s: float) -> None:
-        tip, checkpoint = self._takeover.tip, self._takeover.checkpoint
-        assert tip is not None
+        head, checkpoint = self._takeover.head, self._takeover.checkpoint
+        assert head is not None
         self._senses.earshot.know_of(checkpoint.nodes)
         if checkpoint.plan is not None:
             self._senses.plans.recall(checkpoint.plan)
             self._outbox.events.append(groups_event(self._room, checkpoint.plan))
-        recalled = self._takeover.recollection.choices()
-        adoptions = adopt(checkpoint, [entry for entry in recalled if not self._withheld.covers(entry.choice)])
-        self._term = Term(self._room, self._senses, self._random, tip)
+        recalled = self._takeover.recollection.versions()
+        adoptions = adopt(checkpoint, [entry for entry in recalled if not self._withheld.covers(entry.version)])
+        self._term = Term(self._room, self._senses, self._random, head)
         self._term.adopt(adoptions, self._takeover.recollection.keepers(), now_s)
         adopted = sum(len(entries) for _, entries in adoptions.values())
         self.link.emit(Note("takeover", {"term": checkpoint.term, "streams": len(adoptions), "adopted": adopted}))

@@ -88,7 +88,7 @@ class _Host:
         self._recent = recent
         self._monitor = monitor
         self._loop = asyncio.get_running_loop()
-        self._offers = asyncio.Queue[AppendRequest]()
+        self._requests = asyncio.Queue[AppendRequest]()
         self._tail = Tail()
         self._stopped = self._loop.create_future()
         self._timer: asyncio.Handle = self._loop.call_soon(self._step)
@@ -96,7 +96,7 @@ class _Host:
     async def run(self) -> None:
         for fileno in self._driver.filenos:
             self._loop.add_reader(fileno, self._step)
-        archiving = asyncio.create_task(self._take_offers_to_the_archive())
+        archiving = asyncio.create_task(self._send_requests_to_the_archive())
         try:
             done, _ = await asyncio.wait([self._stopped, archiving], return_when=asyncio.FIRST_COMPLETED)
             done.pop().result()
@@ -106,14 +106,14 @@ class _Host:
             for fileno in self._driver.filenos:
                 self._loop.remove_reader(fileno)
 
-    async def _take_offers_to_the_archive(self) -> None:
+    async def _send_requests_to_the_archive(self) -> None:
         while True:
-            self._core.answered(await self._exchange(await self._offers.get()))
+            self._core.answered(await self._exchange(await self._requests.get()))
             self._step()
 
-    async def _exchange(self, offer: AppendRequest) -> LogHead | NoAnswer:
+    async def _exchange(self, request: AppendRequest) -> LogHead | NoAnswer:
         """The core hears that it has won its term only once the tail, for its first clients, has been read."""
-        answer = await self._archive.exchange(offer)
+        answer = await self._archive.exchange(request)
         if isinstance(answer, LogHead) and self._core.wins_term_by(answer):
             self._tail = await self._archive.tail(answer, TAIL_BATCHES)
         return answer
@@ -145,8 +145,8 @@ class _Host:
         if outbox.events:
             recent.extend(outbox.events, now)
             self._monitor.count(outbox.events)
-        if outbox.offer is not None:
-            self._offers.put_nowait(outbox.offer)
+        if outbox.request is not None:
+            self._requests.put_nowait(outbox.request)
         if core.finished and not recent.closed:
             recent.close()
             self._slate.discard()

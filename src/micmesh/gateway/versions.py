@@ -12,7 +12,7 @@ from micmesh.dsp.codec.framing import decode_frame
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.protocol.messages import Frame, FrameVersion
 
-WITNESSES = 2
+QUORUM = 2
 COPIES = 2
 _SILENCE = bytes(2 * BLOCK)
 
@@ -30,33 +30,35 @@ class Position(Struct, array_like=True, frozen=True):
     silent: bool = False  # the last frame was
     fragile_end: bool = False  # then the next must be from the same reference
 
-    def after(self, choice: FrameVersion) -> "Position":
-        began_at = self.began_at or choice.captured_at
-        place = choice.seq + 1, choice.slot + 1, choice.epoch, choice.reference
-        return Position(*place, began_at, choice.captured_at, silent=not choice.coded, fragile_end=choice.fragile_end)
+    def after(self, version: FrameVersion) -> "Position":
+        began_at = self.began_at or version.captured_at
+        place = version.seq + 1, version.slot + 1, version.epoch, version.reference
+        return Position(
+            *place, began_at, version.captured_at, silent=not version.coded, fragile_end=version.fragile_end
+        )
 
 
 @dataclass(slots=True, eq=False)
 class Entry:
     """A choice on its way: announced, echoed, published, synced, archived."""
 
-    choice: FrameVersion
+    version: FrameVersion
     overheard: bool = False  # the keepers have probably heard its audio already
     adopted: bool = False  # a predecessor may have published it, so it can never be revised
-    witnesses: set[int] = field(default_factory=set)  # the keepers that have echoed it
-    holders: set[int] = field(default_factory=set)  # those that have synced it, and have not fallen silent since
+    acked_by: set[int] = field(default_factory=set)  # the keepers that have echoed it
+    synced_by: set[int] = field(default_factory=set)  # those that have synced it, and have not fallen silent since
     recalled_from: frozenset[int] = frozenset()  # the nodes that may have held it for a predecessor
     missed_by: set[int] = field(default_factory=set)  # keepers known to lack its latest announcement
-    ticket: int = 0  # of that announcement
-    announcements: int = 0
+    lsn: int = 0  # of that announcement
+    transmissions: int = 0
 
     @property
-    def is_witnessed(self) -> bool:
-        return len(self.witnesses) >= WITNESSES
+    def has_quorum(self) -> bool:
+        return len(self.acked_by) >= QUORUM
 
     @property
-    def is_kept(self) -> bool:
-        return len(self.holders) >= COPIES
+    def is_durable(self) -> bool:
+        return len(self.synced_by) >= COPIES
 
 
 class Withheld(Struct, array_like=True, frozen=True):
@@ -68,8 +70,8 @@ class Withheld(Struct, array_like=True, frozen=True):
     term: int = 0
     from_seq: dict[int, int] = {}  # by stream
 
-    def covers(self, choice: FrameVersion) -> bool:
-        return choice.term <= self.term and choice.seq >= self.from_seq.get(choice.stream, math.inf)
+    def covers(self, version: FrameVersion) -> bool:
+        return version.term <= self.term and version.seq >= self.from_seq.get(version.stream, math.inf)
 
 
 def of_frame(blank: FrameVersion, frame: Frame) -> FrameVersion:
@@ -78,33 +80,33 @@ def of_frame(blank: FrameVersion, frame: Frame) -> FrameVersion:
     return replace(labelled, coded=frame.coded, fragile_end=frame.fragile_end)
 
 
-def of_signal(choice: FrameVersion, node: int, coded: bytes) -> FrameVersion:
+def of_signal(version: FrameVersion, node: int, coded: bytes) -> FrameVersion:
     """In the same place and epoch, a degraded version: one node's own signal."""
-    return replace(choice, reference=node, nodes=(node,), borrowed=(), degraded=True, coded=coded, fragile_end=False)
+    return replace(version, reference=node, nodes=(node,), borrowed=(), degraded=True, coded=coded, fragile_end=False)
 
 
-def sealed(choice: FrameVersion) -> FrameVersion:
+def sealed(version: FrameVersion) -> FrameVersion:
     """With its digest. Raises ValueError if its audio cannot be decoded."""
-    labels = str(choice.stream), choice.seq, choice.epoch, choice.nodes, choice.reference, choice.degraded
-    return replace(choice, digest=bytes.fromhex(events.digest(*labels, _audio(choice.coded) or _SILENCE)))
+    labels = str(version.stream), version.seq, version.epoch, version.nodes, version.reference, version.degraded
+    return replace(version, digest=bytes.fromhex(events.digest(*labels, _audio(version.coded) or _SILENCE)))
 
 
-def frame_event(room: str, choice: FrameVersion) -> events.Frame:
+def frame_event(room: str, version: FrameVersion) -> events.Frame:
     return events.Frame(
         room=room,
-        stream=str(choice.stream),
-        seq=choice.seq,
-        epoch=choice.epoch,
-        nodes=choice.nodes,
-        borrowed=choice.borrowed,
-        reference=choice.reference,
-        degraded=choice.degraded,
-        lost=not choice.nodes,
+        stream=str(version.stream),
+        seq=version.seq,
+        epoch=version.epoch,
+        nodes=version.nodes,
+        borrowed=version.borrowed,
+        reference=version.reference,
+        degraded=version.degraded,
+        lost=not version.nodes,
         samples=BLOCK,
-        digest=choice.digest.hex(),
-        captured_at=choice.captured_at,
-        emitted_at=choice.emitted_at,
-        audio=_audio(choice.coded),
+        digest=version.digest.hex(),
+        captured_at=version.captured_at,
+        emitted_at=version.emitted_at,
+        audio=_audio(version.coded),
     )
 
 

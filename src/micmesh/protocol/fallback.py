@@ -1,4 +1,4 @@
-"""Makes frames of single microphones out of what nodes send anyway. A gateway and its keepers make the same bytes."""
+"""Builds one-microphone fallback frames from the nodes' signals. A gateway and its keepers get the same bytes."""
 
 from collections import defaultdict
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""Choices as they lie on a keeper's disk. Each is checksummed and can be found again after damage before it."""
+"""Records of a keeper's write-ahead log. Each has a CRC, and a magic number to find it by after damage before it."""
 
 import hashlib
 import struct
@@ -15,8 +15,8 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(FrameVersion).decode
 
 
-def pack(choice: FrameVersion) -> bytes:
-    body = _encode(choice)
+def pack(version: FrameVersion) -> bytes:
+    body = _encode(version)
     return _HEADER.pack(_MAGIC, len(body), zlib.crc32(body)) + body
 
 
@@ -34,10 +34,10 @@ def parse(data: bytes) -> Iterator[FrameVersion]:
         start = data.find(_MAGIC, end)
 
 
-def size_on_air(choice: FrameVersion) -> int:
-    return len(_encode(choice))
+def size_on_air(version: FrameVersion) -> int:
+    return len(_encode(version))
 
 
-def mark(coded: bytes) -> int:
-    """Names coded audio in 64 bits, never 0."""
+def audio_hash(coded: bytes) -> int:
+    """A 64-bit hash of coded audio, never 0."""
     return int.from_bytes(hashlib.sha256(coded).digest()[:8]) | 1

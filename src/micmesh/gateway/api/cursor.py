@@ -1,7 +1,7 @@
-"""One client's place in a room's history. Shown events, even overlapping runs of them, it picks those that it lacks.
+"""One client's position in a room's history. Given events, even overlapping runs of them, it picks the new ones.
 
-`from=` names only frames, but it also says when the client left: it has seen every other event that was
-published before the last frame it has. Until that frame has been shown, those events wait in doubt.
+`from=` names only frames, but it also says when the client left: the client has seen every other event that was
+published before its last frame. Until that frame has been reached, those other events are held undecided.
 """
 
 import math
@@ -17,7 +17,7 @@ from micmesh.gateway.api.recent import Recent, extent_up_to, time_of
 
 YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
 _SLACK_S = 1.0
-_MOST_IN_DOUBT = 20_000  # over a minute's events with no frame of a stream that the client named: it had left by then
+_MOST_UNDECIDED = 20_000  # over a minute's events with no frame of a stream that the client named: it had left by then
 
 _POSITION = re.compile(r"([^:,]{1,64}):([0-9]{1,15})")
 
@@ -42,7 +42,7 @@ class Cursor:
         self._ended: set[str] = set()
         self._left_at = -math.inf
         self._whole_if_born_after = math.inf
-        self._in_doubt: list[tuple[Event, float]] | None = []
+        self._undecided: list[tuple[Event, float]] | None = []
         # Until a frame that it lacks, it may have seen any `groups`: only the last cannot take it back an epoch.
         self._holds_groups = epoch is None
         self._held_groups: list[Event] = []
@@ -65,7 +65,7 @@ class Cursor:
         cursor = cls(old, dict(old), groups.epoch if groups else None)
         cursor.ready = [groups] if groups else []
         cursor._ended = {stream for stream, extent in extents.items() if extent.ended}
-        cursor._in_doubt, cursor._holds_groups = None, False
+        cursor._undecided, cursor._holds_groups = None, False
         return cursor
 
     def look_back(self, recent: Recent) -> float:
@@ -87,7 +87,7 @@ class Cursor:
 
     def show(self, event: Event, published_at: float) -> None:
         """Raises GapError."""
-        if self._in_doubt is None:
+        if self._undecided is None:
             if self._lacks(event, published_at):
                 self._send(event)
             return
@@ -95,8 +95,8 @@ class Cursor:
         if named_frame and named_frame.seq < self._next_seq[named_frame.stream]:
             self._left_at = max(self._left_at, named_frame.emitted_at)
             return
-        self._in_doubt.append((event, published_at))
-        if named_frame or (isinstance(event, Frame) and not self.named) or len(self._in_doubt) > _MOST_IN_DOUBT:
+        self._undecided.append((event, published_at))
+        if named_frame or (isinstance(event, Frame) and not self.named) or len(self._undecided) > _MOST_UNDECIDED:
             self._settle()
 
     def reach_present(self) -> None:
@@ -118,11 +118,11 @@ class Cursor:
 
     def _settle(self) -> None:
         """The client's last frame has been shown by now, if it ever will be."""
-        in_doubt, self._in_doubt = self._in_doubt or [], None
+        undecided, self._undecided = self._undecided or [], None
         # A stream that the client must have met, that has ended, and that it does not name, is one it is done with.
-        met = {e.stream for e, _ in in_doubt if isinstance(e, Frame) and e.emitted_at < self._left_at}
-        self._ended |= {e.stream for e, _ in in_doubt if isinstance(e, End) and e.stream in met - self.named}
-        for event, published_at in in_doubt:
+        met = {e.stream for e, _ in undecided if isinstance(e, Frame) and e.emitted_at < self._left_at}
+        self._ended |= {e.stream for e, _ in undecided if isinstance(e, End) and e.stream in met - self.named}
+        for event, published_at in undecided:
             self.show(event, published_at)
 
     def _lacks(self, event: Event, published_at: float) -> bool:

@@ -1,4 +1,4 @@
-"""All that one client is to be sent: what it missed, and then the room as it goes.
+"""The events for one client: first what it missed, then the live ones.
 
 Only a client that lacks something older than the gateway's memory waits for the archive.
 """

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.replication.checkpoint import Checkpoint
-from micmesh.gateway.versions import WITNESSES, Entry, sealed
+from micmesh.gateway.versions import QUORUM, Entry, sealed
 from micmesh.protocol import wal_records
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import (
@@ -31,8 +31,8 @@ _ROUND_S = 0.06
 _LEAST_S = 0.2  # of hearing answers: a node that knows of newer keepers gets a few chances to say so
 _STREAMS_NAMED = 48
 _MOST_EXCUSED = 200
-_CHOICES_AN_ASK = 12
-_CHOICE_BYTES = 500
+_VERSIONS_A_REQUEST = 12
+_VERSION_BYTES = 500
 _PAGE_BYTES = 1300
 _ASKS_UNANSWERED = 8
 
@@ -44,7 +44,7 @@ class _Holdings:
     ranks: dict[_Frame, tuple[int, int]] = field(default_factory=dict)
     after: _Frame | None = None  # where its list has got to
     listed: bool = False
-    has_kept: bool = False
+    was_keeper: bool = False
     unanswered: int = 0
 
 
@@ -54,7 +54,7 @@ class LogRecovery:
         self._senses = senses
         latest_last = sorted(checkpoint.positions.items(), key=lambda item: (not item[1].ended, item[1].reached_at))
         self._recall = RecoverRequest(checkpoint.term, {stream: it.seq for stream, it in latest_last[-_STREAMS_NAMED:]})
-        self._muster = checkpoint.muster
+        self._replica_set = checkpoint.replica_set
         self._holdings: dict[int, _Holdings] = {}
         self._retrieved: dict[_Frame, FrameVersion] = {}
         self._doubtful = frozenset[int]()
@@ -65,21 +65,21 @@ class LogRecovery:
         message = heard.message
         if isinstance(message, RecoverReply) and message.term == self._recall.term:
             self._answering_since_s = min(self._answering_since_s, heard.at_s)
-            self._muster = max(self._muster, message.muster, key=_recency)
+            self._replica_set = max(self._replica_set, message.replica_set, key=_recency)
             holdings = self._holdings.get(heard.sender, _Holdings())
             if message.after != holdings.after:  # out of turn, so it might hide a page that never came
                 return
             self._holdings[heard.sender] = holdings
-            holdings.ranks.update({(stream, seq): (term, ticket) for stream, seq, term, ticket in message.versions})
+            holdings.ranks.update({(stream, seq): (term, lsn) for stream, seq, term, lsn in message.versions})
             holdings.after = max(holdings.ranks, default=None)
-            holdings.has_kept = message.has_kept
+            holdings.was_keeper = message.was_keeper
             holdings.listed |= not message.more
             holdings.unanswered = 0
         elif isinstance(message, VersionsReply) and heard.sender in self._holdings:
-            frame, choice = (message.choice.stream, message.choice.seq), message.choice
-            self._retrieved[frame] = max(self._retrieved.get(frame, choice), choice, key=lambda it: it.rank)
+            frame, version = (message.version.stream, message.version.seq), message.version
+            self._retrieved[frame] = max(self._retrieved.get(frame, version), version, key=lambda it: it.rank)
             self._holdings[heard.sender].unanswered = 0
-            self._senses.air.spend(wal_records.size_on_air(choice) - _CHOICE_BYTES, heard.at_s)
+            self._senses.air.spend(wal_records.size_on_air(version) - _VERSION_BYTES, heard.at_s)
 
     def step(self, now_s: float) -> float:
         if now_s < self._round_at_s:
@@ -99,16 +99,16 @@ class LogRecovery:
 
     def keepers(self) -> list[int]:
         """The predecessor's keepers that have answered, and have not rebooted."""
-        return [node for node in self._muster.keepers if node not in self._doubtful] if self._muster else []
+        return [node for node in self._replica_set.keepers if node not in self._doubtful] if self._replica_set else []
 
-    def choices(self) -> list[Entry]:
+    def versions(self) -> list[Entry]:
         holding = {node: it.ranks for node, it in self._holdings.items() if it.ranks}
         entries = []
-        for frame, choice in sorted(self._retrieved.items()):
+        for frame, version in sorted(self._retrieved.items()):
             # A doubtful node may have been its second witness, and the next gateway must allow for that too.
             holders = self._doubtful.union(node for node, ranks in holding.items() if frame in ranks)
             with contextlib.suppress(ValueError):  # what cannot be decoded was never published
-                whole = choice if choice.digest else sealed(choice)
+                whole = version if version.digest else sealed(version)
                 entries.append(Entry(whole, overheard=True, adopted=True, recalled_from=holders))
         return entries
 
@@ -117,13 +117,13 @@ class LogRecovery:
         waited_s = now_s - self._answering_since_s
         if waited_s < _LEAST_S or not all(it.listed for it in self._holdings.values()):
             return False
-        named = frozenset((*self._muster.keepers, *self._muster.former) if self._muster else ())
-        self._doubtful = named - {node for node, it in self._holdings.items() if it.has_kept}
-        return named <= self._holdings.keys() or len(self._doubtful) < WITNESSES or waited_s > GIVE_UP_ON_KEEPERS_S
+        named = frozenset((*self._replica_set.keepers, *self._replica_set.former) if self._replica_set else ())
+        self._doubtful = named - {node for node, it in self._holdings.items() if it.was_keeper}
+        return named <= self._holdings.keys() or len(self._doubtful) < QUORUM or waited_s > GIVE_UP_ON_KEEPERS_S
 
     def _wanted(self) -> dict[int, list[_Frame]]:
         """By node, the frames of which it has a higher version than any that has come."""
-        best = {frame: (choice.rank, -1) for frame, choice in self._retrieved.items()}
+        best = {frame: (version.rank, -1) for frame, version in self._retrieved.items()}
         for node, holdings in self._holdings.items():
             for frame, rank in holdings.ranks.items():
                 if frame not in best or rank > best[frame][0]:
@@ -142,11 +142,11 @@ class LogRecovery:
             if not holdings.listed:
                 link.send(inbox_topic(node), replace(self._recall, after=holdings.after))
                 air.spend(_PAGE_BYTES, now_s)
-            elif frames := tuple(wanted.get(node, ())[:_CHOICES_AN_ASK]):
+            elif frames := tuple(wanted.get(node, ())[:_VERSIONS_A_REQUEST]):
                 link.send(inbox_topic(node), VersionsRequest(self._recall.term, frames))
-                air.spend(len(frames) * _CHOICE_BYTES, now_s)
+                air.spend(len(frames) * _VERSION_BYTES, now_s)
             holdings.unanswered += not holdings.listed or node in wanted
 
 
-def _recency(muster: ReplicaSet | None) -> tuple[int, int]:
-    return (muster.term, muster.number) if muster else (0, 0)
+def _recency(replica_set: ReplicaSet | None) -> tuple[int, int]:
+    return (replica_set.term, replica_set.number) if replica_set else (0, 0)

@@ -25,20 +25,20 @@ _RETRY_ARCHIVE_S = 0.2
 
 class Takeover:
     def __init__(self, senses: GatewayContext) -> None:
-        self.tip: LogHead | None = None  # the archive's, once it ends with this gateway's term
+        self.head: LogHead | None = None  # the archive's, once it ends with this gateway's term
         self.checkpoint = Checkpoint()
         self.recollection = LogRecovery(senses, self.checkpoint)
         self.deposed = False
         self._senses = senses
         self._seen: LogHead | None = None
         self._above_term = 0
-        self._offer_at_s = -math.inf
+        self._request_at_s = -math.inf
 
     def due_at_s(self) -> float:
-        return self._offer_at_s if self.tip is None else math.inf
+        return self._request_at_s if self.head is None else math.inf
 
-    def offer(self, now_s: float) -> AppendRequest:
-        self._offer_at_s = math.inf
+    def request(self, now_s: float) -> AppendRequest:
+        self._request_at_s = math.inf
         if self._seen is None:
             return AppendRequest()
         last = Checkpoint.at(self._seen)
@@ -48,45 +48,45 @@ class Takeover:
             replace(last, term=term, writer=self._senses.link.boot, number=0).batch(now_s), self._seen.position
         )
 
-    def is_won_by(self, tip: LogHead) -> bool:
-        last = Checkpoint.at(tip)
+    def is_won_by(self, head: LogHead) -> bool:
+        last = Checkpoint.at(head)
         return last.writer == self._senses.link.boot and last.term > self._above_term
 
     def answered(self, answer: LogHead | NoAnswer, now_s: float) -> None:
         if isinstance(answer, NoAnswer):
-            self._seen, self._offer_at_s = None, now_s + _RETRY_ARCHIVE_S
+            self._seen, self._request_at_s = None, now_s + _RETRY_ARCHIVE_S
             return
-        self._seen, self._offer_at_s, last = answer, now_s, Checkpoint.at(answer)
+        self._seen, self._request_at_s, last = answer, now_s, Checkpoint.at(answer)
         if self.is_won_by(answer):
-            self.tip, self.checkpoint = answer, last
+            self.head, self.checkpoint = answer, last
             self.recollection = LogRecovery(self._senses, last)
         elif 0 < self.checkpoint.term < last.term:
             self.deposed = True
 
     def receive(self, heard: Heard) -> None:
-        if self.tip is None:
+        if self.head is None:
             return
         if isinstance(refusal := heard.message, Superseded) and refusal.term > self.checkpoint.term:
             # The archive will show whether that gateway came after this one, or before and has been forgotten.
-            self.tip, self._seen, self._above_term = None, None, refusal.term
+            self.head, self._seen, self._above_term = None, None, refusal.term
         else:
             self.recollection.receive(heard)
 
     def step(self, now_s: float) -> float:
-        return self.recollection.step(now_s) if self.tip else math.inf
+        return self.recollection.step(now_s) if self.head else math.inf
 
     @property
     def is_complete(self) -> bool:
-        return self.tip is not None and self.recollection.is_complete
+        return self.head is not None and self.recollection.is_complete
 
 
 def adopt(checkpoint: Checkpoint, recalled: Iterable[Entry]) -> dict[int, tuple[Position, list[Entry]]]:
     """For each open stream, where the archive leaves it and the choices that follow on. `recalled` is in order."""
-    released_before = checkpoint.muster.release_before if checkpoint.muster else 0.0
+    released_before = checkpoint.replica_set.release_before if checkpoint.replica_set else 0.0
     found = defaultdict(list)
     for entry in recalled:
-        if entry.choice.emitted_at >= released_before:  # or it is from the disk of a node that was long switched off
-            found[entry.choice.stream].append(entry)
+        if entry.version.emitted_at >= released_before:  # or it is from the disk of a node that was long switched off
+            found[entry.version.stream].append(entry)
     adoptions = {}
     for stream in sorted(checkpoint.positions.keys() | found.keys()):
         position = checkpoint.positions.get(stream)
@@ -102,14 +102,14 @@ def _following_on(position: Position | None, entries: list[Entry]) -> tuple[Posi
     run: list[Entry] = []
     reached = position
     for entry in entries:
-        choice = entry.choice
-        begins = reached is None and choice.seq == 0
+        version = entry.version
+        begins = reached is None and version.seq == 0
         # Only what was published can be that far ahead: the archive has lost more than the nodes still hold.
-        after_a_hole = not run and choice.seq >= (reached.seq if reached else 0) + WINDOW
+        after_a_hole = not run and version.seq >= (reached.seq if reached else 0) + WINDOW
         if begins or after_a_hole:
-            reached_at = choice.captured_at - SLOT_S
-            reached = position = Position(choice.seq, choice.slot, choice.epoch, choice.reference, 0.0, reached_at)
-        if reached and (choice.seq, choice.slot) == (reached.seq, reached.slot) and choice.epoch >= reached.epoch:
+            reached_at = version.captured_at - SLOT_S
+            reached = position = Position(version.seq, version.slot, version.epoch, version.reference, 0.0, reached_at)
+        if reached and (version.seq, version.slot) == (reached.seq, reached.slot) and version.epoch >= reached.epoch:
             run.append(entry)
-            reached = reached.after(choice)
+            reached = reached.after(version)
     return position, run

@@ -5,30 +5,30 @@ the keepers would take two round trips, which there is seldom time for; this way
 """
 
 from micmesh.gateway.replication.replicator import Replicator
-from micmesh.gateway.versions import WITNESSES, Entry
+from micmesh.gateway.versions import QUORUM, Entry
 from micmesh.protocol.messages import FrameVersion
 
 
 class SpeculativeVersion:
-    def __init__(self, announcer: Replicator) -> None:
-        self._announcer = announcer
+    def __init__(self, replicator: Replicator) -> None:
+        self._replicator = replicator
         self._entry: Entry | None = None
 
     @property
     def is_hopeful(self) -> bool:
         """Whether it is out, and the keepers have not said that they lack the frame too."""
-        return self._entry is not None and len(self._entry.missed_by - self._entry.witnesses) < WITNESSES
+        return self._entry is not None and len(self._entry.missed_by - self._entry.acked_by) < QUORUM
 
     def send(self, blank: FrameVersion, now_s: float) -> None:
         """`blank` has no digest. Stream, slot and epoch name one frame, since a plan gives a stream one head."""
         if self._entry is None:
             self._entry = Entry(blank)
-            self._announcer.announce(self._entry, now_s)
+            self._replicator.replicate(self._entry, now_s)
 
     def settle(self, chosen: Entry | None) -> None:
         """If the frame that it named is now chosen, its echoes count for that, and so do those yet to come."""
         entry, self._entry = self._entry, None
         if entry is not None:
-            self._announcer.withdraw(entry)
-            if chosen is not None and not chosen.choice.degraded and chosen.choice.epoch == entry.choice.epoch:
-                chosen.witnesses = entry.witnesses
+            self._replicator.withdraw(entry)
+            if chosen is not None and not chosen.version.degraded and chosen.version.epoch == entry.version.epoch:
+                chosen.acked_by = entry.acked_by

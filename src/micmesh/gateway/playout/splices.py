@@ -34,67 +34,67 @@ class SplicePoints:
         self._given_up_slot = -1
 
     def mended(
-        self, choice: FrameVersion, frame: Frame, before: Position, is_last: bool, now_s: float
+        self, version: FrameVersion, frame: Frame, before: Position, is_last: bool, now_s: float
     ) -> FrameVersion | None:
         """`choice` is of a head's `frame`. Returns it, or a degraded one to stand in, or None while that is fetched."""
         moved = frame.reference != before.reference
         plain = bool(frame.coded) and len(frame.nodes) == 1 and not frame.borrowed
         cut_before = (moved and plain) or (frame.fragile_start and (moved or before.silent))
         at_an_end = bool(frame.coded) and (before.seq == 0 or is_last)
-        forsaken = frame.slot == self._given_up_slot or self._is_forsaken(choice, now_s)
+        forsaken = frame.slot == self._given_up_slot or self._is_forsaken(version, now_s)
         if not (frame.faint or cut_before or at_an_end or forsaken):
-            return choice
+            return version
         node = frame.reference if plain else self._fetcher.best_heard(frame.slot, frame.nodes)
-        if node != frame.reference and now_s < choice.captured_at + _LAST_ASK_AGE_S:  # another would be a new seam
+        if node != frame.reference and now_s < version.captured_at + _LAST_ASK_AGE_S:  # another would be a new seam
             self._ask(frame.reference, frame.slot, now_s)
             return None
         if node is None:
-            return choice
+            return version
         coded = frame.coded if plain else self._senses.earshot.slots[frame.slot].signals[node]
-        return of_signal(choice, node, coded)
+        return of_signal(version, node, coded)
 
     def holds(self, entry: Entry, now_s: float) -> bool:
         """Whether it may not be published yet."""
-        choice = entry.choice
-        return not entry.adopted and now_s < choice.captured_at + _GIVE_UP_AGE_S and self._lacks_sequel(choice)
+        version = entry.version
+        return not entry.adopted and now_s < version.captured_at + _GIVE_UP_AGE_S and self._lacks_sequel(version)
 
     def gives_up(self, entry: Entry, now_s: float) -> bool:
         """Whether it must be taken back. It is then chosen again, degraded."""
-        choice = entry.choice
-        if entry.adopted or now_s >= choice.captured_at + _TOO_LATE_AGE_S or not self._is_forsaken(choice, now_s):
+        version = entry.version
+        if entry.adopted or now_s >= version.captured_at + _TOO_LATE_AGE_S or not self._is_forsaken(version, now_s):
             return False
-        self._given_up_slot = choice.slot
+        self._given_up_slot = version.slot
         return True
 
     def chase(self, entry: Entry, now_s: float) -> float:
         """Asks for a sequel that is overdue, and returns when to look again."""
         if not self.holds(entry, now_s):
             return math.inf
-        choice, hop_s = entry.choice, self._senses.air.round_trip_s / 2
-        due_s = choice.captured_at + _SEQUEL_AGE_S + hop_s
+        version, hop_s = entry.version, self._senses.air.round_trip_s / 2
+        due_s = version.captured_at + _SEQUEL_AGE_S + hop_s
         # If its last block has come and makes no sequel, the one before was lost, or the two are too long for a frame.
-        if now_s >= (due_s if self._was_heard(choice, _SEQUEL_AGE_S, now_s) else due_s + _TURNS_S + hop_s):
-            self._ask(choice.reference, choice.slot + 1, now_s)
-        return min(max(due_s, now_s + _LOOK_EVERY_S), choice.captured_at + _GIVE_UP_AGE_S + 1e-4)
+        if now_s >= (due_s if self._was_heard(version, _SEQUEL_AGE_S, now_s) else due_s + _TURNS_S + hop_s):
+            self._ask(version.reference, version.slot + 1, now_s)
+        return min(max(due_s, now_s + _LOOK_EVERY_S), version.captured_at + _GIVE_UP_AGE_S + 1e-4)
 
     def _ask(self, node: int, slot: int, now_s: float) -> None:
         if now_s >= self._ask_at_s:
             self._fetcher.ask_unless_heard(slot, [node], now_s)
             self._ask_at_s = now_s + self._senses.air.patience_s
 
-    def _lacks_sequel(self, choice: FrameVersion) -> bool:
-        return choice.fragile_end and choice.reference not in self._senses.earshot.slots[choice.slot + 1].signals
+    def _lacks_sequel(self, version: FrameVersion) -> bool:
+        return version.fragile_end and version.reference not in self._senses.earshot.slots[version.slot + 1].signals
 
-    def _is_forsaken(self, choice: FrameVersion, now_s: float) -> bool:
+    def _is_forsaken(self, version: FrameVersion, now_s: float) -> bool:
         """Its sequel has not come. A frame that came too late to ask for that makes do with a sign of life."""
-        overdue = now_s >= choice.captured_at + _GIVE_UP_AGE_S and self._lacks_sequel(choice)
+        overdue = now_s >= version.captured_at + _GIVE_UP_AGE_S and self._lacks_sequel(version)
         # A gateway that has gone deaf could get no other choice echoed.
-        hearing = self._senses.earshot.has_heard(choice.captured_at + _SEQUEL_AGE_S + _TURNS_S)
-        came_late = choice.emitted_at > choice.captured_at + _LAST_ASK_AGE_S
-        return overdue and hearing and not (came_late and self._was_heard(choice, _LAST_ASK_AGE_S, now_s))
+        hearing = self._senses.earshot.has_heard(version.captured_at + _SEQUEL_AGE_S + _TURNS_S)
+        came_late = version.emitted_at > version.captured_at + _LAST_ASK_AGE_S
+        return overdue and hearing and not (came_late and self._was_heard(version, _LAST_ASK_AGE_S, now_s))
 
-    def _was_heard(self, choice: FrameVersion, since_age_s: float, now_s: float) -> bool:
-        return self._senses.earshot.reaches(choice.reference, now_s, now_s - choice.captured_at - since_age_s)
+    def _was_heard(self, version: FrameVersion, since_age_s: float, now_s: float) -> bool:
+        return self._senses.earshot.reaches(version.reference, now_s, now_s - version.captured_at - since_age_s)
 
 
 def cuts_short(frame: Frame, before: Position) -> bool:

@@ -29,16 +29,16 @@ _SOUND_NEEDED_SLOTS = 1.75  # from a frame's start: the frame, its half slot of 
 
 
 class StreamPlayout:
-    def __init__(self, stream: int, position: Position, senses: GatewayContext, announcer: Replicator) -> None:
+    def __init__(self, stream: int, position: Position, senses: GatewayContext, replicator: Replicator) -> None:
         self.stream = stream
         self.published = position
         self.stop_slot: float = math.inf
         self.group: Group | None = None  # the newest that had any nodes
         self._senses = senses
-        self._announcer = announcer
+        self._replicator = replicator
         self._fetcher = Backfill(senses.link, senses.earshot, senses.air)
         self._seams = SplicePoints(senses, self._fetcher)
-        self._unseen = SpeculativeVersion(announcer)
+        self._unseen = SpeculativeVersion(replicator)
         self._chaser = FrameRequester(stream, senses, self._fetcher, self._unseen)
         self._pending: deque[Entry] = deque()
         self._next = position
@@ -58,8 +58,8 @@ class StreamPlayout:
     def adopt(self, entry: Entry, now_s: float) -> None:
         self._unseen.settle(entry)
         self._pending.append(entry)
-        self._next = self._next.after(entry.choice)
-        self._announcer.announce(entry, now_s)
+        self._next = self._next.after(entry.version)
+        self._replicator.replicate(entry, now_s)
 
     def stop_by(self, slot: int) -> None:
         """Or one frame later, if the last has a fragile end."""
@@ -76,12 +76,12 @@ class StreamPlayout:
     def publishable(self, now_s: float) -> list[Entry]:
         """Choices that enough keepers have echoed in time."""
         ready = []
-        while self._pending and (entry := self._pending[0]).is_witnessed and now_s <= _deadline_s(entry):
+        while self._pending and (entry := self._pending[0]).has_quorum and now_s <= _deadline_s(entry):
             if self._seams.holds(entry, now_s):
                 break
             if not entry.adopted:
-                entry.choice = replace(entry.choice, emitted_at=now_s)
-            self.published = self.published.after(entry.choice)
+                entry.version = replace(entry.version, emitted_at=now_s)
+            self.published = self.published.after(entry.version)
             ready.append(self._pending.popleft())
         return ready
 
@@ -91,7 +91,7 @@ class StreamPlayout:
         wake_at_s = self._choose_all(now_s, sound_ends_s)
         if not self._pending:
             return wake_at_s
-        looks_at_s = [self._seams.chase(entry, now_s) for entry in self._pending if entry.choice.fragile_end]
+        looks_at_s = [self._seams.chase(entry, now_s) for entry in self._pending if entry.version.fragile_end]
         return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4, *looks_at_s)
 
     def _choose_all(self, now_s: float, sound_ends_s: float) -> float:
@@ -117,7 +117,7 @@ class StreamPlayout:
 
     def _take_back(self) -> None:
         while self._pending:
-            self._announcer.withdraw(self._pending.pop())
+            self._replicator.withdraw(self._pending.pop())
         self._unseen.settle(None)
         self._next = self.published
 
@@ -149,8 +149,8 @@ class StreamPlayout:
         return [(it, at_s) for it, at_s in versions if self._follows_on(it) and (it.epoch <= familiar or last_chance)]
 
     def _take_frame(self, frame: Frame, arrived_at_s: float, captured_at: float, now_s: float) -> bool:
-        choice = of_frame(self._blank(captured_at, now_s), frame)
-        mended = self._seams.mended(choice, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
+        version = of_frame(self._blank(captured_at, now_s), frame)
+        mended = self._seams.mended(version, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
         if mended is None or not self._push(mended, mended.reference == frame.reference, now_s):
             return False
         self._chaser.caught(arrived_at_s - captured_at)
@@ -180,9 +180,9 @@ class StreamPlayout:
             node = self._fetcher.best_to_be_had(slot, preferred, now_s)
         heard = self._senses.earshot.slots[slot]
         if node is not None:
-            choice = of_signal(self._blank(captured_at, now_s), node, heard.signals[node])
+            version = of_signal(self._blank(captured_at, now_s), node, heard.signals[node])
             overheard = self._fetcher.was_fetched(slot, node) or node == preferred[0]
-            if self._push(choice, overheard, now_s):
+            if self._push(version, overheard, now_s):
                 self._chaser.missed()
             else:
                 del heard.signals[node]
@@ -205,15 +205,15 @@ class StreamPlayout:
         at = self._next
         return FrameVersion(self.stream, at.seq, at.slot, at.epoch, 0, (), (), False, captured_at, now_s, b"", b"")
 
-    def _push(self, choice: FrameVersion, overheard: bool, now_s: float) -> bool:
+    def _push(self, version: FrameVersion, overheard: bool, now_s: float) -> bool:
         try:
-            entry = Entry(sealed(choice), overheard)
+            entry = Entry(sealed(version), overheard)
         except ValueError:
             return False
-        self._fetcher.forget(choice.slot)
+        self._fetcher.forget(version.slot)
         self.adopt(entry, now_s)
         return True
 
 
 def _deadline_s(entry: Entry) -> float:
-    return math.inf if entry.adopted or entry.choice.degraded else entry.choice.captured_at + EMIT_BY_S
+    return math.inf if entry.adopted or entry.version.degraded else entry.version.captured_at + EMIT_BY_S

@@ -23,19 +23,19 @@ _TALKING_SLOTS = 16
 
 
 class Streams:
-    def __init__(self, senses: GatewayContext, announcer: Replicator, saver: ArchiveWriter) -> None:
+    def __init__(self, senses: GatewayContext, replicator: Replicator, writer: ArchiveWriter) -> None:
         self.tracks: dict[int, StreamPlayout] = {}
         self._senses = senses
-        self._announcer = announcer
-        self._saver = saver
-        self._ended = {stream for stream, position in saver.checkpoint.positions.items() if position.ended}
+        self._replicator = replicator
+        self._saver = writer
+        self._ended = {stream for stream, position in writer.checkpoint.positions.items() if position.ended}
         self._noticed_at_s: dict[int, float] = {}
         self._planned_at_s: dict[int, float] = {}
         self._plan: Plan | None = None
         self._review_at_s = -math.inf
 
     def open(self, stream: int, position: Position, adopted: list[Entry], now_s: float) -> StreamPlayout:
-        track = self.tracks[stream] = StreamPlayout(stream, position, self._senses, self._announcer)
+        track = self.tracks[stream] = StreamPlayout(stream, position, self._senses, self._replicator)
         self._planned_at_s[stream] = now_s
         for entry in adopted:
             track.adopt(entry, now_s)

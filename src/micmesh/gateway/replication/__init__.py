@@ -1,1 +1,1 @@
-"""How a choice comes to outlive the gateway: the keepers' echoes, then their disks, then the archive."""
+"""Makes each frame outlive the gateway: a quorum write to keepers' memory, then their disks, then the archive."""

@@ -35,19 +35,19 @@ class _Draft(Struct, array_like=True, frozen=True):
 
     at: float
     checkpoint: Checkpoint
-    choices: list[FrameVersion] = []
+    versions: list[FrameVersion] = []
     notices: list[Saved | Groups | End] = []
 
     def batch(self, room: str) -> Batch:
-        frames = (frame_event(room, choice) for choice in self.choices)
+        frames = (frame_event(room, version) for version in self.versions)
         return self.checkpoint.batch(self.at, (*frames, *self.notices))
 
 
 class ArchiveWriter:
-    def __init__(self, room: str, tip: LogHead) -> None:
-        self.checkpoint = Checkpoint.at(tip)
+    def __init__(self, room: str, head: LogHead) -> None:
+        self.checkpoint = Checkpoint.at(head)
         self.deposed = False
-        self.release_before = self.checkpoint.muster.release_before if self.checkpoint.muster else 0.0
+        self.release_before = self.checkpoint.replica_set.release_before if self.checkpoint.replica_set else 0.0
         self._room = room
         self._waiting: defaultdict[int, deque[Entry]] = defaultdict(deque)
         self._ending: list[int] = []
@@ -55,10 +55,10 @@ class ArchiveWriter:
         # Batches are held for a while, in case the archive loses what it has acknowledged.
         self._drafts: deque[tuple[float, bytes]] = deque()
         self._untold: _Draft | None = None
-        self._position = tip.position
+        self._position = head.position
         self._archived_number = self.checkpoint.number
-        self._offered_at_s = -math.inf
-        self._told_groups_at_s = tip.batch.at if tip.batch else -math.inf  # a predecessor may just have told some
+        self._requested_at_s = -math.inf
+        self._told_groups_at_s = head.batch.at if head.batch else -math.inf  # a predecessor may just have told some
         self._awaits_answer = self._lost_touch = False
 
     @property
@@ -70,10 +70,10 @@ class ArchiveWriter:
 
     def unsaved_since(self, now_s: float) -> float:
         """When the oldest frame that is in no batch yet was emitted."""
-        return min((entries[0].choice.emitted_at for entries in self._waiting.values() if entries), default=now_s)
+        return min((entries[0].version.emitted_at for entries in self._waiting.values() if entries), default=now_s)
 
     def add(self, entry: Entry) -> None:
-        self._waiting[entry.choice.stream].append(entry)
+        self._waiting[entry.version.stream].append(entry)
 
     def end(self, stream: int) -> None:
         self._ending.append(stream)
@@ -86,14 +86,14 @@ class ArchiveWriter:
     def due_at_s(self) -> float:
         if self._awaits_answer:
             return math.inf
-        return self._offered_at_s + (_LOOK_EVERY_S if self.idle else BATCH_EVERY_S)
+        return self._requested_at_s + (_LOOK_EVERY_S if self.idle else BATCH_EVERY_S)
 
-    def offer(self, now_s: float, muster: ReplicaSet, nodes: tuple[int, ...]) -> AppendRequest:
-        self._awaits_answer, self._offered_at_s = True, now_s
+    def request(self, now_s: float, replica_set: ReplicaSet, nodes: tuple[int, ...]) -> AppendRequest:
+        self._awaits_answer, self._requested_at_s = True, now_s
         if self._lost_touch:
             return AppendRequest()
         if self._archived_number == self.checkpoint.number:
-            self._draft(now_s, muster, nodes)
+            self._draft(now_s, replica_set, nodes)
         behind = min(self.checkpoint.number - self._archived_number, len(self._drafts))
         if not behind:
             return AppendRequest()
@@ -112,9 +112,9 @@ class ArchiveWriter:
             return []
         self._position, self._archived_number = answer.position, last.number if mine else 0
         if self._archived_number < self.checkpoint.number:
-            self._offered_at_s = now_s - 0.9 * BATCH_EVERY_S  # refilling, so hardly wait
+            self._requested_at_s = now_s - 0.9 * BATCH_EVERY_S  # refilling, so hardly wait
             return []
-        if answer.everywhere:
+        if answer.fully_replicated:
             self.release_before = self.unsaved_since(now_s) - _KEEPERS_HOLD_S
         while self._drafts and self._drafts[0][0] < now_s - _GATEWAY_HOLDS_S:
             self._drafts.popleft()
@@ -126,19 +126,19 @@ class ArchiveWriter:
     def _has_work(self) -> bool:
         return bool(self._plans or self._ending or any(self._waiting.values()))
 
-    def _draft(self, now_s: float, muster: ReplicaSet, nodes: tuple[int, ...]) -> None:
+    def _draft(self, now_s: float, replica_set: ReplicaSet, nodes: tuple[int, ...]) -> None:
         positions = dict(self.checkpoint.positions)
-        choices: list[FrameVersion] = []
+        versions: list[FrameVersion] = []
         notices: list[Saved | Groups | End] = []
         for stream, entries in self._waiting.items():
-            while entries and entries[0].is_kept and len(choices) < _FRAMES_A_BATCH:
+            while entries and entries[0].is_durable and len(versions) < _FRAMES_A_BATCH:
                 entry = entries.popleft()
-                choices.append(choice := entry.choice)
-                on = tuple(sorted(entry.holders)[:COPIES])
-                notices.append(Saved(self._room, str(stream), choice.seq, choice.digest.hex(), on))
-                positions[stream] = positions.get(stream, Position(0, 0, 0, 0)).after(choice)
+                versions.append(version := entry.version)
+                on = tuple(sorted(entry.synced_by)[:COPIES])
+                notices.append(Saved(self._room, str(stream), version.seq, version.digest.hex(), on))
+                positions[stream] = positions.get(stream, Position(0, 0, 0, 0)).after(version)
         plan = self.checkpoint.plan
-        if self._plans and self._may_tell_groups(choices, positions):
+        if self._plans and self._may_tell_groups(versions, positions):
             plan = self._plans.pop(0)
             notices.insert(0, groups_event(self._room, plan))
         notices += self._ends(positions)
@@ -146,15 +146,15 @@ class ArchiveWriter:
             return
         number = self.checkpoint.number + 1
         self.checkpoint = replace(
-            self.checkpoint, number=number, positions=positions, plan=plan, muster=muster, nodes=nodes
+            self.checkpoint, number=number, positions=positions, plan=plan, replica_set=replica_set, nodes=nodes
         )
-        self._untold = _Draft(now_s, self.checkpoint, choices, notices)
+        self._untold = _Draft(now_s, self.checkpoint, versions, notices)
         self._drafts.append((now_s, msgspec.msgpack.encode(self._untold)))
 
-    def _may_tell_groups(self, choices: list[FrameVersion], positions: dict[int, Position]) -> bool:
+    def _may_tell_groups(self, versions: list[FrameVersion], positions: dict[int, Position]) -> bool:
         """While a stream is open a frame goes between any two, so that `from=` shows which a client has had."""
         no_stream = all(position.ended for position in positions.values()) and not any(self._waiting.values())
-        return no_stream or any(choice.emitted_at > self._told_groups_at_s for choice in choices)
+        return no_stream or any(version.emitted_at > self._told_groups_at_s for version in versions)
 
     def _ends(self, positions: dict[int, Position]) -> list[End]:
         ends = []

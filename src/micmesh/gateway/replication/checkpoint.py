@@ -16,12 +16,12 @@ class Checkpoint(Struct, frozen=True):
     number: int = 0  # of this batch within its term
     positions: dict[int, Position] = {}
     plan: Plan | None = None  # that of the last `groups` event
-    muster: ReplicaSet | None = None
+    replica_set: ReplicaSet | None = None
     nodes: tuple[int, ...] = ()  # all that were ever heard
 
     @staticmethod
-    def at(tip: LogHead) -> "Checkpoint":
-        return msgspec.msgpack.decode(tip.batch.checkpoint, type=Checkpoint) if tip.batch else Checkpoint()
+    def at(head: LogHead) -> "Checkpoint":
+        return msgspec.msgpack.decode(head.batch.checkpoint, type=Checkpoint) if head.batch else Checkpoint()
 
     def batch(self, at: float, events: tuple[Event, ...] = ()) -> Batch:
         streams = {str(stream): Extent(it.began_at, it.seq, it.ended) for stream, it in self.positions.items()}

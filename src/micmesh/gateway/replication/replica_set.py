@@ -1,7 +1,7 @@
-"""Which nodes are keepers: four that answer, if possible with no other work.
+"""Manages the replica set: four keeper nodes that answer and, if possible, have no other work.
 
-One that is relieved, since its disk is full or it has joined a group, is retired until the archive has all that it
-holds, and its copies still count. One that falls silent is let go, and its copies do not.
+A keeper whose disk is full, or that has joined a group, is retired: it stays a former keeper until the archive has all
+that it holds, and its copies still count. A keeper that falls silent is evicted, and its copies no longer count.
 """
 
 import math
@@ -9,7 +9,7 @@ from collections.abc import Callable
 from random import Random
 
 from micmesh.gateway.context import GatewayContext
-from micmesh.gateway.versions import WITNESSES
+from micmesh.gateway.versions import QUORUM
 from micmesh.protocol.messages import DurableAck, ReplicaSet, Topic
 from micmesh.protocol.timing import REPLICA_SET_EVERY_S, REPORT_EVERY_S
 
@@ -20,12 +20,12 @@ _OVERDUE_S = 1.75 * REPORT_EVERY_S
 _SILENT_S = 3.5 * REPORT_EVERY_S  # less than a keeper's quarantine, so that no reboot goes unnoticed
 _REVIEW_EVERY_S = 0.1
 _SETTLED_S = 2.0
-_SHUNNED_S = 20.0
+_BACKOFF_S = 20.0
 
 
 class ReplicaSetManager:
     def __init__(self, senses: GatewayContext, random: Random, term: int, relied_on: Callable[[], set[int]]) -> None:
-        self.muster = ReplicaSet(term, 0, (), (), (), 0.0)
+        self.replica_set = ReplicaSet(term, 0, (), (), (), 0.0)
         self.review_at_s = -math.inf
         self._senses = senses
         self._random = random
@@ -35,7 +35,7 @@ class ReplicaSetManager:
         self._reported_at_s: dict[int, float] = {}  # of the keepers and the retired
         self._unfit: set[int] = set()
         self._failed_at_s: dict[int, float] = {}
-        self._changed_at_s = self._mustered_at_s = -math.inf
+        self._changed_at_s = self._sent_at_s = -math.inf
 
     def __contains__(self, node: int) -> bool:
         return node in self._reported_at_s
@@ -46,9 +46,9 @@ class ReplicaSetManager:
         self._reported_at_s.setdefault(node, now_s)
         self._changed_at_s = now_s
 
-    def reported(self, node: int, kept: DurableAck, at_s: float) -> None:
+    def reported(self, node: int, ack: DurableAck, at_s: float) -> None:
         self._reported_at_s[node] = at_s
-        if not kept.takes_more:
+        if not ack.accepts_writes:
             self._unfit.add(node)
             self._failed_at_s[node] = at_s
 
@@ -61,30 +61,30 @@ class ReplicaSetManager:
             self._keepers.discard(node)
             self._retired_at_s.pop(node, None)
             del self._reported_at_s[node]
-        unfit, self._unfit = self._unfit & self._keepers | self._spoiling_the_quorum(now_s), set()
+        unfit, self._unfit = self._unfit & self._keepers | self._blocking_the_quorum(now_s), set()
         busy = self._keepers & self._busy() if now_s - self._changed_at_s > _SETTLED_S else set()
         if unfit or busy or len(self._keepers) < KEEPERS:
             self._recruit(unfit, busy, now_s)
         return silent
 
-    def call(self, now_s: float, release_before: float) -> None:
-        """Musters the keepers if it is time. Only a change, or a keeper that may have missed one, wakes the room."""
+    def broadcast(self, now_s: float, release_before: float) -> None:
+        """Sends the replica set if due. Only a change, or a keeper that may have missed one, wakes the room."""
         overdue = now_s - min(self._reported_at_s.values(), default=now_s) > _OVERDUE_S
         wants_air = self._senses.air.is_short
-        changed = now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S or wants_air != self.muster.wants_air
-        if overdue or changed or now_s - self._mustered_at_s >= REPLICA_SET_EVERY_S:
-            self._mustered_at_s = now_s
+        changed = now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S or wants_air != self.replica_set.wants_air
+        if overdue or changed or now_s - self._sent_at_s >= REPLICA_SET_EVERY_S:
+            self._sent_at_s = now_s
             plan = self._senses.plans.newest
-            self.muster = ReplicaSet(
-                term=self.muster.term,
-                number=self.muster.number + 1,
+            self.replica_set = ReplicaSet(
+                term=self.replica_set.term,
+                number=self.replica_set.number + 1,
                 keepers=tuple(sorted(self._keepers)),
                 former=tuple(sorted({*self._retired_at_s, *self._relied_on()} - self._keepers))[:_MOST_FORMER],
                 references=tuple(group.reference for group in plan.groups if group.nodes) if plan else (),
                 release_before=release_before,
                 wants_air=wants_air,
             )
-            self._senses.link.send(Topic.NEWS if overdue or changed else Topic.HEARTBEATS, self.muster)
+            self._senses.link.send(Topic.NEWS if overdue or changed else Topic.HEARTBEATS, self.replica_set)
 
     def _silent(self, now_s: float) -> set[int]:
         patience_s = _SILENT_S + self._senses.air.patience_s
@@ -92,25 +92,25 @@ class ReplicaSetManager:
             return set()
         return {node for node, at_s in self._reported_at_s.items() if now_s - at_s > patience_s}
 
-    def _spoiling_the_quorum(self, now_s: float) -> set[int]:
-        """If so many keepers have gone quiet that nothing can be published, there is no time to be sure of them."""
+    def _blocking_the_quorum(self, now_s: float) -> set[int]:
+        """If so many keepers have gone quiet that nothing can be published, they are replaced before the timeout."""
         earshot, patience_s = self._senses.earshot, _QUIET_S + self._senses.air.patience_s
         if min(earshot.hearing_for_s(now_s), now_s - self._changed_at_s) < patience_s:
             return set()
         quiet = {node for node in self._keepers if not earshot.reaches(node, now_s, patience_s)}
-        return quiet if len(self._keepers - quiet) < WITNESSES else set()
+        return quiet if len(self._keepers - quiet) < QUORUM else set()
 
     def _busy(self) -> set[int]:
         plan = self._senses.plans.newest
         return {*plan.senders, plan.coordinator} if plan else set()
 
     def _recruit(self, unfit: set[int], busy: set[int], now_s: float) -> None:
-        """An unfit keeper stays if there is nobody better, since it may still echo. Busy ones go one at a time."""
+        """An unfit keeper stays if nobody is better, since it may still acknowledge. Busy ones go one at a time."""
         earshot, all_busy = self._senses.earshot, self._busy()
         suspects = self._relied_on() - self._reported_at_s.keys()  # as keepers again, they would hide a reboot
 
         def drawbacks(node: int) -> tuple[bool, bool, bool]:
-            failed_lately = node in suspects or now_s - self._failed_at_s.get(node, -math.inf) < _SHUNNED_S
+            failed_lately = node in suspects or now_s - self._failed_at_s.get(node, -math.inf) < _BACKOFF_S
             return not earshot.reaches(node, now_s, _QUIET_S), failed_lately, node in all_busy
 
         candidates = [node for node in earshot.heard_at_s if node not in self._keepers and earshot.reaches(node, now_s)]

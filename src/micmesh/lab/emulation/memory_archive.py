@@ -40,18 +40,18 @@ class MemoryArchive:
         if self._has_majority() and not had_majority:
             self._elect(now_s)
 
-    def exchange(self, room: str, offer: AppendRequest, now_s: float) -> tuple[float, LogHead | NoAnswer]:
+    def exchange(self, room: str, request: AppendRequest, now_s: float) -> tuple[float, LogHead | NoAnswer]:
         """The answer, and how many seconds it takes to come."""
         answers = self._has_majority() and now_s >= self._stalled_until_s
         taken_unanswered, self._dying_gasp = self._dying_gasp and self._random.random() < 0.5, False
         log = self.logs[room]
-        if offer.batch is not None and offer.after == len(log) and (answers or taken_unanswered):
-            log.append(offer.batch)
+        if request.batch is not None and request.after == len(log) and (answers or taken_unanswered):
+            log.append(request.batch)
         if not answers:
             return _TIMEOUT_S, NoAnswer()
         self._holders |= self._up
-        tip = LogHead(len(log), log[-1] if log else None, everywhere=len(self._up) == REPLICAS)
-        return self._random.expovariate(1 / _MEAN_ANSWER_S), tip
+        head = LogHead(len(log), log[-1] if log else None, fully_replicated=len(self._up) == REPLICAS)
+        return self._random.expovariate(1 / _MEAN_ANSWER_S), head
 
     def _has_majority(self) -> bool:
         return 2 * len(self._up) > REPLICAS

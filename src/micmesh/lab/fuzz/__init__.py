@@ -1,1 +1,1 @@
-"""Seeded fault exploration: small rooms of real nodes and gateways on virtual time, with the sound stubbed out."""
+"""Deterministic simulation testing: small rooms of real nodes and gateways under seeded faults, with stubbed sound."""

@@ -17,7 +17,7 @@ from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Effect, Input, Note, Tune
 
 ROOM = "explored"
-OFFERING = Note("offer", {})  # marks the moment at which a batch is on its way to the archive
+APPENDING = Note("offer", {})  # marks the moment at which a batch is on its way to the archive
 _BUFFERED = 600  # datagrams, for a gateway that is frozen
 
 
@@ -99,10 +99,10 @@ class Gateways:
             self.slate = outbox.withheld or self.slate
         for event in outbox.events:
             hosted.reader.read(event, now_s)
-        if outbox.offer is not None:
-            delay_s, answer = self._archive.exchange(ROOM, outbox.offer, self._world.now_s)
+        if outbox.request is not None:
+            delay_s, answer = self._archive.exchange(ROOM, outbox.request, self._world.now_s)
             self._world.at(self._world.now_s + delay_s, partial(self._hear, hosted, answer))
-            effects += [OFFERING] * (outbox.offer.batch is not None)
+            effects += [APPENDING] * (outbox.request.batch is not None)
         return effects
 
     def _hear(self, hosted: _Hosted, answer: LogHead | NoAnswer) -> None:

@@ -1,4 +1,4 @@
-"""A room and its misfortunes, drawn from a seed."""
+"""A room and its faults, drawn from a seed."""
 
 import math
 from dataclasses import dataclass
@@ -7,15 +7,15 @@ from typing import Any, Literal, TypeAlias
 
 from msgspec.structs import replace
 
-from micmesh.lab.fuzz.stubs import Speaker
+from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.scenario import Fault
 
-# A blow waits for its moment: a node adopting a plan, a keeper writing, or the gateway announcing, saving, recalling.
+# A fault waits for its moment: a node adopting a plan, a keeper writing, or the gateway announcing, saving, recalling.
 Moment: TypeAlias = Literal["now", "plan", "sync", "announcement", "offer", "recall"]
 # Beyond a scenario's faults: a second gateway starts, perhaps while the first is frozen; or a keeper's disk misbehaves.
-Mishap: TypeAlias = Literal["rival", "rival while frozen", "flipped bits", "full disk", "slow disk"]
+LabFault: TypeAlias = Literal["rival", "rival while frozen", "flipped bits", "full disk", "slow disk"]
 
-FIRST_BLOW_S = 0.5
+FIRST_FAULT_S = 0.5
 _MOMENTS: tuple[Moment, ...] = ("now", "now", "plan", "plan", "sync", "announcement", "offer")
 _DISKS = ("kept", "empty", "old")
 
@@ -23,44 +23,44 @@ _DISKS = ("kept", "empty", "old")
 @dataclass(frozen=True)
 class ScheduledFault:
     at_s: float
-    what: Fault | Mishap
+    what: Fault | LabFault
     moment: Moment = "now"
     on_the_actor: bool = False  # strikes the station whose act the moment is, in mid-step, instead of its target
-    for_s: float = 2.0  # of a mishap
+    for_s: float = 2.0  # of a `LabFault`
 
 
 @dataclass(frozen=True)
 class Schedule:
     seed: int
-    blows: tuple[ScheduledFault, ...] = ()
+    faults: tuple[ScheduledFault, ...] = ()
     nodes: int = 7
     loss: float = 0.02
-    cast: tuple[Speaker, ...] = (Speaker(-math.inf, math.inf, math.inf),) * 2
+    cast: tuple[ScriptedTalker, ...] = (ScriptedTalker(-math.inf, math.inf, math.inf),) * 2
 
 
 def draw(seed: int) -> Schedule:
-    """Blows come in clusters, since it takes several at once to break anything."""
+    """Faults come in clusters, since it takes several at once to break anything."""
     random = Random(seed)
-    blows = []
+    faults = []
     for _ in range(random.randint(1, 3)):
-        at_s = FIRST_BLOW_S + random.uniform(0, 5)
+        at_s = FIRST_FAULT_S + random.uniform(0, 5)
         for _ in range(random.randint(1, 4)):
-            blows.append(_blow(random, at_s))
+            faults.append(_draw_fault(random, at_s))
             at_s += random.choice((0, 0.05, 0.3, 1.5)) * random.random()
-    cast = [Speaker(-math.inf, math.inf, random.uniform(2, 8))]
+    cast = [ScriptedTalker(-math.inf, math.inf, random.uniform(2, 8))]
     for _ in range(random.randint(1, 2)):
         arrives_s = random.uniform(-3, 4)
-        cast.append(Speaker(arrives_s, arrives_s + random.uniform(3, 15), random.uniform(2, 8)))
+        cast.append(ScriptedTalker(arrives_s, arrives_s + random.uniform(3, 15), random.uniform(2, 8)))
     nodes, loss = random.randint(5, 9), random.choice((0.02, 0.02, 0.08))
     if random.random() < 0.3:
-        blows += _gauntlet(random, FIRST_BLOW_S + random.uniform(0, 5))
+        faults += _failover_under_loss(random, FIRST_FAULT_S + random.uniform(0, 5))
     if random.random() < 0.15:
-        blows += _duel(random, FIRST_BLOW_S + random.uniform(0, 5))
-    return Schedule(seed, tuple(blows), nodes, loss, tuple(cast))
+        faults += _rival_during_stall(random, FIRST_FAULT_S + random.uniform(0, 5))
+    return Schedule(seed, tuple(faults), nodes, loss, tuple(cast))
 
 
-def _gauntlet(random: Random, at_s: float) -> list[ScheduledFault]:
-    """The gateway dies when few keepers have heard its last choices, and those few are then hard to reach."""
+def _failover_under_loss(random: Random, at_s: float) -> list[ScheduledFault]:
+    """The gateway dies when few keepers have heard its last versions, and those few are then hard to reach."""
     faults = [
         Fault(at_s=at_s, do="radio", loss=random.uniform(0.2, 0.5), for_s=0.6),
         Fault(at_s=at_s + 0.5, do="kill", target="gateway", for_s=random.uniform(0.05, 0.5)),
@@ -73,14 +73,14 @@ def _gauntlet(random: Random, at_s: float) -> list[ScheduledFault]:
     return [ScheduledFault(fault.at_s, fault) for fault in faults]
 
 
-def _duel(random: Random, at_s: float) -> list[ScheduledFault]:
+def _rival_during_stall(random: Random, at_s: float) -> list[ScheduledFault]:
     """A rival takes its term just before the archive stalls, so that only the keepers can stop the first gateway."""
     stall = Fault(at_s=at_s, do="pause", target="archive", count=2, for_s=0.1)
-    rival: Mishap = "rival while frozen" if random.random() < 0.5 else "rival"
+    rival: LabFault = "rival while frozen" if random.random() < 0.5 else "rival"
     return [ScheduledFault(at_s, rival, for_s=random.uniform(0.1, 2)), ScheduledFault(at_s, stall, "recall")]
 
 
-def _blow(random: Random, at_s: float) -> ScheduledFault:
+def _draw_fault(random: Random, at_s: float) -> ScheduledFault:
     for_s = random.choice((0.2, 1.0, 2.0, 5.0)) * random.uniform(0.3, 1)
     who = random.choice(("any", "head", "group", "coordinator", "coordinator", "keepers", "keepers", "half"))
     count, disk, one_way = random.choice((1, 1, 2)), random.choice(_DISKS), random.random() < 0.4
@@ -88,7 +88,7 @@ def _blow(random: Random, at_s: float) -> ScheduledFault:
     def fault(do: Any, target: Any = "any", **details: Any) -> Fault:
         return Fault(at_s=at_s, do=do, target=target, for_s=for_s, **details)
 
-    weighted: list[tuple[Fault | Mishap, float]] = [
+    weighted: list[tuple[Fault | LabFault, float]] = [
         (fault("kill", who, count=count, disk=disk), 4),
         (fault("kill", count=99, disk=disk), 0.3),
         (fault("pause", who, count=count), 2),

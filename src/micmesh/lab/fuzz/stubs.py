@@ -53,16 +53,18 @@ class ZigzagMicrophone:
 
 
 @dataclass(frozen=True)
-class Speaker:
+class ScriptedTalker:
     arrives_s: float
     leaves_s: float
     moves_every_s: float
 
 
-class _ScriptedSurvey:
-    """Knows the talkers from a script, but gives them streams as a real survey would: its own, or those it adopts."""
+class _ScriptedTracker:
+    """Knows the talkers from a script, but gives them streams as a real tracker would: its own, or those it adopts."""
 
-    def __init__(self, cast: Sequence[Speaker], true_s: Callable[[], float], new_stream: Callable[[], int]) -> None:
+    def __init__(
+        self, cast: Sequence[ScriptedTalker], true_s: Callable[[], float], new_stream: Callable[[], int]
+    ) -> None:
         self.talkers: Mapping[int, Talker] = {}
         self.faulty = self.moved = frozenset[int]()
         self.doubts = ()
@@ -78,8 +80,8 @@ class _ScriptedSurvey:
 
     def refresh(self, until_slot: int) -> None:
         self._refreshes += 1
-        for talker, speaker in enumerate(self._cast):
-            if not speaker.arrives_s <= self._true_s() < speaker.leaves_s:
+        for talker, script in enumerate(self._cast):
+            if not script.arrives_s <= self._true_s() < script.leaves_s:
                 self._streams.pop(talker, None)
             elif talker not in self._streams and self._refreshes > 1:
                 self._streams[talker] = self._new_stream()
@@ -168,9 +170,9 @@ def _constant(head: int) -> bytes:
 
 
 @contextmanager
-def stubbed_sound(cast: Sequence[Speaker], true_s: Callable[[], float]) -> Iterator[None]:
+def stubbed_sound(cast: Sequence[ScriptedTalker], true_s: Callable[[], float]) -> Iterator[None]:
     with (
-        patch.object(coordinator, "TalkerTracker", partial(_ScriptedSurvey, cast, true_s)),
+        patch.object(coordinator, "TalkerTracker", partial(_ScriptedTracker, cast, true_s)),
         patch.object(framing, "highpass", lambda before, block, after: block),  # the stub sound is all rumble
         patch.object(node, "Head", _ScriptedHead),
         patch.object(sketcher, "sketch", lambda blocks: [b""] * len(blocks)),

@@ -1,4 +1,4 @@
-"""Plays one schedule: strikes its blows, waits for the room to recover, ends the sound, and judges the run."""
+"""Plays one schedule: injects its faults, waits for the room to recover, ends the sound, and judges the run."""
 
 import math
 from collections import Counter
@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from micmesh.lab.emulation.equipment import Boot
 from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, InjectedFault
-from micmesh.lab.fuzz.gateways import OFFERING, ROOM, Gateways
+from micmesh.lab.fuzz.gateways import APPENDING, ROOM, Gateways
 from micmesh.lab.fuzz.promises import Promises, Reader
-from micmesh.lab.fuzz.schedule import FIRST_BLOW_S, Mishap, Moment, Schedule, ScheduledFault
+from micmesh.lab.fuzz.schedule import FIRST_FAULT_S, LabFault, Moment, Schedule, ScheduledFault
 from micmesh.lab.fuzz.stubs import ZigzagMicrophone, stubbed_sound
 from micmesh.lab.scenario import Fault, Radio, Room, Scenario
 from micmesh.lab.simulator.hosting import VirtualArchive
@@ -36,7 +36,7 @@ class Verdict:
     seed: int
     broken: list[str]
     counts: Counter[str]
-    story: list[str]
+    trace: list[str]
 
 
 class Trial:
@@ -51,15 +51,15 @@ class Trial:
         self._gateways: Gateways | None = None
         self._sound_ends_s = math.inf
         self._waiting: list[ScheduledFault] = []
-        self._calm_from_s = max((blow.at_s for blow in schedule.blows), default=FIRST_BLOW_S)
+        self._calm_from_s = max((scheduled.at_s for scheduled in schedule.faults), default=FIRST_FAULT_S)
         self._losses: list[tuple[float, int]] = []  # when each station lost its memory, or was replaced
         self._archive_wiped = False
         self._machine_lost = False  # the gateway's, if it was killed with its disk: then its slate is gone too
-        self._story: list[str] = []
+        self._trace: list[str] = []
         world.before_effect.append(self._watch)
         world.after_sync.append(self.promises.see_sync)
-        for blow in schedule.blows:
-            world.at(blow.at_s, partial(self._arm, blow))
+        for scheduled in schedule.faults:
+            world.at(scheduled.at_s, partial(self._arm, scheduled))
 
     def run(self) -> Verdict:
         world, promises = self.world, self.promises
@@ -75,7 +75,7 @@ class Trial:
         if not promises.broken:
             promises.settle()
         promises.counts.update(seconds=round(world.now_s))
-        return Verdict(self._schedule.seed, promises.broken, promises.counts, self._story)
+        return Verdict(self._schedule.seed, promises.broken, promises.counts, self._trace)
 
     def _wait(self, what: str, limit_s: float, done: Callable[[], object]) -> None:
         give_up_at_s = self.world.now_s + limit_s
@@ -100,34 +100,36 @@ class Trial:
                 moment = "plan"
             case Note("takeover", fields):
                 self.promises.counts.update(takeovers=1, adopted=cast(int, fields["adopted"]))
-                self._story.append(f"{self.world.now_s:7.3f} a gateway leads, and adopts {fields['adopted']} choices")
+                self._trace.append(f"{self.world.now_s:7.3f} a gateway leads, and adopts {fields['adopted']} versions")
             case Append():
                 moment = "sync"
-            case Send(Topic.CHOICES):
+            case Send(Topic.REPLICATION):
                 moment = "announcement"
             case Send(Topic.NEWS) if station == GATEWAY_ID and self._gateways and not self._gateways.leading:
                 moment = "recall"
-            case Note() if effect is OFFERING:
+            case Note() if effect is APPENDING:
                 moment = "offer"
-        for blow in [blow for blow in self._waiting if blow.moment == moment]:
-            self._strike(blow, station)
+        for scheduled in [scheduled for scheduled in self._waiting if scheduled.moment == moment]:
+            self._strike(scheduled, station)
 
-    def _arm(self, blow: ScheduledFault) -> None:
-        self._waiting.append(blow)
-        self.world.at(self.world.now_s + _MOMENT_WAITS_S * (blow.moment != "now"), partial(self._strike, blow, None))
+    def _arm(self, scheduled: ScheduledFault) -> None:
+        self._waiting.append(scheduled)
+        self.world.at(
+            self.world.now_s + _MOMENT_WAITS_S * (scheduled.moment != "now"), partial(self._strike, scheduled, None)
+        )
 
-    def _strike(self, blow: ScheduledFault, actor: int | None) -> None:
-        if blow not in self._waiting:
+    def _strike(self, scheduled: ScheduledFault, actor: int | None) -> None:
+        if scheduled not in self._waiting:
             return
-        self._waiting.remove(blow)
-        self.promises.counts.update(blows=1, aimed=actor is not None)
-        if isinstance(fault := blow.what, Fault):
-            if blow.on_the_actor and actor is not None and fault.target != "archive":
+        self._waiting.remove(scheduled)
+        self.promises.counts.update(faults=1, aimed=actor is not None)
+        if isinstance(fault := scheduled.what, Fault):
+            if scheduled.on_the_actor and actor is not None and fault.target != "archive":
                 fault = replace(fault, target="gateway" if actor == GATEWAY_ID else actor)
             self._strike_fault(fault)
         else:
-            self._befall(fault, blow.for_s)
-            self._calm_from_s = max(self._calm_from_s, self.world.now_s + blow.for_s)
+            self._inject_lab_fault(fault, scheduled.for_s)
+            self._calm_from_s = max(self._calm_from_s, self.world.now_s + scheduled.for_s)
 
     def _strike_fault(self, fault: Fault) -> None:
         on_archive = fault.target == "archive" and fault.do != "radio"
@@ -138,7 +140,7 @@ class Trial:
             self.promises.counts.update(softened=1)
         details = {"kill": fault.disk, "partition": "one way" * fault.one_way, "radio": fault.radio_changes}
         what = f"{strike.fault.do} {fault.target} {list(strike.victims)} {details.get(strike.fault.do, '')}"
-        self._story.append(f"{self.world.now_s:7.3f} {what} for {fault.for_s:.2f} s")
+        self._trace.append(f"{self.world.now_s:7.3f} {what} for {fault.for_s:.2f} s")
         self._machine_lost |= strike.fault.do == "kill" and GATEWAY_ID in strike.victims and fault.disk != "kept"
         havoc.begin(strike)
         assert strike.until_s is not None
@@ -162,26 +164,26 @@ class Trial:
         self._archive_wiped = all(station != GATEWAY_ID for _, station in self._losses)
         return self._archive_wiped
 
-    def _befall(self, mishap: Mishap, for_s: float) -> None:
+    def _inject_lab_fault(self, kind: LabFault, for_s: float) -> None:
         world, until_s = self.world, self.world.now_s + for_s
         disk = self._random.choice([disk for disk in world.disks.values() if disk.files] or [world.disks[0]])
-        if mishap == "flipped bits":
+        if kind == "flipped bits":
             for _ in range(50):
                 disk.flip_bit()
-        elif mishap == "full disk":
+        elif kind == "full disk":
             disk.capacity_bytes = sum(map(len, disk.files.values())) + self._random.randrange(2000)
             world.at(until_s, partial(setattr, disk, "capacity_bytes", math.inf))
-        elif mishap == "slow disk":
+        elif kind == "slow disk":
             world.at(until_s, partial(setattr, disk, "mean_sync_s", min(disk.mean_sync_s, 0.002)))
             disk.mean_sync_s = 1.0
         elif self._gateways and GATEWAY_ID in world.seats and self._may_lose((GATEWAY_ID,)):
-            if mishap == "rival while frozen":
+            if kind == "rival while frozen":
                 self._gateways.freeze(True)
                 world.at(until_s, partial(self._gateways.freeze, False))
             self._gateways.start_another()
         else:
             return
-        self._story.append(f"{world.now_s:7.3f} {mishap} for {for_s:.2f} s")
+        self._trace.append(f"{world.now_s:7.3f} {kind} for {for_s:.2f} s")
 
     def _surely_recorded(self, true_s: float) -> bool:
         """Some node has been neither killed since a little before then, nor frozen at the time."""

@@ -79,8 +79,8 @@ class HostedGateway:
             self._serve()
         if self.core.deposed:
             self._world.restart(GATEWAY_ID)
-        if outbox.offer is not None:
-            delay_s, answer = self._archive.exchange(self._room, outbox.offer, self._world.now_s)
+        if outbox.request is not None:
+            delay_s, answer = self._archive.exchange(self._room, outbox.request, self._world.now_s)
             self._world.at(self._world.now_s + delay_s, partial(self._hear, answer))
         return effects
 

@@ -1,1 +1,1 @@
-"""The keeper's role: echoing the gateway's choices, and holding them on disk until the archive has them."""
+"""The keeper's role: acknowledging frame versions, and holding them on disk until the archive has them."""

@@ -1,6 +1,7 @@
-"""A node's part in saving. While the gateway names it a keeper, it echoes the gateway's choices and syncs them.
+"""A node's part in replication. While it is in the replica set, it acknowledges the gateway's versions and syncs them.
 
-Named or not, it follows only the highest term that it has heard of, and tells a new gateway all that it holds.
+Every node, keeper or not, follows only the highest term that it has heard of (fencing), and answers a new gateway's
+request for log recovery with all that it holds.
 """
 
 import bisect
@@ -43,39 +44,39 @@ _PAGE = 32
 _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 
 
-class _Tickets:
-    """Which of the last `span` tickets are held. Each answer repeats them all, so a lost answer costs little."""
+class _AckWindow:
+    """Which of the last `span` LSNs are held. Each ack repeats them all, so a lost ack costs little."""
 
     def __init__(self, span: int) -> None:
         self.newest = 0
         self.mask = 0
         self._span = span
 
-    def reach(self, ticket: int) -> None:
-        if ticket > self.newest:
-            self.mask = (self.mask << min(ticket - self.newest, self._span)) % (1 << self._span)
-            self.newest = ticket
+    def reach(self, lsn: int) -> None:
+        if lsn > self.newest:
+            self.mask = (self.mask << min(lsn - self.newest, self._span)) % (1 << self._span)
+            self.newest = lsn
 
-    def add(self, ticket: int) -> None:
-        self.reach(ticket)
-        if self.newest - ticket < self._span:
-            self.mask |= 1 << (self.newest - ticket)
+    def add(self, lsn: int) -> None:
+        self.reach(lsn)
+        if self.newest - lsn < self._span:
+            self.mask |= 1 << (self.newest - lsn)
 
 
 class Keeper:
     def __init__(self, link: Link, files: Mapping[str, bytes]) -> None:
         self._link = link
-        self._shelf = WriteAheadLog(link, files)
-        self._enter(self._shelf.highest_term)
-        self._muster: ReplicaSet | None = None
+        self._wal = WriteAheadLog(link, files)
+        self._enter(self._wal.highest_term)
+        self._replica_set: ReplicaSet | None = None
         self._overheard: dict[tuple[int, int], list[bytes]] = {}  # by slot and reference
         self._fallbacks = Fallbacks()
         self._frames = deque[Frame](maxlen=64)
         self._booted_at_s = math.inf
         self._named_until_s = self._reports_until_s = -math.inf
         self._report_at_s = -math.inf
-        self._echo_owed = self._has_kept = False
-        self._wish: tuple[bool, bool, tuple[int, ...]] | None = None
+        self._ack_owed = self._was_keeper = False
+        self._subscription: tuple[bool, bool, tuple[int, ...]] | None = None
         self._listen(named=False)
 
     def is_named(self, now_s: float) -> bool:
@@ -88,26 +89,26 @@ class Keeper:
                 self._overhear(heard.sender, message)
         elif heard.sender == GATEWAY_ID:
             if isinstance(message, Replicate):
-                self._keep(message, heard.at_s)
+                self._store(message, heard.at_s)
             elif isinstance(message, ReplicaSet) and self._follows(message.term):
-                self._obey(message, heard.at_s)
+                self._on_replica_set(message, heard.at_s)
             elif isinstance(message, RecoverRequest):
-                self._answer(message)
+                self._list_versions(message)
             elif isinstance(message, VersionsRequest) and self._follows(message.term):
                 self._retrieve(message)
 
     def synced(self, result: Synced) -> None:
-        for choice in self._shelf.synced(result):
-            if choice.term == self._term:
-                self._on_disk.add(choice.ticket)
+        for version in self._wal.synced(result):
+            if version.term == self._term:
+                self._on_disk.add(version.lsn)
                 self._report_at_s = -math.inf
 
     def step(self, now_s: float) -> float:
         self._booted_at_s = min(self._booted_at_s, now_s)
-        if self._echo_owed:
-            self._echo_owed = False
-            self._link.send(Topic.RECEIPTS, MemoryAck(self._term, self._held.newest, self._held.mask))
-        wake_at_s = self._shelf.step(now_s)
+        if self._ack_owed:
+            self._ack_owed = False
+            self._link.send(Topic.ACKS, MemoryAck(self._term, self._held.newest, self._held.mask))
+        wake_at_s = self._wal.step(now_s)
         self._listen(self.is_named(now_s))
         if now_s >= self._reports_until_s:
             return wake_at_s
@@ -115,36 +116,39 @@ class Keeper:
             self._report_at_s = now_s + REPORT_EVERY_S
             mask = self._on_disk.mask.to_bytes(16, "little")
             self._link.send(
-                Topic.REPORTS, DurableAck(self._term, self._on_disk.newest, mask, self._shelf.is_sound(now_s))
+                Topic.REPORTS, DurableAck(self._term, self._on_disk.newest, mask, self._wal.is_healthy(now_s))
             )
         return min(wake_at_s, self._report_at_s)
 
     def _follows(self, term: int) -> bool:
-        """The fence: a gateway that has been succeeded gets no echo, and so can tell its clients nothing more."""
+        """The fence: a gateway that has been succeeded gets no ack, and so can tell its clients nothing more."""
         if term > self._term:
             self._enter(term)
         return term == self._term
 
     def _enter(self, term: int) -> None:
         self._term = term
-        self._held, self._on_disk = _Tickets(32), _Tickets(128)
-        self._recalled: list[FrameVersion] | None = None
-        self._recalled_audio: dict[int, bytes] = {}  # so that what is adopted need not cross the air again
+        self._held, self._on_disk = _AckWindow(32), _AckWindow(128)
+        self._recovered: list[FrameVersion] | None = None
+        self._recovered_audio: dict[int, bytes] = {}  # so that what is adopted need not cross the air again
 
-    def _obey(self, muster: ReplicaSet, at_s: float) -> None:
-        if self._muster is not None and (muster.term, muster.number) < (self._muster.term, self._muster.number):
+    def _on_replica_set(self, replica_set: ReplicaSet, at_s: float) -> None:
+        if self._replica_set is not None and (replica_set.term, replica_set.number) < (
+            self._replica_set.term,
+            self._replica_set.number,
+        ):
             return
-        self._muster, self._recalled = muster, None
-        named = self._link.me in muster.keepers and at_s - self._booted_at_s > _QUARANTINE_S
+        self._replica_set, self._recovered = replica_set, None
+        named = self._link.me in replica_set.keepers and at_s - self._booted_at_s > _QUARANTINE_S
         self._named_until_s = at_s + _LAPSE_S if named else -math.inf
-        self._has_kept |= named
+        self._was_keeper |= named
         # A former keeper vouches for its copies only while it has never stopped: after a reboot its disk may be any.
-        vouches = self._link.me in muster.former and at_s < self._reports_until_s
+        vouches = self._link.me in replica_set.former and at_s < self._reports_until_s
         self._reports_until_s = at_s + _LAPSE_S if named or vouches else -math.inf
         if not named:
             self._overheard.clear()
-            self._recalled_audio.clear()
-        self._shelf.release(muster.release_before)
+            self._recovered_audio.clear()
+        self._wal.release(replica_set.release_before)
 
     def _overhear(self, sender: int, sound: Frame | Signal | BackfillFrame) -> None:
         if isinstance(sound, Frame):
@@ -157,62 +161,66 @@ class Keeper:
         while len(self._overheard) > _OVERHEARD:
             del self._overheard[next(iter(self._overheard))]
 
-    def _keep(self, chosen: Replicate, at_s: float) -> None:
-        if not self.is_named(at_s) or not self._follows(chosen.term):
+    def _store(self, message: Replicate, at_s: float) -> None:
+        if not self.is_named(at_s) or not self._follows(message.term):
             return
-        self._held.reach(chosen.last_ticket)
-        self._echo_owed = True
-        for choice, mark in chosen.choices:
-            if (whole := self._complete(choice, mark)) and self._shelf.put(whole):
-                self._held.add(choice.ticket)
+        self._held.reach(message.last_lsn)
+        self._ack_owed = True
+        for version, audio_hash in message.versions:
+            if (whole := self._complete(version, audio_hash)) and self._wal.put(whole):
+                self._held.add(version.lsn)
 
-    def _complete(self, choice: FrameVersion, mark: int) -> FrameVersion | None:
+    def _complete(self, version: FrameVersion, audio_hash: int) -> FrameVersion | None:
         """Fills in what the gateway left out, if it was overheard."""
-        if choice.digest and not mark:
-            return choice
-        if choice.digest:
-            heard = reversed(self._overheard.get((choice.slot, choice.reference), ()))
-            coded = next((it for it in heard if wal_records.mark(it) == mark), self._recalled_audio.get(mark))
-            return None if coded is None else replace(choice, coded=coded)
+        if version.digest and not audio_hash:
+            return version
+        if version.digest:
+            heard = reversed(self._overheard.get((version.slot, version.reference), ()))
+            coded = next(
+                (it for it in heard if wal_records.audio_hash(it) == audio_hash), self._recovered_audio.get(audio_hash)
+            )
+            return None if coded is None else replace(version, coded=coded)
         for it in self._frames:
-            if (it.stream, it.slot, it.epoch) == (choice.stream, choice.slot, choice.epoch):
-                labelled = replace(choice, reference=it.reference, nodes=it.nodes, borrowed=it.borrowed)
+            if (it.stream, it.slot, it.epoch) == (version.stream, version.slot, version.epoch):
+                labelled = replace(version, reference=it.reference, nodes=it.nodes, borrowed=it.borrowed)
                 return replace(labelled, coded=it.coded, fragile_end=it.fragile_end)
         return None
 
-    def _answer(self, recall: RecoverRequest) -> None:
-        if not self._follows(recall.term):
+    def _list_versions(self, request: RecoverRequest) -> None:
+        if not self._follows(request.term):
             self._link.send(_TO_GATEWAY, Superseded(self._term))
             return
-        if self._link.me in recall.excused:
+        if self._link.me in request.excused:
             return
-        if self._recalled is None:
-            self._recalled = self._shelf.beyond(recall.archived)
-            self._recalled_audio = {wal_records.mark(choice.coded): choice.coded for choice in self._recalled}
-        start = bisect.bisect(self._recalled, recall.after, key=_frame) if recall.after else 0
-        versions = tuple((*_frame(choice), *choice.rank) for choice in self._recalled[start : start + _PAGE])
-        more = start + _PAGE < len(self._recalled)
+        if self._recovered is None:
+            self._recovered = self._wal.beyond(request.archived)
+            self._recovered_audio = {
+                wal_records.audio_hash(version.coded): version.coded for version in self._recovered
+            }
+        start = bisect.bisect(self._recovered, request.after, key=_frame) if request.after else 0
+        versions = tuple((*_frame(version), *version.rank) for version in self._recovered[start : start + _PAGE])
+        more = start + _PAGE < len(self._recovered)
         self._link.send(
-            _TO_GATEWAY, RecoverReply(self._term, recall.after, self._muster, versions, more, self._has_kept)
+            _TO_GATEWAY, RecoverReply(self._term, request.after, self._replica_set, versions, more, self._was_keeper)
         )
 
     def _retrieve(self, wanted: VersionsRequest) -> None:
-        held = self._recalled or []
+        held = self._recovered or []
         for frame in wanted.frames:
             index = bisect.bisect_left(held, frame, key=_frame)
             if index < len(held) and _frame(held[index]) == frame:
                 self._link.send(_TO_GATEWAY, VersionsReply(held[index]))
 
     def _listen(self, named: bool) -> None:
-        references = self._muster.references if named and self._muster else ()
-        wish = (named, bool(self._recalled), references)
-        if wish != self._wish:
-            self._wish = wish
-            # What nodes send to the gateway's inbox includes the audio that it fetches, and will choose.
+        references = self._replica_set.references if named and self._replica_set else ()
+        subscription = (named, bool(self._recovered), references)
+        if subscription != self._subscription:
+            self._subscription = subscription
+            # What nodes send to the gateway's inbox includes the audio that it fetches, and will replicate.
             lazy = [Topic.HEARTBEATS, *[Topic.FRAMES, _TO_GATEWAY] * named, *map(signal_topic, references)]
-            urgent = [Topic.NEWS, *[Topic.CHOICES] * named, *[inbox_topic(self._link.me)] * bool(self._recalled)]
+            urgent = [Topic.NEWS, *[Topic.REPLICATION] * named, *[inbox_topic(self._link.me)] * bool(self._recovered)]
             self._link.listen(self, lazy=lazy, urgent=urgent)
 
 
-def _frame(choice: FrameVersion) -> tuple[int, int]:
-    return choice.stream, choice.seq
+def _frame(version: FrameVersion) -> tuple[int, int]:
+    return version.stream, version.seq

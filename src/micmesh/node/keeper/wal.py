@@ -1,4 +1,4 @@
-"""A node's store of choices: bounded, in segment files that are only ever appended to or removed whole.
+"""A keeper's write-ahead log (WAL) of frame versions: bounded, in segment files that are appended to or removed whole.
 
 A station reads its disk only at boot, so the segments are also held in memory.
 """
@@ -16,7 +16,7 @@ from micmesh.protocol.station import Append, Remove, Synced
 CAPACITY_BYTES = 24 << 20  # about ten minutes of a lively room
 _SEGMENT_BYTES = 256 << 10
 _SYNC_EVERY_S = 0.15
-_SYNC_SLACK_S = 0.04  # by then the next choices have usually woken the node anyway
+_SYNC_SLACK_S = 0.04  # by then the next versions have usually woken the node anyway
 _STUCK_AFTER_S = 2.0
 _RETRY_AFTER_S = 10.0
 _FILE = re.compile(r"choices-(\d+)")
@@ -28,9 +28,9 @@ class _Segment:
     last_seqs: dict[int, int] = field(default_factory=dict)
     last_emitted_at: float = -math.inf
 
-    def index(self, choice: FrameVersion) -> None:
-        self.last_seqs[choice.stream] = max(choice.seq, self.last_seqs.get(choice.stream, 0))
-        self.last_emitted_at = max(self.last_emitted_at, choice.emitted_at)
+    def index(self, version: FrameVersion) -> None:
+        self.last_seqs[version.stream] = max(version.seq, self.last_seqs.get(version.stream, 0))
+        self.last_emitted_at = max(self.last_emitted_at, version.emitted_at)
 
 
 class WriteAheadLog:
@@ -41,9 +41,9 @@ class WriteAheadLog:
         for name, data in files.items():
             if found := _FILE.fullmatch(name):
                 segment = self._segments[int(found[1])] = _Segment(bytearray(data))
-                for choice in wal_records.parse(data):
-                    segment.index(choice)
-                    self.highest_term = max(self.highest_term, choice.term)
+                for version in wal_records.parse(data):
+                    segment.index(version)
+                    self.highest_term = max(self.highest_term, version.term)
         self._bytes = sum(len(segment.data) for segment in self._segments.values())
         self._open = max(self._segments, default=0) + 1
         self._waiting: list[FrameVersion] = []
@@ -53,21 +53,21 @@ class WriteAheadLog:
         self._appended_at_s = -math.inf
         self._failed_at_s = -math.inf
 
-    def is_sound(self, now_s: float) -> bool:
+    def is_healthy(self, now_s: float) -> bool:
         """Whether what is put here can be expected to reach the disk."""
         stuck = bool(self._syncing) and now_s - self._appended_at_s > _STUCK_AFTER_S
         return not stuck and now_s - self._failed_at_s > _RETRY_AFTER_S and self._bytes < CAPACITY_BYTES
 
-    def put(self, choice: FrameVersion) -> bool:
-        """False if the shelf is full. Nothing is ever pushed out to make room."""
+    def put(self, version: FrameVersion) -> bool:
+        """False if the log is full. Nothing is ever pushed out to make room."""
         if self._bytes >= CAPACITY_BYTES:
             return False
-        record = wal_records.pack(choice)
+        record = wal_records.pack(version)
         segment = self._segments.setdefault(self._open, _Segment())
         segment.data += record
-        segment.index(choice)
+        segment.index(version)
         self._bytes += len(record)
-        self._waiting.append(choice)
+        self._waiting.append(version)
         self._waiting_bytes += len(record)
         return True
 
@@ -86,7 +86,7 @@ class WriteAheadLog:
         return math.inf
 
     def synced(self, result: Synced) -> list[FrameVersion]:
-        """The choices that are now on the disk."""
+        """The versions that are now on the disk."""
         if result.token != self._token:
             return []
         done, self._syncing = self._syncing, []
@@ -105,11 +105,11 @@ class WriteAheadLog:
         standing: dict[tuple[int, int], FrameVersion] = {}
         for segment in self._segments.values():
             if any(seq >= archived.get(stream, 0) for stream, seq in segment.last_seqs.items()):
-                for choice in wal_records.parse(bytes(segment.data)):
-                    if choice.seq >= archived.get(choice.stream, 0):
-                        known = standing.setdefault((choice.stream, choice.seq), choice)
-                        if choice.rank > known.rank:
-                            standing[choice.stream, choice.seq] = choice
+                for version in wal_records.parse(bytes(segment.data)):
+                    if version.seq >= archived.get(version.stream, 0):
+                        known = standing.setdefault((version.stream, version.seq), version)
+                        if version.rank > known.rank:
+                            standing[version.stream, version.seq] = version
         return [standing[key] for key in sorted(standing)]
 
 

@@ -1,4 +1,4 @@
-"""The messages between a gateway and the nodes that keep its choices: tags 30 to 49."""
+"""The messages between a gateway and its keepers: replication, acknowledgement and log recovery. Tags 30 to 49."""
 
 from typing import Annotated, TypeAlias
 
@@ -11,7 +11,7 @@ UnixSeconds: TypeAlias = Annotated[float, Meta(ge=-1e10, le=1e10)]
 
 
 class FrameVersion(Struct, array_like=True, frozen=True, gc=False):
-    """A gateway's version of one frame. Of two versions, the higher (term, ticket) stands."""
+    """A gateway's version of one frame. Of two versions, the higher (term, LSN) stands."""
 
     stream: Serial
     seq: Slot
@@ -26,12 +26,12 @@ class FrameVersion(Struct, array_like=True, frozen=True, gc=False):
     digest: bytes
     coded: bytes
     term: Serial = 0
-    ticket: Serial = 0
+    lsn: Serial = 0
     fragile_end: bool = False  # as in `Frame`
 
     @property
     def rank(self) -> tuple[int, int]:
-        return self.term, self.ticket
+        return self.term, self.lsn
 
 
 class ReplicaSet(Wire, frozen=True, tag=30):
@@ -40,26 +40,26 @@ class ReplicaSet(Wire, frozen=True, tag=30):
     term: Serial
     number: Serial
     keepers: tuple[NodeId, ...]
-    former: tuple[NodeId, ...]  # no longer keepers, but they hold choices that the keepers may not have yet
+    former: tuple[NodeId, ...]  # no longer keepers, but they hold versions that the keepers may not have yet
     references: tuple[NodeId, ...]  # whose signals the keepers overhear, since they are the likeliest fallbacks
-    release_before: UnixSeconds  # choices emitted before this Unix time have long been on every archive server
+    release_before: UnixSeconds  # versions emitted before this Unix time have long been on every archive server
     wants_air: bool = False  # it has more to fetch than the spare air will carry
 
 
 class Replicate(Wire, frozen=True, tag=31):
-    """Choices, each with 0, or with the `records.mark` of audio that is left out since the keepers overheard it.
+    """Versions, each with 0, or with the `wal_records.audio_hash` of audio left out because the keepers overheard it.
 
-    A choice with no digest stands for whichever head's frame they overheard for its stream, slot and epoch.
-    Every keeper answers, so one with no choices asks for lost echoes again.
+    A version with no digest is speculative: it stands for the head's frame that they overheard for its stream, slot and
+    epoch. Every keeper acknowledges, so a message with no versions asks for lost acks again.
     """
 
     term: Serial
-    last_ticket: Serial
-    choices: tuple[tuple[FrameVersion, int], ...]
+    last_lsn: Serial
+    versions: tuple[tuple[FrameVersion, int], ...]
 
 
 class MemoryAck(Wire, frozen=True, tag=32):
-    """A keeper's echo: of the tickets that it has heard of, it holds `newest - i` for each bit i of `mask`."""
+    """Of the LSNs that a keeper has heard of, it holds in memory `newest - i` for each bit i of `mask`."""
 
     term: Serial
     newest: Serial
@@ -72,11 +72,11 @@ class DurableAck(Wire, frozen=True, tag=33):
     term: Serial
     newest: Serial
     mask: bytes
-    takes_more: bool  # false if its disk is full, failing or stuck
+    accepts_writes: bool  # false if its disk is full, failing or stuck
 
 
 class RecoverRequest(Wire, frozen=True, tag=34):
-    """A new gateway shuts out those of lower terms, and asks for the choices that the archive lacks."""
+    """A new gateway shuts out those of lower terms, and asks for the versions that the archive lacks."""
 
     term: Serial
     archived: dict[Serial, Slot]  # how many frames of each stream
@@ -89,21 +89,21 @@ class RecoverReply(Wire, frozen=True, tag=35):
 
     term: Serial
     after: tuple[Serial, Slot] | None  # as it was asked
-    muster: ReplicaSet | None
-    versions: tuple[tuple[Serial, Slot, Serial, Serial], ...]  # stream, seq, term, ticket
+    replica_set: ReplicaSet | None
+    versions: tuple[tuple[Serial, Slot, Serial, Serial], ...]  # stream, seq, term, LSN
     more: bool
-    has_kept: bool  # it has been a keeper since it booted; if not, it may have lost what it once held
+    was_keeper: bool  # it has been a keeper since it booted; if not, it may have lost what it once held
 
 
 class VersionsRequest(Wire, frozen=True, tag=36):
-    """Asks for some of what was `RecoverReply`, by (stream, seq). Each comes back as a `VersionsReply`."""
+    """Asks for versions that a `RecoverReply` listed, by (stream, seq). Each comes back as a `VersionsReply`."""
 
     term: Serial
     frames: tuple[tuple[Serial, Slot], ...]
 
 
 class VersionsReply(Wire, frozen=True, tag=37):
-    choice: FrameVersion
+    version: FrameVersion
 
 
 class Superseded(Wire, frozen=True, tag=38):

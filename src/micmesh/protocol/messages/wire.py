@@ -11,10 +11,10 @@ class Topic(IntEnum):
     TIME = 2
     SKETCHES = 3
     FRAMES = 4
-    CHOICES = 5
+    REPLICATION = 5
     REPORTS = 6
     SIGNATURES = 7
-    RECEIPTS = 8  # echoes from keepers, who need not hear each other's
+    ACKS = 8  # echoes from keepers, who need not hear each other's
     DENSE_TIME = 9  # the beacons that only a station unsure of its rate has a use for
 
 
