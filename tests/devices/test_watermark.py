@@ -12,8 +12,8 @@ from micmesh.devices.watermark import PublishWatermark
 
 WRITER = """
 import sys
-from micmesh.devices.watermark import Slate
-slate = Slate(sys.argv[1])
+from micmesh.devices.watermark import PublishWatermark
+slate = PublishWatermark(sys.argv[1])
 slate.write(b"an earlier and longer word")
 slate.write(b"last word")
 print(flush=True)

@@ -48,7 +48,7 @@ def succeed(room: ToyRoom, reference: int, answer: Callable[[int], dict[int, byt
     """The sets of streams in the plans of a successor that knows no signature. `answer` gives those of one inbox."""
     link, streams = BareLink(ME), set()
     plans, signatures = PlanFollower(link), dict[int, bytes]()
-    plans.recall(Plan(2, 0, 0, (Group(STREAM, 0, (reference, 1), reference),)))
+    plans.adopt(Plan(2, 0, 0, (Group(STREAM, 0, (reference, 1), reference),)))
     coordinator = Coordinator(link, plans, TrueTime(link), signatures, 30 * SLOT_S)
     for slot in range(30, 215):
         hear(coordinator, room, slot)

@@ -26,7 +26,7 @@ class Harness:
         self.mics = mics
         self.link, self._ear = Link(ME, bytes(16), Random(0)), Link(0, bytes(16), Random(1))
         self.plans = PlanFollower(self.link)
-        self.plans.recall(Plan(1, 0, 0, (Group(STREAM, 0, nodes, nodes[0]),)))
+        self.plans.adopt(Plan(1, 0, 0, (Group(STREAM, 0, nodes, nodes[0]),)))
         self.member = Member(
             self.link, self.plans, CaptureBuffer(Timekeeper(Link(ME, bytes(16), Random(0)), Random(0)))
         )
@@ -82,7 +82,7 @@ def test_it_stays_plain_for_a_talker_who_speaks_alone() -> None:
 def test_it_goes_plain_as_soon_as_it_hears_that_it_will_be_the_reference() -> None:
     harness = Harness((1, 2, ME))
     assert harness.listen(60)[-1][0]
-    harness.plans.recall(Plan(2, 70, 0, (Group(STREAM, 0, (ME, 1, 2), 1),)))
+    harness.plans.adopt(Plan(2, 70, 0, (Group(STREAM, 0, (ME, 1, 2), 1),)))
     assert not harness.send(60, noise(3)).fused
     assert Topic.FRAMES not in harness.topics
 

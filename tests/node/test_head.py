@@ -34,7 +34,7 @@ def late_frames(filtering_s: float) -> list[Frame]:
     link, mics = BareLink(0), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
     groups = tuple(Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first) for first in range(TALKERS))
-    plans.recall(Plan(1, 0, 1, groups))
+    plans.adopt(Plan(1, 0, 1, groups))
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
     for slot in range(SLOTS):
         now_s = (slot + 1) * SLOT_S + 0.01
@@ -66,7 +66,7 @@ def test_a_stand_in_sends_the_plain_reference_when_a_spell_of_loss_takes_the_res
     link, mics = BareLink(1), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
     groups = [Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first or 1) for first in range(TALKERS)]
-    plans.recall(Plan(1, 0, 1, tuple(groups)))
+    plans.adopt(Plan(1, 0, 1, tuple(groups)))
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
     for slot in range(SLOTS):
         now_s = (slot + 1) * SLOT_S + 0.01
@@ -87,7 +87,7 @@ def test_a_new_stream_s_plain_frames_are_left_to_the_gateway_while_the_clock_sle
     monkeypatch.setattr(TrueTime, "steady", steady)
     link, noise = BareLink(0), np.random.default_rng(0).normal(0, 0.01, (20, 1, BLOCK)).astype(np.float32)
     plans = PlanFollower(link)
-    plans.recall(Plan(1, 0, 1, (Group(100, 0, (0,), 0),)))
+    plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0,), 0),)))
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings())
     for slot, block in enumerate(noise):
         head.hear(slot, block)

@@ -158,7 +158,7 @@ class Insider:
                 self._remember("", heard.message)
                 if isinstance(beacon := heard.message, Beacon):
                     for link in (self._ear, *self._mouths):
-                        link.keep_time(beacon.founding, beacon.count_s)
+                        link.keep_time(beacon.time_base, beacon.count_s)
         self._read = len(self._siege.sent)
 
     def _remember(self, name: str, value: Any) -> None:

@@ -117,7 +117,7 @@ def test_a_dead_node_is_soon_neither_waited_for_nor_asked() -> None:
     assert not outcome.asks
 
 
-def test_lasting_loss_cannot_make_a_head_ask_for_more_than_its_ration() -> None:
+def test_lasting_loss_cannot_make_a_head_ask_for_more_than_its_budget() -> None:
     air, random = Air(), Random(1)
     outcomes = [air.play(lost=random.sample(NODES, 7)) for _ in range(100)]
     assert sum(len(slots) for outcome in outcomes for _, slots in outcome.asks) < 2.4 * 100

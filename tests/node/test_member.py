@@ -16,7 +16,7 @@ from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, Signal, SignalsReque
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
-from micmesh.protocol.send_schedule import signal_turns_s
+from micmesh.protocol.send_schedule import signal_offsets_s
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from tests.protocol.bare_link import BareLink
 
@@ -27,12 +27,17 @@ VOICE = np.convolve(HISS, np.hanning(12), "same").astype(np.float32) / 20 + FLOO
 
 class Harness:
     def __init__(
-        self, nodes: tuple[int, ...], head: int, thrift: int = 0, first: Samples = FLOOR * HISS, timed: bool = True
+        self,
+        nodes: tuple[int, ...],
+        head: int,
+        congestion_level: int = 0,
+        first: Samples = FLOOR * HISS,
+        timed: bool = True,
     ) -> None:
         self.link = BareLink(ME)
         plans = PlanFollower(self.link)
-        plans.recall(Plan(1, 0, 0, (Group(1, 0, nodes, head),)))
-        plans.thrift = thrift
+        plans.adopt(Plan(1, 0, 0, (Group(1, 0, nodes, head),)))
+        plans.congestion_level = congestion_level
         time = Timekeeper(BareLink(ME), Random(0))
         for now_s in (0, 0.7, 8) if timed else ():  # nobody answers, so it founds room time
             time.step(now_s)
@@ -58,18 +63,20 @@ def error_power(signal: Signal, block: Samples) -> float:
 
 
 def test_references_have_the_first_send_offsets_and_no_two_share_one() -> None:
-    turns_s = signal_turns_s(Plan(1, 0, 0, (Group(1, 0, (1, 2, 3), 1), Group(2, 0, (), None), Group(3, 0, (7, 8), 7))))
+    turns_s = signal_offsets_s(
+        Plan(1, 0, 0, (Group(1, 0, (1, 2, 3), 1), Group(2, 0, (), None), Group(3, 0, (7, 8), 7)))
+    )
     assert sorted(turns_s, key=turns_s.__getitem__) == [1, 7, 2, 8, 3]
     assert len({*turns_s.values()}) == 5
     assert Harness((ME, 1), ME).member.send_offset_s < Harness((1, ME), 1).member.send_offset_s
 
 
 def test_a_signal_keeps_to_its_bitrate_profile_and_congestion_silences_the_last_of_a_group_first() -> None:
-    for thrift, ration in enumerate(BITRATE_PROFILES):
-        (signal,) = Harness((ME, 1, 2), ME, thrift).hear(10, VOICE)
-        assert 0.8 * ration.signal_bytes < len(signal.coded) <= ration.signal_bytes
+    for congestion_level, profile in enumerate(BITRATE_PROFILES):
+        (signal,) = Harness((ME, 1, 2), ME, congestion_level).hear(10, VOICE)
+        assert 0.8 * profile.signal_bytes < len(signal.coded) <= profile.signal_bytes
     assert Harness((1, 2, ME), 1).hear(10, VOICE)
-    assert not Harness((1, 2, ME), 1, thrift=1).hear(10, VOICE)
+    assert not Harness((1, 2, ME), 1, congestion_level=1).hear(10, VOICE)
 
 
 @pytest.mark.parametrize("block", [VOICE, 0.1 * HISS], ids=["voice", "hiss"])

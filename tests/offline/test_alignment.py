@@ -1,4 +1,4 @@
-"""Alignment of made-up takes, whose true positions are known to a fraction of a sample."""
+"""Alignment of made-up recordings, whose true positions are known to a fraction of a sample."""
 
 import numpy as np
 import pytest
@@ -6,7 +6,7 @@ import pytest
 from micmesh.dsp.primitives.resample import read_at
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
 from micmesh.lab.offline.alignment import align
-from micmesh.lab.offline.takes import Take
+from micmesh.lab.offline.recordings import Recording
 
 MINUTE = 60 * RATE_HZ
 RANDOM = np.random.default_rng(0)
@@ -17,16 +17,16 @@ def bursts(samples: int) -> Samples:
     return (loudness * RANDOM.normal(size=samples)).astype(np.float32)
 
 
-def take(sound: Samples) -> Take:
-    return Take("take", (sound + RANDOM.normal(0, 0.01, len(sound)).astype(np.float32))[:, None], [0], 1)
+def recording(sound: Samples) -> Recording:
+    return Recording("recording", (sound + RANDOM.normal(0, 0.01, len(sound)).astype(np.float32))[:, None], [0], 1)
 
 
-def test_a_drift_that_changes_is_followed_and_a_take_may_end_early() -> None:
+def test_a_drift_that_changes_is_followed_and_a_recording_may_end_early() -> None:
     sound, late = bursts(3 * MINUTE + 10 * RATE_HZ), 9 * RATE_HZ
     steps = 1 + np.array([80e-6, 85e-6, 70e-6])
     knots = late + np.append(0, np.cumsum(steps * MINUTE))
     warming = np.concatenate([read_at(sound, knot, step, MINUTE) for knot, step in zip(knots, steps, strict=False)])
-    alignment = align([take(sound), take(warming), take(sound[:MINUTE])], lambda share: None)
+    alignment = align([recording(sound), recording(warming), recording(sound[:MINUTE])], lambda share: None)
     found = [alignment.position(0, alignment.common(1, minute * MINUTE)) for minute in range(4)]
     assert found == pytest.approx(knots, abs=0.7)
 
@@ -35,5 +35,5 @@ def test_the_talker_who_talks_most_does_not_pull_the_starts() -> None:
     most, least, travel = bursts(40 * RATE_HZ), bursts(8 * RATE_HZ), 200
     near_most = np.concatenate([most, np.roll(least, travel) / 2])
     near_least = np.concatenate([np.roll(most, travel) / 2, least])
-    alignment = align([take(near_most), take(near_least)], lambda share: None)
+    alignment = align([recording(near_most), recording(near_least)], lambda share: None)
     assert alignment.position(0, 0) == pytest.approx(alignment.position(1, 0), abs=4)

@@ -11,7 +11,7 @@ from scipy.signal import correlate
 
 from micmesh.commands.cli import main
 from micmesh.common import RATE_HZ, Samples
-from micmesh.lab.offline.takes import load
+from micmesh.lab.offline.recordings import load
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene

@@ -75,7 +75,7 @@ class ClockRoom:
     def impose(self, radio: Radio | None = None, *partitions: Partition) -> None:
         self._channel.impose(Conditions(radio or self._radio, partitions))
 
-    def sources(self) -> set[int]:
+    def masters(self) -> set[int]:
         """Whoever sent a stream of datagrams in the last second."""
         senders = [sender for at_s, sender, _ in self.sent[-1000:] if at_s > self.now_s - 1]
         return {sender for sender in senders if senders.count(sender) > 10}

@@ -11,13 +11,13 @@ from micmesh.protocol.messages import Echo, Message, Signal, TimeRequest
 from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Arrival, Note, Send
 
 KEY = bytes(range(32))
-FOUNDING = 77
+TIME_BASE = 77
 SIGNAL = Signal(5, b"the words of a talker")
 
 
 def booted(me: int, room_s: float = 1000, life: int = 0, key: bytes = KEY) -> Link:
     link = Link(me, key, Random(f"{me} {life}"))
-    link.keep_time(FOUNDING, room_s)
+    link.keep_time(TIME_BASE, room_s)
     return link
 
 
@@ -76,15 +76,15 @@ def test_a_wiped_receiver_refuses_what_was_sent_before_it_booted(later_s: float)
 def test_a_datagram_that_was_held_back_for_seconds_is_refused() -> None:
     sender, receiver = booted(1), booted(2)
     first, second = seal(sender), seal(sender)
-    receiver.keep_time(FOUNDING, 1001.5)
+    receiver.keep_time(TIME_BASE, 1001.5)
     assert hears(receiver, first)
-    receiver.keep_time(FOUNDING, 1002.5)
+    receiver.keep_time(TIME_BASE, 1002.5)
     assert not hears(receiver, second)
 
 
 def test_traffic_from_the_same_second_of_another_day_is_refused() -> None:
     receiver = booted(2)
-    receiver.keep_time(FOUNDING + 1, 1000)
+    receiver.keep_time(TIME_BASE + 1, 1000)
     assert not hears(receiver, seal(booted(1)))
 
 

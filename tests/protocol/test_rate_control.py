@@ -1,4 +1,4 @@
-"""Thrift follows the channel's queue and heavy loss, and nothing else."""
+"""The congestion level follows the channel's queue and heavy loss, and nothing else."""
 
 from random import Random
 
@@ -9,7 +9,7 @@ from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, ReplicaSet, Signal
 from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.rate_control import BITRATE_PROFILES, RateController
-from micmesh.protocol.send_schedule import by_rank, signal_turns_s
+from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
 
 PLAN = Plan(1, 0, 99, tuple(Group(stream, 0, (stream, 10 + stream, 20 + stream), stream) for stream in range(8)))
 
@@ -18,8 +18,8 @@ class Room:
     """A queue that is offered each level's signals, then the frames, the sketches and the rest."""
 
     def __init__(self, delay_s: float = 0.003, jitter_s: float = 0.002, loss: float = 0.02) -> None:
-        self.thrift, self._random = RateController(0), Random(0)
-        self.thrift.follow(PLAN)
+        self.controller, self._random = RateController(0), Random(0)
+        self.controller.follow(PLAN)
         self._delay_s, self._jitter_s, self._loss = delay_s, jitter_s, loss
         self.slot, self._free_at_s = 0, 0.0
 
@@ -28,17 +28,17 @@ class Room:
         history = []
         for _ in range(round(span_s / SLOT_S)):
             self.slot += 1
-            end_s, ration = (self.slot + 1) * SLOT_S, BITRATE_PROFILES[self.thrift.level]
-            history.append((self.thrift.level, self._free_at_s - end_s))
-            for node in by_rank(PLAN, ration.depth):
-                at_s = self._queue(end_s + signal_turns_s(PLAN)[node], ration.signal_bytes + 70, kbps)
+            end_s, profile = (self.slot + 1) * SLOT_S, BITRATE_PROFILES[self.controller.level]
+            history.append((self.controller.level, self._free_at_s - end_s))
+            for node in by_rank(PLAN, profile.depth):
+                at_s = self._queue(end_s + signal_offsets_s(PLAN)[node], profile.signal_bytes + 70, kbps)
                 if self._random.random() > self._loss:
                     at_s += self._delay_s + self._jitter_s * self._random.expovariate(1)
-                    self.thrift.note(Heard(node, Signal(self.slot, b""), at_s), at_s)
-            self._queue(end_s + 0.025, 3500 + 2500 * ration.frames + 3600 * ration.sketches, kbps)
+                    self.controller.note(Heard(node, Signal(self.slot, b""), at_s), at_s)
+            self._queue(end_s + 0.025, 3500 + 2500 * profile.frames + 3600 * profile.sketches, kbps)
             for _ in range(repairs):
-                self.thrift.note(Heard(0, Signal(self.slot, b"", repeated=True), end_s + 0.04), end_s + 0.04)
-            self.thrift.judge(end_s + SLOT_S)
+                self.controller.note(Heard(0, Signal(self.slot, b"", repeated=True), end_s + 0.04), end_s + 0.04)
+            self.controller.update(end_s + SLOT_S)
         return history
 
     def _queue(self, at_s: float, size: int, kbps: int) -> float:
@@ -48,7 +48,7 @@ class Room:
 
 def test_each_level_allows_no_more_than_the_last() -> None:
     assert len(BITRATE_PROFILES) == MAX_CONGESTION_LEVEL + 1
-    for column in zip(*(ration._replace(depth=ration.depth or 99) for ration in BITRATE_PROFILES), strict=True):
+    for column in zip(*(profile._replace(depth=profile.depth or 99) for profile in BITRATE_PROFILES), strict=True):
         assert list(column) == sorted(column, reverse=True)
 
 
@@ -61,7 +61,7 @@ def test_a_signal_that_is_sent_before_its_turn_does_not_make_the_radios_delay_lo
     room = Room(delay_s=0.012)
     for _ in range(20):
         early_s = (room.slot + 2) * SLOT_S + 0.013
-        room.thrift.note(Heard(27, Signal(room.slot + 1, b""), early_s), early_s)
+        room.controller.note(Heard(27, Signal(room.slot + 1, b""), early_s), early_s)
         assert room.play(1, 4000)[-1][0] == 0
 
 
@@ -84,8 +84,8 @@ def test_full_rates_are_back_within_three_seconds(kbps: int) -> None:
 def test_a_coordinator_that_takes_over_in_a_jam_neither_starts_afresh_nor_takes_it_for_normal() -> None:
     room = Room()
     room.play(3, 600)
-    room.thrift = RateController((room.slot + 2) * SLOT_S, level=3)
-    room.thrift.follow(PLAN)
+    room.controller = RateController((room.slot + 2) * SLOT_S, level=3)
+    room.controller.follow(PLAN)
     levels = [level for level, _ in room.play(3, 600)]
     assert (min(levels), levels[-1]) == (3, MAX_CONGESTION_LEVEL)
 
@@ -105,16 +105,16 @@ def test_many_repairs_call_for_one_level_while_they_last() -> None:
 
 def test_a_gateway_that_is_behind_gets_the_air_only_while_it_asks() -> None:
     room = Room()
-    room.thrift.note(Heard(GATEWAY_ID, ReplicaSet(1, 1, (), (), (), 0.0, wants_air=True), SLOT_S), SLOT_S)
+    room.controller.note(Heard(GATEWAY_ID, ReplicaSet(1, 1, (), (), (), 0.0, wants_air=True), SLOT_S), SLOT_S)
     assert room.play(0.5, 4000)[-1][0] > 0
     assert room.play(0.7, 4000)[-1][0] == 0
 
 
 def test_nodes_that_have_lost_the_gateway_leave_the_air_to_those_that_have_not_until_they_hear_it_again() -> None:
-    thrift, levels = RateController(0), []
-    for now_s, mustered_at_s in ((5, None), (6, 5), (7, 5), (7.5, 7.4), (8, 7.9)):
-        thrift.judge(now_s, mustered_at_s)
-        levels.append(thrift.level)
+    controller, levels = RateController(0), []
+    for now_s, gateway_heard_at_s in ((5, None), (6, 5), (7, 5), (7.5, 7.4), (8, 7.9)):
+        controller.update(now_s, gateway_heard_at_s)
+        levels.append(controller.level)
     assert levels == [0, 0, 3, 3, 0]
 
 

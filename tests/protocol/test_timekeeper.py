@@ -1,4 +1,4 @@
-"""Room time, held against the true clock while sources die, sleep and meet, and the radio misbehaves."""
+"""Room time, held against the true clock while masters die, sleep and meet, and the radio misbehaves."""
 
 import numpy as np
 import pytest
@@ -15,7 +15,7 @@ NODES = list(range(8))
 def settled_room(seed: int) -> ClockRoom:
     room = ClockRoom(seed)
     room.run_to(20)
-    assert room.sources() == {0}
+    assert room.masters() == {0}
     return room
 
 
@@ -25,12 +25,12 @@ def assert_in_step(room: ClockRoom, from_s: float, stations: list[int], within_s
     for station in stations:
         life = room.lives[station]
         gained_s = np.diff([room_s for at_s, room_s in life.readings.items() if at_s >= from_s]) - READING_S
-        assert life.keeper.era == 0
+        assert life.keeper.generation == 0
         assert np.ptp(gained_s) < within_s / 2
 
 
 def assert_agreed(room: ClockRoom, within_s: float = 1e-3) -> None:
-    assert len(room.sources()) == 1
+    assert len(room.masters()) == 1
     assert np.abs(room.errors_s(room.now_s - 1, room.now_s, list(room.lives))).max() < within_s
 
 
@@ -63,15 +63,15 @@ def test_other_radios_and_a_slow_sender_cost_only_precision(radio: Radio, latene
     assert_agreed(room, within_s=2.5e-3)
 
 
-def test_a_wrong_first_guess_of_drift_is_not_kept_once_it_has_lost_the_edge() -> None:
-    edge = MinDelayKalman(0, 0)
+def test_a_wrong_first_guess_of_drift_is_not_kept_once_it_has_lost_the_envelope() -> None:
+    envelope = MinDelayKalman(0, 0)
     random = np.random.default_rng(0)
     for at_s in np.arange(0, 12, 0.005):
-        edge.add(at_s, (300e-6 * at_s if at_s < 3 else 0) - random.exponential(2e-3))
-    assert abs(edge.drift(12)) < 5e-6
+        envelope.add(at_s, (300e-6 * at_s if at_s < 3 else 0) - random.exponential(2e-3))
+    assert abs(envelope.drift(12)) < 5e-6
 
 
-def test_a_follower_carries_on_when_the_source_dies() -> None:
+def test_a_follower_carries_on_when_the_master_dies() -> None:
     room = settled_room(3)
     del room.lives[0]
     room.run_to(40)
@@ -79,7 +79,7 @@ def test_a_follower_carries_on_when_the_source_dies() -> None:
     assert_agreed(room)
 
 
-def test_a_source_that_wakes_from_a_pause_disturbs_nobody() -> None:
+def test_a_master_that_wakes_from_a_pause_disturbs_nobody() -> None:
     room = settled_room(4)
     room.lives[0].paused_until_s = 30
     room.run_to(45)
@@ -89,14 +89,14 @@ def test_a_source_that_wakes_from_a_pause_disturbs_nobody() -> None:
 
 
 @pytest.mark.parametrize("away_s", [0, 0.5, 5])
-def test_a_source_that_returns_wiped_takes_the_rooms_time(away_s: float) -> None:
+def test_a_master_that_returns_wiped_takes_the_rooms_time(away_s: float) -> None:
     room = settled_room(5)
     del room.lives[0]
     room.run_to(20 + away_s)
     room.boot(0)
     room.run_to(40)
     assert_in_step(room, 18, NODES[1:])
-    assert room.lives[0].keeper.era == 0
+    assert room.lives[0].keeper.generation == 0
     assert_agreed(room)
 
 
@@ -110,11 +110,11 @@ def test_a_restarted_node_is_locked_in_a_second_and_steady_in_four() -> None:
 
 
 @pytest.mark.parametrize("cut", [Partition(frozenset({2, 3})), Partition(frozenset({0}), one_way=True)])
-def test_two_sources_that_meet_after_a_partition_become_one(cut: Partition) -> None:
+def test_two_masters_that_meet_after_a_partition_become_one(cut: Partition) -> None:
     room = settled_room(7)
     room.impose(None, cut)
     room.run_to(30)
-    assert len(room.sources()) == 2
+    assert len(room.masters()) == 2
     room.impose()
     room.run_to(45)
     assert_in_step(room, 18, NODES, within_s=150e-6)
@@ -134,7 +134,7 @@ def test_a_spell_of_bad_radio_moves_no_clock(radio: Radio, for_s: float) -> None
 
 
 @pytest.mark.parametrize("younger_by_s", [0, 0.1, 5])
-def test_of_two_rooms_founded_apart_the_younger_steps_forward(younger_by_s: float) -> None:
+def test_of_two_rooms_begun_apart_the_younger_steps_forward(younger_by_s: float) -> None:
     room = ClockRoom(9)
     room.impose(None, Partition(frozenset(NODES[:2])))
     room.run_to(-3 + younger_by_s)
@@ -146,10 +146,10 @@ def test_of_two_rooms_founded_apart_the_younger_steps_forward(younger_by_s: floa
     assert_agreed(room)
     assert all(np.diff(list(life.readings.values())).min() > 0.24 for life in room.lives.values())
     if younger_by_s > 1:
-        assert [room.lives[node].keeper.era for node in NODES] == [1, 1, 0, 0, 0, 0, 0, 0]
+        assert [room.lives[node].keeper.generation for node in NODES] == [1, 1, 0, 0, 0, 0, 0, 0]
 
 
-def test_a_station_that_takes_up_another_founding_gives_up_its_old_time_at_once() -> None:
+def test_a_station_that_takes_up_another_time_base_gives_up_its_old_time_at_once() -> None:
     room = ClockRoom(13)
     room.impose(None, Partition(frozenset({3})))
     room.run_to(2)
@@ -157,9 +157,9 @@ def test_a_station_that_takes_up_another_founding_gives_up_its_old_time_at_once(
     room.run_to(5)
     room.impose()
     life = room.lives[3]
-    while life.link._founding != room.lives[0].link._founding:
+    while life.link._time_base != room.lives[0].link._time_base:
         room.run_to(room.now_s + 0.01)
-    assert (life.keeper.locked, life.keeper.era) == (False, 1)
+    assert (life.keeper.locked, life.keeper.generation) == (False, 1)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -202,7 +202,7 @@ def test_a_recording_of_an_older_room_is_not_taken_for_room_time() -> None:
     room.play_back(yesterday.sent, later_by_s=0)
     room.run_to(10)
     assert room.lives[0].readings[10] < yesterday.lives[0].readings[10] + 2
-    assert room.lives[0].link._founding != yesterday.lives[0].link._founding
+    assert room.lives[0].link._time_base != yesterday.lives[0].link._time_base
     assert_in_step(room, 3, NODES, within_s=150e-6)
 
 
@@ -246,12 +246,12 @@ def true_rate_ppm(room: ClockRoom, node: int, from_s: float) -> float:
     return 1e6 * ((readings[room.now_s] - readings[from_s]) / (room.now_s - from_s) - 1)
 
 
-@pytest.mark.parametrize("source_dies_s", [1.0, 8.0])
-def test_room_time_runs_at_the_mean_of_the_crystals_and_not_at_the_founders(source_dies_s: float) -> None:
+@pytest.mark.parametrize("master_dies_s", [1.0, 8.0])
+def test_room_time_runs_at_the_mean_of_the_crystals_and_not_at_the_first_masters(master_dies_s: float) -> None:
     room = ClockRoom(seed=1, nodes=12)
     crystals_ppm = [room.lives[node].clock.rate_ppm(10) for node in range(12)]
     assert abs(crystals_ppm[0] - np.mean(crystals_ppm)) > 60
-    room.run_to(source_dies_s)
+    room.run_to(master_dies_s)
     room.boot(0)
     room.run_to(20)
     assert_agreed(room)
@@ -259,7 +259,7 @@ def test_room_time_runs_at_the_mean_of_the_crystals_and_not_at_the_founders(sour
     assert true_rate_ppm(room, 0, 15) == pytest.approx(np.mean(crystals_ppm), abs=15)
 
 
-def test_a_node_that_was_cut_off_when_the_pace_was_set_takes_it_up_later() -> None:
+def test_a_node_that_was_cut_off_when_the_correction_was_set_takes_it_up_later() -> None:
     room = ClockRoom(seed=1, nodes=12)
     room.run_to(1)
     room.lives[5].paused_until_s = 12
@@ -268,7 +268,7 @@ def test_a_node_that_was_cut_off_when_the_pace_was_set_takes_it_up_later() -> No
     assert true_rate_ppm(room, 5, 17) == pytest.approx(true_rate_ppm(room, 0, 17), abs=30)
 
 
-def test_no_clock_is_steady_before_the_pace_has_begun() -> None:
+def test_no_clock_is_steady_before_the_correction_has_begun() -> None:
     room = ClockRoom(seed=1, nodes=12)
     while not any(life.keeper.steady for life in room.lives.values()):
         room.run_to(room.now_s + READING_S)

@@ -23,8 +23,8 @@ from micmesh.commands.stations import add_caution, settings_from
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import RATE_HZ, SLOT_S
 from micmesh.lab.offline.alignment import Alignment, align
-from micmesh.lab.offline.performance import Programme, Voice, perform
-from micmesh.lab.offline.takes import load, sound_files
+from micmesh.lab.offline.playback import Programme, Voice, play
+from micmesh.lab.offline.recordings import load, sound_files
 from micmesh.lab.runs.run_folder import require_unused
 
 _PEAK = 0.9
@@ -42,13 +42,13 @@ def run(arguments: argparse.Namespace) -> int:
     out = arguments.out or arguments.folder / "talkers"
     require_unused(out)
     with tempfile.TemporaryDirectory(prefix="micmesh-") as scratch:
-        takes = [load(file, Path(scratch)) for file in tqdm(files, f"{'reading':10}", bar_format=_BAR, delay=1)]
+        recordings = [load(file, Path(scratch)) for file in tqdm(files, f"{'reading':10}", bar_format=_BAR, delay=1)]
         with _bar("aligning") as bar:
-            alignment = align(takes, bar.update)
-        programme = Programme(takes, alignment)
+            alignment = align(recordings, bar.update)
+        programme = Programme(recordings, alignment)
         out.mkdir(parents=True, exist_ok=True)
         with _bar("separating") as bar:
-            voices = perform(programme, settings, Path(scratch), bar.update)
+            voices = play(programme, settings, Path(scratch), bar.update)
         if not voices:
             raise InputError(f"no talker was found in {arguments.folder}; it takes some seconds of clear speech")
         _write(out, voices, programme, alignment)
@@ -67,16 +67,16 @@ def _write(out: Path, voices: Sequence[Voice], programme: Programme, alignment: 
         with soundfile.SoundFile(out / name, "w", RATE_HZ, 1, "PCM_16") as file:
             for piece in np.array_split(voice.samples, len(voice.samples) // 2**20 + 1):
                 file.write(piece * gain)
-        nearest = programme.takes[voice.references.most_common(1)[0][0]].name
+        nearest = programme.recordings[voice.references.most_common(1)[0][0]].name
         sound_s = voice.references.total() * SLOT_S
         talkers.append({"file": name, "nearest": nearest, "sound_s": round(sound_s, 1)})
         print(f"{out / name}: {sound_s:.0f} s of sound, nearest to {nearest}")
     devices = [
         {
-            "file": take.name,
+            "file": recording.name,
             "started_s": round((round(alignment.common(index, 0)) - programme.begins) / RATE_HZ, 4),
             "drift_ppm": round(alignment.drift_ppm(index), 2),
         }
-        for index, take in enumerate(programme.takes)
+        for index, recording in enumerate(programme.recordings)
     ]
     (out / "separation.json").write_text(json.dumps({"talkers": talkers, "devices": devices}, indent=2) + "\n")

@@ -19,7 +19,7 @@ class FolderDisk:
         self._on_synced = on_synced
         self._jobs: SimpleQueue[Append | Remove] = SimpleQueue()
         self._results: deque[list[Synced]] = deque()
-        self._bell, self._rope = os.pipe()
+        self._wake_reader, self._wake_writer = os.pipe()
         self._writer: threading.Thread | None = None  # most nodes never write, and so never pay for a thread
         self._listed: set[str] = set()  # files whose entry in the folder is known to be synced
 
@@ -33,12 +33,12 @@ class FolderDisk:
         self._submit(Remove(file))
 
     def fileno(self) -> int:
-        return self._bell
+        return self._wake_reader
 
     def finished(self) -> list[Synced]:
         finished: list[Synced] = []
         while self._results:
-            os.read(self._bell, 1)
+            os.read(self._wake_reader, 1)
             finished += self._results.popleft()
         return finished
 
@@ -72,7 +72,7 @@ class FolderDisk:
             if written[append.file] and self._on_synced is not None:
                 self._on_synced(append.data)
         self._results.append([Synced(append.token, written[append.file]) for append in appends])
-        os.write(self._rope, b"!")
+        os.write(self._wake_writer, b"!")
 
     def _write(self, file: str, data: bytes) -> bool:
         try:

@@ -41,38 +41,38 @@ class MulticastRadio:
         self._port = port
         self._interface = _index_of(interface)
         self._first_group = _FIRST_GROUP + int.from_bytes(hashlib.sha256(key).digest()) % _ROOM_BLOCKS * _TOPICS
-        self._ears: dict[int, socket.socket] = {}  # by topic
+        self._receivers: dict[int, socket.socket] = {}  # by topic
         self._by_fileno: dict[int, socket.socket] = {}
         self._urgent = frozenset[int]()
-        self._bell, self._waiting = select.epoll(), select.epoll()
+        self._urgent_poll, self._all_poll = select.epoll(), select.epoll()
         self._join(0).close()  # so that a wrong interface or port is found now
-        self._mouth = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        self._mouth.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, _MEMBERSHIP.pack(b"", self._interface))
+        self._sender = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self._sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, _MEMBERSHIP.pack(b"", self._interface))
 
     def fileno(self) -> int:
-        return self._bell.fileno()
+        return self._urgent_poll.fileno()
 
     def receive(self) -> list[Arrival]:
-        stamped = sorted(each for fileno, _ in self._waiting.poll(0) for each in _drain(self._by_fileno[fileno]))
+        stamped = sorted(each for fileno, _ in self._all_poll.poll(0) for each in _drain(self._by_fileno[fileno]))
         return [Arrival(datagram, self._local_s(unix_ns)) for unix_ns, datagram in stamped]
 
     def send(self, send: Send) -> None:
         with suppress(OSError):  # a full queue or a link that is down: to the mesh, just loss
-            self._mouth.sendto(send.datagram, (self._group(send.topic), self._port))
+            self._sender.sendto(send.datagram, (self._group(send.topic), self._port))
 
     def tune(self, tune: Tune) -> None:
         for topic in self._urgent - tune.urgent:
-            self._bell.unregister(self._ears[topic])
-        for topic in self._ears.keys() - tune.lazy - tune.urgent:
-            with self._ears.pop(topic) as ear:
-                self._waiting.unregister(ear)
-                del self._by_fileno[ear.fileno()]
-        for topic in (tune.lazy | tune.urgent) - self._ears.keys():
-            ear = self._join(topic)
-            self._ears[topic] = self._by_fileno[ear.fileno()] = ear
-            self._waiting.register(ear, select.EPOLLIN)
+            self._urgent_poll.unregister(self._receivers[topic])
+        for topic in self._receivers.keys() - tune.lazy - tune.urgent:
+            with self._receivers.pop(topic) as receiver:
+                self._all_poll.unregister(receiver)
+                del self._by_fileno[receiver.fileno()]
+        for topic in (tune.lazy | tune.urgent) - self._receivers.keys():
+            receiver = self._join(topic)
+            self._receivers[topic] = self._by_fileno[receiver.fileno()] = receiver
+            self._all_poll.register(receiver, select.EPOLLIN)
         for topic in tune.urgent - self._urgent:
-            self._bell.register(self._ears[topic], select.EPOLLIN)
+            self._urgent_poll.register(self._receivers[topic], select.EPOLLIN)
         self._urgent = tune.urgent
 
     def rest(self, until_s: float) -> float:
@@ -82,27 +82,27 @@ class MulticastRadio:
         return str(self._first_group + topic)
 
     def _join(self, topic: int) -> socket.socket:
-        ear = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        receiver = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         for option, value in ((socket.SO_REUSEADDR, 1), (_SO_TIMESTAMPNS, 1), (socket.SO_RCVBUF, _BUFFER_BYTES)):
-            ear.setsockopt(socket.SOL_SOCKET, option, value)
+            receiver.setsockopt(socket.SOL_SOCKET, option, value)
         membership = _MEMBERSHIP.pack(socket.inet_aton(self._group(topic)), self._interface)
         try:
-            ear.bind((self._group(topic), self._port))
-            ear.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
+            receiver.bind((self._group(topic), self._port))
+            receiver.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
         except OSError as error:
-            ear.close()
+            receiver.close()
             raise InputError(
                 f"cannot listen for multicast on UDP port {self._port} ({error.strerror}); "
                 "name the room's network with --interface, or choose another --radio-port"
             ) from None
-        return ear
+        return receiver
 
 
-def _drain(ear: socket.socket) -> Iterator[tuple[int, bytes]]:
+def _drain(receiver: socket.socket) -> Iterator[tuple[int, bytes]]:
     """Each waiting datagram, after the Unix nanosecond at which the kernel took it in."""
     with suppress(BlockingIOError):
         for _ in range(_MOST_AT_ONCE):
-            datagram, ((_, _, stamp),), _, _ = ear.recvmsg(MAX_DATAGRAM_BYTES, socket.CMSG_SPACE(_TIMESPEC.size))
+            datagram, ((_, _, stamp),), _, _ = receiver.recvmsg(MAX_DATAGRAM_BYTES, socket.CMSG_SPACE(_TIMESPEC.size))
             seconds, nanoseconds = _TIMESPEC.unpack(stamp)
             yield seconds * 10**9 + nanoseconds, datagram
 

@@ -2,7 +2,7 @@
 
 Sound is handed over late by a varying amount, and never early. So each quarter second's quickest delivery is kept, a
 line is fitted near the top of those, and the clock slews towards that line. The fit is a quantile regression, which
-shrugs off both a busy spell and one lucky delivery.
+shrugs off both a busy window and one lucky delivery.
 """
 
 import math
@@ -13,29 +13,29 @@ import numpy as np
 from micmesh.dsp.primitives.units import RATE_HZ
 from micmesh.protocol.timesync.clock import CountClock
 
-_SPELL_S = 0.25
-_FITTED_SPELLS = 360
-_LEAST_SPELLS = 6
+_WINDOW_S = 0.25
+_FITTED_WINDOWS = 360
+_LEAST_WINDOWS = 6
 _QUANTILE = 0.9
 _ROUNDS = 4  # of reweighting, each time from the last line
 _NEAR_S = 3e-6
 _SLEW_OVER_S = 10.0
 _SLIP_S = 0.003  # a lasting error above this is not drift: the card has dropped samples, or made some up
-_SLIP_SPELLS = 6
+_SLIP_WINDOWS = 6
 
 
 class SampleClock:
-    """Does no I/O: every host time is given to it. A delivery's lead is its last sample's time less the host's."""
+    """Does no I/O: every host time is given to it. A delivery's offset is its last sample's time less the host's."""
 
     def __init__(self, host_s: float) -> None:
         self.slips = 0
         self._clock = CountClock(host_s, host_s)
         self._next_sample: int | None = None
-        self._spell_ends_s = host_s + _SPELL_S
-        self._quickest = (host_s, -math.inf)  # when, and its lead
-        self._spells = deque[tuple[float, float]](maxlen=_FITTED_SPELLS)
-        self._strays_s: list[float] = []  # how far each of the last spells was off the line, if far
-        self._line_at_s, self._lead_s, self._drift = host_s, 0.0, 0.0
+        self._window_ends_s = host_s + _WINDOW_S
+        self._quickest = (host_s, -math.inf)  # when, and its offset
+        self._windows = deque[tuple[float, float]](maxlen=_FITTED_WINDOWS)
+        self._strays_s: list[float] = []  # how far each of the last windows was off the line, if far
+        self._line_at_s, self._offset_s, self._drift = host_s, 0.0, 0.0
 
     @property
     def drift_ppm(self) -> float:
@@ -47,48 +47,48 @@ class SampleClock:
     def deliver(self, samples: int, host_s: float) -> int:
         """Takes note that so many more samples have come, and returns the number of the first."""
         first = round(host_s * RATE_HZ) - samples if self._next_sample is None else self._next_sample
-        if host_s >= self._spell_ends_s:
-            first += self._end_spell(host_s)
+        if host_s >= self._window_ends_s:
+            first += self._end_window(host_s)
         self._next_sample = first + samples
-        if (lead_s := self._next_sample / RATE_HZ - host_s) > self._quickest[1]:
-            self._quickest = host_s, lead_s
+        if (offset_s := self._next_sample / RATE_HZ - host_s) > self._quickest[1]:
+            self._quickest = host_s, offset_s
         return first
 
-    def _end_spell(self, host_s: float) -> int:
+    def _end_window(self, host_s: float) -> int:
         """Returns how many sample numbers to skip: a slip moves the numbering, and leaves the clock alone."""
-        (at_s, lead_s), self._quickest = self._quickest, (host_s, -math.inf)
-        self._spell_ends_s = host_s + _SPELL_S
-        if lead_s == -math.inf:
+        (at_s, offset_s), self._quickest = self._quickest, (host_s, -math.inf)
+        self._window_ends_s = host_s + _WINDOW_S
+        if offset_s == -math.inf:
             return 0
-        stray_s = lead_s - self._line(at_s)
-        if not self._spells:
-            self._spells.append((at_s, 0.0))
+        stray_s = offset_s - self._line(at_s)
+        if not self._windows:
+            self._windows.append((at_s, 0.0))
             return -round(stray_s * RATE_HZ)
         if abs(stray_s) < _SLIP_S:
             self._strays_s.clear()
-            self._spells.append((at_s, lead_s))
+            self._windows.append((at_s, offset_s))
             self._steer(host_s)
             return 0
         self._strays_s.append(stray_s)
-        if len(self._strays_s) < _SLIP_SPELLS:
+        if len(self._strays_s) < _SLIP_WINDOWS:
             return 0  # samples that were merely held up catch up
         slip_s, self._strays_s = max(self._strays_s), []
         self.slips += 1
         return -round(slip_s * RATE_HZ)
 
     def _line(self, host_s: float) -> float:
-        return self._lead_s + self._drift * (host_s - self._line_at_s)
+        return self._offset_s + self._drift * (host_s - self._line_at_s)
 
     def _steer(self, host_s: float) -> None:
-        if len(self._spells) < _LEAST_SPELLS:
+        if len(self._windows) < _LEAST_WINDOWS:
             return
-        times_s, leads_s = np.array(self._spells).T
+        times_s, offsets_s = np.array(self._windows).T
         terms = np.stack([np.ones(len(times_s)), times_s - host_s])
         line = np.array([self._line(host_s), self._drift])
         for _ in range(_ROUNDS):
-            above_s = leads_s - line @ terms
+            above_s = offsets_s - line @ terms
             weighted = terms * np.where(above_s > 0, _QUANTILE, 1 - _QUANTILE) / np.maximum(abs(above_s), _NEAR_S)
-            line = np.linalg.solve(weighted @ terms.T, weighted @ leads_s)
-        self._line_at_s, (self._lead_s, self._drift) = host_s, line.tolist()
-        error_s = host_s + self._lead_s - self.local_s(host_s)
+            line = np.linalg.solve(weighted @ terms.T, weighted @ offsets_s)
+        self._line_at_s, (self._offset_s, self._drift) = host_s, line.tolist()
+        error_s = host_s + self._offset_s - self.local_s(host_s)
         self._clock.steer(host_s, self._drift, error_s / min(_SLEW_OVER_S, float(host_s - times_s[0]) / 4))

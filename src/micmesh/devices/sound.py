@@ -79,20 +79,20 @@ class LiveSound:
         self._listener = threading.Thread(target=self._listen, args=(source,), name="sound", daemon=True)
 
     def settle(self) -> None:
-        """Starts listening, waits until the clock has found the sound's pace, and refuses any but 16 kHz."""
+        """Starts listening, waits until the clock has found the sound's rate, and refuses any but 16 kHz."""
         self._listener.start()
         while not (self._deliveries or self._ended):
             time.sleep(0.05)
-        samples, leads_s = 0, list[float]()
-        while not self._ended and len(leads_s) < _MOST_SETTLING_S:
+        samples, offsets_s = 0, list[float]()
+        while not self._ended and len(offsets_s) < _MOST_SETTLING_S:
             time.sleep(1)
-            leads_s.append(-math.inf)
+            offsets_s.append(-math.inf)
             for count, _, _ in self._delivered():
                 samples += count
-                leads_s[-1] = max(leads_s[-1], samples / RATE_HZ - self._heard_s)
-            if len(leads_s) == 1:  # that second may have held a pipe's backlog
+                offsets_s[-1] = max(offsets_s[-1], samples / RATE_HZ - self._heard_s)
+            if len(offsets_s) == 1:  # that second may have held a pipe's backlog
                 self._clock = SampleClock(self._heard_s)
-            elif len(leads_s) >= _LEAST_SETTLING_S and abs(leads_s[-1] - leads_s[-2]) < _STEADY_S:
+            elif len(offsets_s) >= _LEAST_SETTLING_S and abs(offsets_s[-1] - offsets_s[-2]) < _STEADY_S:
                 _log.info("sound settled", extra={"drift_ppm": round(self._clock.drift_ppm)})
                 return
         raise InputError(

@@ -64,7 +64,7 @@ class Gateway:
         self._plan: Plan | None = None
         self._senders: dict[int, float] = {}  # with when a plan last named each
         self._retune_at_s = -math.inf
-        self._era = senses.time.era
+        self._generation = senses.time.generation
 
     @property
     def caught_up(self) -> bool:
@@ -105,8 +105,10 @@ class Gateway:
         if self._senses.plans.newest is not self._plan or now_s >= self._retune_at_s:
             self._retune(now_s)
         wake_at_s = min(self._senses.time.step(now_s), self._retune_at_s)
-        if not self._senses.time.locked or self._senses.time.era != self._era:  # slots may yet be counted otherwise
-            self._era = self._senses.time.era
+        if (
+            not self._senses.time.locked or self._senses.time.generation != self._generation
+        ):  # slots may yet be counted otherwise
+            self._generation = self._senses.time.generation
             self._senses.earshot.forget_sound()
         if self._term is None and self._takeover.is_complete:
             self._lead(now_s)
@@ -153,7 +155,7 @@ class Gateway:
         assert head is not None
         self._senses.earshot.know_of(checkpoint.nodes)
         if checkpoint.plan is not None:
-            self._senses.plans.recall(checkpoint.plan)
+            self._senses.plans.adopt(checkpoint.plan)
             self._outbox.events.append(groups_event(self._room, checkpoint.plan))
         recalled = self._takeover.recollection.versions()
         adoptions = adopt(checkpoint, [entry for entry in recalled if not self._withheld.covers(entry.version)])

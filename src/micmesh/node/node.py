@@ -47,7 +47,7 @@ class Node:
         for happened in inputs:
             self._dispatch(happened)
         wakes_s = [self._election.step(now_s), self._time.step(now_s), self._keeper.step(now_s)]
-        if self._time.era != self._era:
+        if self._time.generation != self._generation:
             self._reset_time_base()
         self._update_coordinator_role(now_s)
         wakes_s.append(self._process_audio(now_s) if self._time.locked else now_s + _UNTIMED_STEP_S)
@@ -66,7 +66,7 @@ class Node:
 
     def _reset_time_base(self) -> None:
         """Room time has stepped, so all state that is indexed by slot starts again."""
-        self._era = self._time.era
+        self._generation = self._time.generation
         self._capture.start_over()
         self._member = Member(self._link, self._plans, self._capture)
         self._sketcher = Sketcher(self._link, self._plans, self._time)

@@ -22,7 +22,7 @@ from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import HEADER_BYTES, MAX_DATAGRAM_BYTES, Arrival, Effect, Note, Send, Tune
 
 _HEADER = struct.Struct(">H7sIB")  # sender, boot, count, and the last digit of the tick in base 255
-_DATE = struct.Struct(">Qq")  # founding and tick: sealed, but not sent
+_DATE = struct.Struct(">Qq")  # time base and tick: sealed, but not sent
 _UNDATED = 255
 _UNDATED_MESSAGES = (Beacon, TimeRequest, TimeReply)
 _TICK_S = 0.125
@@ -49,18 +49,18 @@ class Link:
         self._cipher = AESGCM(key)
         self._sent = 0
         self._boot = self.boot.to_bytes(7)
-        self._founding = self._tick = self._first_tick = 0
+        self._time_base = self._tick = self._first_tick = 0
         # Apart, so that undated datagrams of long-gone boots cannot crowd out the record of the dated ones.
         self._dated, self._undated = ReplayFilter(), ReplayFilter()
         self._effects: list[Effect] = []
         self._wishes: dict[object, Tune] = {}
         self._patience_s = 0.0
 
-    def keep_time(self, founding: int, room_s: float) -> None:
-        """Dates what is sent from now on. Only what is dated by the same founding, and recently, is heard."""
+    def keep_time(self, time_base: int, room_s: float) -> None:
+        """Dates what is sent from now on. Only what is dated by the same time base, and recently, is heard."""
         self._tick = int(room_s / _TICK_S)
-        if founding != self._founding:
-            self._founding, self._first_tick = founding, self._tick
+        if time_base != self._time_base:
+            self._time_base, self._first_tick = time_base, self._tick
         self._first_tick = min(self._first_tick, self._tick)
 
     def send(self, topic: int, message: Message) -> None:
@@ -78,7 +78,7 @@ class Link:
             self._boot = ((self.boot + laps) % 2**56).to_bytes(7)
         dated = not isinstance(message, _UNDATED_MESSAGES)
         header = _HEADER.pack(self.me, self._boot, count, self._tick % _UNDATED if dated else _UNDATED)
-        date = _DATE.pack(self._founding, self._tick) if dated else None
+        date = _DATE.pack(self._time_base, self._tick) if dated else None
         return header + self._cipher.encrypt(header, _encode(message), date)
 
     def _offer(self, send: Send, message: Message) -> None:
@@ -102,7 +102,7 @@ class Link:
             tick = oldest + (digit - oldest) % _UNDATED
             if tick > self._tick + _FRESH_TICKS:
                 return None
-            date, seen = _DATE.pack(self._founding, tick), self._dated
+            date, seen = _DATE.pack(self._time_base, tick), self._dated
         try:
             message = _decode(self._cipher.decrypt(datagram[: _HEADER.size], datagram[_HEADER.size :], date))
         except (InvalidTag, ValueError, msgspec.DecodeError):

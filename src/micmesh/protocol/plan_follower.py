@@ -1,4 +1,4 @@
-"""Which plans a station believes: only ever a higher epoch, and not a small rival's while its own coordinator lives."""
+"""Which plans a station adopts: only a higher epoch, and not a smaller rival's while its own coordinator lives."""
 
 import math
 from collections import deque
@@ -19,8 +19,8 @@ class PlanFollower:
         self._following = 0
         self._protested_at_s = -math.inf
         self.heard_at_s = -math.inf  # when the newest plan's author last spoke
-        self.mustered_at_s: float | None = None  # when a gateway did, if one ever has
-        self.thrift = 0
+        self.gateway_heard_at_s: float | None = None  # when a gateway did, if one ever has
+        self.congestion_level = 0
         self.doubts: tuple[tuple[int, int | None], ...] = ()
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
 
@@ -39,15 +39,15 @@ class PlanFollower:
         if isinstance(beat := heard.message, Heartbeat) and beat.plan.coordinator == heard.sender:
             self._consider(beat, heard.at_s)
         elif isinstance(heard.message, ReplicaSet):
-            self.mustered_at_s = heard.at_s
+            self.gateway_heard_at_s = heard.at_s
 
     def obey(self, beat: Heartbeat, at_s: float) -> None:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""
-        self.recall(beat.plan)
-        self._following, self.thrift, self.doubts = beat.following, beat.thrift, beat.doubts
+        self.adopt(beat.plan)
+        self._following, self.congestion_level, self.doubts = beat.following, beat.congestion_level, beat.doubts
         self.heard_at_s = max(self.heard_at_s, at_s)
 
-    def recall(self, plan: Plan) -> None:
+    def adopt(self, plan: Plan) -> None:
         """Takes a plan known from elsewhere, so that no lower epoch is followed again."""
         if self.newest is None or plan.epoch > self.newest.epoch:
             self._plans.append(plan)

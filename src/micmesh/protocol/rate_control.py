@@ -1,4 +1,8 @@
-"""How the mesh fits itself to a narrow channel: what each level of thrift allows, and which level is called for."""
+"""Delay-based congestion control, in the manner of LEDBAT (RFC 6817), for the one channel that a room shares.
+
+The queueing delay is a signal's one-way delay less the least delay seen. The coordinator turns it into a congestion
+level, which its heartbeat carries, and each level has a bitrate profile that all nodes keep to.
+"""
 
 import math
 import statistics
@@ -10,14 +14,14 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, ReplicaSet, Signal
 from micmesh.protocol.plan import Plan
-from micmesh.protocol.send_schedule import signal_turns_s
+from micmesh.protocol.send_schedule import signal_offsets_s
 
 
 class BitrateProfile(NamedTuple):
     signal_bytes: int
     depth: int | None  # how many nodes of each group send
     repairs: float  # signals that a head may ask for in a slot, on average
-    fine_references: bool = False  # a reference that another node filters sends all the detail of a plain frame
+    fine_references: bool = False  # a reference that another node filters sends all the detail that a passthrough needs
     sketches: bool = True  # without them no talker is found or followed; half of them would find none either
     frames: bool = True  # without them, all that the gateway has is the references' signals
 
@@ -31,88 +35,92 @@ BITRATE_PROFILES = (
     BitrateProfile(200, 1, 0.0, sketches=False, frames=False),
 )
 
-_JUDGE_EVERY_S = 2 * SLOT_S
+_UPDATE_EVERY_S = 2 * SLOT_S
 _CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.0055, 0.008, 0.02, 0.06  # of queue
-_BUSY_THRIFT = 3  # the most that a channel is spared when it only has no room for repairs
+_BUSY_LEVEL = 3  # the highest level for a channel that only lacks room for retransmissions
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
-_PROBATION_S = 5.0  # a queue this soon after loosening shows that the channel is still narrow
-# Sketches nearly double the thriftiest load, so they come back this soon only if even the signals meet no queue.
+_PROBATION_S = 5.0  # a queue this soon after a probe shows that the channel is still narrow
+# Sketches nearly double the lightest load, so they come back this soon only if even the signals meet no queue.
 _SKETCHES_WAIT_S, _WIDE_S = 12.0, 0.002
-_RETRY_AFTER_S = (6.0, 24.0, 96.0)  # each try that fails makes frames late, so they grow rarer
+_RETRY_AFTER_S = (6.0, 24.0, 96.0)  # each probe that fails makes frames late, so they grow rarer
 _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not be taken for a queue for ever
-_LONGEST_TRANSIT_S = 0.045  # or a judge that has only ever known a jam would take it for the radio's delay
-_STRAYS_A_SECOND = (70, 140)  # signals missed or repeated: loss is heavy from the second rate down to the first
-_STRAYS_MEMORY_S = 1.5
-_CATCH_UP_THRIFT = 4
+_LONGEST_TRANSIT_S = 0.045  # or a controller that has only ever known a jam would take it for the radio's delay
+_LOSSES_A_SECOND = (70, 140)  # signals missed or repeated: loss is heavy from the second rate down to the first
+_LOSSES_MEMORY_S = 1.5
+_CATCH_UP_LEVEL = 4
 _CATCH_UP_LAPSES_S = 0.8
-_ORPHAN_THRIFT = 3
-_ORPHANED_AFTER_S = 1.7  # three musters
+_ORPHAN_LEVEL = 3
+_ORPHANED_AFTER_S = 1.7  # three of the gateway's `ReplicaSet` messages
 
 
-class _Loosening(NamedTuple):
+class _Probe(NamedTuple):
+    """A try at the next lower level."""
+
     at_s: float
     queue_s: float  # just before it
     failures: int  # of the tries before it, from the same level
 
 
 class RateController:
-    """The coordinator's judge of the channel. Loss is no sign of congestion on a radio, so it goes by the queue.
+    """Picks the congestion level from the queueing delay, since on a radio loss is no sign of congestion.
 
-    Heavy loss calls for one level all the same: fewer signals leave the air and the time for repairs.
+    Heavy loss calls for one level all the same: fewer signals leave airtime for retransmissions.
     """
 
     def __init__(self, now_s: float, level: int = 0) -> None:
         """A jam can silence a coordinator, so its successor goes on from its `level`."""
         self.level = level
         self.needed = level  # by the channel itself
-        self._turns_s: Mapping[int, float] = {}
-        self._delays_s: list[tuple[float, float]] = []  # of each signal: its turn, and how long after that it came
+        self._offsets_s: Mapping[int, float] = {}
+        self._delays_s: list[
+            tuple[float, float]
+        ] = []  # of each signal: its send offset, and how long after that it came
         self._transit_s = _LONGEST_TRANSIT_S
-        self._strays_a_second, self._lossy = 0.0, False
+        self._losses_a_second, self._lossy = 0.0, False
         self._slots: dict[int, int] = {}  # of each sender's last signal
-        self._queues_s = deque([0.0], maxlen=3)  # the latest judgements
+        self._queues_s = deque([0.0], maxlen=3)  # the latest estimates
         self._mean_queue_s = 0.0  # over the last second or two at this level
-        self._judged_at_s = self._changed_at_s = self._catch_up_until_s = self._orphaned_until_s = now_s
-        self._loosenings: dict[int, _Loosening] = {}  # by the level that was left: those on probation, or that failed
+        self._updated_at_s = self._changed_at_s = self._catch_up_until_s = self._orphaned_until_s = now_s
+        self._probes: dict[int, _Probe] = {}  # by the level that was left: those on probation, or that failed
 
     @property
     def is_jammed(self) -> bool:
         return self._queues_s[-1] > _JAMMED_S
 
     def follow(self, plan: Plan) -> None:
-        self._turns_s = signal_turns_s(plan)
+        self._offsets_s = signal_offsets_s(plan)
 
     def note(self, heard: Heard, room_s: float) -> None:
         message = heard.message
         if isinstance(message, ReplicaSet):
             self._catch_up_until_s = heard.at_s + _CATCH_UP_LAPSES_S * message.wants_air
         elif isinstance(message, Signal) and message.repeated:
-            self._strays_a_second += 1 / _STRAYS_MEMORY_S
-        elif isinstance(message, Signal) and heard.sender in self._turns_s:
+            self._losses_a_second += 1 / _LOSSES_MEMORY_S
+        elif isinstance(message, Signal) and heard.sender in self._offsets_s:
             missed = message.slot - self._slots.get(heard.sender, message.slot) - 1
-            self._strays_a_second += (0 < missed < 4) * missed / _STRAYS_MEMORY_S  # a longer gap is an absence
-            self._slots[heard.sender], turn_s = message.slot, self._turns_s[heard.sender]
-            self._delays_s.append((turn_s, room_s - (message.slot + 1) * SLOT_S - turn_s))
+            self._losses_a_second += (0 < missed < 4) * missed / _LOSSES_MEMORY_S  # a longer gap is an absence
+            self._slots[heard.sender], offset_s = message.slot, self._offsets_s[heard.sender]
+            self._delays_s.append((offset_s, room_s - (message.slot + 1) * SLOT_S - offset_s))
 
-    def judge(self, now_s: float, mustered_at_s: float | None = None) -> None:
-        if now_s - self._judged_at_s < _JUDGE_EVERY_S:
+    def update(self, now_s: float, gateway_heard_at_s: float | None = None) -> None:
+        if now_s - self._updated_at_s < _UPDATE_EVERY_S:
             return
-        if self._delays_s or not self._turns_s:
-            self._queues_s.append(self._queue_s(now_s - self._judged_at_s) if self._delays_s else 0.0)
+        if self._delays_s or not self._offsets_s:
+            self._queues_s.append(self._queue_s(now_s - self._updated_at_s) if self._delays_s else 0.0)
             if now_s - self._changed_at_s > _SETTLE_S:
                 self._adjust(now_s)
-        self._strays_a_second *= math.exp((self._judged_at_s - now_s) / _STRAYS_MEMORY_S)
-        self._lossy = self._strays_a_second > _STRAYS_A_SECOND[not self._lossy]
-        self._judged_at_s, self._delays_s = now_s, []
-        # While the gateway is behind, every frame is late however good it is, so its fetching gets the air.
-        self.level = max(self.needed, int(self._lossy), _CATCH_UP_THRIFT * (now_s < self._catch_up_until_s))
+        self._losses_a_second *= math.exp((self._updated_at_s - now_s) / _LOSSES_MEMORY_S)
+        self._lossy = self._losses_a_second > _LOSSES_A_SECOND[not self._lossy]
+        self._updated_at_s, self._delays_s = now_s, []
+        # While the gateway is behind, every frame is late however good it is, so backfill gets the airtime.
+        self.level = max(self.needed, int(self._lossy), _CATCH_UP_LEVEL * (now_s < self._catch_up_until_s))
         # Nodes that have lost the gateway make frames for nobody, on a channel that its side of a partition needs.
-        if mustered_at_s is not None and now_s - mustered_at_s > _ORPHANED_AFTER_S:
+        if gateway_heard_at_s is not None and now_s - gateway_heard_at_s > _ORPHANED_AFTER_S:
             self._orphaned_until_s = now_s + _CATCH_UP_LAPSES_S  # and one that is back soon finds that it is behind
-        self.level = max(self.level, _ORPHAN_THRIFT * (now_s < self._orphaned_until_s))
+        self.level = max(self.level, _ORPHAN_LEVEL * (now_s < self._orphaned_until_s))
 
     def _queue_s(self, span_s: float) -> float:
-        """The later turns meet the longest queue. Jitter and slow nodes hardly move their lower quartile."""
+        """The last signals meet the longest queue. Jitter and slow nodes hardly move their lower quartile."""
         later_s = sorted(delay_s for _, delay_s in sorted(self._delays_s)[len(self._delays_s) // 2 :])
         least_s = max(min(map(sum, self._delays_s)), 0)  # not the least delay: a node that is woken early sends early
         self._transit_s = min(self._transit_s + _TRANSIT_RISE * span_s, least_s, _LONGEST_TRANSIT_S)
@@ -121,31 +129,29 @@ class RateController:
     def _adjust(self, now_s: float) -> None:
         needed, queues_s = self.needed, self._queues_s
         self._mean_queue_s += (min(queues_s[-1], 2 * _CONGESTED_S) - self._mean_queue_s) / 12
-        self._loosenings = {
-            level: each
-            for level, each in self._loosenings.items()
-            if level <= needed or now_s < each.at_s + _PROBATION_S
+        self._probes = {
+            level: each for level, each in self._probes.items() if level <= needed or now_s < each.at_s + _PROBATION_S
         }
         congested = min(queues_s) > _CONGESTED_S and queues_s[-1] > 0.7 * queues_s[0]  # and not draining
-        busy = self._mean_queue_s > _BUSY_S and needed < _BUSY_THRIFT
-        if needed + 1 in self._loosenings and min(queues_s[-1], queues_s[-2]) > _BUSY_S:
+        busy = self._mean_queue_s > _BUSY_S and needed < _BUSY_LEVEL
+        if needed + 1 in self._probes and min(queues_s[-1], queues_s[-2]) > _BUSY_S:
             needed += 1
         elif self.is_jammed and needed < MAX_CONGESTION_LEVEL - 1:  # giving up the frames is the last resort
             needed = MAX_CONGESTION_LEVEL - 1
         elif congested or busy:
             needed = min(needed + 1, MAX_CONGESTION_LEVEL)
-        elif needed and needed == self.level and self._may_loosen(queue_s := statistics.median(queues_s), now_s):
-            failed = self._loosenings.get(needed)
+        elif needed and needed == self.level and self._may_probe(queue_s := statistics.median(queues_s), now_s):
+            failed = self._probes.get(needed)
             # The level above has proved needless, and must not be blamed if this try fails.
-            self._loosenings.pop(needed + 1, None)
-            self._loosenings[needed] = _Loosening(now_s, queue_s, failed.failures + 1 if failed else 0)
+            self._probes.pop(needed + 1, None)
+            self._probes[needed] = _Probe(now_s, queue_s, failed.failures + 1 if failed else 0)
             needed -= 1
         if needed != self.needed:
             self.needed, self._changed_at_s, self._mean_queue_s = needed, now_s, 0.0
 
-    def _may_loosen(self, queue_s: float, now_s: float) -> bool:
-        """After a try that failed, only if the channel seems wider than it did then, or that was long ago."""
-        failed = self._loosenings.get(self.needed)
+    def _may_probe(self, queue_s: float, now_s: float) -> bool:
+        """After a probe that failed, only if the channel seems wider than it did then, or that was long ago."""
+        failed = self._probes.get(self.needed)
         if now_s < self._catch_up_until_s:
             return False
         if failed is None:

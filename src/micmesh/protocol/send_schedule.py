@@ -1,9 +1,9 @@
-"""When in a slot each node speaks.
+"""The send schedule: a loose TDMA that gives each node its own offset into a slot.
 
-The channel is one queue. Signals sent all at once would fill it for a third of the slot, and the last slot's repairs
-and echoes, which have only milliseconds left, would wait behind them. Sent in turn, they take no longer and leave
-the queue short. The sketches follow while the heads are filtering, and the rest of the slot is left to the frames,
-their echoes and the beacons.
+The channel is one queue. Signals sent all at once would fill it for a third of the slot, and the last slot's acks and
+retransmissions, which have only milliseconds left, would wait behind them. Sent in turn, they take no longer and
+leave the queue short. The sketches follow while the heads are filtering, and the rest of the slot is left to the
+frames, their acks and the beacons.
 """
 
 from collections.abc import Mapping, Sequence
@@ -13,7 +13,7 @@ from itertools import zip_longest
 from micmesh.protocol.plan import Plan
 
 BATCH_SLOTS = 4  # a node sends its sketches once in this many slots
-_TURN_S = 0.00075  # just under a signal's time on a channel of 4 Mbps
+_SPACING_S = 0.00075  # just under a signal's time on a channel of 4 Mbps
 _SKETCHES_FROM_S, _SKETCHES_FOR_S = 0.018, 0.014
 _GOLDEN_RATIO = 0.618034  # its multiples spread evenly, however many of them there are
 
@@ -26,12 +26,12 @@ def by_rank(plan: Plan, depth: int | None = None) -> Sequence[int]:
 
 
 @lru_cache(maxsize=8)
-def signal_turns_s(plan: Plan) -> Mapping[int, float]:
+def signal_offsets_s(plan: Plan) -> Mapping[int, float]:
     """How long after a slot's end each sender sends its block."""
-    return {node: turn * _TURN_S for turn, node in enumerate(by_rank(plan))}
+    return {node: turn * _SPACING_S for turn, node in enumerate(by_rank(plan))}
 
 
-def sketch_turn(node: int) -> tuple[int, float]:
+def sketch_offset(node: int) -> tuple[int, float]:
     """In which slot of a batch a node sends its sketches, and how far into that slot."""
     turn, slot = divmod(node, BATCH_SLOTS)
     return slot, _SKETCHES_FROM_S + _SKETCHES_FOR_S * (turn * _GOLDEN_RATIO % 1)

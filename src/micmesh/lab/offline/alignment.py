@@ -19,9 +19,9 @@ from scipy.sparse.csgraph import minimum_spanning_tree
 
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples, Spectra
-from micmesh.lab.offline.takes import SHORTEST_S, Take
+from micmesh.lab.offline.recordings import SHORTEST_S, Recording
 
-Pair: TypeAlias = tuple[int, int]  # of takes
+Pair: TypeAlias = tuple[int, int]  # of recordings
 
 _MOST_APART_S = 15
 _LOUDNESS_S = 75  # of each file's beginning
@@ -41,55 +41,57 @@ _LEAST_PEAK = 1.5  # over the median of the wide search
 
 @dataclass(frozen=True)
 class Alignment:
-    """Where each take is at each of a few knots of the common time, all in samples. Between knots it is linear."""
+    """Where each recording is at each of a few knots of the common time, all in samples. Between knots it is linear."""
 
     knots: Floats
-    positions: Floats  # (take, knot)
+    positions: Floats  # (recording, knot)
 
-    def position(self, take: int, common: float) -> float:
-        return _along(common, self.knots, self.positions[take])
+    def position(self, recording: int, common: float) -> float:
+        return _along(common, self.knots, self.positions[recording])
 
-    def common(self, take: int, position: float) -> float:
-        return _along(position, self.positions[take], self.knots)
+    def common(self, recording: int, position: float) -> float:
+        return _along(position, self.positions[recording], self.knots)
 
-    def drift_ppm(self, take: int) -> float:
-        return float(1e6 * (np.ptp(self.positions[take]) / np.ptp(self.knots) - 1))
+    def drift_ppm(self, recording: int) -> float:
+        return float(1e6 * (np.ptp(self.positions[recording]) / np.ptp(self.knots) - 1))
 
-    def read(self, takes: Sequence[Take], take: int, start: float, count: int) -> Samples:
-        first, last = self.position(take, start), self.position(take, start + count)
-        return takes[take].read(first, (last - first) / count, count)
+    def read(self, recordings: Sequence[Recording], recording: int, start: float, count: int) -> Samples:
+        first, last = self.position(recording, start), self.position(recording, start + count)
+        return recordings[recording].read(first, (last - first) / count, count)
 
 
-def align(takes: Sequence[Take], advance: Callable[[float], object]) -> Alignment:
+def align(recordings: Sequence[Recording], advance: Callable[[float], object]) -> Alignment:
     """Common time starts when the last device does, and runs at their mean rate. `advance` gets shares of the work."""
-    starts, pairs = _starts(takes)
-    lengths = np.array([len(take) for take in takes]) - starts
+    starts, pairs = _starts(recordings)
+    lengths = np.array([len(recording) for recording in recordings]) - starts
     if lengths.min() < SHORTEST_S * RATE_HZ / 2:
-        raise InputError(f"{takes[lengths.argmin()].name} ends before the others have got going; take it out")
+        raise InputError(f"{recordings[lengths.argmin()].name} ends before the others have got going; take it out")
     span = np.sort(lengths)[-2]
     pieces = max(1, round(span / RATE_HZ / _PIECE_S))
     piece = int(span / pieces)
 
-    drifts = _settle_drifts(takes, pairs, starts, np.zeros(len(takes)), piece)
+    drifts = _settle_drifts(recordings, pairs, starts, np.zeros(len(recordings)), piece)
     starts = starts - drifts * piece / 2  # loudness placed the middle of the piece, not its beginning
-    spectra = _spectra(takes, starts, drifts, piece)
-    lags = {(a, b): _lag(spectra[b] * spectra[a].conj()) for a, b in combinations(range(len(takes)), 2)}
-    positions = [starts + _reconcile(len(takes), {pair: lag for pair, lag in lags.items() if lag is not None})]
+    spectra = _spectra(recordings, starts, drifts, piece)
+    lags = {(a, b): _lag(spectra[b] * spectra[a].conj()) for a, b in combinations(range(len(recordings)), 2)}
+    positions = [starts + _reconcile(len(recordings), {pair: lag for pair, lag in lags.items() if lag is not None})]
     for number in range(pieces):
         if number:
-            drifts = _settle_drifts(takes, pairs, positions[-1], drifts, piece)
+            drifts = _settle_drifts(recordings, pairs, positions[-1], drifts, piece)
         positions.append(positions[-1] + (1 + drifts) * piece)
         advance(1 / pieces)
     return Alignment(piece * np.arange(pieces + 1.0), np.array(positions).T)
 
 
-def _settle_drifts(takes: Sequence[Take], pairs: list[Pair], starts: Floats, drifts: Floats, count: int) -> Floats:
-    """A wide search, then a fine one on what that has put in step. A take that nobody can hear keeps its drift."""
+def _settle_drifts(
+    recordings: Sequence[Recording], pairs: list[Pair], starts: Floats, drifts: Floats, count: int
+) -> Floats:
+    """A wide search, then a fine one on what that has put in step. A recording that nobody can hear keeps its drift."""
     for search_ppm, least_peak in ((_WIDE_PPM, _LEAST_PEAK), (_FINE_PPM, 0)):
-        spectra = _spectra(takes, starts, drifts, count)
+        spectra = _spectra(recordings, starts, drifts, count)
         found = {(a, b): _drift(spectra[b] * spectra[a].conj(), search_ppm) for a, b in pairs}
         pairs = [pair for pair, (_, peak) in found.items() if peak > least_peak]
-        drifts = drifts + _reconcile(len(takes), {pair: found[pair][0] for pair in pairs})
+        drifts = drifts + _reconcile(len(recordings), {pair: found[pair][0] for pair in pairs})
     return drifts
 
 
@@ -99,29 +101,29 @@ def _along(x: float, xs: Floats, ys: Floats) -> float:
     return float(ys[at] + (x - xs[at]) * (ys[at] - ys[at - 1]) / (xs[at] - xs[at - 1]))
 
 
-def _starts(takes: Sequence[Take]) -> tuple[Floats, list[Pair]]:
-    """Each take's position when the last one starts, and the pairs that sound most alike, which join them all."""
-    spectra = [fft.rfft(_onsets(take), 2**14) for take in takes]
+def _starts(recordings: Sequence[Recording]) -> tuple[Floats, list[Pair]]:
+    """Each recording's position when the last one starts, and the most alike pairs, which join them all."""
+    spectra = [fft.rfft(_onsets(recording), 2**14) for recording in recordings]
     reach = _MOST_APART_S * RATE_HZ // _LOUDNESS_HOP
-    likeness, lags = np.zeros((2, len(takes), len(takes)))
-    for a, b in combinations(range(len(takes)), 2):
+    likeness, lags = np.zeros((2, len(recordings), len(recordings)))
+    for a, b in combinations(range(len(recordings)), 2):
         match = np.roll(fft.irfft((spectra[b] * spectra[a].conj()).sum(0)), reach)[: 2 * reach]
         likeness[a, b] = likeness[b, a] = match.max()
         lags[a, b] = (match.argmax() - reach) * _LOUDNESS_HOP
     tree = [(min(a, b), max(a, b)) for a, b in np.argwhere(minimum_spanning_tree(2 - likeness).toarray()).tolist()]
     a, b = min(tree, key=lambda pair: likeness[pair])
     if likeness[a, b] < _LEAST_LIKENESS:
-        stray = takes[min(a, b, key=lambda take: likeness[take].sum())].name
+        stray = recordings[min(a, b, key=lambda recording: likeness[recording].sum())].name
         raise InputError(f"{stray} does not match the other files; they must be of one room, started within 10 s")
-    starts = _reconcile(len(takes), {pair: lags[pair] for pair in tree})
-    nearest = np.argsort(-likeness)[:, : min(_NEIGHBOURS, len(takes) - 1)].tolist()
+    starts = _reconcile(len(recordings), {pair: lags[pair] for pair in tree})
+    nearest = np.argsort(-likeness)[:, : min(_NEIGHBOURS, len(recordings) - 1)].tolist()
     pairs = {*tree, *((min(a, b), max(a, b)) for a, row in enumerate(nearest) for b in row)}
     return starts - starts.min(), sorted(pairs)
 
 
-def _onsets(take: Take) -> Floats:
+def _onsets(recording: Recording) -> Floats:
     """(band, frame): the quick changes of loudness, scaled to a total energy of 1."""
-    sound = take.read(0, 1, min(len(take), _LOUDNESS_S * RATE_HZ))[0]
+    sound = recording.read(0, 1, min(len(recording), _LOUDNESS_S * RATE_HZ))[0]
     power = np.abs(_stft(sound, 2 * _LOUDNESS_HOP)[:, : _LOUDNESS_BANDS[-1]]) ** 2
     bands = np.add.reduceat(power, _LOUDNESS_BANDS[:-1], axis=1).T
     levels = np.log(bands + 0.1 * np.median(bands, axis=1, keepdims=True) + 1e-10)
@@ -134,11 +136,11 @@ def _stft(sound: Samples, window: int) -> Spectra:
     return np.asarray(fft.rfft(frames * np.hanning(window).astype(np.float32)), np.complex64)
 
 
-def _spectra(takes: Sequence[Take], starts: Floats, drifts: Floats, count: int) -> list[Spectra]:
-    """For each take, (bin, frame): phases alone, so that the steady noise of a room counts as much as its talkers."""
+def _spectra(recordings: Sequence[Recording], starts: Floats, drifts: Floats, count: int) -> list[Spectra]:
+    """For each recording, (bin, frame): phases alone, so that the steady room noise counts as much as its talkers."""
     spectra = []
-    for take, start, drift in zip(takes, starts, drifts, strict=True):
-        spectrum = _stft(take.read(start, 1 + drift, count)[0], _WINDOW).T[_BINS]
+    for recording, start, drift in zip(recordings, starts, drifts, strict=True):
+        spectrum = _stft(recording.read(start, 1 + drift, count)[0], _WINDOW).T[_BINS]
         spectra.append(spectrum / (np.abs(spectrum) + np.float32(1e-9)))
     return spectra
 

@@ -33,7 +33,7 @@ class Coordinator:
         self._plans = plans
         self._time = time
         self._roll = Membership(now_s)
-        self._thrift = RateController(now_s, plans.thrift)
+        self._rate_control = RateController(now_s, plans.congestion_level)
         self._staffing = LoadShedder(plans.newest, now_s)
         self._survey = TalkerTracker(self._new_serial)
         self._handover = Handover(link, self._survey, signatures, now_s)
@@ -53,7 +53,7 @@ class Coordinator:
         if self._time.locked:
             self._roll.note(heard)
             self._staffing.note(heard)
-            self._thrift.note(heard, self._time.room_s(heard.at_s))
+            self._rate_control.note(heard, self._time.room_s(heard.at_s))
         match heard.message:
             case Sketches(first_slot=first_slot, sketches=sketches):
                 for slot, sketch in enumerate(sketches, first_slot):
@@ -69,13 +69,13 @@ class Coordinator:
     def step(self, now_s: float) -> float:
         slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
         self.following = self._roll.following(self._link.me, now_s)
-        self._thrift.judge(now_s, self._plans.mustered_at_s)
+        self._rate_control.update(now_s, self._plans.gateway_heard_at_s)
         if self._plans.newest and self._staffing.judge(self._plans.newest, now_s):
             self._improve_at_s = now_s
-        self._roll.jammed = self._thrift.needed > 0
+        self._roll.jammed = self._rate_control.needed > 0
         self._handover.adopt(slot, self._time.locked, now_s)
         self._replan(slot, now_s)
-        if now_s >= self._beat_at_s or self._thrift.level > self._plans.thrift:
+        if now_s >= self._beat_at_s or self._rate_control.level > self._plans.congestion_level:
             self._beat(now_s)
             self._handover.sign(self._groups, now_s)
             self._handover.ask(self._roll, now_s)
@@ -154,8 +154,8 @@ class Coordinator:
         self._handover.follow(begun, ended, now_s)
         self._ready &= {(group.stream, group.understudy) for group in groups}
         plan = Plan(self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended))
-        self._plans.recall(plan)
-        self._thrift.follow(plan)
+        self._plans.adopt(plan)
+        self._rate_control.follow(plan)
         self._link.listen(self, lazy=[Topic.SKETCHES, *map(signal_topic, plan.senders)])
         self._outbid, self._news = False, 3
         self._beat_at_s = now_s
@@ -164,13 +164,13 @@ class Coordinator:
     def _beat(self, now_s: float) -> None:
         """A new plan is announced three times, further apart than a spell of loss, before it begins."""
         assert self._plans.newest
-        beat = Heartbeat(self._plans.newest, self.following, self._thrift.level, self._survey.doubts)
-        is_news = self._news or beat.thrift != self._plans.thrift
+        beat = Heartbeat(self._plans.newest, self.following, self._rate_control.level, self._survey.doubts)
+        is_news = self._news or beat.congestion_level != self._plans.congestion_level
         self._plans.obey(beat, now_s)
         self._link.send(Topic.NEWS if is_news else Topic.HEARTBEATS, beat)
         self._news = max(self._news - 1, 0)
         every_s = SLOT_S if self._news else _BEAT_EVERY_S
-        self._beat_at_s = now_s + (_JAMMED_BEAT_EVERY_S if self._thrift.is_jammed else every_s)
+        self._beat_at_s = now_s + (_JAMMED_BEAT_EVERY_S if self._rate_control.is_jammed else every_s)
 
     def _take_census(self, now_s: float) -> None:
         if now_s >= self._census_at_s:

@@ -93,7 +93,7 @@ class Emitter:
     def _is_too_thin(self, group: Group, estimate: Estimate) -> bool:
         """A spell of loss has left a stand-in with few of this talker's nodes, and the guard would miss the risk."""
         missing = estimate.evidence.missing_channels if estimate.evidence and not estimate.dozing else 0
-        all_send = BITRATE_PROFILES[self._plans.thrift].depth is None
+        all_send = BITRATE_PROFILES[self._plans.congestion_level].depth is None
         return all_send and group.reference != self._link.me and missing > max(len(self._duties.nodes) / 3, 2)
 
     def _may_be_elsewhere(self, stream: int) -> bool:
@@ -107,7 +107,7 @@ class Emitter:
         if own and not self._time.steady and may_be_fragile:
             return False
         secondhand = plain and not own
-        return BITRATE_PROFILES[self._plans.thrift].frames and (
+        return BITRATE_PROFILES[self._plans.congestion_level].frames and (
             not secondhand or all(self._gatherer.is_fine(group.reference, each) for each in (slot, slot + 1))
         )
 

@@ -17,7 +17,7 @@ from micmesh.protocol.messages import FrameRequest, Overloaded, inbox_topic
 from micmesh.protocol.plan import Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
-from micmesh.protocol.send_schedule import by_rank, signal_turns_s
+from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
 from micmesh.protocol.station import Note
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
@@ -114,12 +114,12 @@ class Head:
         if newest and newest.epoch != self._tuned_epoch:
             self.stamina.shares_with(len(newest.filterers) + len(newest.senders))
             nodes = {*self._duties.nodes, *assignment_of(self._link.me, newest, self._light).nodes}
-            turns_s = signal_turns_s(newest)
+            turns_s = signal_offsets_s(newest)
             self._gatherer.tune({node: turns_s.get(node, 0.0) for node in nodes})
             self._tuned_epoch = newest.epoch
 
     def _wait(self, slot: int, room_s: float) -> float | None:
-        sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.thrift].depth) if self._plan else []
+        sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.congestion_level].depth) if self._plan else []
         nodes = [node for node in self._duties.nodes if node in sending]
         return self._gatherer.wait(slot, nodes, [group.reference for group in self._duties.emits], room_s)
 
@@ -141,7 +141,7 @@ class Head:
         if self._emitter.has_doubts:  # the lookout knows only the old place
             self._separator.stay_up()
         estimates = self._separator.push(blocks, self._blocks(slot - 1))
-        self._gatherer.move_on(slot, BITRATE_PROFILES[self._plans.thrift].repairs)
+        self._gatherer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
         self._emitter.move_on(slot)
         if plan.from_slot < slot:
             self._emitter.deliver(plan, slot - 1, estimates, self.stamina.on_probation)

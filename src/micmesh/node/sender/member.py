@@ -22,7 +22,7 @@ from micmesh.protocol.messages import (
 from micmesh.protocol.plan import GATEWAY_ID, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
-from micmesh.protocol.send_schedule import signal_turns_s
+from micmesh.protocol.send_schedule import signal_offsets_s
 
 _STEP_PER_FLOOR = 0.7
 _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
@@ -47,10 +47,10 @@ class Member:
     @property
     def send_offset_s(self) -> float:
         """How long after a slot's end its block is to be sent."""
-        return signal_turns_s(plan).get(self._link.me, 0.0) if (plan := self._plans.newest) else 0.0
+        return signal_offsets_s(plan).get(self._link.me, 0.0) if (plan := self._plans.newest) else 0.0
 
     def sends(self, slot: int) -> bool:
-        me, depth = self._link.me, BITRATE_PROFILES[self._plans.thrift].depth or math.inf
+        me, depth = self._link.me, BITRATE_PROFILES[self._plans.congestion_level].depth or math.inf
         return any(plan.ranks.get(me, math.inf) < depth for plan in self._plans_for(slot))
 
     def push_block(self, slot: int, block: Samples, room_s: float) -> None:
@@ -110,7 +110,7 @@ class Member:
         me = self._link.me
         groups = [group for plan in self._plans_for(slot) if plan.ranks.get(me) == 0 for group in plan.groups]
         has_remote_head = any(group.nodes[:1] == (me,) and group.head != me for group in groups)
-        if not (has_remote_head and BITRATE_PROFILES[self._plans.thrift].fine_references):
+        if not (has_remote_head and BITRATE_PROFILES[self._plans.congestion_level].fine_references):
             return self._code(slot, block)
         step = _FINE_STEP_PER_FLOOR * self._floor.rms
         if self._slots_captured < _FLOOR_SETTLING_SLOTS:
@@ -119,6 +119,6 @@ class Member:
         return Signal(slot, coded, fine=codec.step_of(coded) <= step and self._capture.steady)
 
     def _code(self, slot: int, block: Samples) -> Signal:
-        target_bytes = BITRATE_PROFILES[self._plans.thrift].signal_bytes
+        target_bytes = BITRATE_PROFILES[self._plans.congestion_level].signal_bytes
         coded = codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, target_bytes)
         return Signal(slot, coded, smeared=codec.has_pre_echo(block, coded))

@@ -8,7 +8,7 @@ from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Sketches, Topic
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
-from micmesh.protocol.send_schedule import BATCH_SLOTS, sketch_turn
+from micmesh.protocol.send_schedule import BATCH_SLOTS, sketch_offset
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _BATCH_S = BATCH_SLOTS * SLOT_S
@@ -22,7 +22,7 @@ class Sketcher:
         self._time = time
         self._blocks: list[Samples] = []
         self._next_slot = 0
-        lag, into_slot_s = sketch_turn(link.me)
+        lag, into_slot_s = sketch_offset(link.me)
         self._send_offset_s = lag * SLOT_S + into_slot_s
         self._batch = -1
         self._sent_bytes = link.sent_bytes
@@ -40,7 +40,7 @@ class Sketcher:
 
     def _send(self, now_s: float, span_s: float) -> Sketches:
         plan = self._plans.newest
-        wanted = self._blocks and BITRATE_PROFILES[self._plans.thrift].sketches
+        wanted = self._blocks and BITRATE_PROFILES[self._plans.congestion_level].sketches
         message = Sketches(
             first_slot=self._next_slot - len(self._blocks),
             sketches=tuple(sketch(np.array(self._blocks))) if wanted else (),

@@ -44,7 +44,7 @@ class Frame(Wire, frozen=True, tag=21):
 
 
 class SignalsRequest(Wire, frozen=True, tag=22):
-    """Asks a node for its recent audio. A head gets each `Signal` again; the gateway gets an `BackfillFrame`."""
+    """Asks a node for its recent audio. A head gets each `Signal` again; the gateway gets a `BackfillFrame`."""
 
     slots: tuple[Slot, ...]
 

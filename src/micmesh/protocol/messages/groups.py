@@ -20,7 +20,7 @@ class Heartbeat(Wire, frozen=True, tag=10):
 
     plan: Plan
     following: Annotated[int, Meta(ge=0, le=GATEWAY_ID + 1)]
-    thrift: Annotated[int, Meta(ge=0, le=MAX_CONGESTION_LEVEL)] = 0
+    congestion_level: Annotated[int, Meta(ge=0, le=MAX_CONGESTION_LEVEL)] = 0
     # Streams whose talker may be speaking elsewhere: now (None), or whenever the other stream's talker seems to be.
     doubts: tuple[tuple[Serial, Serial | None], ...] = ()
 

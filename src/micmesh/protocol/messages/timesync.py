@@ -1,6 +1,6 @@
 """The messages that keep room time: tags 0 to 9.
 
-They tell the *count*, which runs at the founder's rate. Room time is that count with a `RateCorrection` laid over it.
+They tell the *count*, at the first time master's rate. Room time is that count with a `RateCorrection` laid over it.
 """
 
 from typing import Annotated, TypeAlias
@@ -25,13 +25,13 @@ class RateCorrection(Struct, array_like=True, frozen=True):
 
 
 class Beacon(Wire, frozen=True, tag=0):
-    """The time source's count as it sent this."""
+    """The time master's count as it sent this."""
 
     count_s: CountSeconds
-    founding: Annotated[int, Meta(ge=0, lt=2**32)]  # drawn by whoever began this count of time
-    doubt_ppb: Annotated[int, Meta(ge=0, le=10**9)]  # how far its rate may be from the founder's; the least prevails
+    time_base: Annotated[int, Meta(ge=0, lt=2**32)]  # a random name for this count, drawn by its first master
+    rate_std_ppb: Annotated[int, Meta(ge=0, le=10**9)]  # of its rate against the first master's; the least prevails
     delay_us: Microseconds | None  # the radio's least delay, once round trips have shown it
-    pace: RateCorrection | None = None
+    correction: RateCorrection | None = None
 
 
 class Echo(Wire, frozen=True, tag=1):
@@ -43,7 +43,7 @@ class Echo(Wire, frozen=True, tag=1):
 
 
 class TimeRequest(Wire, frozen=True, tag=2):
-    """Any beacon may be a recording, so a station takes up a count of time only from an answer to this."""
+    """Any beacon may be a recording, so a station takes up a time base only from an answer to this."""
 
     challenge: Serial
 

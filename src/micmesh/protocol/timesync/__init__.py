@@ -1,1 +1,1 @@
-"""The parts of `mesh.timekeeper`: a source sends beacons, and each follower fits them and steers its clock."""
+"""Clock synchronisation: a time master sends beacons, and each follower fits them and slews its own clock."""

@@ -1,4 +1,4 @@
-"""Asking for room time with a fresh challenge, and telling who should found it when nobody answers."""
+"""Asks for room time by challenge and response, and says who should begin a time base when nobody answers."""
 
 import math
 from collections import deque
@@ -10,8 +10,8 @@ from micmesh.protocol.plan import GATEWAY_ID
 
 _ASK_EVERY_S = 0.1
 _ANSWER_WITHIN_S = 2.0
-_FOUND_AFTER_S = 0.55
-_FOUND_ANYWAY_AFTER_S = 1.5
+_BEGIN_AFTER_S = 0.55
+_BEGIN_ANYWAY_AFTER_S = 1.5
 
 
 class TimeBootstrap:
@@ -21,22 +21,22 @@ class TimeBootstrap:
         self._asked: deque[tuple[float, int]] = deque(maxlen=16)  # when, and the challenge
         self._due_s = -math.inf
         self._count = 0
-        self._wondering = False
+        self._must_verify = False
         self._outranked_at_s = -math.inf
 
     def overhear(self, asker: int, at_s: float) -> None:
         if asker < self._link.me:
             self._outranked_at_s = at_s
 
-    def may_found(self, now_s: float, asking_since_s: float) -> bool:
-        """The lowest node that asks goes first, so that a room that boots together is founded once."""
-        outranked = now_s - self._outranked_at_s < _FOUND_AFTER_S
-        wait_s = _FOUND_ANYWAY_AFTER_S if outranked else _FOUND_AFTER_S
+    def may_begin(self, now_s: float, asking_since_s: float) -> bool:
+        """The lowest node that asks goes first, so that a room that boots together has one time base."""
+        outranked = now_s - self._outranked_at_s < _BEGIN_AFTER_S
+        wait_s = _BEGIN_ANYWAY_AFTER_S if outranked else _BEGIN_AFTER_S
         return self._link.me != GATEWAY_ID and now_s - asking_since_s >= wait_s
 
-    def wonder(self) -> None:
+    def verify(self) -> None:
         """A beacon has been heard that would change this station's time, if it is not a recording."""
-        self._wondering = True
+        self._must_verify = True
 
     def asked_at_s(self, challenge: int, answered_s: float) -> float | None:
         """When this challenge was sent, if that was lately and by this station."""
@@ -45,11 +45,11 @@ class TimeBootstrap:
 
     def step(self, now_s: float, needy: bool) -> None:
         """Asks less and less often, lest the questions be what keeps a narrow channel full."""
-        if not (needy or self._wondering) and now_s > self._due_s + 1:
+        if not (needy or self._must_verify) and now_s > self._due_s + 1:
             self._count = 0
-        elif (needy or self._wondering) and now_s >= self._due_s:
+        elif (needy or self._must_verify) and now_s >= self._due_s:
             self._count += 1
             self._due_s = now_s + min(_ASK_EVERY_S * max(1, self._count / 8), 1) * self._random.uniform(0.8, 1.2)
             self._asked.append((now_s, challenge := self._random.getrandbits(53)))
             self._link.send(Topic.TIME, TimeRequest(challenge))
-        self._wondering = False
+        self._must_verify = False

@@ -1,4 +1,4 @@
-"""What a station makes of its source's beacons: where room time is, and how hard to steer towards it."""
+"""What a station makes of its master's beacons: where room time is, and how hard to steer towards it."""
 
 import math
 from collections import deque
@@ -19,117 +19,119 @@ _SLEW_SHARE = 1.5  # an error is slewed away over this many times the span for w
 _SLEW_SPAN_S = (0.5, 60.0)
 _STEADY_RATE, _UNSTEADY_RATE = 20e-6, 40e-6  # at 40 ppm, the stretch of a frame of hiss is an error of -35 dB
 _COAST_S = 8.0
-_HANDOVER_DOUBT_S = 100e-6
-_HANDOVER_DRIFT_DOUBT = 0.3e-6
+_HANDOVER_STD_S = 100e-6
+_HANDOVER_DRIFT_STD = 0.3e-6
 TOLERANCE_S = 3e-3  # a clock that is further than this from room time is worse than none
-_DISAGREE_FOR_S = 9.0  # longer than the source takes to notice that the delay has changed
+_DISAGREE_FOR_S = 9.0  # longer than the master takes to notice that the delay has changed
 
 
 class Follower:
     def __init__(self, link: Link, random: Random, claim: Claim, beacon: Beacon, at_s: float) -> None:
         self.claim = claim
         self.heard_at_s = at_s
-        self.delay_s = None if beacon.delay_us is None else beacon.delay_us * 1e-6  # as the source last gave it
-        self.edge = MinDelayKalman(at_s, beacon.count_s - at_s)
-        self.astray = False  # shown to be out by more than slewing can mend
-        self.steady = False  # its slew and the doubt about its drift are too small to stretch a frame
+        self.delay_s = None if beacon.delay_us is None else beacon.delay_us * 1e-6  # as the master last gave it
+        self.kalman = MinDelayKalman(at_s, beacon.count_s - at_s)
+        self.out_of_step = False  # shown to be out by more than slewing can mend
+        self.steady = False  # its slew and the uncertainty of its drift are too small to stretch a frame
         self._link = link
         self._random = random
-        self._born_s = math.inf  # when the first of the source's own beacons came
-        self._delay_fell_at_s = -math.inf  # a queue is draining, and the source's delay has further to fall
+        self._born_s = math.inf  # when the first of the master's own beacons came
+        self._delay_fell_at_s = -math.inf  # a queue is draining, and the master's delay has further to fall
         self._settled = False
-        self._above_edge_s = 0.0  # the count, over the edge
+        self._above_envelope_s = 0.0  # the count, over the envelope
         self._agreed_at_s = at_s
-        self._questions: deque[tuple[float, float]] = deque(maxlen=16)  # when each left, and reached the source
-        self._quickest: tuple[float, float] | None = None  # arrival and lead, since the last echo
+        self._questions: deque[tuple[float, float]] = deque(maxlen=16)  # when each left, and reached the master
+        self._quickest: tuple[float, float] | None = None  # arrival and offset, since the last echo
         self._echo_due_s = at_s + random.uniform(0, 0.1)
 
     def count_s(self, now_s: float) -> float:
-        above_edge_s = self._above_edge_s if self._settled else self.delay_s or 0.0
-        return now_s + self.edge.lead_s(now_s) + above_edge_s
+        above_envelope_s = self._above_envelope_s if self._settled else self.delay_s or 0.0
+        return now_s + self.kalman.offset_s(now_s) + above_envelope_s
 
     def take(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
         if claim != self.claim:
             self._switch(claim, at_s)
-        lead_s = beacon.count_s - at_s
+        offset_s = beacon.count_s - at_s
         self.heard_at_s, self._born_s = at_s, min(self._born_s, at_s)
         if beacon.delay_us is not None:
             if self.delay_s is not None and self.delay_s - beacon.delay_us * 1e-6 > TOLERANCE_S / 2:
                 self._delay_fell_at_s = at_s
             self.delay_s = beacon.delay_us * 1e-6
-        if self._quickest is None or lead_s > self._quickest[1] + self.edge.drift(at_s) * (at_s - self._quickest[0]):
-            self._quickest = at_s, lead_s
-        self.edge.add(at_s, lead_s)
+        if self._quickest is None or offset_s > self._quickest[1] + self.kalman.drift(at_s) * (
+            at_s - self._quickest[0]
+        ):
+            self._quickest = at_s, offset_s
+        self.kalman.add(at_s, offset_s)
 
     def make_do_with(self, answer: Beacon, at_s: float) -> None:
-        """With no source to hear, answers are all that there is, and the first may have queued."""
+        """With no master to hear, answers are all that there is, and the first may have queued."""
         if self._born_s == math.inf:
-            self.edge.add(at_s, answer.count_s - at_s)
+            self.kalman.add(at_s, answer.count_s - at_s)
 
     def take_answer(self, asked_s: float, arrived_count_s: float) -> None:
         self._questions.append((asked_s, arrived_count_s))
 
     @property
     def needs_answer(self) -> bool:
-        """Beacons alone cannot tell a queue from an offset. Its own round trip must match the source's least delay."""
+        """Beacons alone cannot tell a queue from an offset. Its own round trip must match the master's least delay."""
         if self.delay_s is None:
             return False
-        recent = [question for question in self._questions if question[0] > self.edge.moved_at_s]
-        trips_s = [arrived_s - asked_s - self.edge.lead_s(asked_s) for asked_s, arrived_s in recent]
+        recent = [question for question in self._questions if question[0] > self.kalman.moved_at_s]
+        trips_s = [arrived_s - asked_s - self.kalman.offset_s(asked_s) for asked_s, arrived_s in recent]
         slack_s = TOLERANCE_S * max(1, len(trips_s) / 6)  # under heavy jitter, no trip may be quick
         return abs(min(trips_s, default=math.inf) / 2 - self.delay_s) > slack_s
 
     @property
     def heeds_dense_beacons(self) -> bool:
         """For a little longer than it would ask for them."""
-        return self.edge.drift_doubt > 0.8 * _SURE_DRIFT
+        return self.kalman.drift_std > 0.8 * _SURE_DRIFT
 
     def is_ready(self, now_s: float) -> bool:
-        calm = now_s - max(self._born_s, self.edge.moved_at_s, self._delay_fell_at_s) > _READY_AFTER_S
+        calm = now_s - max(self._born_s, self.kalman.moved_at_s, self._delay_fell_at_s) > _READY_AFTER_S
         return calm and self.delay_s is not None and not self.needs_answer
 
     def steer(self, now_s: float, clock: CountClock) -> None:
         age_s = now_s - self._born_s
-        coasting = self.edge.moved_at_s > max(now_s - _COAST_S, clock.set_at_s)
+        coasting = self.kalman.moved_at_s > max(now_s - _COAST_S, clock.set_at_s)
         if not self._settled and (coasting or age_s > _YOUNG_FOR_S):
-            self._settled, self._above_edge_s = True, self.delay_s or 0.0
+            self._settled, self._above_envelope_s = True, self.delay_s or 0.0
         error_s = self.count_s(now_s) - clock.count_s(now_s)
         if coasting:
-            # The radio or the source changed, not this clock. Any slew would only put it out of step with the others.
-            self._above_edge_s -= error_s
+            # The radio or the master changed, not this clock. Any slew would only put it out of step with the others.
+            self._above_envelope_s -= error_s
             error_s = 0.0
         span_s = min(max(_SLEW_SHARE * (age_s - _YOUNG_FOR_S), _SLEW_SPAN_S[0]), _SLEW_SPAN_S[1])
         slew = max(-_FASTEST_SLEW, min(error_s / span_s, _FASTEST_SLEW))
-        clock.steer(now_s, self.edge.drift(now_s), slew)
-        self.steady = abs(slew) + self.edge.drift_doubt < (_UNSTEADY_RATE if self.steady else _STEADY_RATE)
-        self.astray |= abs(error_s) > TOLERANCE_S
-        self._audit(now_s)
+        clock.steer(now_s, self.kalman.drift(now_s), slew)
+        self.steady = abs(slew) + self.kalman.drift_std < (_UNSTEADY_RATE if self.steady else _STEADY_RATE)
+        self.out_of_step |= abs(error_s) > TOLERANCE_S
+        self._check_delay(now_s)
 
     def echo(self, now_s: float, exacting: bool) -> float:
         """Sends an echo if one is due, and returns when the next is. They are spread so that some meet no queue."""
         if now_s >= self._echo_due_s:
             if self._quickest is not None:
-                at_s, lead_s = self._quickest
-                lead_s += self.edge.drift(now_s) * (now_s - at_s)
-                unsure = self.edge.drift_doubt > (_SURE_DRIFT if exacting else _SPARE_DRIFT)
-                drift_ppm = max(-MOST_CRYSTAL_PPM, min(round(-1e6 * self.edge.drift(now_s)), MOST_CRYSTAL_PPM))
+                at_s, offset_s = self._quickest
+                offset_s += self.kalman.drift(now_s) * (now_s - at_s)
+                unsure = self.kalman.drift_std > (_SURE_DRIFT if exacting else _SPARE_DRIFT)
+                drift_ppm = max(-MOST_CRYSTAL_PPM, min(round(-1e6 * self.kalman.drift(now_s)), MOST_CRYSTAL_PPM))
                 inbox = inbox_topic(self.claim.station)
-                self._link.send_stamped(inbox, lambda leaving_s: Echo(leaving_s + lead_s, unsure, drift_ppm), now_s)
+                self._link.send_stamped(inbox, lambda leaving_s: Echo(leaving_s + offset_s, unsure, drift_ppm), now_s)
             self._quickest = None
             every_s = 0.4 if now_s - self._born_s < _YOUNG_FOR_S else 2
             self._echo_due_s = now_s + every_s * self._random.uniform(0.5, 1.5)
         return self._echo_due_s
 
     def _switch(self, claim: Claim, at_s: float) -> None:
-        """Another source of the same founding. Its clock is nearly the last one's, so what was learned still holds."""
-        added_doubt = math.sqrt(abs(claim.doubt_ppb**2 - self.claim.doubt_ppb**2)) * 1e-9
-        self.edge.loosen(at_s, _HANDOVER_DOUBT_S, max(added_doubt, _HANDOVER_DRIFT_DOUBT))
+        """Another master of the same time base. Its clock is nearly the last one's, so what was learned still holds."""
+        added_std = math.sqrt(abs(claim.rate_std_ppb**2 - self.claim.rate_std_ppb**2)) * 1e-9
+        self.kalman.loosen(at_s, _HANDOVER_STD_S, max(added_std, _HANDOVER_DRIFT_STD))
         self.claim, self._quickest = claim, None
 
-    def _audit(self, now_s: float) -> None:
-        """The clock should be above the edge by the radio's delay. Only a sharp and steady edge can show otherwise."""
+    def _check_delay(self, now_s: float) -> None:
+        """The clock should be above the envelope by the radio's delay. Only a sharp envelope can show otherwise."""
         delay_s = self.delay_s or 0.0
         slack_s = TOLERANCE_S + delay_s / 2  # a queue is not the same both ways
-        if not self._settled or abs(self._above_edge_s - delay_s) < slack_s or not self.edge.is_sharp(now_s):
+        if not self._settled or abs(self._above_envelope_s - delay_s) < slack_s or not self.kalman.is_sharp(now_s):
             self._agreed_at_s = now_s
-        self.astray |= now_s - self._agreed_at_s > _DISAGREE_FOR_S
+        self.out_of_step |= now_s - self._agreed_at_s > _DISAGREE_FOR_S

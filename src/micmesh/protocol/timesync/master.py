@@ -10,7 +10,7 @@ from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Beacon, Echo, RateCorrection, Topic
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.clock import CountClock
-from micmesh.protocol.timesync.rate_correction import Poll, paced_s
+from micmesh.protocol.timesync.rate_correction import DriftPoll, corrected_s
 
 _QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slot
 _DENSE, _SPARSE, _RIVALLED = 14, 4, 1  # beacons a slot
@@ -20,35 +20,37 @@ _DELAY_SLACK_S = 200e-6
 
 
 class Claim(Struct, frozen=True, order=True):
-    """Who is a source. Of two with the same founding, the lesser prevails."""
+    """Who is a master. Of two with the same time base, the lesser prevails."""
 
-    doubt_ppb: int
+    rate_std_ppb: int
     station: int
-    founding: int
+    time_base: int
 
     @classmethod
     def of(cls, sender: int, beacon: Beacon) -> "Claim":
-        return cls(beacon.doubt_ppb, sender, beacon.founding)
+        return cls(beacon.rate_std_ppb, sender, beacon.time_base)
 
-    def beacon(self, count_s: float, delay_s: float | None, pace: RateCorrection | None) -> Beacon:
-        return Beacon(count_s, self.founding, self.doubt_ppb, None if delay_s is None else round(delay_s * 1e6), pace)
+    def beacon(self, count_s: float, delay_s: float | None, correction: RateCorrection | None) -> Beacon:
+        return Beacon(
+            count_s, self.time_base, self.rate_std_ppb, None if delay_s is None else round(delay_s * 1e6), correction
+        )
 
 
 class TimeMaster:
     def __init__(
-        self, link: Link, claim: Claim, delay_s: float | None, pace: RateCorrection | None, now_s: float
+        self, link: Link, claim: Claim, delay_s: float | None, correction: RateCorrection | None, now_s: float
     ) -> None:
         self.claim = claim
-        self.pace = pace
-        self._poll = Poll()
+        self.correction = correction
+        self._poll = DriftPoll()
         self._link = link
         self.delay_s = delay_s
         self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
         self._began_s = self._due_s = now_s
         self._topic = Topic.TIME  # of the next beacon
         self._delay_due_s = now_s
-        # Several may stand in for a dead source at once, and must not fill the channel before they hear each other.
-        self._rivalled_until_s = now_s + (0.0 if claim.doubt_ppb == 0 else 0.6)
+        # Several may stand in for a dead master at once, and must not fill the channel before they hear each other.
+        self._rivalled_until_s = now_s + (0.0 if claim.rate_std_ppb == 0 else 0.6)
         self._dense_until_s = now_s + _DENSE_FOR_S
 
     def hurry(self, at_s: float) -> None:
@@ -66,14 +68,14 @@ class TimeMaster:
     def step(self, now_s: float, clock: CountClock) -> float:
         if now_s < self._due_s:
             return self._due_s
-        self.pace = pace = self.pace or self._poll.result(clock.count_s(now_s))
+        self.correction = correction = self.correction or self._poll.result(clock.count_s(now_s))
         self._link.send_stamped(
-            self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), self.delay_s, pace), now_s
+            self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), self.delay_s, correction), now_s
         )
         if now_s >= self._delay_due_s:
             self._delay_due_s = now_s + 2 * SLOT_S
             self._review_delay(now_s)
-        self._schedule(now_s, paced_s(clock.count_s(now_s), pace) % SLOT_S)
+        self._schedule(now_s, corrected_s(clock.count_s(now_s), correction) % SLOT_S)
         return self._due_s
 
     def _schedule(self, now_s: float, into_slot_s: float) -> None:

@@ -1,7 +1,7 @@
-"""Brings room time to the mean rate of the nodes' crystals, which is far nearer the truth than the founder's alone.
+"""Brings room time to the mean rate of the nodes' crystals, which is far nearer the truth than any one crystal.
 
-Beacons go on counting at the founder's rate, so no follower has a change to track. They also name a pace, chosen once
-and announced ahead, which every station lays over that count alike.
+Beacons go on counting at the first master's rate, so no follower has a change to track. They also name a rate
+correction, chosen once and announced ahead, which every station applies to that count alike.
 """
 
 import math
@@ -15,17 +15,21 @@ _FEWEST_NODES = 4
 _LEAST_PPM = 10  # any less may be only the error of measuring it
 
 
-def paced_s(count_s: float, pace: RateCorrection | None) -> float:
+def corrected_s(count_s: float, correction: RateCorrection | None) -> float:
     """Room time, from the beacons' count."""
-    return count_s if pace is None else count_s + max(count_s - pace.from_s, 0) * pace.ppm * 1e-6
+    return count_s if correction is None else count_s + max(count_s - correction.from_s, 0) * correction.ppm * 1e-6
 
 
-def unpaced_s(room_s: float, pace: RateCorrection | None) -> float:
-    return room_s if pace is None else room_s - max(room_s - pace.from_s, 0) * pace.ppm / (1e6 + pace.ppm)
+def uncorrected_s(room_s: float, correction: RateCorrection | None) -> float:
+    return (
+        room_s
+        if correction is None
+        else room_s - max(room_s - correction.from_s, 0) * correction.ppm / (1e6 + correction.ppm)
+    )
 
 
-class Poll:
-    """What the followers have told the source of their crystals."""
+class DriftPoll:
+    """What the followers have told the master of their crystals."""
 
     def __init__(self) -> None:
         self._drifts_ppm: dict[int, int] = {}

@@ -1,8 +1,8 @@
 """Room time: the role that gives every station the same clock, to a few microseconds among the nodes.
 
-One station is the source, and stays so for as long as it is heard, whoever coordinates. When it falls silent, the
-follower surest of its rate carries on from its own clock. Of two sources the less doubtful prevails, and of two
-counts of time that were founded apart, the one that is ahead.
+One station is the time master, and stays so for as long as it is heard, whoever coordinates. When it falls silent, the
+follower surest of its rate carries on from its own clock. Of two masters the surer prevails, and of two time bases
+that were begun apart, the one that is ahead.
 """
 
 import math
@@ -17,12 +17,12 @@ from micmesh.protocol.timesync.bootstrap import TimeBootstrap
 from micmesh.protocol.timesync.clock import CountClock
 from micmesh.protocol.timesync.follower import TOLERANCE_S, Follower
 from micmesh.protocol.timesync.master import Claim, TimeMaster
-from micmesh.protocol.timesync.rate_correction import paced_s, unpaced_s
+from micmesh.protocol.timesync.rate_correction import corrected_s, uncorrected_s
 
-_FOUNDED_AT_S = 1000.0
-_PACED_BY_S = _FOUNDED_AT_S + 6  # if there are nodes enough to set a pace
+_FIRST_COUNT_S = 1000.0
+_CORRECTED_BY_S = _FIRST_COUNT_S + 6  # if there are nodes enough to set a rate correction
 _YOUNG_FOR_S = 30.0  # while talkers are being found, any node may be needed at once
-_SILENCE_S = 3 * SLOT_S  # after which a source may be dead
+_SILENCE_S = 3 * SLOT_S  # after which a master may be dead
 _STAND_IN_AFTER_S = 0.8
 _STEER_EVERY_S = 0.2
 _STRANDED_S = 3.0
@@ -30,54 +30,56 @@ _UNPROVEN_WAITS_S = 1.2
 _IDLE_S = 0.3
 _UNLOCKED_STEP_S = 0.04
 _STALE_S = 1.5
-_TOO_CLOSE_S = 0.25  # the radio's delay can hide which of two foundings is ahead
+_TOO_CLOSE_S = 0.25  # the radio's delay can hide which of two time bases is ahead
 
 
 class Timekeeper:
     def __init__(self, link: Link, random: Random) -> None:
         self.locked = False
         self.is_exacting = True  # whether this station's signal is being filtered
-        self.era = 0  # rises whenever room time is given up or has to step
+        self.generation = 0  # rises whenever room time is given up or has to step
         self._link = link
         self._random = random
         self._clock = CountClock(0.0, 0.0)
-        self._pace: RateCorrection | None = None
-        self._asker = TimeBootstrap(link, random)
-        self._source: TimeMaster | None = None
-        self._follower: Follower | None = None  # kept while standing in, for when the old source returns
+        self._correction: RateCorrection | None = None
+        self._bootstrap = TimeBootstrap(link, random)
+        self._master: TimeMaster | None = None
+        self._follower: Follower | None = None  # kept while standing in, for when the old master returns
         self._challenges: dict[int, tuple[int, float]] = {}  # to be answered, by asker, with when each came
         self._stepped_s = self._awake_since_s = self._steer_due_s = self._note_due_s = -math.inf
         self._reluctance_s = random.uniform(0, 1)
-        link.keep_time(random.getrandbits(32), 0.0)  # a founding that nobody shares
+        link.keep_time(random.getrandbits(32), 0.0)  # a time base that nobody shares
         self._listen(densely=True)
 
     @property
     def steady(self) -> bool:
         """Whether this clock keeps the room's lasting rate, which takes seconds longer than to find its time."""
-        if self._clock.count_s(self._stepped_s) < (self._pace.from_s if self._pace else _PACED_BY_S):
+        if self._clock.count_s(self._stepped_s) < (self._correction.from_s if self._correction else _CORRECTED_BY_S):
             return False
-        return self._source is not None or (self._follower is not None and self._follower.steady)
+        return self._master is not None or (self._follower is not None and self._follower.steady)
 
     @property
     def only_follows(self) -> bool:
-        return self.locked and self._source is None
+        return self.locked and self._master is None
 
     def room_s(self, local_s: float) -> float:
-        return paced_s(self._clock.count_s(local_s), self._pace)
+        return corrected_s(self._clock.count_s(local_s), self._correction)
 
     def local_s(self, room_s: float) -> float:
-        return self._clock.local_s(unpaced_s(room_s, self._pace))
+        return self._clock.local_s(uncorrected_s(room_s, self._correction))
 
     def receive(self, heard: Heard) -> None:
         match heard.message:
             case Beacon() as beacon:
                 self._take_beacon(beacon, Claim.of(heard.sender, beacon), heard.at_s)
-            case Echo() as echo if self._source:
-                self._source.take(heard.sender, echo, heard.at_s, self._clock)
+            case Echo() as echo if self._master:
+                self._master.take(heard.sender, echo, heard.at_s, self._clock)
             case TimeRequest(challenge):
                 self._challenges[heard.sender] = challenge, heard.at_s
-                self._asker.overhear(heard.sender, heard.at_s)
-            case TimeReply() as answer if (asked_s := self._asker.asked_at_s(answer.challenge, heard.at_s)) is not None:
+                self._bootstrap.overhear(heard.sender, heard.at_s)
+            case TimeReply() as answer if (
+                asked_s := self._bootstrap.asked_at_s(answer.challenge, heard.at_s)
+            ) is not None:
                 self._take_answer(answer, heard, asked_s)
 
     def step(self, now_s: float) -> float:
@@ -85,17 +87,17 @@ class Timekeeper:
         if now_s < self._stepped_s - _STALE_S:
             self._start_over()
         if now_s - self._stepped_s > _STAND_IN_AFTER_S:
-            self._awake_since_s = now_s  # what it did not hear while it was paused says nothing of the source
+            self._awake_since_s = now_s  # what it did not hear while it was paused says nothing of the master
         self._stepped_s = now_s
-        if not self._held and self._asker.may_found(now_s, self._awake_since_s):
-            self._found(now_s, _FOUNDED_AT_S)
-        due_s = self._follow(now_s, self._follower) if self._follower and not self._source else math.inf
-        if self._source:
-            due_s = self._source.step(now_s, self._clock)
-            self._pace = self._source.pace
-        self._asker.step(now_s, needy=not self.locked and (not self._follower or self._follower.needs_answer))
+        if not self._held and self._bootstrap.may_begin(now_s, self._awake_since_s):
+            self._begin_time_base(now_s, _FIRST_COUNT_S)
+        due_s = self._follow(now_s, self._follower) if self._follower and not self._master else math.inf
+        if self._master:
+            due_s = self._master.step(now_s, self._clock)
+            self._correction = self._master.correction
+        self._bootstrap.step(now_s, needy=not self.locked and (not self._follower or self._follower.needs_answer))
         if held := self._held:
-            self._link.keep_time(held.claim.founding, self._clock.count_s(now_s))
+            self._link.keep_time(held.claim.time_base, self._clock.count_s(now_s))
             self._answer(now_s, held)
         self._challenges.clear()
         if self._densely != (not self.locked or (self._follower is not None and self._follower.heeds_dense_beacons)):
@@ -107,7 +109,7 @@ class Timekeeper:
 
     @property
     def _held(self) -> TimeMaster | Follower | None:
-        return self._source or self._follower
+        return self._master or self._follower
 
     def _listen(self, densely: bool) -> None:
         self._densely = densely
@@ -116,8 +118,8 @@ class Timekeeper:
     def _start_over(self) -> None:
         """Somebody has set this station's clock back, so all that it meant to do soon now lies far ahead."""
         self._set(self._clock, locked=False)
-        self._asker = TimeBootstrap(self._link, self._random)
-        self._source = self._follower = None
+        self._bootstrap = TimeBootstrap(self._link, self._random)
+        self._master = self._follower = None
         self._stepped_s = self._steer_due_s = self._note_due_s = -math.inf
 
     def _take_beacon(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
@@ -126,40 +128,44 @@ class Timekeeper:
             return
         count_s = self._clock.count_s(at_s)
         delay_s = count_s - beacon.count_s
-        if claim.founding != held.claim.founding:
+        if claim.time_base != held.claim.time_base:
             if delay_s < _TOO_CLOSE_S or self._is_stranded(at_s):
-                self._asker.wonder()
+                self._bootstrap.verify()
         elif not self._prevails(claim, held, at_s):
             return
         elif abs(delay_s) > _STALE_S:  # a recording, or this station's own clock has jumped
-            self._asker.wonder()
-        elif not self._follower or self._follower.astray or (self.locked and delay_s < -TOLERANCE_S):
+            self._bootstrap.verify()
+        elif not self._follower or self._follower.out_of_step or (self.locked and delay_s < -TOLERANCE_S):
             self._start_following(beacon, claim, at_s)
         else:
-            self._source = None
-            self._link.keep_time(claim.founding, count_s)
+            self._master = None
+            self._link.keep_time(claim.time_base, count_s)
             self._follower.take(beacon, claim, at_s)
-            if beacon.pace != self._pace:  # heard of late only by a node that was away in its room's first seconds
-                self.era += self.locked and abs(paced_s(count_s, beacon.pace) - self.room_s(at_s)) > TOLERANCE_S
-                self._pace = beacon.pace
+            if (
+                beacon.correction != self._correction
+            ):  # heard of late only by a node that was away in its room's first seconds
+                self.generation += (
+                    self.locked and abs(corrected_s(count_s, beacon.correction) - self.room_s(at_s)) > TOLERANCE_S
+                )
+                self._correction = beacon.correction
 
     def _take_answer(self, answer: TimeReply, heard: Heard, asked_s: float) -> None:
         held, claim = self._held, Claim.of(heard.sender, answer.beacon)
         delay_s = self._clock.count_s(heard.at_s) - answer.beacon.count_s
-        if held and claim.founding == held.claim.founding:
+        if held and claim.time_base == held.claim.time_base:
             if abs(delay_s) > _STALE_S and self._prevails(claim, held, heard.at_s):
                 self._start_following(answer.beacon, claim, heard.at_s)
         elif not held or delay_s < 0 or self._is_stranded(heard.at_s):
             self._start_following(answer.beacon, claim, heard.at_s)
-        elif self._source and delay_s < _TOO_CLOSE_S and claim.founding < held.claim.founding:
-            self._found(self._stepped_s, self._clock.count_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
-        if self._follower and not self.locked and self._follower.claim.founding == claim.founding:
+        elif self._master and delay_s < _TOO_CLOSE_S and claim.time_base < held.claim.time_base:
+            self._begin_time_base(self._stepped_s, self._clock.count_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
+        if self._follower and not self.locked and self._follower.claim.time_base == claim.time_base:
             self._follower.make_do_with(answer.beacon, heard.at_s)
         if self._follower and self._follower.claim == claim:
             self._follower.take_answer(asked_s, answer.arrived_s)
 
     def _is_stranded(self, at_s: float) -> bool:
-        """A gateway sends no beacons, so nodes that founded room time without it would never learn of its count."""
+        """A gateway sends no beacons, so nodes that began a time base without it would never learn of its own."""
         silent_since_s = max(self._follower.heard_at_s, self._awake_since_s) if self._follower else math.inf
         return self._link.me == GATEWAY_ID and at_s - silent_since_s > _STRANDED_S
 
@@ -167,49 +173,51 @@ class Timekeeper:
         return claim <= held.claim or (isinstance(held, Follower) and at_s - held.heard_at_s > 2 * _SILENCE_S)
 
     def _answer(self, now_s: float, held: TimeMaster | Follower) -> None:
-        """With no source, all who have room time answer: so the gateway carries it over a reboot of every node."""
+        """With no master, all who have room time answer: so the gateway carries it over a reboot of every node."""
         if not (self._challenges and self.locked):
             return
         if isinstance(held, TimeMaster):
             held.hurry(now_s)
         elif now_s - held.heard_at_s < _SILENCE_S:
             return
-        beacon = held.claim.beacon(self._clock.count_s(now_s), held.delay_s, self._pace)
+        beacon = held.claim.beacon(self._clock.count_s(now_s), held.delay_s, self._correction)
         for asker, (challenge, at_s) in self._challenges.items():
             self._link.send(inbox_topic(asker), TimeReply(challenge, self._clock.count_s(at_s), beacon))
 
     def _start_following(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
-        self._source, self._follower = None, Follower(self._link, self._random, claim, beacon, at_s)
+        self._master, self._follower = None, Follower(self._link, self._random, claim, beacon, at_s)
         self._set(CountClock(at_s, self._follower.count_s(at_s)), locked=False)
-        self._pace = beacon.pace
-        self._link.keep_time(claim.founding, beacon.count_s)
+        self._correction = beacon.correction
+        self._link.keep_time(claim.time_base, beacon.count_s)
 
-    def _found(self, now_s: float, count_s: float) -> None:
+    def _begin_time_base(self, now_s: float, count_s: float) -> None:
         self._set(CountClock(now_s, count_s), locked=True)
-        self._follower = self._pace = None
-        self._source = TimeMaster(self._link, Claim(0, self._link.me, self._random.getrandbits(32)), None, None, now_s)
+        self._follower = self._correction = None
+        self._master = TimeMaster(self._link, Claim(0, self._link.me, self._random.getrandbits(32)), None, None, now_s)
 
     def _set(self, clock: CountClock, locked: bool) -> None:
-        self.era += self.locked
+        self.generation += self.locked
         self._clock, self.locked = clock, locked
 
     def _follow(self, now_s: float, follower: Follower) -> float:
-        patience_s = _STAND_IN_AFTER_S + self._reluctance_s + min(follower.edge.drift_doubt / 2e-6, 2)
+        patience_s = _STAND_IN_AFTER_S + self._reluctance_s + min(follower.kalman.drift_std / 2e-6, 2)
         if not self.locked and follower.claim.station != GATEWAY_ID:  # its time is unproven, and a node's may not be
             patience_s += _UNPROVEN_WAITS_S
         standing_in = self._link.me != GATEWAY_ID and now_s - max(follower.heard_at_s, self._awake_since_s) > patience_s
         if not self.locked:
-            clock = CountClock(now_s, follower.count_s(now_s), follower.edge.drift(now_s))
+            clock = CountClock(now_s, follower.count_s(now_s), follower.kalman.drift(now_s))
             self._set(clock, locked=standing_in or follower.is_ready(now_s))
         elif now_s >= self._steer_due_s:
             self._steer_due_s = now_s + _STEER_EVERY_S
             follower.steer(now_s, self._clock)
         if standing_in:
             self._stand_in(now_s, follower)
-        return follower.echo(now_s, self.is_exacting or self._clock.count_s(now_s) < _FOUNDED_AT_S + _YOUNG_FOR_S)
+        return follower.echo(now_s, self.is_exacting or self._clock.count_s(now_s) < _FIRST_COUNT_S + _YOUNG_FOR_S)
 
     def _stand_in(self, now_s: float, follower: Follower) -> None:
-        doubt_ppb = min(math.floor(math.hypot(follower.claim.doubt_ppb, follower.edge.drift_doubt * 1e9)) + 1, 10**9)
-        self._clock.steer(now_s, follower.edge.drift(now_s), 0.0)
-        claim = Claim(doubt_ppb, self._link.me, follower.claim.founding)
-        self._source = TimeMaster(self._link, claim, follower.delay_s, self._pace, now_s)
+        rate_std_ppb = min(
+            math.floor(math.hypot(follower.claim.rate_std_ppb, follower.kalman.drift_std * 1e9)) + 1, 10**9
+        )
+        self._clock.steer(now_s, follower.kalman.drift(now_s), 0.0)
+        claim = Claim(rate_std_ppb, self._link.me, follower.claim.time_base)
+        self._master = TimeMaster(self._link, claim, follower.delay_s, self._correction, now_s)

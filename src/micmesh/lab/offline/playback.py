@@ -1,4 +1,4 @@
-"""Plays aligned takes to a mesh on virtual time, a node for each, and writes what it makes of each talker.
+"""Plays aligned recordings to a mesh on virtual time, a node for each, and writes what it makes of each talker.
 
 A live mesh needs some seconds of a talker to find and learn them. So it first rehearses on the beginning, and only
 what it makes of the second playing is kept.
@@ -20,7 +20,7 @@ from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import Boot, SoundCard
 from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.offline.alignment import Alignment
-from micmesh.lab.offline.takes import Take
+from micmesh.lab.offline.recordings import Recording
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.node import Node
@@ -37,18 +37,18 @@ class Voice:
 
     samples: np.memmap
     first_sample: int  # of its seq 0
-    references: Counter[int] = field(default_factory=Counter)  # frames with sound, by take
+    references: Counter[int] = field(default_factory=Counter)  # frames with sound, by recording
     first_sound: float = math.inf
 
 
 class Programme:
     """The rehearsal, then all from the first device's start to the last one's end, as one recording."""
 
-    def __init__(self, takes: Sequence[Take], alignment: Alignment, rehearsal_s: float = REHEARSAL_S) -> None:
-        self.takes = takes
+    def __init__(self, recordings: Sequence[Recording], alignment: Alignment, rehearsal_s: float = REHEARSAL_S) -> None:
+        self.recordings = recordings
         self._alignment = alignment
-        ends = [alignment.common(index, len(take)) for index, take in enumerate(takes)]
-        self.begins = round(min(alignment.common(index, 0) for index in range(len(takes))))  # in common time
+        ends = [alignment.common(index, len(recording)) for index, recording in enumerate(recordings)]
+        self.begins = round(min(alignment.common(index, 0) for index in range(len(recordings))))  # in common time
         self.length = round(max(ends)) - self.begins
         self.rehearsal = round(min(rehearsal_s * RATE_HZ, *ends))
         self.duration_s = (self.rehearsal + self.length) / RATE_HZ + _TAIL_S
@@ -57,14 +57,14 @@ class Programme:
         if start < self.rehearsal < stop:
             return np.hstack([self.recorded(node, start, self.rehearsal), self.recorded(node, self.rehearsal, stop)])
         common = start if start < self.rehearsal else start - self.rehearsal + self.begins
-        return self._alignment.read(self.takes, node, common, stop - start)
+        return self._alignment.read(self.recordings, node, common, stop - start)
 
 
-def perform(
+def play(
     programme: Programme, settings: NodeSettings, scratch: Path, advance: Callable[[float], object]
 ) -> list[Voice]:
     """The streams that had sound, in the order in which they first did. `advance` gets shares of the work."""
-    room = {"nodes": len(programme.takes), "drift_ppm": 0, "wander_ppm": 0}
+    room = {"nodes": len(programme.recordings), "drift_ppm": 0, "wander_ppm": 0}
     scenario = scenarios.parse({"duration_s": programme.duration_s, "radio": _PERFECT_RADIO, "room": [room]})
     voices: dict[str, Voice] = {}
 

@@ -15,7 +15,7 @@ from micmesh.dsp.primitives.resample import REACH, read_at
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats, Samples
 
 SHORTEST_S = 10
-MOST_TAKES = 250
+MOST_RECORDINGS = 250
 _SUFFIXES = re.compile(r"\.(wav|w64|flac|og[ga]|opus|mp[34]|aiff?|caf|m4a|aac|mov|webm|wma)", re.IGNORECASE)
 _MOST_MICROPHONES = 4
 _USUAL_RMS = 0.01
@@ -24,7 +24,7 @@ _CHUNK = 2**18
 
 
 @dataclass(frozen=True)
-class Take:
+class Recording:
     name: str
     samples: Samples  # (sample, channel), as recorded
     microphones: list[int]  # the channels that are neither empty nor copies
@@ -45,12 +45,12 @@ def sound_files(folder: Path) -> list[Path]:
     if not folder.is_dir():
         raise InputError(f"{folder} is not a folder; give one that holds a sound file from each device")
     files = sorted(file for file in folder.glob("[!.]*") if _SUFFIXES.fullmatch(file.suffix))
-    if not 2 <= len(files) <= MOST_TAKES:
-        raise InputError(f"{folder} holds {len(files)} sound files; give 2 to {MOST_TAKES}, one from each device")
+    if not 2 <= len(files) <= MOST_RECORDINGS:
+        raise InputError(f"{folder} holds {len(files)} sound files; give 2 to {MOST_RECORDINGS}, one from each device")
     return files
 
 
-def load(file: Path, scratch: Path) -> Take:
+def load(file: Path, scratch: Path) -> Recording:
     raw = scratch / f"{file.name}.raw"
     try:
         channels = _convert(file, raw)
@@ -65,7 +65,7 @@ def load(file: Path, scratch: Path) -> Take:
     if not (microphones := _microphones(some.reshape(-1, channels))):
         raise InputError(f"{file} is silent; take it out")
     rms = some[..., microphones[0]].std(axis=1)
-    return Take(file.name, samples, microphones, _USUAL_RMS / 3 / float(np.median(rms[rms > 0])))
+    return Recording(file.name, samples, microphones, _USUAL_RMS / 3 / float(np.median(rms[rms > 0])))
 
 
 def _convert(file: Path, raw: Path) -> int:
