@@ -18,16 +18,19 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from micmesh.common import InputError
-from micmesh.lab.recording import inspect_recording
+from micmesh.lab.recording import inspect_recording, read_responses
 
 _LARGEST = 1e9  # keeps out TOML's inf and nan
 _QUIET_END_S = 10  # a repeating fault stops this long before the end
+_NEED_GEOMETRY = ("walks", "restless", "moved_mics_per_min", "lectern_m", "pa")
 
 Positive: TypeAlias = Annotated[float, Meta(gt=0, le=_LARGEST)]
 NotNegative: TypeAlias = Annotated[float, Meta(ge=0, le=_LARGEST)]
 Share: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
 Number: TypeAlias = Annotated[int, Meta(ge=0)]
 Count: TypeAlias = Annotated[int, Meta(ge=1)]
+PerMinute: TypeAlias = Annotated[float, Meta(ge=0, le=600)]
+RelativeDb: TypeAlias = Annotated[float, Meta(ge=-120, le=20)]
 Side: TypeAlias = Annotated[float, Meta(ge=2, le=100)]
 Layout: TypeAlias = Literal["rounds", "boardroom", "classroom"]
 Role: TypeAlias = Literal["any", "head", "group", "coordinator", "keepers", "half", "gateway", "archive"]
@@ -45,6 +48,8 @@ class Radio(_Table, frozen=True):
     burst_ms: NotNegative = 20
     delay_ms: NotNegative = 3
     jitter_ms: NotNegative = 2
+    toll_us: NotNegative = 0  # airtime that each datagram takes, besides its bytes
+    shared_loss: Share = 0.0  # of datagrams, which every receiver misses
 
 
 class Walk(_Table, frozen=True):
@@ -57,6 +62,15 @@ class Walk(_Table, frozen=True):
 class BadMic(_Table, frozen=True):
     node: Number = 7
     kind: Literal["dead", "clipping", "hum", "noisy"] = "dead"
+
+
+class Change(_Table, frozen=True):
+    """A talker leaves, arrives (in the seat of another, if given), or swaps seats with another."""
+
+    talker: Number = 3
+    at_s: NotNegative = 40
+    do: Literal["leave", "arrive", "swap"] = "leave"
+    seat_of: Number | None = None
 
 
 class Room(_Table, frozen=True):
@@ -76,7 +90,21 @@ class Room(_Table, frozen=True):
     wander_ppm: Annotated[float, Meta(ge=0, le=200)] = 1
     walks: tuple[Walk, ...] = ()
     bad_mics: tuple[BadMic, ...] = ()
+    restless: Share = 0.0
+    interjections: Share = 0.0
+    mic_spread: Share = 0.0
+    clatter_per_min: PerMinute = 0
+    applause_per_min: Annotated[float, Meta(ge=0, le=12)] = 0
+    moved_mics_per_min: Annotated[float, Meta(ge=0, le=30)] = 0
+    lectern_m: Annotated[float, Meta(ge=0, le=100)] = 0
+    pa: Literal["none", "presenter", "roving"] = "none"
+    crowd_db: RelativeDb | None = None
+    music_db: RelativeDb | None = None
+    changes: tuple[Change, ...] = ()
+    responses: str | None = None  # a file of measured impulse responses, in place of the simulated room
     recording: str | None = None  # takes the place of every key above that describes sound
+    slow_nodes: Share = 0.0
+    standby_gateway: bool = False
 
 
 class Fault(_Table, frozen=True):
@@ -94,6 +122,8 @@ class Fault(_Table, frozen=True):
     burst_ms: NotNegative | None = None
     delay_ms: NotNegative | None = None
     jitter_ms: NotNegative | None = None
+    toll_us: NotNegative | None = None
+    shared_loss: Share | None = None
 
     @property
     def radio_changes(self) -> dict[str, float]:
@@ -132,7 +162,7 @@ def random_for(seed: int, *purpose: str | int) -> np.random.Generator:
 
 
 def load(path: Path | str) -> Scenario:
-    """Reads a TOML file. A `recording` is looked for beside the file first, then in the working directory."""
+    """Reads a TOML file. `recording` and `responses` are looked for beside it, then in the working directory."""
     path = Path(path)
     try:
         return parse(tomllib.loads(path.read_text(encoding="utf-8")), beside=path.parent)
@@ -174,14 +204,32 @@ def _naming_the_key(message: str) -> str:
 
 
 def _settled(room: Room, written: Mapping[str, Any], beside: Path) -> Room:
+    if room.responses is not None:
+        room = _with_responses(room, written, _located(room.responses, beside))
     if "at_once" not in written and room.talkers == 1:
         room = replace(room, at_once=0.9)
     if room.recording is None:
         return room
-    folder = beside / room.recording if (beside / room.recording).is_dir() else Path(room.recording)
+    folder = _located(room.recording, beside)
     nodes, mics = inspect_recording(folder, room.nodes if "nodes" in written else None)
     _require(written.get("mics_per_node", mics) == mics, "mics_per_node", f"the recording has {mics} channels a node")
     return replace(room, recording=str(folder.resolve()), nodes=nodes, mics_per_node=mics)
+
+
+def _located(name: str, beside: Path) -> Path:
+    return beside / name if (beside / name).exists() else Path(name)
+
+
+def _with_responses(room: Room, written: Mapping[str, Any], file: Path) -> Room:
+    """Takes the numbers of talkers and nodes from the file, unless fewer are asked for."""
+    talkers, nodes, _ = read_responses(file).shape
+    for key, most in ("talkers", talkers), ("nodes", nodes), ("mics_per_node", 1):
+        _require(written.get(key, most) <= most, "responses", f"{file} has {key} = {most}, not {written.get(key)}")
+    for key in _NEED_GEOMETRY:
+        unused = getattr(room, key) == getattr(Room(), key)
+        _require(unused, key, "needs a simulated room, and measured `responses` have no positions")
+    talkers, nodes = written.get("talkers", talkers), written.get("nodes", nodes)
+    return replace(room, responses=str(file.resolve()), talkers=talkers, nodes=nodes)
 
 
 def _check_room(room: Room, key: str, duration_s: float) -> None:
@@ -199,6 +247,25 @@ def _check_room(room: Room, key: str, duration_s: float) -> None:
         _require(apart, f"{where}.at_s", f"talker {walk.talker} is on another walk then")
     for index, bad in enumerate(room.bad_mics):
         _require(bad.node < room.nodes, f"{key}.bad_mics[{index}].node", f"the room has only {room.nodes} nodes")
+    _require(room.pa == "none" or room.talkers > 0, f"{key}.pa", "the room has no talkers")
+    _require(not room.lectern_m or room.talkers > 0, f"{key}.lectern_m", "the room has no talkers")
+    _require(not room.lectern_m or room.lectern_m >= 0.5, f"{key}.lectern_m", "must be 0, or at least 0.5")
+    _require(room.lectern_m <= max(room.size_m[:2]) / 2, f"{key}.lectern_m", "is over half the room's length")
+    _check_changes(room, key, duration_s)
+
+
+def _check_changes(room: Room, key: str, duration_s: float) -> None:
+    for index, change in enumerate(room.changes):
+        where = f"{key}.changes[{index}]"
+        _require(change.talker < room.talkers, f"{where}.talker", f"the room has only {room.talkers} talkers")
+        _require(change.at_s < duration_s, f"{where}.at_s", f"the run ends at {duration_s:g} s")
+        if change.seat_of is None:
+            _require(change.do != "swap", f"{where}.seat_of", "a swap needs the other talker")
+            continue
+        _require(change.do != "leave", f"{where}.seat_of", 'goes only with do = "arrive" or "swap"')
+        _require(change.seat_of < room.talkers, f"{where}.seat_of", f"the room has only {room.talkers} talkers")
+        _require(change.seat_of != change.talker, f"{where}.seat_of", "must be another talker")
+        _require(room.responses is None, f"{where}.seat_of", "measured `responses` have no seats")
 
 
 def _check_fault(fault: Fault, key: str, scenario: Scenario) -> None:

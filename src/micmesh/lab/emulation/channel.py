@@ -71,7 +71,10 @@ class Channel:
         if size > MAX_DATAGRAM_BYTES or self._free_at_s - at_s > BACKLOG_S:
             self._dropped[period] += cost
             return []
-        ends_s = self._free_at_s = max(self._free_at_s, at_s) + cost * 8 / (radio.kbps * 1000)
+        airtime_s = cost * 8 / (radio.kbps * 1000) + radio.toll_us / 1e6
+        ends_s = self._free_at_s = max(self._free_at_s, at_s) + airtime_s
+        if radio.shared_loss and self._random.random() < radio.shared_loss:
+            return []
         earliest_s, jitter_s = ends_s + radio.delay_ms / 1000, radio.jitter_ms / 1000
         spells, draws = self._spells, self._draws
         receptions = []

@@ -9,7 +9,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 import soundfile
 from numpy.random import Generator
-from scipy.ndimage import uniform_filter1d
+from scipy.ndimage import median_filter, uniform_filter1d
 
 from micmesh.common import RATE_HZ, Floats, InputError, Samples
 
@@ -20,6 +20,10 @@ _PAUSE_FRAMES = 15  # longer than the hush before a p, t or k
 _SPEECH_RANGE_DB = 30  # a frame this far below an utterance's loud ones is silence
 _BREATH_FRAMES = 6  # silence left at each end of a piece
 _DB_PER_SECOND = 4  # a cut goes one second further from its drawn place for a pause that is this much quieter
+_SUFFIXES = (".flac", ".ogg")
+_LEAST_READ_S = 30  # a reader with less is read again, so that turns of any length can be cut
+_OVER_FLOOR_DB = 12  # at the ends of an utterance, a frame this near its noise floor is silence too
+_END_FRAMES = 12  # silence left at each end of a trimmed utterance
 _FADE = np.linspace(0, 1, _FRAME, dtype=np.float32)
 
 
@@ -37,7 +41,7 @@ class Reader(Protocol):
         """Changes whenever the speech does."""
 
     def utterances(self, random: Generator) -> Iterator[Utterance]:
-        """Each once, starting anywhere."""
+        """Starting anywhere, and each once unless there are very few."""
 
 
 @dataclass(frozen=True)
@@ -54,31 +58,54 @@ class LibriSpeechReader:
     def utterances(self, random: Generator) -> Iterator[Utterance]:
         texts = self._texts()
         first = random.integers(len(texts))
-        for file, text in texts[first:] + texts[:first]:
-            try:
-                yield Utterance(soundfile.read(file, dtype="float32")[0], text)
-            except soundfile.LibsndfileError as error:
-                raise InputError(f"--speech: cannot read {file}: {error.error_string}") from error
+        given = 0
+        while given < _LEAST_READ_S * RATE_HZ:
+            for file, text in texts[first:] + texts[:first]:
+                samples = _read(file)
+                given += max(len(samples), _FRAME)
+                yield Utterance(samples, text)
 
     def _texts(self) -> list[tuple[Path, str]]:
+        """Each file and its words. A reader has words for every file, or for none."""
         texts = {}
         for transcript in self.folder.glob("*/*.trans.txt"):
             for line in transcript.read_text(encoding="utf-8", errors="replace").splitlines():
                 name, _, text = line.partition(" ")
                 texts[name] = text
-        files = sorted(self.folder.glob("*/*.flac"))
+        files = sorted(file for suffix in _SUFFIXES for file in self.folder.glob(f"*/*{suffix}"))
         for file in files:
-            if file.stem not in texts:
+            if texts and file.stem not in texts:
                 raise InputError(f"--speech: {file} has no line in a .trans.txt beside it")
-        return [(file, texts[file.stem]) for file in files]
+        return [(file, texts.get(file.stem, "")) for file in files]
 
 
 def librispeech_readers(folder: Path) -> list[Reader]:
-    """`folder` holds READER/CHAPTER/*.flac, or subsets such as dev-clean that do."""
-    chapters = {file.parent for pattern in ("*/*/*.flac", "*/*/*/*.flac") for file in folder.glob(pattern)}
+    """`folder` holds READER/CHAPTER/*.flac or *.ogg, or subsets such as dev-clean that do."""
+    patterns = [f"{depth}{suffix}" for depth in ("*/*/*", "*/*/*/*") for suffix in _SUFFIXES]
+    chapters = {file.parent for pattern in patterns for file in folder.glob(pattern)}
     if not chapters:
-        raise InputError(f"--speech: found no READER/CHAPTER/*.flac in {folder}, as LibriSpeech has them")
+        raise InputError(f"--speech: found no READER/CHAPTER/*.flac or *.ogg in {folder}, as LibriSpeech has them")
     return [LibriSpeechReader(reader) for reader in sorted({chapter.parent for chapter in chapters})]
+
+
+def _read(file: Path) -> Samples:
+    try:
+        samples: Samples = soundfile.read(file, dtype="float32")[0]
+    except soundfile.LibsndfileError as error:
+        raise InputError(f"--speech: cannot read {file}: {error.error_string}") from error
+    # LibriSpeech's own files were cut from continuous reading. Other corpora wait before and after each utterance.
+    return samples if file.suffix == ".flac" else _trimmed(samples)
+
+
+def _trimmed(samples: Samples) -> Samples:
+    levels_db = _levels_db(samples)
+    if not len(levels_db):
+        return samples
+    silence_db = np.clip(np.percentile(levels_db, 10) + _OVER_FLOOR_DB, -_SPEECH_RANGE_DB, -15)
+    spoken = np.flatnonzero(median_filter(levels_db, 7, mode="mirror") > silence_db)  # the median ignores clicks
+    if not len(spoken):
+        return samples
+    return samples[max(spoken[0] - _END_FRAMES, 0) * _FRAME : (spoken[-1] + 1 + _END_FRAMES) * _FRAME]
 
 
 def _check_audio(file: Path) -> None:
