@@ -2,6 +2,7 @@
 
 from random import Random
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
@@ -12,6 +13,7 @@ from micmesh.gateway.playout.speculation import SpeculativeVersion
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.gateway.replication.replicator import Replicator
+from micmesh.gateway.versions import Entry
 from micmesh.lab.fuzz import stubs
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import FrameVersion, Ready, inbox_topic
@@ -21,22 +23,22 @@ from micmesh.protocol.station import Send
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from tests.gateway.stories import delay_s, fault_at, frames_of, trial
 
-HEAD, STAND_IN = 1, 2
+HEAD, FALLBACK = 1, 2
 
 
-def asks_ms(node: int, quiet_ms: range, air: RepairBudget | None = None) -> list[int]:
+def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None) -> list[int]:
     """The ages at which a node is asked for a frame that never comes, on a channel that is busy but for a while."""
     link = Link(GATEWAY_ID, bytes(16), Random(0))
-    senses = GatewayContext(
-        link, Timekeeper(link, Random(0)), PlanFollower(link), ReceiveBuffer(), air or RepairBudget()
+    context = GatewayContext(
+        link, Timekeeper(link, Random(0)), PlanFollower(link), ReceiveBuffer(), budget or RepairBudget()
     )
-    unseen = SpeculativeVersion(Replicator(link, senses.earshot, senses.air, 1))
-    chaser = FrameRequester(7, senses, Backfill(link, senses.earshot, senses.air), unseen)
+    speculative = SpeculativeVersion(Replicator(link, context.received, context.budget, 1))
+    requester = FrameRequester(7, context, Backfill(link, context.received, context.budget), speculative)
     blank, ages_ms = FrameVersion(7, 1, 1, 1, 0, (), (), False, 0, 0, b"", b""), []
     for age_ms in range(246):
         if age_ms not in quiet_ms:
-            senses.earshot.receive(Heard(STAND_IN, Ready(0), age_ms / 1000))
-        chaser.chase(blank, HEAD, [STAND_IN], 0.246, age_ms / 1000)
+            context.received.receive(Heard(FALLBACK, Ready(0), age_ms / 1000))
+        requester.request(blank, HEAD, [FALLBACK], 0.246, age_ms / 1000)
         ages_ms += [age_ms for it in link.flush() if isinstance(it, Send) and it.topic == inbox_topic(node)]
     return ages_ms
 
@@ -47,23 +49,23 @@ def test_a_frame_that_may_only_be_queued_is_not_asked_for() -> None:
 
 def test_one_that_was_missed_in_a_spell_of_deafness_is_asked_for_as_that_ends_and_no_fallback_with_it() -> None:
     assert asks_ms(HEAD, quiet_ms=range(140, 190)) == [190]
-    assert asks_ms(STAND_IN, quiet_ms=range(140, 190)) == []
+    assert asks_ms(FALLBACK, quiet_ms=range(140, 190)) == []
 
 
 def test_a_queue_that_has_passed_does_not_stop_it_from_asking() -> None:
-    air = RepairBudget()
+    budget = RepairBudget()
     for _ in range(50):
-        air.timed(0.06)
-    assert asks_ms(HEAD, range(140, 215), air) == [215]
+        budget.observe_round_trip(0.06)
+    assert asks_ms(HEAD, range(140, 215), budget) == [215]
 
 
 def test_a_standing_queue_does_until_one_answer_is_quick() -> None:
-    air = RepairBudget()
+    budget = RepairBudget()
     for _ in range(100):
-        air.timed(0.15)
-    assert asks_ms(HEAD, range(140, 190), air) == []
-    air.timed(0.012)
-    assert asks_ms(HEAD, range(140, 190), air) == [190]
+        budget.observe_round_trip(0.15)
+    assert asks_ms(HEAD, range(140, 190), budget) == []
+    budget.observe_round_trip(0.012)
+    assert asks_ms(HEAD, range(140, 190), budget) == [190]
 
 
 def test_once_a_head_has_fallen_silent_its_fallbacks_do_not_wait_for_the_last_moment() -> None:
@@ -89,3 +91,16 @@ def test_after_an_outage_whoever_is_talking_is_live_again_first(talker: Any, mon
     frames = frames_of(trial(fault_at(1, "partition", "gateway", 3), loss=0), 1, 9)
     behind_until = {int(frame.stream): frame.emitted_at for frame in frames if delay_s(frame) > 0.25}
     assert min(behind_until, key=behind_until.__getitem__) == talker(streams)
+
+
+@pytest.mark.parametrize(("epoch", "degraded", "counted"), [(1, False, True), (2, False, False), (1, True, False)])
+def test_acknowledgements_of_a_speculative_version_count_only_for_the_head_of_the_same_epoch(
+    epoch: int, degraded: bool, counted: bool
+) -> None:
+    replicator = Mock(Replicator)
+    speculative = SpeculativeVersion(replicator)
+    speculative.send(FrameVersion(7, 1, 1, 1, 0, (), (), False, 0, 0, b"", b""), 0)
+    replicator.method_calls[0].args[0].acked_by = {3, 4}
+    chosen = Entry(FrameVersion(7, 1, 1, epoch, 0, (0,), (), degraded, 0, 0, b"digest", b""))
+    speculative.settle(chosen)
+    assert chosen.has_quorum == counted

@@ -89,7 +89,7 @@ def test_it_goes_plain_as_soon_as_it_hears_that_it_will_be_the_reference() -> No
 
 @pytest.mark.parametrize(("fused", "references", "taken"), [(True, [], 1), (False, [ME], 1), (True, [ME], 0)])
 def test_a_head_takes_no_fused_signal_for_a_reference(fused: bool, references: list[int], taken: int) -> None:
-    gatherer = JitterBuffer(Link(0, bytes(16), Random(0)))
-    gatherer.tune({ME: 0})
-    gatherer.receive(Heard(ME, Signal(10, codec.encode(noise(), 1e-3), fused), 0), 11 * SLOT_S)
-    assert len(gatherer.take(10, references)) == taken
+    jitter_buffer = JitterBuffer(Link(0, bytes(16), Random(0)))
+    jitter_buffer.tune({ME: 0})
+    jitter_buffer.receive(Heard(ME, Signal(10, codec.encode(noise(), 1e-3), fused), 0), 11 * SLOT_S)
+    assert len(jitter_buffer.take(10, references)) == taken

@@ -44,21 +44,21 @@ def test_a_slightly_better_node_changes_nothing() -> None:
     assert improve(groups, along_a_table({1: 10.6, 2: 30}))[0].nodes[:2] == groups[0].nodes[:2]
 
 
-def test_a_head_keeps_a_moved_talker_until_the_understudy_is_ready() -> None:
+def test_a_head_keeps_a_moved_talker_until_the_standby_head_is_ready() -> None:
     moved = along_a_table({1: 20, 2: 30})
     groups = improve(founded(along_a_table({1: 10, 2: 30})), moved)
-    assert (groups[0].reference, groups[0].head, groups[0].understudy) == (20, 10, 20)
+    assert (groups[0].reference, groups[0].head, groups[0].standby) == (20, 10, 20)
     assert 10 in groups[0].nodes
 
     group, _ = improve(groups, Situation(moved.scores_db, moved.usable, {(1, 20)}))
-    assert (group.head, group.understudy) == (20, None)
+    assert (group.head, group.standby) == (20, None)
     assert 10 not in group.nodes
 
 
 def test_the_nearest_other_head_stands_in_for_a_dead_one() -> None:
     seats = {1: 10.2, 2: 18, 3: 30}
     groups = mend(founded(along_a_table(seats)), along_a_table(seats, dead=[10]))
-    assert (groups[0].reference, groups[0].head, groups[0].understudy) == (11, 18, 11)
+    assert (groups[0].reference, groups[0].head, groups[0].standby) == (11, 18, 11)
 
     duties = assignment_of(18, Plan(1, 0, 0, groups))
     assert [group.stream for group in duties.emits] == [1, 2]

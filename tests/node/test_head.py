@@ -1,4 +1,4 @@
-"""A head whose own processor is slow goes on filtering, with fewer nodes; and a stand-in knows when not to filter."""
+"""A head with a slow processor goes on filtering, with fewer nodes; and an acting head knows when not to filter."""
 
 import math
 from random import Random
@@ -62,7 +62,7 @@ def test_a_slow_head_goes_light_and_still_filters_every_frame() -> None:
     assert gain_db(quick) > gain_db(slow) > 6
 
 
-def test_a_stand_in_sends_the_plain_reference_when_a_spell_of_loss_takes_the_rest_of_its_group() -> None:
+def test_an_acting_head_sends_the_plain_reference_when_a_spell_of_loss_takes_the_rest_of_its_group() -> None:
     link, mics = BareLink(1), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
     groups = [Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first or 1) for first in range(TALKERS)]
@@ -95,3 +95,21 @@ def test_a_new_stream_s_plain_frames_are_left_to_the_gateway_while_the_clock_sle
         while (now_s := head.step(now_s)) < math.inf:
             pass
     assert any(isinstance(frame, Frame) for _, frame in link.said()) == steady
+
+
+def test_only_a_head_sends_frames_and_never_its_standby() -> None:
+    def frames_sent_by(me: int) -> int:
+        link, mics = BareLink(me), room(TALKERS, NODES).mics
+        plans = PlanFollower(link)
+        plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0, 3), head=3, standby=0),)))
+        head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
+        for slot in range(20):
+            now_s = (slot + 1) * SLOT_S + 0.01
+            head.receive(Heard(3 - me, Signal(slot, codec.encode(mics[3 - me, slot], 2e-4), fine=True), now_s))
+            head.hear(slot, mics[me : me + 1, slot])
+            while (now_s := head.step(now_s)) < math.inf:
+                pass
+        return sum(isinstance(message, Frame) for _, message in link.said())
+
+    assert frames_sent_by(3) > 10
+    assert frames_sent_by(0) == 0

@@ -30,14 +30,14 @@ class Air:
         self.delay_s, self._jitter_s, self._random = delay_s, jitter_s, Random(0)
         self.slot, self._link = 0, BareLink(0)
         self._coming: list[tuple[float, int, Signal]] = []
-        self.gatherer = JitterBuffer(self._link)
+        self.jitter_buffer = JitterBuffer(self._link)
         self.take_turns(NODES)
         for _ in range(300):
             self.play()
 
     def take_turns(self, order: Iterable[int]) -> None:
         self._turns_s = {node: 0.001 * turn for turn, node in enumerate(order, 1)}
-        self.gatherer.tune(self._turns_s)
+        self.jitter_buffer.tune(self._turns_s)
 
     def play(
         self, lost: Collection[int] = (), dead: Collection[int] = (), deaf_s: float = 0, vital: Collection[int] = ()
@@ -50,17 +50,17 @@ class Air:
         while (now_s := look_at_s) is not None:
             for at_s, node, signal in sorted(self._coming, key=lambda each: each[0]):
                 if at_s <= now_s and not end_s < at_s < end_s + deaf_s:
-                    self.gatherer.receive(Heard(node, signal, at_s), at_s)
+                    self.jitter_buffer.receive(Heard(node, signal, at_s), at_s)
             self._coming = [each for each in self._coming if each[0] > now_s]
-            look_at_s = self.gatherer.wait(self.slot, NODES, vital, now_s)
+            look_at_s = self.jitter_buffer.wait(self.slot, NODES, vital, now_s)
             outcome.waited_s, outcome.looks = now_s - end_s, outcome.looks + 1
             for topic, wanted in self._link.said():
                 assert isinstance(wanted, SignalsRequest)
                 outcome.asks.append((node := topic - inbox_topic(0), wanted.slots))
                 for slot in wanted.slots * (node not in dead):
                     self._send(now_s + self.delay_s, node, Signal(slot, b"", repeated=True))
-        outcome.got = {node for node, _ in self.gatherer.take(self.slot)}
-        self.gatherer.move_on(self.slot, repairs=2)
+        outcome.got = {node for node, _ in self.jitter_buffer.take(self.slot)}
+        self.jitter_buffer.move_on(self.slot, repairs=2)
         return outcome
 
     def _send(self, at_s: float, node: int, signal: Signal) -> None:
@@ -90,7 +90,7 @@ def test_a_minor_node_is_not_waited_for_but_is_fetched_for_the_next_window(node:
     air = Air()
     assert air.play(lost=[node]).waited_s < 0.025
     air.play()
-    assert (node, 0) in air.gatherer.take(air.slot - 1)
+    assert (node, 0) in air.jitter_buffer.take(air.slot - 1)
 
 
 def test_a_spell_of_deafness_is_waited_out_and_the_most_needed_are_then_asked_for() -> None:
@@ -103,7 +103,7 @@ def test_a_block_that_came_too_late_for_one_window_is_fetched_for_the_next() -> 
     air = Air()
     assert 1 not in air.play(dead=[1]).got
     air.play()
-    assert [*air.gatherer.take(air.slot - 1)] == [(1, 0)]
+    assert [*air.jitter_buffer.take(air.slot - 1)] == [(1, 0)]
 
 
 def test_the_streams_own_reference_is_waited_for_longest_but_not_past_the_frames_deadline() -> None:
@@ -136,7 +136,7 @@ def test_a_radio_that_has_slowed_is_not_taken_for_a_lossy_one_for_long() -> None
     for _ in range(20):
         assert before.got >= {*NODES[:9]} and len(before.got) >= 13 and not before.asks
         after = air.play()
-        assert before.got | {node for node, _ in air.gatherer.take(air.slot - 1)} == {*NODES}
+        assert before.got | {node for node, _ in air.jitter_buffer.take(air.slot - 1)} == {*NODES}
         before = after
 
 

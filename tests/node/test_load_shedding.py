@@ -13,7 +13,7 @@ SCORES_DB = {stream: {node: -2.0 * abs(node - 5 * stream) for node in NODES} for
 
 
 class Room:
-    """Eight talkers along a table. An understudy is ready a second after it is named."""
+    """Eight talkers along a table. A standby head is ready a second after it is named."""
 
     def __init__(self) -> None:
         self.now_s = 0.0
@@ -22,16 +22,16 @@ class Room:
         self.plan = Plan(1, 0, 0, tuple(Group(stream, 0, (), None) for stream in SCORES_DB))
         self.play(1)
 
-    def play(self, seconds: int, most_heads: int = 8, hunger: OverloadLevel = OverloadLevel.RESTING) -> int:
+    def play(self, seconds: int, most_heads: int = 8, level: OverloadLevel = OverloadLevel.RESTING) -> int:
         """Its heads are starved while it has more than so many. Returns for how many seconds they were."""
         starved_s = 0
         for _ in range(seconds):
             self.now_s += 1
             if len(self.plan.filterers) > most_heads:
                 starved_s += 1
-                self.staffing.note(Heard(0, Overloaded(hunger), self.now_s))
+                self.staffing.note(Heard(0, Overloaded(level), self.now_s))
             self.staffing.judge(self.plan, self.now_s)
-            ready = {(group.stream, group.understudy) for group in self.plan.groups if group.understudy is not None}
+            ready = {(group.stream, group.standby) for group in self.plan.groups if group.standby is not None}
             situation = Situation(SCORES_DB, self.alive, ready, limits=self.staffing.limits)
             self.plan = Plan(1, 0, 0, improve(self.plan.groups, situation))
         return starved_s
@@ -44,7 +44,7 @@ class Room:
 def test_heads_are_halved_down_to_two_that_already_know_the_room_and_share_it_evenly() -> None:
     room = Room()
     heads = room.plan.filterers
-    room.play(6, most_heads=0, hunger=OverloadLevel.SLOW)
+    room.play(6, most_heads=0, level=OverloadLevel.SLOW)
     assert room.loads == [4, 4]
     assert room.plan.filterers < heads
     assert len(room.plan.senders) == 24
@@ -53,7 +53,7 @@ def test_heads_are_halved_down_to_two_that_already_know_the_room_and_share_it_ev
 def test_senders_go_only_when_frames_are_lost_and_every_talker_keeps_a_reference() -> None:
     room = Room()
     references = [group.reference for group in room.plan.groups]
-    room.play(12, most_heads=0, hunger=OverloadLevel.LOSING_FRAMES)
+    room.play(12, most_heads=0, level=OverloadLevel.LOSING_FRAMES)
     assert len(room.plan.senders) == 16
     room.play(2, most_heads=0)
     assert room.plan.senders == {*references}
@@ -88,7 +88,7 @@ def test_when_the_shortage_is_over_every_group_filters_for_itself_again() -> Non
 def test_heads_that_are_merely_slow_get_some_senders_back_but_not_all() -> None:
     room = Room()
     room.play(12, most_heads=0)
-    room.play(60, most_heads=0, hunger=OverloadLevel.SLOW)
+    room.play(60, most_heads=0, level=OverloadLevel.SLOW)
     assert room.staffing.limits == Limits(heads=2, senders=16)
 
 

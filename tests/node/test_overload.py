@@ -14,7 +14,7 @@ def work(heads: int, capacity: int, seconds: float) -> list[list[bool]]:
     crew = [OverloadDetector(Random(seed)) for seed in range(heads)]
     history = []
     for slot in range(round(seconds / SLOT_S)):
-        history.append(working := [not head.rests(slot * SLOT_S) for head in crew])
+        history.append(working := [not head.is_resting(slot * SLOT_S) for head in crew])
         for head in (head for head, works in zip(crew, working, strict=True) if works):
             if sum(working) > capacity and random.random() < 0.5:
                 head.missed(1, slot * SLOT_S)
@@ -30,7 +30,7 @@ def test_a_long_pause_and_the_odd_late_frame_are_no_reason_to_rest() -> None:
             head.missed(100 if slot % 200 == 0 else 1, slot * SLOT_S)
         else:
             head.kept_up()
-        assert not head.rests(slot * SLOT_S)
+        assert not head.is_resting(slot * SLOT_S)
 
 
 def test_a_starved_head_rests_for_longer_each_time_but_always_tries_again() -> None:
@@ -41,7 +41,7 @@ def test_a_starved_head_rests_for_longer_each_time_but_always_tries_again() -> N
 
 def test_after_a_rest_a_head_is_on_probation_until_it_has_kept_up_for_a_second() -> None:
     head = OverloadDetector(Random(0))
-    while not head.rests(0):
+    while not head.is_resting(0):
         head.missed(1, 0)
     probation = []
     for _ in range(32):
@@ -57,15 +57,15 @@ def test_heads_that_share_too_few_processors_settle_near_what_those_carry() -> N
 
 
 def test_a_slow_head_goes_light_but_one_stall_does_not_make_it() -> None:
-    stamina = OverloadDetector(Random(0))
+    overload = OverloadDetector(Random(0))
     for slot, for_s in enumerate([0.02] * 20 + [3.0] + [0.02] * 20):
-        stamina.worked(for_s, slot)
-    assert not stamina.goes_light(41)
+        overload.worked(for_s, slot)
+    assert not overload.is_light(41)
     for slot in range(41, 53):
-        stamina.worked(0.05, slot)
-    assert stamina.goes_light(53)
-    assert not stamina.rests(53)
-    assert not stamina.goes_light(1000)
+        overload.worked(0.05, slot)
+    assert overload.is_light(53)
+    assert not overload.is_resting(53)
+    assert not overload.is_light(1000)
 
 
 def test_only_a_head_that_queues_for_its_processor_asks_for_fewer_heads_and_it_does_not_go_light() -> None:
@@ -74,15 +74,15 @@ def test_only_a_head_that_queues_for_its_processor_asks_for_fewer_heads_and_it_d
         queueing.overslept()
         for head in (alone, queueing):
             head.worked(0.05, slot)
-    assert (alone.hunger(32), alone.goes_light(32)) == (None, True)
-    assert (queueing.hunger(32), queueing.goes_light(32)) == (OverloadLevel.SLOW, False)
+    assert (alone.level(32), alone.is_light(32)) == (None, True)
+    assert (queueing.level(32), queueing.is_light(32)) == (OverloadLevel.SLOW, False)
 
 
 def test_a_head_that_rests_for_want_of_a_processor_goes_back_to_work_once_there_are_fewer() -> None:
     head = OverloadDetector(Random(0))
-    head.shares_with(32)
-    while not head.rests(0):
+    head.set_competitors(32)
+    while not head.is_resting(0):
         head.overslept()
         head.missed(1, 0)
-    head.shares_with(28)
-    assert not (head.rests(0) or head.on_probation or head.hunger(0))
+    head.set_competitors(28)
+    assert not (head.is_resting(0) or head.on_probation or head.level(0))

@@ -1,4 +1,4 @@
-"""What every part of a gateway shares: its radio, room time, the plans, what it has heard, and the air to spare."""
+"""What every part of a gateway shares: its radio link, room time, the plans, the receive buffer and spare airtime."""
 
 from dataclasses import dataclass
 
@@ -14,5 +14,5 @@ class GatewayContext:
     link: Link
     time: Timekeeper
     plans: PlanFollower
-    earshot: ReceiveBuffer
-    air: RepairBudget
+    received: ReceiveBuffer
+    budget: RepairBudget

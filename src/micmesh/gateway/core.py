@@ -21,7 +21,7 @@ from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.station import Arrival, Effect, Input, Note
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
-_RETUNE_EVERY_S = 0.25
+_RESUBSCRIBE_EVERY_S = 0.25
 _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
 
 
@@ -48,23 +48,23 @@ class Gateway:
         self._room = room
         self._random = random
         self._withheld = withheld or Withheld()
-        self._senses = senses = GatewayContext(
+        self._context = context = GatewayContext(
             link, Timekeeper(link, random), PlanFollower(link), ReceiveBuffer(), RepairBudget()
         )
         self.observers: list[Callable[[Heard], None]] = [
-            senses.earshot.receive,
-            senses.time.receive,
-            senses.plans.receive,
+            context.received.receive,
+            context.time.receive,
+            context.plans.receive,
         ]
-        self._takeover = Takeover(senses)
+        self._takeover = Takeover(context)
         self._term: Term | None = None
         self._outbox = Outbox()
         self._answer: LogHead | NoAnswer | None = None
         self._sound_ends_s = math.inf
         self._plan: Plan | None = None
         self._senders: dict[int, float] = {}  # with when a plan last named each
-        self._retune_at_s = -math.inf
-        self._generation = senses.time.generation
+        self._resubscribe_at_s = -math.inf
+        self._generation = context.time.generation
 
     @property
     def caught_up(self) -> bool:
@@ -88,8 +88,8 @@ class Gateway:
             outbox.withheld = self._term.withheld() if outbox.events else None
         return outbox
 
-    def wins_term_by(self, head: LogHead) -> bool:
-        return self._term is None and self._takeover.is_won_by(head)
+    def wins_term_by(self, log_head: LogHead) -> bool:
+        return self._term is None and self._takeover.is_won_by(log_head)
 
     def answered(self, answer: LogHead | NoAnswer) -> None:
         self._answer, self.wake_at_s = answer, -math.inf
@@ -102,14 +102,12 @@ class Gateway:
         for arrival in inputs:
             if isinstance(arrival, Arrival) and (heard := self.link.open(arrival)):
                 self._receive(heard)
-        if self._senses.plans.newest is not self._plan or now_s >= self._retune_at_s:
-            self._retune(now_s)
-        wake_at_s = min(self._senses.time.step(now_s), self._retune_at_s)
-        if (
-            not self._senses.time.locked or self._senses.time.generation != self._generation
-        ):  # slots may yet be counted otherwise
-            self._generation = self._senses.time.generation
-            self._senses.earshot.forget_sound()
+        if self._context.plans.newest is not self._plan or now_s >= self._resubscribe_at_s:
+            self._resubscribe(now_s)
+        wake_at_s = min(self._context.time.step(now_s), self._resubscribe_at_s)
+        if not self._context.time.locked or self._context.time.generation != self._generation:
+            self._generation = self._context.time.generation
+            self._context.received.clear_audio()
         if self._term is None and self._takeover.is_complete:
             self._lead(now_s)
         if self._term is None:
@@ -138,28 +136,28 @@ class Gateway:
         else:
             self._takeover.receive(heard)
 
-    def _retune(self, now_s: float) -> None:
+    def _resubscribe(self, now_s: float) -> None:
         """Hears every sender, and for a while those of the last plans, which may still be in force."""
-        self._plan, self._retune_at_s = self._senses.plans.newest, now_s + _RETUNE_EVERY_S
+        self._plan, self._resubscribe_at_s = self._context.plans.newest, now_s + _RESUBSCRIBE_EVERY_S
         self._senders.update(dict.fromkeys(self._plan.senders if self._plan else (), now_s))
         self._senders = {node: at_s for node, at_s in self._senders.items() if now_s - at_s < 3}
         lazy = [Topic.SKETCHES, Topic.REPORTS, *map(signal_topic, self._senders)]
         self.link.listen(self, lazy=lazy, urgent=[Topic.FRAMES, Topic.ACKS, inbox_topic(GATEWAY_ID)])
-        earshot = self._senses.earshot
-        self._senses.air.measure(earshot.nodes_kbps(now_s), self.link.sent_bytes, now_s)
-        if self._term is None and len(earshot.slots) > _WAITING_SLOTS:
-            earshot.keep_only(sorted(earshot.slots)[-_WAITING_SLOTS], max(earshot.slots))
+        received = self._context.received
+        self._context.budget.measure(received.nodes_kbps(now_s), self.link.sent_bytes, now_s)
+        if self._term is None and len(received.slots) > _WAITING_SLOTS:
+            received.keep_only(sorted(received.slots)[-_WAITING_SLOTS], max(received.slots))
 
     def _lead(self, now_s: float) -> None:
-        head, checkpoint = self._takeover.head, self._takeover.checkpoint
-        assert head is not None
-        self._senses.earshot.know_of(checkpoint.nodes)
+        log_head, checkpoint = self._takeover.log_head, self._takeover.checkpoint
+        assert log_head is not None
+        self._context.received.know_of(checkpoint.nodes)
         if checkpoint.plan is not None:
-            self._senses.plans.adopt(checkpoint.plan)
+            self._context.plans.adopt(checkpoint.plan)
             self._outbox.events.append(groups_event(self._room, checkpoint.plan))
-        recalled = self._takeover.recollection.versions()
+        recalled = self._takeover.recovery.versions()
         adoptions = adopt(checkpoint, [entry for entry in recalled if not self._withheld.covers(entry.version)])
-        self._term = Term(self._room, self._senses, self._random, head)
-        self._term.adopt(adoptions, self._takeover.recollection.keepers(), now_s)
+        self._term = Term(self._room, self._context, self._random, log_head)
+        self._term.adopt(adoptions, self._takeover.recovery.keepers(), now_s)
         adopted = sum(len(entries) for _, entries in adoptions.values())
         self.link.emit(Note("takeover", {"term": checkpoint.term, "streams": len(adoptions), "adopted": adopted}))

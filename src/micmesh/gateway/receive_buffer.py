@@ -1,4 +1,4 @@
-"""What the gateway has heard from the nodes and may still need: frames, signals, and who is within reach."""
+"""The gateway's receive buffer: frames and signals that it may still need, and which nodes it hears (liveness)."""
 
 import math
 from collections import defaultdict
@@ -16,7 +16,7 @@ _REACHABLE_S = 1.0
 _SENDER_REACHABLE_S = 0.3  # four signals; or its next sketches, if it has only stopped sending
 _PRESUMED_ALIVE_S = 15.0
 _DEAF_S = 0.4
-_LULL_S = 0.005
+_IDLE_S = 0.005
 
 
 @dataclass(slots=True)
@@ -30,9 +30,9 @@ class ReceiveBuffer:
     def __init__(self) -> None:
         self.slots: defaultdict[int, ReceivedSlot] = defaultdict(ReceivedSlot)
         self.heard_at_s: dict[int, float] = {}  # every node that is known to exist
-        self.excerpt_bytes = 400.0  # lately: nodes code more coarsely while the gateway catches up
+        self.backfill_bytes = 400.0  # lately: nodes code more coarsely while the gateway catches up
         self._hearing_since_s = math.inf
-        self._last_heard_at_s = self._lull_ended_s = -math.inf
+        self._last_heard_at_s = self._idle_ended_s = -math.inf
         self._fallbacks = Fallbacks()
         self._signalled_at_s: dict[int, float] = {}
         self._sent_kbps: dict[int, int] = {}
@@ -40,14 +40,14 @@ class ReceiveBuffer:
     def receive(self, heard: Heard) -> None:
         if heard.sender == GATEWAY_ID:
             return
-        if heard.at_s - self._last_heard_at_s > _LULL_S:
-            self._lull_ended_s = heard.at_s
+        if heard.at_s - self._last_heard_at_s > _IDLE_S:
+            self._idle_ended_s = heard.at_s
         if heard.at_s - self._last_heard_at_s > _DEAF_S:
             self._hearing_since_s = heard.at_s
         self._last_heard_at_s = self.heard_at_s[heard.sender] = max(heard.at_s, self._last_heard_at_s)
         message = heard.message
         if isinstance(message, Signal | BackfillFrame):
-            self._hear_sound(heard.sender, message)
+            self._receive_audio(heard.sender, message)
         elif isinstance(message, Frame):
             if message.reference in message.nodes and len(message.coded) <= MAX_BYTES:
                 self.slots[message.slot].frames.setdefault(message.stream, []).append((message, heard.at_s))
@@ -76,15 +76,15 @@ class ReceiveBuffer:
     def has_heard(self, since_s: float) -> bool:
         return self._last_heard_at_s > since_s
 
-    def had_lull(self, since_s: float, now_s: float) -> bool:
+    def was_idle(self, since_s: float, now_s: float) -> bool:
         """Without one, what has not come is still queued for the channel, and asking again only lengthens the queue."""
-        return self._lull_ended_s > since_s or now_s - self._last_heard_at_s > _LULL_S
+        return self._idle_ended_s > since_s or now_s - self._last_heard_at_s > _IDLE_S
 
     def nodes_kbps(self, now_s: float) -> int:
         """Nodes that are out of reach count too for a while: if they are only cut off, they still share the channel."""
         return sum(kbps for node, kbps in self._sent_kbps.items() if now_s - self.heard_at_s[node] < _PRESUMED_ALIVE_S)
 
-    def forget_sound(self) -> None:
+    def clear_audio(self) -> None:
         self.slots.clear()
         self._fallbacks = Fallbacks()
 
@@ -92,10 +92,10 @@ class ReceiveBuffer:
         for slot in [slot for slot in self.slots if not first_slot <= slot <= last_slot]:
             del self.slots[slot]
 
-    def _hear_sound(self, node: int, sound: Signal | BackfillFrame) -> None:
+    def _receive_audio(self, node: int, sound: Signal | BackfillFrame) -> None:
         if isinstance(sound, Signal):
             self._signalled_at_s[node] = self._last_heard_at_s
         else:
-            self.excerpt_bytes += (len(sound.coded) - self.excerpt_bytes) / 16
+            self.backfill_bytes += (len(sound.coded) - self.backfill_bytes) / 16
         for slot, coded in self._fallbacks.hear(node, sound):
             self.slots[slot].signals.setdefault(node, coded)

@@ -85,7 +85,7 @@ def of_signal(version: FrameVersion, node: int, coded: bytes) -> FrameVersion:
     return replace(version, reference=node, nodes=(node,), borrowed=(), degraded=True, coded=coded, fragile_end=False)
 
 
-def sealed(version: FrameVersion) -> FrameVersion:
+def with_digest(version: FrameVersion) -> FrameVersion:
     """With its digest. Raises ValueError if its audio cannot be decoded."""
     labels = str(version.stream), version.seq, version.epoch, version.nodes, version.reference, version.degraded
     return replace(version, digest=bytes.fromhex(events.digest(*labels, _audio(version.coded) or _SILENCE)))

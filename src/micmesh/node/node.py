@@ -81,7 +81,7 @@ class Node:
             case Synced():
                 self._keeper.synced(happened)
             case Overslept() if self._head:
-                self._head.stamina.overslept()
+                self._head.overload.overslept()
 
     def _receive(self, heard: Heard) -> None:
         """Nearly all that a node hears is beacons and signals, so those go only to the roles that want them."""

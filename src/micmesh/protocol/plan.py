@@ -25,8 +25,8 @@ class Group(Struct, array_like=True, frozen=True):
     stream: Serial
     born_slot: Slot
     nodes: tuple[NodeId, ...]  # best first, and each sends its signal; empty if no node is left for this talker
-    head: NodeId | None  # filters and emits the stream; another group's head while the understudy learns
-    understudy: NodeId | None = None  # filters without emitting, until it has learned enough to be head
+    head: NodeId | None  # filters and emits the stream; another group's head while the standby head learns
+    standby: NodeId | None = None  # filters without emitting, until it has learned enough to be head
     moves: Annotated[int, Meta(ge=0, le=255)] = 0  # changes when its talker turns up elsewhere, and must be relearned
 
     @property
@@ -53,5 +53,5 @@ class Plan(Struct, array_like=True, frozen=True, dict=True):
 
     @cached_property
     def filterers(self) -> frozenset[int]:
-        """Its heads and understudies."""
-        return frozenset(node for group in self.groups for node in (group.head, group.understudy) if node is not None)
+        """Its heads and standby heads."""
+        return frozenset(node for group in self.groups for node in (group.head, group.standby) if node is not None)

@@ -1,1 +1,1 @@
-"""A room has one leading gateway at a time: how one takes over, and what it does during its term."""
+"""Failover: a room has one leading gateway at a time, which fences out the others with a rising term, as in Raft."""

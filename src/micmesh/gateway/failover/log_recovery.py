@@ -1,6 +1,6 @@
-"""Collects from the nodes the standing version of every choice that the archive lacks.
+"""Collects from the nodes the standing version of every version that the archive lacks.
 
-Each node first lists what it holds, and only then is each choice fetched, from one of them: the audio crosses once.
+Each node first lists what it holds, and only then is each version fetched, from one of them: the audio crosses once.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.replication.checkpoint import Checkpoint
-from micmesh.gateway.versions import QUORUM, Entry, sealed
+from micmesh.gateway.versions import QUORUM, Entry, with_digest
 from micmesh.protocol import wal_records
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import (
@@ -49,21 +49,23 @@ class _Holdings:
 
 
 class LogRecovery:
-    def __init__(self, senses: GatewayContext, checkpoint: Checkpoint) -> None:
+    def __init__(self, context: GatewayContext, checkpoint: Checkpoint) -> None:
         self.is_complete = False
-        self._senses = senses
+        self._context = context
         latest_last = sorted(checkpoint.positions.items(), key=lambda item: (not item[1].ended, item[1].reached_at))
-        self._recall = RecoverRequest(checkpoint.term, {stream: it.seq for stream, it in latest_last[-_STREAMS_NAMED:]})
+        self._request = RecoverRequest(
+            checkpoint.term, {stream: it.seq for stream, it in latest_last[-_STREAMS_NAMED:]}
+        )
         self._replica_set = checkpoint.replica_set
         self._holdings: dict[int, _Holdings] = {}
         self._retrieved: dict[_Frame, FrameVersion] = {}
-        self._doubtful = frozenset[int]()
+        self._unvouched = frozenset[int]()
         self._round_at_s = -math.inf
         self._answering_since_s = math.inf
 
     def receive(self, heard: Heard) -> None:
         message = heard.message
-        if isinstance(message, RecoverReply) and message.term == self._recall.term:
+        if isinstance(message, RecoverReply) and message.term == self._request.term:
             self._answering_since_s = min(self._answering_since_s, heard.at_s)
             self._replica_set = max(self._replica_set, message.replica_set, key=_recency)
             holdings = self._holdings.get(heard.sender, _Holdings())
@@ -79,47 +81,47 @@ class LogRecovery:
             frame, version = (message.version.stream, message.version.seq), message.version
             self._retrieved[frame] = max(self._retrieved.get(frame, version), version, key=lambda it: it.rank)
             self._holdings[heard.sender].unanswered = 0
-            self._senses.air.spend(wal_records.size_on_air(version) - _VERSION_BYTES, heard.at_s)
+            self._context.budget.spend(wal_records.size_on_air(version) - _VERSION_BYTES, heard.at_s)
 
     def step(self, now_s: float) -> float:
         if now_s < self._round_at_s:
             return self._round_at_s
-        self._round_at_s = now_s + _ROUND_S + self._senses.air.patience_s
-        if not self._senses.earshot.hearing_for_s(now_s):
+        self._round_at_s = now_s + _ROUND_S + self._context.budget.timeout_s
+        if not self._context.received.hearing_for_s(now_s):
             self._answering_since_s = math.inf
         # A node that has stopped answering may have died, so it counts as unheard, and must start its list again.
         self._holdings = {node: it for node, it in self._holdings.items() if it.unanswered < _ASKS_UNANSWERED}
         wanted = self._wanted()
-        self.is_complete = not wanted and self._has_heard_enough(now_s)
+        self.is_complete = not wanted and self._has_read_quorum(now_s)
         if not self.is_complete:
             excused = tuple(self._holdings)[:_MOST_EXCUSED] if self._answering_since_s <= now_s else ()
-            self._senses.link.send(Topic.NEWS, replace(self._recall, excused=excused))
+            self._context.link.send(Topic.NEWS, replace(self._request, excused=excused))
             self._ask(wanted, now_s)
         return now_s if self.is_complete else self._round_at_s
 
     def keepers(self) -> list[int]:
         """The predecessor's keepers that have answered, and have not rebooted."""
-        return [node for node in self._replica_set.keepers if node not in self._doubtful] if self._replica_set else []
+        return [node for node in self._replica_set.keepers if node not in self._unvouched] if self._replica_set else []
 
     def versions(self) -> list[Entry]:
         holding = {node: it.ranks for node, it in self._holdings.items() if it.ranks}
         entries = []
         for frame, version in sorted(self._retrieved.items()):
             # A doubtful node may have been its second witness, and the next gateway must allow for that too.
-            holders = self._doubtful.union(node for node, ranks in holding.items() if frame in ranks)
+            holders = self._unvouched.union(node for node, ranks in holding.items() if frame in ranks)
             with contextlib.suppress(ValueError):  # what cannot be decoded was never published
-                whole = version if version.digest else sealed(version)
+                whole = version if version.digest else with_digest(version)
                 entries.append(Entry(whole, overheard=True, adopted=True, recalled_from=holders))
         return entries
 
-    def _has_heard_enough(self, now_s: float) -> bool:
-        """Each published choice has `WITNESSES` among the last keepers, so fewer may be unheard or rebooted."""
+    def _has_read_quorum(self, now_s: float) -> bool:
+        """Each published version has `WITNESSES` among the last keepers, so fewer may be unheard or rebooted."""
         waited_s = now_s - self._answering_since_s
         if waited_s < _LEAST_S or not all(it.listed for it in self._holdings.values()):
             return False
         named = frozenset((*self._replica_set.keepers, *self._replica_set.former) if self._replica_set else ())
-        self._doubtful = named - {node for node, it in self._holdings.items() if it.was_keeper}
-        return named <= self._holdings.keys() or len(self._doubtful) < QUORUM or waited_s > GIVE_UP_ON_KEEPERS_S
+        self._unvouched = named - {node for node, it in self._holdings.items() if it.was_keeper}
+        return named <= self._holdings.keys() or len(self._unvouched) < QUORUM or waited_s > GIVE_UP_ON_KEEPERS_S
 
     def _wanted(self) -> dict[int, list[_Frame]]:
         """By node, the frames of which it has a higher version than any that has come."""
@@ -135,16 +137,16 @@ class LogRecovery:
         return wanted
 
     def _ask(self, wanted: dict[int, list[_Frame]], now_s: float) -> None:
-        link, air = self._senses.link, self._senses.air
+        link, budget = self._context.link, self._context.budget
         for node, holdings in sorted(self._holdings.items(), key=lambda item: item[1].listed):
-            if now_s + _ROUND_S < air.free_at_s:
+            if now_s + _ROUND_S < budget.free_at_s:
                 break
             if not holdings.listed:
-                link.send(inbox_topic(node), replace(self._recall, after=holdings.after))
-                air.spend(_PAGE_BYTES, now_s)
+                link.send(inbox_topic(node), replace(self._request, after=holdings.after))
+                budget.spend(_PAGE_BYTES, now_s)
             elif frames := tuple(wanted.get(node, ())[:_VERSIONS_A_REQUEST]):
-                link.send(inbox_topic(node), VersionsRequest(self._recall.term, frames))
-                air.spend(len(frames) * _VERSION_BYTES, now_s)
+                link.send(inbox_topic(node), VersionsRequest(self._request.term, frames))
+                budget.spend(len(frames) * _VERSION_BYTES, now_s)
             holdings.unanswered += not holdings.listed or node in wanted
 
 

@@ -1,7 +1,7 @@
 """How a gateway comes to lead.
 
 It writes a higher term to the archive, which shuts out every other writer; has the nodes shut out lower terms too; and
-adopts the choices that may have been published but not archived.
+adopts the versions that may have been published but not archived.
 """
 
 import math
@@ -24,18 +24,18 @@ _RETRY_ARCHIVE_S = 0.2
 
 
 class Takeover:
-    def __init__(self, senses: GatewayContext) -> None:
-        self.head: LogHead | None = None  # the archive's, once it ends with this gateway's term
+    def __init__(self, context: GatewayContext) -> None:
+        self.log_head: LogHead | None = None  # the archive's, once it ends with this gateway's term
         self.checkpoint = Checkpoint()
-        self.recollection = LogRecovery(senses, self.checkpoint)
+        self.recovery = LogRecovery(context, self.checkpoint)
         self.deposed = False
-        self._senses = senses
+        self._context = context
         self._seen: LogHead | None = None
         self._above_term = 0
         self._request_at_s = -math.inf
 
     def due_at_s(self) -> float:
-        return self._request_at_s if self.head is None else math.inf
+        return self._request_at_s if self.log_head is None else math.inf
 
     def request(self, now_s: float) -> AppendRequest:
         self._request_at_s = math.inf
@@ -45,12 +45,12 @@ class Takeover:
         # With the time in it, a term is not used twice even if the archive has lost the last.
         term = max(last.term + 1, self._above_term + 1, int(now_s))
         return AppendRequest(
-            replace(last, term=term, writer=self._senses.link.boot, number=0).batch(now_s), self._seen.position
+            replace(last, term=term, writer=self._context.link.boot, number=0).batch(now_s), self._seen.position
         )
 
-    def is_won_by(self, head: LogHead) -> bool:
-        last = Checkpoint.at(head)
-        return last.writer == self._senses.link.boot and last.term > self._above_term
+    def is_won_by(self, log_head: LogHead) -> bool:
+        last = Checkpoint.at(log_head)
+        return last.writer == self._context.link.boot and last.term > self._above_term
 
     def answered(self, answer: LogHead | NoAnswer, now_s: float) -> None:
         if isinstance(answer, NoAnswer):
@@ -58,30 +58,30 @@ class Takeover:
             return
         self._seen, self._request_at_s, last = answer, now_s, Checkpoint.at(answer)
         if self.is_won_by(answer):
-            self.head, self.checkpoint = answer, last
-            self.recollection = LogRecovery(self._senses, last)
+            self.log_head, self.checkpoint = answer, last
+            self.recovery = LogRecovery(self._context, last)
         elif 0 < self.checkpoint.term < last.term:
             self.deposed = True
 
     def receive(self, heard: Heard) -> None:
-        if self.head is None:
+        if self.log_head is None:
             return
         if isinstance(refusal := heard.message, Superseded) and refusal.term > self.checkpoint.term:
             # The archive will show whether that gateway came after this one, or before and has been forgotten.
-            self.head, self._seen, self._above_term = None, None, refusal.term
+            self.log_head, self._seen, self._above_term = None, None, refusal.term
         else:
-            self.recollection.receive(heard)
+            self.recovery.receive(heard)
 
     def step(self, now_s: float) -> float:
-        return self.recollection.step(now_s) if self.head else math.inf
+        return self.recovery.step(now_s) if self.log_head else math.inf
 
     @property
     def is_complete(self) -> bool:
-        return self.head is not None and self.recollection.is_complete
+        return self.log_head is not None and self.recovery.is_complete
 
 
 def adopt(checkpoint: Checkpoint, recalled: Iterable[Entry]) -> dict[int, tuple[Position, list[Entry]]]:
-    """For each open stream, where the archive leaves it and the choices that follow on. `recalled` is in order."""
+    """For each open stream, where the archive leaves it and the versions that follow on. `recalled` is in order."""
     released_before = checkpoint.replica_set.release_before if checkpoint.replica_set else 0.0
     found = defaultdict(list)
     for entry in recalled:

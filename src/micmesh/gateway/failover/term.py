@@ -1,4 +1,4 @@
-"""A gateway's time as the one that leads: choose, announce, publish on the echoes, save."""
+"""The work of the leading gateway during its term: play out, replicate, publish once acknowledged, and archive."""
 
 from random import Random
 
@@ -15,18 +15,18 @@ from micmesh.protocol.messages import DurableAck, MemoryAck
 
 
 class Term:
-    def __init__(self, room: str, senses: GatewayContext, random: Random, head: LogHead) -> None:
+    def __init__(self, room: str, context: GatewayContext, random: Random, log_head: LogHead) -> None:
         self._room = room
-        self._senses = senses
-        self.writer = ArchiveWriter(room, head)
+        self._context = context
+        self.writer = ArchiveWriter(room, log_head)
         self.number = self.writer.checkpoint.term
-        self._replicator = Replicator(senses.link, senses.earshot, senses.air, self.number)
-        self._keepers = ReplicaSetManager(senses, random, self.number, self._replicator.relied_on)
-        self._streams = Streams(senses, self._replicator, self.writer)
+        self._replicator = Replicator(context.link, context.received, context.budget, self.number)
+        self._keepers = ReplicaSetManager(context, random, self.number, self._replicator.relied_on)
+        self._streams = Streams(context, self._replicator, self.writer)
 
     @property
     def idle(self) -> bool:
-        return not self._streams.tracks and self.writer.idle
+        return not self._streams.playouts and self.writer.idle
 
     def adopt(self, adoptions: dict[int, tuple[Position, list[Entry]]], keepers: list[int], now_s: float) -> None:
         for keeper in keepers:
@@ -48,23 +48,23 @@ class Term:
                 self._keepers.reported(heard.sender, message, heard.at_s)
 
     def publish(self, now_s: float) -> list[Event]:
-        entries = [entry for track in self._streams.tracks.values() for entry in track.publishable(now_s)]
+        entries = [entry for playout in self._streams.playouts.values() for entry in playout.publishable(now_s)]
         for entry in entries:
             self.writer.add(entry)
         return [frame_event(self._room, entry.version) for entry in entries]
 
     def withheld(self) -> Withheld:
-        return Withheld(self.number, {stream: it.withheld_from_seq for stream, it in self._streams.tracks.items()})
+        return Withheld(self.number, {stream: it.withheld_from_seq for stream, it in self._streams.playouts.items()})
 
     def step(self, now_s: float, sound_ends_s: float) -> float:
         if now_s >= self._keepers.review_at_s:
             if gone := self._keepers.review(now_s, self.writer.unsaved_since(now_s)):
                 self._replicator.lose_copies(gone, self.writer.unsaved())
             self._keepers.broadcast(now_s, self.writer.release_before)
-        # Live announcements go before fetches can take the air, and fresh choices go in this same step.
+        # Live announcements go before fetches can take the air, and fresh versions go in this same step.
         self._replicator.step(now_s)
         wake_at_s = self._streams.step(now_s, sound_ends_s)
         return min(wake_at_s, self._replicator.step(now_s), self._keepers.review_at_s)
 
     def request(self, now_s: float) -> AppendRequest:
-        return self.writer.request(now_s, self._keepers.replica_set, tuple(self._senses.earshot.heard_at_s))
+        return self.writer.request(now_s, self._keepers.replica_set, tuple(self._context.received.heard_at_s))

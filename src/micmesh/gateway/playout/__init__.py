@@ -1,1 +1,1 @@
-"""Which version of each frame a stream gets: its head's, or failing that one node's own signal."""
+"""Playout picks a version of each frame by its deadline: the head's, or failing that one node's own signal."""

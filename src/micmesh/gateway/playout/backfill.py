@@ -1,4 +1,4 @@
-"""Finds one node's own signal for a slot that has no usable frame, and asks for it if nobody was heard."""
+"""Backfill: finds one node's own signal for a slot that has no usable frame, and requests it if none was received."""
 
 import math
 from collections import defaultdict
@@ -22,57 +22,59 @@ _TRIES_A_NODE = 4
 class Backfill:
     """Serves one stream. `preferred` is always its nodes, best first; after them any node will do."""
 
-    def __init__(self, link: Link, earshot: ReceiveBuffer, air: RepairBudget) -> None:
+    def __init__(self, link: Link, received: ReceiveBuffer, budget: RepairBudget) -> None:
         self._link = link
-        self._earshot = earshot
-        self._air = air
+        self._received = received
+        self._budget = budget
         self._asked: defaultdict[int, list[int]] = defaultdict(list)  # by slot: whom, each time
         self._due_s: dict[int, float] = {}
 
     def best_heard(self, slot: int, preferred: Sequence[int]) -> int | None:
-        signals = self._earshot.slots[slot].signals
+        signals = self._received.slots[slot].signals
         return next((node for node in preferred if node in signals), min(signals, default=None))
 
     def best_to_be_had(self, slot: int, preferred: Sequence[int], now_s: float) -> int | None:
-        """For a slot that is late anyway: None while a better node is worth waiting for."""
-        heard = self._earshot.slots[slot]
-        if self._air.is_crowded and heard.signals:  # asking for a better one would only put all of them further behind
+        """The best node heard for a slot that is late anyway, or None while a better one is worth waiting for."""
+        heard = self._received.slots[slot]
+        if (
+            self._budget.is_congested and heard.signals
+        ):  # asking for a better one would only put all of them further behind
             return self.best_heard(slot, preferred)
-        settling = self._earshot.hearing_for_s(now_s) < _SETTLE_S
+        settling = self._received.hearing_for_s(now_s) < _SETTLE_S
         for node in preferred:
             if node in heard.signals:
                 return node
-            may_answer = settling or self._earshot.may_answer(node, now_s)
+            may_answer = settling or self._received.may_answer(node, now_s)
             if may_answer and node not in heard.unrecorded and self._asked[slot].count(node) < _TRIES_A_NODE:
                 return None
         return min(heard.signals, default=None)
 
     def has_the_best(self, slot: int, group: Sequence[int], now_s: float) -> bool:
         """For a live slot: whether the best node that is still sending has been heard."""
-        best = next((node for node in group if self._earshot.reaches(node, now_s, _SENDING_S)), None)
-        return best in self._earshot.slots[slot].signals
+        best = next((node for node in group if self._received.reaches(node, now_s, _SENDING_S)), None)
+        return best in self._received.slots[slot].signals
 
     def was_fetched(self, slot: int, node: int) -> bool:
         return node in self._asked.get(slot, ())
 
     def nobody_recorded(self, slot: int) -> bool:
         """A node that does not answer may only be paused or cut off, so it counts as having the slot."""
-        unrecorded = self._earshot.slots[slot].unrecorded
-        return bool(unrecorded) and unrecorded.issuperset(self._earshot.heard_at_s)
+        unrecorded = self._received.slots[slot].unrecorded
+        return bool(unrecorded) and unrecorded.issuperset(self._received.heard_at_s)
 
     def ask_unless_heard(self, slot: int, group: Sequence[int], now_s: float) -> None:
         """For a live slot. Nodes with several microphones send only blends unasked, and those are no fallback."""
-        if self._earshot.slots[slot].signals.keys().isdisjoint(group):
-            sending = [node for node in group if self._earshot.reaches(node, now_s, _SENDING_S)]
+        if self._received.slots[slot].signals.keys().isdisjoint(group):
+            sending = [node for node in group if self._received.reaches(node, now_s, _SENDING_S)]
             for node in sending[:1]:
                 self._link.send(inbox_topic(node), SignalsRequest((slot,)))
 
     def fetch(self, slots: range, preferred: Sequence[int], senders: frozenset[int], now_s: float) -> float:
         """Asks for as many of the slots as the air allows, and returns when to call again."""
-        if self._earshot.hearing_for_s(now_s) < _SETTLE_S or not self._earshot.has_heard(now_s - _SETTLE_S):
+        if self._received.hearing_for_s(now_s) < _SETTLE_S or not self._received.has_heard(now_s - _SETTLE_S):
             return now_s + _SETTLE_S / 3  # an ask made while deaf would only use up the best node's tries
-        if now_s < self._air.free_at_s:
-            return self._air.free_at_s
+        if now_s < self._budget.free_at_s:
+            return self._budget.free_at_s
         missing = [slot for slot in slots if self.best_to_be_had(slot, preferred, now_s) is None]
         due = [slot for slot in missing if self._is_due(slot, now_s)][:_SLOTS_AN_ASK]
         wanted = defaultdict(list)
@@ -82,13 +84,13 @@ class Backfill:
                 wanted[node].append(slot)
                 self._asked[slot].append(node)
                 answers_s = _SENDER_ANSWERS_S if node in senders else _SPARE_ANSWERS_S
-                self._due_s[slot] = now_s + answers_s + self._air.patience_s
+                self._due_s[slot] = now_s + answers_s + self._budget.timeout_s
         for node, its_slots in wanted.items():
             self._link.send(inbox_topic(node), SignalsRequest(tuple(its_slots)))
-        answer_bytes = round(self._earshot.excerpt_bytes) + _ENVELOPE_BYTES
-        self._air.spend(len(wanted) * _ASK_BYTES + len(due) * answer_bytes, now_s)
+        answer_bytes = round(self._received.backfill_bytes) + _ENVELOPE_BYTES
+        self._budget.spend(len(wanted) * _ASK_BYTES + len(due) * answer_bytes, now_s)
         next_due_s = min((self._due_s.get(slot, now_s) for slot in missing), default=math.inf)
-        return max(next_due_s, self._air.free_at_s)
+        return max(next_due_s, self._budget.free_at_s)
 
     def forget(self, slot: int) -> None:
         self._asked.pop(slot, None)
@@ -99,9 +101,9 @@ class Backfill:
 
     def _whom_to_ask(self, slot: int, preferred: Sequence[int], senders: frozenset[int], now_s: float) -> list[int]:
         """One node at first, and more at once the more have said no."""
-        unrecorded, asked = self._earshot.slots[slot].unrecorded, self._asked[slot]
-        everyone = dict.fromkeys([*preferred, *sorted(senders), *self._earshot.heard_at_s])
-        hopeful = [node for node in everyone if node not in unrecorded and self._earshot.may_answer(node, now_s)]
-        hopeful.sort(key=lambda node: asked.count(node) // _TRIES_A_NODE)
+        unrecorded, asked = self._received.slots[slot].unrecorded, self._asked[slot]
+        everyone = dict.fromkeys([*preferred, *sorted(senders), *self._received.heard_at_s])
+        candidates = [node for node in everyone if node not in unrecorded and self._received.may_answer(node, now_s)]
+        candidates.sort(key=lambda node: asked.count(node) // _TRIES_A_NODE)
         del asked[:-256]
-        return hopeful[: max(1, 2 * (len(unrecorded) - 1))]
+        return candidates[: max(1, 2 * (len(unrecorded) - 1))]

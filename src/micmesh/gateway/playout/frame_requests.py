@@ -1,7 +1,7 @@
-"""Chases a head's frame that is overdue, and says when to give it up.
+"""Sends a NACK for a head's frame that is overdue, and says when to give the frame up.
 
-The channel is one queue, and has little to spare. Asking for a frame that is only queued sends it twice, which makes
-the next slot's frames overdue too. So the gateway asks only after a lull, which shows that the queue has drained.
+The channel is one queue with little to spare. A NACK for a frame that is only queued has it sent twice, which makes
+the next slot's frames overdue too. So the gateway first waits for an idle channel, which shows that the queue is empty.
 
 Each age is counted from the capture of a frame's first sample.
 """
@@ -23,7 +23,7 @@ _FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
 _HEADLESS_AGES_S = (0.14, 0.19)  # the same, for a stream whose head has fallen silent
 _HEADLESS_DUE_S = 0.207  # so that its echoes are in before the signals that go out at 224 ms
 _HEADLESS_SLOTS = 2
-_UNSEEN_MISSES, _EAGER_MISSES = 2, 3  # after so many in a row it chooses nothing unseen; and asks only once a slot
+_SPECULATE_MISSES, _EAGER_MISSES = 2, 3  # after so many in a row it chooses nothing unseen; and asks only once a slot
 _LATEST_ASK_AGE_S = 0.205
 _QUICK_ANSWER, _ASK_ARRIVES, _LAST_CALL, _ASK_EVERY = 0.9, 0.7, 1.4, 1.8  # round trips over a clear channel
 _HEARING_S, LISTEN_EVERY_S = 0.005, 0.003
@@ -32,40 +32,42 @@ _USUAL_SPREAD_S = 0.015
 
 
 class FrameRequester:
-    """Serves one stream, a slot at a time. `stand_ins` are the nodes whose signal might replace a frame, in order."""
+    """Serves one stream, a slot at a time. `fallback_nodes` are those whose signal might replace a frame, in order."""
 
-    def __init__(self, stream: int, senses: GatewayContext, fetcher: Backfill, unseen: SpeculativeVersion) -> None:
+    def __init__(
+        self, stream: int, context: GatewayContext, backfill: Backfill, speculative: SpeculativeVersion
+    ) -> None:
         self._stream = stream
-        self._senses = senses
-        self._fetcher = fetcher
-        self._unseen = unseen
+        self._context = context
+        self._backfill = backfill
+        self._speculative = speculative
         self._usual_age_s = 0.158
         self._asked_at_s = -math.inf
         self._misses = 0  # in a row
 
-    def caught(self, age_s: float) -> None:
+    def on_frame(self, age_s: float) -> None:
         """The frame came at that age. Uneven steps make the usual age settle at a quantile."""
         self._usual_age_s += 0.002 * (_USUAL_SHARE if age_s > self._usual_age_s else _USUAL_SHARE - 1)
         self._asked_at_s, self._misses = -math.inf, 0
 
-    def missed(self) -> None:
+    def on_miss(self) -> None:
         self._asked_at_s, self._misses = -math.inf, self._misses + 1
 
-    def fall_back_age_s(self, slot: int, age_s: float, stand_ins: Sequence[int], now_s: float) -> float:
+    def fall_back_age_s(self, slot: int, age_s: float, fallback_nodes: Sequence[int], now_s: float) -> float:
         """As late as will do; but sooner if the head has fallen silent and the best living node's signal is here."""
-        patience_s = self._senses.air.patience_s
+        patience_s = self._context.budget.timeout_s
         if self._is_headless(slot):
             early_s = _within(_HEADLESS_AGES_S, _HEADLESS_DUE_S - patience_s)
-            if age_s < early_s or self._fetcher.has_the_best(slot, stand_ins, now_s):
+            if age_s < early_s or self._backfill.has_the_best(slot, fallback_nodes, now_s):
                 return early_s
         return _within(FALL_BACK_AGES_S, _FALLBACK_DUE_S - patience_s)
 
-    def chase(
-        self, blank: FrameVersion, head: int | None, stand_ins: Sequence[int], needed_by_s: float, now_s: float
+    def request(
+        self, blank: FrameVersion, head: int | None, fallback_nodes: Sequence[int], needed_by_s: float, now_s: float
     ) -> float:
         """Returns when to call again. `blank` has only the frame's place, and the least epoch that it may have."""
-        earshot, round_trip_s = self._senses.earshot, self._senses.air.clear_round_trip_s
-        if now_s + _QUICK_ANSWER * round_trip_s > needed_by_s or self._senses.air.is_crowded:
+        received, round_trip_s = self._context.received, self._context.budget.clear_round_trip_s
+        if now_s + _QUICK_ANSWER * round_trip_s > needed_by_s or self._context.budget.is_congested:
             return math.inf  # it would only delay the fallback
         usual_at_s = blank.captured_at + min(self._usual_age_s, _LATEST_ASK_AGE_S - _OVERDUE_S)
         # Asking hard gets through a spell of loss, but only adds to the trouble of a dead head.
@@ -73,24 +75,24 @@ class FrameRequester:
         if now_s < (ask_at_s := max(usual_at_s + _OVERDUE_S, again_at_s)):
             return ask_at_s
         sent_at_s = max(usual_at_s - _USUAL_SPREAD_S, self._asked_at_s + _ASK_ARRIVES * round_trip_s)
-        if not earshot.had_lull(sent_at_s, now_s):
+        if not received.was_idle(sent_at_s, now_s):
             return now_s + LISTEN_EVERY_S
-        plan = self._senses.plans.at(blank.slot)
-        if plan and plan.epoch >= blank.epoch and blank.seq and self._misses < _UNSEEN_MISSES:
-            self._unseen.send(replace(blank, epoch=plan.epoch), now_s)
+        plan = self._context.plans.at(blank.slot)
+        if plan and plan.epoch >= blank.epoch and blank.seq and self._misses < _SPECULATE_MISSES:
+            self._speculative.send(replace(blank, epoch=plan.epoch), now_s)
         # While the gateway is deaf every head's answer would be lost, so it asks blind only at the last call.
         last_call_s = needed_by_s - _LAST_CALL * round_trip_s
-        if now_s < last_call_s and not earshot.has_heard(now_s - _HEARING_S):
+        if now_s < last_call_s and not received.has_heard(now_s - _HEARING_S):
             return min(now_s + LISTEN_EVERY_S, last_call_s)
         if head is not None:
-            self._senses.link.send(inbox_topic(head), FrameRequest(self._stream, blank.slot))
+            self._context.link.send(inbox_topic(head), FrameRequest(self._stream, blank.slot))
         if self._misses >= _HEADLESS_SLOTS or self._asked_at_s > -math.inf:  # one ask nearly always brings the frame
-            self._fetcher.ask_unless_heard(blank.slot, stand_ins, now_s)
+            self._backfill.ask_unless_heard(blank.slot, fallback_nodes, now_s)
         self._asked_at_s = now_s
         return now_s + _ASK_EVERY * round_trip_s
 
     def _is_headless(self, slot: int) -> bool:
-        slots = self._senses.earshot.slots
+        slots = self._context.received.slots
         lately = range(slot - _HEADLESS_SLOTS, slot)
         return self._misses >= _HEADLESS_SLOTS and not any(self._stream in slots[it].frames for it in lately)
 

@@ -1,7 +1,7 @@
-"""Chooses a head's frame unseen, so that its echoes need not wait for it to be sent again.
+"""Speculative replication: the gateway replicates a head's frame that it has not received, while it is resent.
 
-An overdue frame has usually been lost at the gateway alone, and the keepers have it. Asking the head and then telling
-the keepers would take two round trips, which there is seldom time for; this way the two overlap.
+An overdue frame has usually been lost at the gateway alone, and the keepers have it. Requesting it and then replicating
+it would take two round trips, for which there is seldom time. Speculation overlaps the two.
 """
 
 from micmesh.gateway.replication.replicator import Replicator
@@ -15,7 +15,7 @@ class SpeculativeVersion:
         self._entry: Entry | None = None
 
     @property
-    def is_hopeful(self) -> bool:
+    def is_pending(self) -> bool:
         """Whether it is out, and the keepers have not said that they lack the frame too."""
         return self._entry is not None and len(self._entry.missed_by - self._entry.acked_by) < QUORUM
 

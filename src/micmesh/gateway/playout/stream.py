@@ -1,4 +1,4 @@
-"""Chooses the frames of one stream, in order: the head's if it comes in time, or else one node's signal."""
+"""Playout of one stream, in order: the head's frame if it comes in time, or else one node's signal (a fallback)."""
 
 import math
 from collections import deque
@@ -14,11 +14,11 @@ from micmesh.gateway.playout.frame_requests import FALL_BACK_AGES_S, LISTEN_EVER
 from micmesh.gateway.playout.speculation import SpeculativeVersion
 from micmesh.gateway.playout.splices import SplicePoints, cuts_short
 from micmesh.gateway.replication.replicator import EMIT_BY_S, LIVE_AGE_S, Replicator
-from micmesh.gateway.versions import Entry, Position, of_frame, of_signal, sealed
+from micmesh.gateway.versions import Entry, Position, of_frame, of_signal, with_digest
 from micmesh.protocol.messages import Frame, FrameVersion
 from micmesh.protocol.plan import Group
 
-WINDOW = 32  # at most this many of a stream's choices are announced and not yet published
+WINDOW = 32  # at most this many of a stream's versions are announced and not yet published
 NODES_FORGET_S = 125.0
 # Each age is counted from the capture of a frame's first sample.
 _LATEST_FRAME_AGE_S = FALL_BACK_AGES_S[1] + 0.004
@@ -29,20 +29,20 @@ _SOUND_NEEDED_SLOTS = 1.75  # from a frame's start: the frame, its half slot of 
 
 
 class StreamPlayout:
-    def __init__(self, stream: int, position: Position, senses: GatewayContext, replicator: Replicator) -> None:
+    def __init__(self, stream: int, position: Position, context: GatewayContext, replicator: Replicator) -> None:
         self.stream = stream
         self.published = position
         self.stop_slot: float = math.inf
         self.group: Group | None = None  # the newest that had any nodes
-        self._senses = senses
+        self._context = context
         self._replicator = replicator
-        self._fetcher = Backfill(senses.link, senses.earshot, senses.air)
-        self._seams = SplicePoints(senses, self._fetcher)
-        self._unseen = SpeculativeVersion(replicator)
-        self._chaser = FrameRequester(stream, senses, self._fetcher, self._unseen)
+        self._backfill = Backfill(context.link, context.received, context.budget)
+        self._splices = SplicePoints(context, self._backfill)
+        self._speculative = SpeculativeVersion(replicator)
+        self._requester = FrameRequester(stream, context, self._backfill, self._speculative)
         self._pending: deque[Entry] = deque()
         self._next = position
-        self._familiar = [position.reference]  # nodes that have served this stream, the latest first
+        self._past_nodes = [position.reference]  # nodes that have served this stream, the latest first
         self._grace_until_slot = position.slot + _GRACE_SLOTS
         self._awaited = -1, -math.inf  # a slot and a time: until then, only the coming of its frame changes anything
 
@@ -52,11 +52,11 @@ class StreamPlayout:
 
     @property
     def withheld_from_seq(self) -> int:
-        """The first that nobody has published. An adopted choice may have been, by a predecessor."""
+        """The first that nobody has published. An adopted version may have been, by a predecessor."""
         return self.published.seq + sum(entry.adopted for entry in self._pending)
 
     def adopt(self, entry: Entry, now_s: float) -> None:
-        self._unseen.settle(entry)
+        self._speculative.settle(entry)
         self._pending.append(entry)
         self._next = self._next.after(entry.version)
         self._replicator.replicate(entry, now_s)
@@ -66,18 +66,18 @@ class StreamPlayout:
         self.stop_slot = min(self.stop_slot, max(slot, self._next.slot + 1) if self._next.fragile_end else slot)
 
     def close(self) -> None:
-        self._unseen.settle(None)
+        self._speculative.settle(None)
 
     def regroup(self, group: Group) -> None:
         if group.nodes:
             self.group = group
-            self._familiar = list(dict.fromkeys([*group.nodes, *self._familiar]))[:8]
+            self._past_nodes = list(dict.fromkeys([*group.nodes, *self._past_nodes]))[:8]
 
     def publishable(self, now_s: float) -> list[Entry]:
-        """Choices that enough keepers have echoed in time."""
+        """Choices that enough keepers have acknowledged in time."""
         ready = []
         while self._pending and (entry := self._pending[0]).has_quorum and now_s <= _deadline_s(entry):
-            if self._seams.holds(entry, now_s):
+            if self._splices.holds(entry, now_s):
                 break
             if not entry.adopted:
                 entry.version = replace(entry.version, emitted_at=now_s)
@@ -86,23 +86,23 @@ class StreamPlayout:
         return ready
 
     def step(self, now_s: float, sound_ends_s: float) -> float:
-        if self._pending and (now_s > _deadline_s(self._pending[0]) or self._seams.gives_up(self._pending[0], now_s)):
-            self._take_back()
+        if self._pending and (now_s > _deadline_s(self._pending[0]) or self._splices.gives_up(self._pending[0], now_s)):
+            self._withdraw_pending()
         wake_at_s = self._choose_all(now_s, sound_ends_s)
         if not self._pending:
             return wake_at_s
-        looks_at_s = [self._seams.chase(entry, now_s) for entry in self._pending if entry.version.fragile_end]
+        looks_at_s = [self._splices.request(entry, now_s) for entry in self._pending if entry.version.fragile_end]
         return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4, *looks_at_s)
 
     def _choose_all(self, now_s: float, sound_ends_s: float) -> float:
         """Every frame that can be chosen now. Returns when to try again."""
         slot, until_s = self._awaited
-        still_waits = slot == self._next.slot and self.stream not in self._senses.earshot.slots[slot].frames
+        still_waits = slot == self._next.slot and self.stream not in self._context.received.slots[slot].frames
         wake_at_s = until_s if still_waits else now_s
         while wake_at_s <= now_s:
             if len(self._pending) >= WINDOW or self._next.slot >= self.stop_slot:
                 return math.inf
-            captured_at = self._senses.time.local_s(frame_start_s(self._next.slot))
+            captured_at = self._context.time.local_s(frame_start_s(self._next.slot))
             # A slot is finished only with the next, and room time breaks only if every node has started afresh.
             shift_s = captured_at - self._next.reached_at - SLOT_S
             if now_s - captured_at > 1:  # a clock that was just set is a poor guide to the past
@@ -115,25 +115,25 @@ class StreamPlayout:
                 wake_at_s = self._choose(captured_at, now_s)
         return wake_at_s
 
-    def _take_back(self) -> None:
+    def _withdraw_pending(self) -> None:
         while self._pending:
             self._replicator.withdraw(self._pending.pop())
-        self._unseen.settle(None)
+        self._speculative.settle(None)
         self._next = self.published
 
     def _choose(self, captured_at: float, now_s: float) -> float:
         """Returns `now_s` if it got on, or else when to try again."""
         slot, age_s = self._next.slot, now_s - captured_at
-        fall_back_at_s = captured_at + self._chaser.fall_back_age_s(slot, age_s, self._stand_ins(), now_s)
+        fall_back_at_s = captured_at + self._requester.fall_back_age_s(slot, age_s, self._fallback_nodes(), now_s)
         last_chance = now_s >= fall_back_at_s
-        hopeful = self._unseen.is_hopeful and age_s < EMIT_BY_S
-        for frame, arrived_at_s in self._versions(last_chance) if hopeful or age_s < _LATEST_FRAME_AGE_S else ():
+        speculating = self._speculative.is_pending and age_s < EMIT_BY_S
+        for frame, arrived_at_s in self._versions(last_chance) if speculating or age_s < _LATEST_FRAME_AGE_S else ():
             if cuts_short(frame, self._next):
                 return self._fall_back(captured_at, now_s)
             if self._take_frame(frame, arrived_at_s, captured_at, now_s):
                 return now_s
-        if hopeful or not last_chance:  # if even the unseen choice has no echo, nor would a fallback
-            ask_at_s = self._chase(captured_at, captured_at + EMIT_BY_S if hopeful else fall_back_at_s, now_s)
+        if speculating or not last_chance:  # a fallback would be acknowledged no sooner
+            ask_at_s = self._request(captured_at, captured_at + EMIT_BY_S if speculating else fall_back_at_s, now_s)
             self._awaited = slot, min(ask_at_s, now_s + LISTEN_EVERY_S if last_chance else fall_back_at_s)
             return self._awaited[1]
         if self._next.seq == 0 and age_s < LIVE_AGE_S and slot < self._grace_until_slot:
@@ -143,61 +143,65 @@ class StreamPlayout:
 
     def _versions(self, last_chance: bool) -> list[tuple[Frame, float]]:
         """Taking a rival plan's frame would shut out the head of the plan that most nodes follow."""
-        newest = self._senses.plans.newest
-        familiar = max(newest.epoch, self._next.epoch) if newest else -1
-        versions = self._senses.earshot.slots[self._next.slot].frames.get(self.stream, [])
-        return [(it, at_s) for it, at_s in versions if self._follows_on(it) and (it.epoch <= familiar or last_chance)]
+        newest = self._context.plans.newest
+        known_epoch = max(newest.epoch, self._next.epoch) if newest else -1
+        versions = self._context.received.slots[self._next.slot].frames.get(self.stream, [])
+        return [
+            (it, at_s) for it, at_s in versions if self._follows_on(it) and (it.epoch <= known_epoch or last_chance)
+        ]
 
     def _take_frame(self, frame: Frame, arrived_at_s: float, captured_at: float, now_s: float) -> bool:
         version = of_frame(self._blank(captured_at, now_s), frame)
-        mended = self._seams.mended(version, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
-        if mended is None or not self._push(mended, mended.reference == frame.reference, now_s):
+        spliced = self._splices.spliced(version, frame, self._next, frame.slot + 1 >= self.stop_slot, now_s)
+        if spliced is None or not self._push(spliced, spliced.reference == frame.reference, now_s):
             return False
-        self._chaser.caught(arrived_at_s - captured_at)
+        self._requester.on_frame(arrived_at_s - captured_at)
         return True
 
     def _follows_on(self, frame: Frame) -> bool:
         """The epoch rule: nothing takes a stream back."""
         return frame.epoch >= self._next.epoch
 
-    def _chase(self, captured_at: float, needed_by_s: float, now_s: float) -> float:
+    def _request(self, captured_at: float, needed_by_s: float, now_s: float) -> float:
         blank, group = self._blank(captured_at, now_s), self._group_in_force()
-        stand_ins = () if self._next.silent else self._stand_ins()  # not worth the air, if it is to replace silence
-        return self._chaser.chase(blank, group.head if group else None, stand_ins, needed_by_s, now_s)
+        fallback_nodes = (
+            () if self._next.silent else self._fallback_nodes()
+        )  # not worth the air, if it is to replace silence
+        return self._requester.request(blank, group.head if group else None, fallback_nodes, needed_by_s, now_s)
 
-    def _stand_ins(self) -> Sequence[int]:
+    def _fallback_nodes(self) -> Sequence[int]:
         if self._next.fragile_end:
             return [self._next.reference]
         return group.nodes if (group := self._group_in_force()) else ()
 
     def _fall_back(self, captured_at: float, now_s: float) -> float:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
-        owed = [self._next.reference] if self._next.fragile_end else []  # its sequel
-        preferred = list(dict.fromkeys([*owed, *(group.nodes if group else ()), *self._familiar]))
+        owed = [self._next.reference] if self._next.fragile_end else []  # the microphone that must go on
+        preferred = list(dict.fromkeys([*owed, *(group.nodes if group else ()), *self._past_nodes]))
         if age_s < LIVE_AGE_S and not owed:
-            node = self._fetcher.best_heard(slot, preferred)
+            node = self._backfill.best_heard(slot, preferred)
         else:
-            node = self._fetcher.best_to_be_had(slot, preferred, now_s)
-        heard = self._senses.earshot.slots[slot]
+            node = self._backfill.best_to_be_had(slot, preferred, now_s)
+        heard = self._context.received.slots[slot]
         if node is not None:
             version = of_signal(self._blank(captured_at, now_s), node, heard.signals[node])
-            overheard = self._fetcher.was_fetched(slot, node) or node == preferred[0]
+            overheard = self._backfill.was_fetched(slot, node) or node == preferred[0]
             if self._push(version, overheard, now_s):
-                self._chaser.missed()
+                self._requester.on_miss()
             else:
                 del heard.signals[node]
             return now_s
-        if self._fetcher.nobody_recorded(slot) or (age_s > NODES_FORGET_S and heard.unrecorded):
+        if self._backfill.nobody_recorded(slot) or (age_s > NODES_FORGET_S and heard.unrecorded):
             lost = replace(self._blank(captured_at, now_s), reference=self._next.reference, degraded=True)
             self._push(lost, False, now_s)
             return now_s
         overdue = min(max(int((age_s - FALL_BACK_AGES_S[0]) / SLOT_S), 0) + 1, _FETCH_AHEAD, self.stop_slot - slot)
-        senders = plan.senders if (plan := self._senses.plans.newest) else frozenset()
-        again_at_s = self._fetcher.fetch(range(slot, slot + int(overdue)), preferred, senders, now_s)
+        senders = plan.senders if (plan := self._context.plans.newest) else frozenset()
+        again_at_s = self._backfill.fetch(range(slot, slot + int(overdue)), preferred, senders, now_s)
         return min(max(again_at_s, now_s + 0.002), now_s + SLOT_S)
 
     def _group_in_force(self) -> Group | None:
-        plan = self._senses.plans.at(self._next.slot)
+        plan = self._context.plans.at(self._next.slot)
         return next((group for group in plan.groups if group.stream == self.stream), self.group) if plan else self.group
 
     def _blank(self, captured_at: float, now_s: float) -> FrameVersion:
@@ -207,10 +211,10 @@ class StreamPlayout:
 
     def _push(self, version: FrameVersion, overheard: bool, now_s: float) -> bool:
         try:
-            entry = Entry(sealed(version), overheard)
+            entry = Entry(with_digest(version), overheard)
         except ValueError:
             return False
-        self._fetcher.forget(version.slot)
+        self._backfill.forget(version.slot)
         self.adopt(entry, now_s)
         return True
 

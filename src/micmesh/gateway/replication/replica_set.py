@@ -24,10 +24,10 @@ _BACKOFF_S = 20.0
 
 
 class ReplicaSetManager:
-    def __init__(self, senses: GatewayContext, random: Random, term: int, relied_on: Callable[[], set[int]]) -> None:
+    def __init__(self, context: GatewayContext, random: Random, term: int, relied_on: Callable[[], set[int]]) -> None:
         self.replica_set = ReplicaSet(term, 0, (), (), (), 0.0)
         self.review_at_s = -math.inf
-        self._senses = senses
+        self._context = context
         self._random = random
         self._relied_on = relied_on
         self._keepers: set[int] = set()
@@ -70,11 +70,11 @@ class ReplicaSetManager:
     def broadcast(self, now_s: float, release_before: float) -> None:
         """Sends the replica set if due. Only a change, or a keeper that may have missed one, wakes the room."""
         overdue = now_s - min(self._reported_at_s.values(), default=now_s) > _OVERDUE_S
-        wants_air = self._senses.air.is_short
+        wants_air = self._context.budget.is_short
         changed = now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S or wants_air != self.replica_set.wants_air
         if overdue or changed or now_s - self._sent_at_s >= REPLICA_SET_EVERY_S:
             self._sent_at_s = now_s
-            plan = self._senses.plans.newest
+            plan = self._context.plans.newest
             self.replica_set = ReplicaSet(
                 term=self.replica_set.term,
                 number=self.replica_set.number + 1,
@@ -84,36 +84,38 @@ class ReplicaSetManager:
                 release_before=release_before,
                 wants_air=wants_air,
             )
-            self._senses.link.send(Topic.NEWS if overdue or changed else Topic.HEARTBEATS, self.replica_set)
+            self._context.link.send(Topic.NEWS if overdue or changed else Topic.HEARTBEATS, self.replica_set)
 
     def _silent(self, now_s: float) -> set[int]:
-        patience_s = _SILENT_S + self._senses.air.patience_s
-        if self._senses.earshot.hearing_for_s(now_s) < patience_s:
+        patience_s = _SILENT_S + self._context.budget.timeout_s
+        if self._context.received.hearing_for_s(now_s) < patience_s:
             return set()
         return {node for node, at_s in self._reported_at_s.items() if now_s - at_s > patience_s}
 
     def _blocking_the_quorum(self, now_s: float) -> set[int]:
         """If so many keepers have gone quiet that nothing can be published, they are replaced before the timeout."""
-        earshot, patience_s = self._senses.earshot, _QUIET_S + self._senses.air.patience_s
-        if min(earshot.hearing_for_s(now_s), now_s - self._changed_at_s) < patience_s:
+        received, patience_s = self._context.received, _QUIET_S + self._context.budget.timeout_s
+        if min(received.hearing_for_s(now_s), now_s - self._changed_at_s) < patience_s:
             return set()
-        quiet = {node for node in self._keepers if not earshot.reaches(node, now_s, patience_s)}
+        quiet = {node for node in self._keepers if not received.reaches(node, now_s, patience_s)}
         return quiet if len(self._keepers - quiet) < QUORUM else set()
 
     def _busy(self) -> set[int]:
-        plan = self._senses.plans.newest
+        plan = self._context.plans.newest
         return {*plan.senders, plan.coordinator} if plan else set()
 
     def _recruit(self, unfit: set[int], busy: set[int], now_s: float) -> None:
         """An unfit keeper stays if nobody is better, since it may still acknowledge. Busy ones go one at a time."""
-        earshot, all_busy = self._senses.earshot, self._busy()
+        received, all_busy = self._context.received, self._busy()
         suspects = self._relied_on() - self._reported_at_s.keys()  # as keepers again, they would hide a reboot
 
         def drawbacks(node: int) -> tuple[bool, bool, bool]:
             failed_lately = node in suspects or now_s - self._failed_at_s.get(node, -math.inf) < _BACKOFF_S
-            return not earshot.reaches(node, now_s, _QUIET_S), failed_lately, node in all_busy
+            return not received.reaches(node, now_s, _QUIET_S), failed_lately, node in all_busy
 
-        candidates = [node for node in earshot.heard_at_s if node not in self._keepers and earshot.reaches(node, now_s)]
+        candidates = [
+            node for node in received.heard_at_s if node not in self._keepers and received.reaches(node, now_s)
+        ]
         self._random.shuffle(candidates)
         relievable = sorted(unfit or busy)[: KEEPERS if unfit else 1]
         for node in sorted(candidates, key=drawbacks):

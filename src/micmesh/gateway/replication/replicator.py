@@ -36,10 +36,10 @@ _ACK_SHARE_BYTES = 50
 
 
 class Replicator:
-    def __init__(self, link: Link, earshot: ReceiveBuffer, air: RepairBudget, term: int) -> None:
+    def __init__(self, link: Link, received: ReceiveBuffer, budget: RepairBudget, term: int) -> None:
         self._link = link
-        self._earshot = earshot
-        self._air = air
+        self._received = received
+        self._budget = budget
         self._term = term
         self._last_lsn = 0
         self._lsns: dict[int, Entry] = {}
@@ -76,7 +76,7 @@ class Replicator:
     def on_memory_ack(self, keeper: int, ack: MemoryAck, at_s: float) -> None:
         datagram, sent_at_s = self._datagrams.get(ack.newest, (range(0), None))
         if sent_at_s is not None:
-            self._air.timed(at_s - sent_at_s)
+            self._budget.observe_round_trip(at_s - sent_at_s)
         for entry in self._newly_acked(keeper, ack, ack.mask):
             entry.acked_by.add(keeper)
             if entry in self._unacked and entry.has_quorum:
@@ -89,7 +89,7 @@ class Replicator:
                 if entry.lsn in datagram:  # the keeper got the record, so what it lacks is the audio
                     entry.overheard = False
                 # The other keepers' acks may well be enough, and about to come.
-                wait_s = self._air.patience_s / 2 if len(entry.missed_by) < 3 else 0.0
+                wait_s = self._budget.timeout_s / 2 if len(entry.missed_by) < 3 else 0.0
                 self._unacked[entry] = min(due_s, at_s + wait_s) if entry.version.digest else math.inf
 
     def on_durable_ack(self, keeper: int, ack: DurableAck, at_s: float) -> None:
@@ -126,32 +126,32 @@ class Replicator:
         """An ack is far more often lost than a record, and cheaper to ask for again."""
         if not any(entry.lsn and len(entry.missed_by) < 3 for entry in self._unacked):
             self._poll_at_s = math.inf
-        elif self._earshot.had_lull(self._sent_at_s, now_s) or now_s - self._sent_at_s > 2 * self._air.patience_s:
+        elif self._received.was_idle(self._sent_at_s, now_s) or now_s - self._sent_at_s > 2 * self._budget.timeout_s:
             self._last_lsn += 1  # so that its answers can be told from those that were lost
             self._transmit((), now_s)
             self._polls += 1
-            self._poll_at_s = now_s + min(max(_POLL_S, self._air.patience_s / 2) * max(1, self._polls - 4), 0.2)
+            self._poll_at_s = now_s + min(max(_POLL_S, self._budget.timeout_s / 2) * max(1, self._polls - 4), 0.2)
         else:
             self._poll_at_s = now_s + _POLL_S / 2
 
     def _next_due_s(self, now_s: float) -> float:
-        free_at_s = self._air.free_at_s
+        free_at_s = self._budget.free_at_s
         due_s = max(min(self._unsynced.values(), default=math.inf), free_at_s)
         for entry, at_s in self._unacked.items():
             if at_s < due_s:
                 due_s = min(due_s, at_s if _is_urgent(entry, now_s) or _is_cheap(entry) else max(at_s, free_at_s))
-        return max(due_s, self._sent_at_s + (SLOT_S if self._air.is_crowded else _SPACING_S))
+        return max(due_s, self._sent_at_s + (SLOT_S if self._budget.is_congested else _SPACING_S))
 
     def _due(self, now_s: float) -> Iterator[tuple[FrameVersion, int]]:
-        again_at_s = now_s + _COPY_AGAIN_S + self._air.patience_s
+        again_at_s = now_s + _COPY_AGAIN_S + self._budget.timeout_s
         for waiting in (self._unsynced, self._unacked):  # the oldest first: saving goes in order
             for entry, at_s in waiting.items():
                 urgent = _is_urgent(entry, now_s)
-                if (at_s <= now_s or not entry.lsn) and (urgent or _is_cheap(entry) or now_s >= self._air.free_at_s):
+                if (at_s <= now_s or not entry.lsn) and (urgent or _is_cheap(entry) or now_s >= self._budget.free_at_s):
                     waiting[entry] = again_at_s
                     version, audio_hash = self._assign_lsn(entry)
                     if not urgent:
-                        self._air.spend(wal_records.size_on_air(version) + _ACK_SHARE_BYTES, now_s)
+                        self._budget.spend(wal_records.size_on_air(version) + _ACK_SHARE_BYTES, now_s)
                     yield version, audio_hash
 
     def _assign_lsn(self, entry: Entry) -> tuple[FrameVersion, int]:
@@ -173,7 +173,7 @@ class Replicator:
             size += needed
         if size:
             self._transmit(records[start:], now_s)
-            self._poll_at_s = now_s + self._air.patience_s
+            self._poll_at_s = now_s + self._budget.timeout_s
 
     def _transmit(self, records: Sequence[tuple[FrameVersion, int]], now_s: float) -> None:
         last_lsn = records[-1][0].lsn if records else self._last_lsn

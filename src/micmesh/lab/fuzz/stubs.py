@@ -152,7 +152,7 @@ class _ScriptedHead:
                 )
                 self._emitted[group.stream, slot] = frame
                 self._link.send(Topic.FRAMES, frame)
-            elif group.understudy == self._link.me and slot % 16 == 0:
+            elif group.standby == self._link.me and slot % 16 == 0:
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
 
     def _audio(self, group: Group, slot: int) -> bytes:

@@ -152,7 +152,7 @@ class Coordinator:
         begun, ended = self._groups.keys() - before.keys(), before.keys() - self._groups.keys()
         self._ended += ended
         self._handover.follow(begun, ended, now_s)
-        self._ready &= {(group.stream, group.understudy) for group in groups}
+        self._ready &= {(group.stream, group.standby) for group in groups}
         plan = Plan(self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended))
         self._plans.adopt(plan)
         self._rate_control.follow(plan)

@@ -27,7 +27,7 @@ _UNSTEADY_DB = 10.0  # off the bid of a node whose clock still slews: no filter 
 class Limits(NamedTuple):
     """Tightened while processors are short."""
 
-    heads: int | None = None  # understudies included
+    heads: int | None = None  # standby heads included
     senders: int = SENDERS
 
 
@@ -35,7 +35,7 @@ class Limits(NamedTuple):
 class Situation:
     scores_db: Mapping[int, Mapping[int, float]]  # by stream, then node: how well it hears that talker
     usable: Collection[int]  # nodes that are alive and sound
-    ready: Collection[tuple[int, int]] = field(default=())  # (stream, understudy) that have learned enough
+    ready: Collection[tuple[int, int]] = field(default=())  # (stream, standby head) that have learned enough
     unsteady: Collection[int] = ()
     limits: Limits = field(default_factory=Limits)
 
@@ -115,6 +115,6 @@ def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group
     appointed = []
     for group, head in zip(groups, heads, strict=True):
         studies = group.nodes and head != group.reference and len(filterers | {group.reference}) <= most_heads
-        appointed.append(replace(group, head=head, understudy=group.reference if studies else None))
+        appointed.append(replace(group, head=head, standby=group.reference if studies else None))
         filterers |= {group.reference} if studies else set()
     return tuple(appointed)

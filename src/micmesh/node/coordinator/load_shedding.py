@@ -29,14 +29,14 @@ class LoadShedder:
         self._wariness = 1  # lengthens the calm that is waited for, after tries that failed
         self._calm_since_s = now_s
         self._cut_at_s = self._tried_at_s = -math.inf
-        if inherited and any(it.nodes and it.reference not in (it.head, it.understudy) for it in inherited.groups):
+        if inherited and any(it.nodes and it.reference not in (it.head, it.standby) for it in inherited.groups):
             self.limits = Limits(max(len(inherited.filterers), _FEWEST_HEADS))
 
     def note(self, heard: Heard) -> None:
         if isinstance(message := heard.message, Overloaded):
-            if message.hunger > OverloadLevel.SLOW or self.limits.senders > _FEWEST_SENDERS:
+            if message.level > OverloadLevel.SLOW or self.limits.senders > _FEWEST_SENDERS:
                 self._calm_since_s = heard.at_s
-            self._starved |= self._calls_for_a_cut(message.hunger) and heard.at_s > self._cut_at_s + _SETTLE_S
+            self._starved |= self._calls_for_a_cut(message.level) and heard.at_s > self._cut_at_s + _SETTLE_S
 
     def judge(self, plan: Plan, now_s: float) -> bool:
         """Returns whether the limits have changed."""
@@ -54,14 +54,14 @@ class LoadShedder:
             self._calm_since_s = self._tried_at_s = now_s
         return self.limits != before
 
-    def _calls_for_a_cut(self, hunger: OverloadLevel) -> bool:
+    def _calls_for_a_cut(self, level: OverloadLevel) -> bool:
         heads, senders = self.limits
         if heads != _FEWEST_HEADS:
             return True
         return (
-            hunger > OverloadLevel.SLOW
+            level > OverloadLevel.SLOW
             if senders == SENDERS
-            else hunger == OverloadLevel.RESTING and senders > _FEWEST_SENDERS
+            else level == OverloadLevel.RESTING and senders > _FEWEST_SENDERS
         )
 
     def _tighter(self, plan: Plan) -> Limits:

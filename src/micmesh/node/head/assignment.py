@@ -23,7 +23,7 @@ class Assignment:
 def assignment_of(me: int, plan: Plan, light: bool = False) -> Assignment:
     staffed = [group for group in plan.groups if group.nodes]
     emits = tuple(group for group in staffed if group.head == me)
-    studies = tuple(group for group in staffed if group.understudy == me)
+    studies = tuple(group for group in staffed if group.standby == me)
     if not emits and not studies:
         return Assignment()
     # Every talker's reference, then this node's own group, then the other groups a rank at a time.

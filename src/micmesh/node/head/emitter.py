@@ -28,14 +28,14 @@ class Emitter:
         plans: PlanFollower,
         time: Timekeeper,
         settings: NodeSettings,
-        gatherer: JitterBuffer,
+        jitter_buffer: JitterBuffer,
         separator: Separator,
     ) -> None:
         self._link = link
         self._plans = plans
         self._time = time
         self._settings = settings
-        self._gatherer = gatherer
+        self._jitter_buffer = jitter_buffer
         self._separator = separator
         self._duties = Assignment()
         self._guards: dict[int, Guard] = {}
@@ -56,7 +56,7 @@ class Emitter:
         self._guards = {stream: self._guards.get(stream) or Guard(self._settings.caution) for stream in streams}
 
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
-        """An understudy's guard judges too, so that it knows the talker by the time that it matters."""
+        """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
         for group in self._duties.groups:
             estimate, emits = estimates[group.stream], group.head == self._link.me
             if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
@@ -91,7 +91,7 @@ class Emitter:
                 self._guards.pop(stream, None)
 
     def _is_too_thin(self, group: Group, estimate: Estimate) -> bool:
-        """A spell of loss has left a stand-in with few of this talker's nodes, and the guard would miss the risk."""
+        """Burst loss has left an acting head with few of this talker's nodes, and the guard would miss the risk."""
         missing = estimate.evidence.missing_channels if estimate.evidence and not estimate.dozing else 0
         all_send = BITRATE_PROFILES[self._plans.congestion_level].depth is None
         return all_send and group.reference != self._link.me and missing > max(len(self._duties.nodes) / 3, 2)
@@ -108,7 +108,7 @@ class Emitter:
             return False
         secondhand = plain and not own
         return BITRATE_PROFILES[self._plans.congestion_level].frames and (
-            not secondhand or all(self._gatherer.is_fine(group.reference, each) for each in (slot, slot + 1))
+            not secondhand or all(self._jitter_buffer.is_fine(group.reference, each) for each in (slot, slot + 1))
         )
 
 

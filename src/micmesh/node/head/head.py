@@ -27,7 +27,7 @@ _COMPLAIN_EVERY_S = 0.25
 
 
 class Head:
-    """Lives for as long as its node heads or understudies a stream, and keeps what it learned through every plan."""
+    """Lives while its node is head or standby head of a stream, and keeps what it learned through every plan."""
 
     def __init__(
         self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: Mapping[int, bytes], settings: NodeSettings
@@ -36,15 +36,15 @@ class Head:
         self._plans = plans
         self._time = time
         self._signatures = signatures
-        self._gatherer = JitterBuffer(link)
+        self._jitter_buffer = JitterBuffer(link)
         self._separator = Separator()
-        self._emitter = Emitter(link, plans, time, settings, self._gatherer, self._separator)
+        self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator)
         self._own: dict[int, Samples] = {}
         self._plan: Plan | None = None
         self._duties = Assignment()
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
-        self.stamina = OverloadDetector(Random(link.boot))
+        self.overload = OverloadDetector(Random(link.boot))
         self._light = False
         self._rearranged = False  # in the last slot: that takes time, so it says little about the head's speed
         self._began_s = self._complained_s = 0.0
@@ -59,7 +59,7 @@ class Head:
             if not crossed:
                 self._emitter.send_again(wanted)
         else:
-            self._gatherer.receive(heard, self._time.room_s(heard.at_s))
+            self._jitter_buffer.receive(heard, self._time.room_s(heard.at_s))
 
     def step(self, now_s: float) -> float:
         room_s = self._time.room_s(now_s)
@@ -73,55 +73,55 @@ class Head:
             self._filter(slot, self._own.pop(slot))
             self._began_s, self._due_s = room_s, (slot + 1) * SLOT_S + _DUE_S
             return now_s  # the frames go out before the filter learns from them
-        if not self.stamina.rests(room_s):
+        if not self.overload.is_resting(room_s):
             self._separator.learn()
             self._aim()
         return math.inf
 
     def resign(self) -> None:
-        self._gatherer.tune({})
+        self._jitter_buffer.tune({})
 
     def _shed(self, room_s: float) -> None:
         """Goes light if it is slow. Drops the slots that it is too late for, and all of them while it rests."""
         if self._due_s is not None and not self._rearranged:
-            self.stamina.worked(room_s - self._began_s, room_s)
-            self._gatherer.worked(room_s - self._began_s)
-        if self._light != self.stamina.goes_light(room_s):
+            self.overload.worked(room_s - self._began_s, room_s)
+            self._jitter_buffer.worked(room_s - self._began_s)
+        if self._light != self.overload.is_light(room_s):
             self._light, self._plan = not self._light, None
             self._link.emit(Note("light", {"on": self._light}))
         stale = [slot for slot in self._own if room_s > (slot + 1) * SLOT_S + _STALE_S]
         misses = len(stale) + (self._due_s is not None and room_s > self._due_s and not self._rearranged)
-        if misses and not self.stamina.rests(room_s):
-            self.stamina.missed(misses, room_s)
-            if self.stamina.rests(room_s):
+        if misses and not self.overload.is_resting(room_s):
+            self.overload.missed(misses, room_s)
+            if self.overload.is_resting(room_s):
                 self._link.emit(Note("rest", {"streams": [str(group.stream) for group in self._duties.emits]}))
         elif self._due_s is not None:
-            self.stamina.kept_up()
+            self.overload.kept_up()
         self._due_s = None
-        for slot in [*self._own] if self.stamina.rests(room_s) else stale:
+        for slot in [*self._own] if self.overload.is_resting(room_s) else stale:
             del self._own[slot]
-            self._gatherer.move_on(slot, repairs=0)
+            self._jitter_buffer.move_on(slot, repairs=0)
 
     def _complain(self, room_s: float) -> None:
-        hunger = self.stamina.hunger(room_s)
-        if hunger and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
+        level = self.overload.level(room_s)
+        if level and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
             self._complained_s = room_s
-            self._link.send(inbox_topic(self._plans.newest.coordinator), Overloaded(hunger))
+            self._link.send(inbox_topic(self._plans.newest.coordinator), Overloaded(level))
 
     def _tune(self) -> None:
         """Listens for a coming plan's signals as soon as it is known."""
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
-            self.stamina.shares_with(len(newest.filterers) + len(newest.senders))
+            self.overload.set_competitors(len(newest.filterers) + len(newest.senders))
             nodes = {*self._duties.nodes, *assignment_of(self._link.me, newest, self._light).nodes}
             turns_s = signal_offsets_s(newest)
-            self._gatherer.tune({node: turns_s.get(node, 0.0) for node in nodes})
+            self._jitter_buffer.tune({node: turns_s.get(node, 0.0) for node in nodes})
             self._tuned_epoch = newest.epoch
 
     def _wait(self, slot: int, room_s: float) -> float | None:
         sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.congestion_level].depth) if self._plan else []
         nodes = [node for node in self._duties.nodes if node in sending]
-        return self._gatherer.wait(slot, nodes, [group.reference for group in self._duties.emits], room_s)
+        return self._jitter_buffer.wait(slot, nodes, [group.reference for group in self._duties.emits], room_s)
 
     def _filter(self, slot: int, own: Samples) -> None:
         """The block of one slot completes the frame of the slot before."""
@@ -141,13 +141,13 @@ class Head:
         if self._emitter.has_doubts:  # the lookout knows only the old place
             self._separator.stay_up()
         estimates = self._separator.push(blocks, self._blocks(slot - 1))
-        self._gatherer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
+        self._jitter_buffer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
         self._emitter.move_on(slot)
         if plan.from_slot < slot:
-            self._emitter.deliver(plan, slot - 1, estimates, self.stamina.on_probation)
+            self._emitter.deliver(plan, slot - 1, estimates, self.overload.on_probation)
 
     def _blocks(self, slot: int) -> dict[Channel, Samples]:
-        blocks = self._gatherer.take(slot, [group.reference for group in self._duties.groups])
+        blocks = self._jitter_buffer.take(slot, [group.reference for group in self._duties.groups])
         return {channel: block for channel, block in blocks.items() if channel[0] in self._duties.nodes}
 
     def _arrange(self, plan: Plan, microphones: int) -> None:

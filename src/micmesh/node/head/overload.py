@@ -1,11 +1,11 @@
-"""When a head that lacks the processor time for its work should stop trying for a while.
+"""Overload detection: decides when a head that lacks processor time should do less, or rest with exponential back-off.
 
-A frame that is made late is thrown away, and a filter that hears only some of the slots learns the room wrongly. Where
-nodes share processors, the effort also makes everyone else late. So the head rests, and the gateway sends its streams
-degraded. Those that were keeping up before it came back outlast it, so the load settles at what the processors carry.
+A late frame is thrown away, and a filter that hears only some slots learns the room wrongly. Where nodes share
+processors, the effort also makes the others late. So an overloaded head rests, and the gateway sends its streams
+degraded. A head that returns from a rest is on probation and gives way first, so the load settles at what fits.
 
-Before it comes to that, a head that has to queue for a processor says so, and the room makes do with fewer heads and
-senders. One whose own processor is slow does less of the work, with fewer microphones and rounds.
+Two milder steps come first. A head that has to queue for a processor tells the coordinator, which sheds heads and
+senders. A head whose own processor is slow goes light: it filters with fewer microphones and iterations.
 """
 
 import math
@@ -35,7 +35,7 @@ class OverloadDetector:
         self._slow_share = 0.0
         self._light_until_s = -math.inf
         self._overslept_share = self._lost_share = 0.0
-        self._staff = 0
+        self._competitors = 0
         self._rest_s = 0.0
         self._rests_until_s = -math.inf
 
@@ -43,29 +43,29 @@ class OverloadDetector:
     def on_probation(self) -> bool:
         return self._unproven_slots > 0
 
-    def rests(self, room_s: float) -> bool:
+    def is_resting(self, room_s: float) -> bool:
         return room_s < self._rests_until_s
 
-    def goes_light(self, room_s: float) -> bool:
+    def is_light(self, room_s: float) -> bool:
         return room_s < self._light_until_s
 
-    def hunger(self, room_s: float) -> OverloadLevel | None:
+    def level(self, room_s: float) -> OverloadLevel | None:
         """None unless it suffers from having to queue for a processor."""
         if not self._queues:
             return None
-        if self.rests(room_s):
+        if self.is_resting(room_s):
             return OverloadLevel.RESTING
         if self._lost_share > _LOSING_SHARE:
             return OverloadLevel.LOSING_FRAMES
         return OverloadLevel.SLOW if self._slow_share > _STRAINED_SHARE else None
 
-    def shares_with(self, staff: int) -> None:
-        """If it was kept waiting, and there are fewer heads and senders to wait for now, it starts afresh."""
-        if staff < self._staff and self._queues:
+    def set_competitors(self, competitors: int) -> None:
+        """Takes the number of heads and senders. A head that was queueing starts afresh when that number falls."""
+        if competitors < self._competitors and self._queues:
             self._slow_share = self._late_share = self._lost_share = 0.0
             self._light_until_s = self._rests_until_s = -math.inf
             self._unproven_slots = 0
-        self._staff = staff
+        self._competitors = competitors
 
     def overslept(self) -> None:
         self._overslept_share += (1 - self._overslept_share) / _MEMORY_SLOTS

@@ -44,7 +44,7 @@ class TrackSnapshot(Wire, frozen=True, tag=12):
 
 
 class Ready(Wire, frozen=True, tag=13):
-    """An understudy has learned enough to head this stream."""
+    """A standby head has learned enough to head this stream."""
 
     stream: Serial
 
@@ -94,4 +94,4 @@ class OverloadLevel(IntEnum):
 class Overloaded(Wire, frozen=True, tag=19):
     """A head is kept waiting for a processor."""
 
-    hunger: OverloadLevel
+    level: OverloadLevel

@@ -25,7 +25,7 @@ class Stint:
     estimates: list[Estimate] = field(default_factory=list)
     references: list[int] = field(default_factory=list)
     spans: list[tuple[float, float]] = field(default_factory=list)  # of each block, in true samples at its reference
-    emitted: list[bool] = field(default_factory=list)  # an understudy's frames are judged, but not sent
+    emitted: list[bool] = field(default_factory=list)  # a standby head's frames are judged, but not sent
 
 
 def observe(scenario: Scenario, scene: Scene) -> list[Stint]:
