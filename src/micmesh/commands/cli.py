@@ -13,6 +13,8 @@ COMMANDS = {
     "run": "run a scenario, as real processes or on virtual time",
     "merge": "join the folders that several machines left of one run",
     "check": "hold a run against the promises and measure it",
+    "day": "run and check a whole day of drawn rooms, on virtual time",
+    "day-report": "join, tabulate and compare what `day` measured",
     "bench": "put micmesh and its baselines side by side on the same rooms",
     "train-filter": "train the Wiener filter's nets again on simulated rooms",
     "train-guard": "train the guard again on simulated rooms",

@@ -1,0 +1,76 @@
+"""Runs and checks a venue's day on virtual time: keynotes, panels, boards, workshops and receptions, in turn.
+
+Prints a table by kind of event, and writes DIR/day.html. Run the same command again to resume after an interruption.
+
+    micmesh day --first-seed 1000 --out days/tidy --speech LibriSpeech/test-clean
+    micmesh day --first-seed 1000 --out days/real --real --rooms 20 --no-words --against days/before
+    micmesh day --first-seed 1000 --out days/part-0 --share 0/4      (`micmesh day-report` joins the four parts)
+"""
+
+import argparse
+import sys
+from pathlib import Path
+
+from micmesh.commands import day_report
+from micmesh.commands.stations import add_caution, settings_from
+from micmesh.common import InputError
+from micmesh.lab.day import draw, results
+from micmesh.lab.day.running import Day, DrawnRoom, run_day
+from micmesh.lab.rooms.workers import job_limit
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--first-seed", type=int, required=True, metavar="N", help="of the first room; the others count up from it")
+    add("--out", type=Path, required=True, metavar="DIR", help="a new folder, or that of a day to resume")
+    add("--rooms", type=int, default=100, metavar="N", help="in the whole day (default: %(default)s)")
+    add("--real", action="store_true", help="with restless talkers, uneven microphones, clatter and loudspeakers")
+    add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
+    add("--noises", type=Path, metavar="DIR", help="recorded noises (default: made-up ones)")
+    add("--words", action=argparse.BooleanOptionalAction, default=True, help="measure word errors")
+    add_caution(parser)
+    add("--jobs", type=int, metavar="N", help="rooms at once (default: one for each core)")
+    add("--kinds", default=",".join(draw.KINDS), metavar="KIND,...", help="only these (default: %(default)s)")
+    add("--share", default="0/1", metavar="K/N", help="only the Kth of N equal shares of the rooms, from 0")
+    add("--keep", action="store_true", help="keep each room's run, with its report, in DIR/runs (about 0.5 GB each)")
+    add("--cache", action="store_true", help="keep rendered rooms in the cache, so that a second day starts sooner")
+    day_report.add_comparison(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    jobs = job_limit() if arguments.jobs is None else arguments.jobs
+    if arguments.rooms < 1 or jobs < 1 or arguments.first_seed < 0:
+        raise InputError("--rooms and --jobs must be 1 or more, and --first-seed 0 or more")
+    for option, folder in (("--speech", arguments.speech), ("--noises", arguments.noises)):
+        if folder is not None and not folder.is_dir():
+            raise InputError(f"{option}: {folder} is not a folder")
+    others = results.load_some(arguments.against) if arguments.against else None
+    day = Day(
+        folder=arguments.out.resolve(),
+        real=arguments.real,
+        speech=arguments.speech,
+        noises=arguments.noises,
+        words=arguments.words,
+        settings=settings_from(arguments),
+        keep_runs=arguments.keep,
+        use_cache=arguments.cache,
+    )
+    failures = run_day(day, _rooms(arguments), jobs)
+    if finished := results.load(day.folder):
+        day_report.report(arguments.out, finished, others)
+    if failures:
+        print(f"Not finished: {', '.join(failures)}. The same command tries them again.", file=sys.stderr)
+    return 1 if failures else 0
+
+
+def _rooms(arguments: argparse.Namespace) -> list[DrawnRoom]:
+    kinds = arguments.kinds.split(",")
+    if unknown := set(kinds) - draw.KINDS.keys():
+        raise InputError(f"--kinds: there is no {unknown.pop()!r}; choose from {', '.join(draw.KINDS)}")
+    share, _, shares = arguments.share.partition("/")
+    if not (share.isdecimal() and shares.isdecimal() and int(share) < int(shares)):
+        raise InputError("write --share as K/N, with K from 0 to N - 1")
+    # Dealt out kind by kind, so that every share gets as many of the dear kinds.
+    drawn = sorted((draw.kind_of(number), arguments.first_seed + number) for number in range(arguments.rooms))
+    mine = [(kind, seed) for kind, seed in drawn if kind in kinds][int(share) :: int(shares)]
+    return [DrawnRoom(kind, seed, draw.scenario(kind, seed, arguments.real)) for kind, seed in mine]

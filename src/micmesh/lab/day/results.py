@@ -1,0 +1,94 @@
+"""A day's folder: one small JSON file for each finished room, with that room's clips and timeline beside it.
+
+Rooms share no file, so an interrupted day resumes, and the folders of several machines join by copying.
+"""
+
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from micmesh.common import InputError
+from micmesh.lab.check.figures import Figures
+
+
+class Conditions(msgspec.Struct, frozen=True):
+    """What all rooms of one day have in common. Folders of sound are known by name, since machines' paths differ."""
+
+    real: bool
+    speech: str | None
+    noises: str | None
+    words: bool
+    caution: float
+
+    def __str__(self) -> str:
+        parts = ["real" if self.real else "tidy", f"speech from {self.speech or 'eSpeak'}"]
+        parts += [f"noises from {self.noises}"] if self.noises else []
+        parts += [] if self.caution == 1 else [f"caution {self.caution:g}"]
+        return ", ".join(parts + ([] if self.words else ["no words"]))
+
+
+class RoomResult(msgspec.Struct, frozen=True):
+    kind: str
+    seed: int
+    conditions: Conditions
+    scenario: str  # TOML
+    figures: Figures  # the room's part of report.json, and `crashes`
+    cpu_s: dict[str, float]  # by step: render, run, check
+
+    @property
+    def name(self) -> str:
+        return room_name(self.kind, self.seed)
+
+    def save(self, day: Path) -> None:
+        draft = day / "rooms" / f"{self.name}.unfinished"
+        draft.write_bytes(msgspec.json.encode(self) + b"\n")
+        draft.replace(draft.with_suffix(".json"))
+
+
+def room_name(kind: str, seed: int) -> str:
+    return f"{seed}-{kind}"
+
+
+def exhibit_path(day: Path, room: str, exhibit: str) -> Path:
+    return day / "exhibits" / f"{room}-{exhibit}"
+
+
+def create(day: Path) -> None:
+    for part in ("rooms", "exhibits"):
+        (day / part).mkdir(parents=True, exist_ok=True)
+
+
+def load(day: Path) -> list[RoomResult]:
+    """The finished rooms, in order of seed."""
+    results = []
+    for path in (day / "rooms").glob("*.json"):
+        try:
+            results.append(msgspec.json.decode(path.read_bytes(), type=RoomResult))
+        except msgspec.DecodeError as error:
+            raise InputError(f"{path} is damaged: {error}; delete it, and that room runs again") from error
+    return sorted(results, key=lambda result: (result.seed, result.kind))
+
+
+def load_some(day: Path) -> list[RoomResult]:
+    if not (results := load(day)):
+        raise InputError(f"{day} holds no finished room; give the --out folder of `micmesh day`")
+    return results
+
+
+def require_conditions(day: Path, conditions: Conditions) -> None:
+    for result in load(day):
+        if result.conditions != conditions:
+            raise InputError(f"{day} holds another day ({result.conditions}), not ({conditions}); use a new folder")
+
+
+def join(parts: Iterable[Path], day: Path) -> None:
+    """Copies the rooms of other folders into this one."""
+    for part in parts:
+        require_conditions(day, load_some(part)[0].conditions)
+        for name in ("exhibits", "rooms"):
+            if (part / name).is_dir():
+                (day / name).mkdir(parents=True, exist_ok=True)
+                for path in (part / name).iterdir():
+                    shutil.copyfile(path, day / name / path.name)

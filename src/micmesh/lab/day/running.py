@@ -1,0 +1,134 @@
+"""Renders, runs and checks a day's rooms side by side, each in a process of its own on one core."""
+
+import multiprocessing
+import os
+import shutil
+import sys
+import time
+import tomllib
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, as_completed
+from contextlib import contextmanager, redirect_stderr
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from tqdm import tqdm
+
+from micmesh.common import InputError
+from micmesh.lab import scenario as scenarios
+from micmesh.lab.check.report import check_run
+from micmesh.lab.day import results
+from micmesh.lab.day.results import Conditions, RoomResult, exhibit_path, room_name
+from micmesh.lab.orphans import die_with_parent
+from micmesh.lab.rooms import render
+from micmesh.lab.runs.job import Job
+from micmesh.lab.simulator.run import run_virtual
+from micmesh.node.settings import NodeSettings
+
+
+class DrawnRoom(NamedTuple):
+    kind: str
+    seed: int
+    toml: str
+
+    @property
+    def name(self) -> str:
+        return room_name(self.kind, self.seed)
+
+    @property
+    def scenario(self) -> scenarios.Scenario:
+        return scenarios.parse(tomllib.loads(self.toml))
+
+
+@dataclass(frozen=True)
+class Day:
+    folder: Path
+    real: bool
+    speech: Path | None
+    noises: Path | None
+    words: bool
+    settings: NodeSettings
+    keep_runs: bool = False
+    use_cache: bool = False  # without it, each room is rendered beside its run and goes with it
+
+    @property
+    def conditions(self) -> Conditions:
+        speech, noises = (folder.resolve().name if folder else None for folder in (self.speech, self.noises))
+        return Conditions(self.real, speech, noises, self.words, self.settings.caution)
+
+
+def run_day(day: Day, rooms: Sequence[DrawnRoom], jobs: int) -> dict[str, str]:
+    """Runs those of the rooms that have no result yet. Returns, by room, why any could not be finished."""
+    results.require_conditions(day.folder, day.conditions)
+    finished = {result.name for result in results.load(day.folder)}
+    waiting = sorted((room for room in rooms if room.name not in finished), key=_expected_cost, reverse=True)
+    results.create(day.folder)
+    failures = {}
+    progress = tqdm(total=len(rooms), initial=len(rooms) - len(waiting), unit="room", smoothing=0, disable=None)
+    with progress, ThreadPoolExecutor(jobs) as threads:
+        futures = {threads.submit(_in_own_process, day, room): room.name for room in waiting}
+        try:
+            for count, future in enumerate(as_completed(futures), len(rooms) - len(waiting) + 1):
+                if isinstance(error := future.exception(), InputError):
+                    raise error
+                if error is None:
+                    news = _brief(future.result())
+                else:
+                    news = failures[futures[future]] = f"failed: {error.__cause__ or repr(error)}"
+                progress.write(f"{count}/{len(rooms)} {futures[future]}: {news}", sys.stderr)
+                progress.update()
+        finally:
+            threads.shutdown(wait=False, cancel_futures=True)
+    return failures
+
+
+def _expected_cost(room: DrawnRoom) -> float:
+    """The dearest rooms go first, so that the day does not end on one busy core."""
+    return sum(each.talkers * each.at_once**0.5 for each in room.scenario.rooms)
+
+
+def _brief(result: RoomResult) -> str:
+    gain_db, broken = result.figures["gain_db"], sum(result.figures["broken"].values())
+    gain = "no gain figure" if gain_db is None else f"gain {gain_db:.1f} dB"
+    return f"{gain}, {broken} broken, {sum(result.cpu_s.values()):.0f} s of CPU"
+
+
+def _in_own_process(day: Day, room: DrawnRoom) -> RoomResult:
+    """A room that runs out of memory then takes no other with it."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), die_with_parent, (os.getpid(),)) as process:
+        return process.submit(_run_room, day, room).result()
+
+
+def _run_room(day: Day, room: DrawnRoom) -> RoomResult:
+    folder = day.folder / "runs" / room.name
+    shutil.rmtree(folder, ignore_errors=True)  # left by an interruption
+    (folder / "logs").mkdir(parents=True)
+    (folder / "scenario.toml").write_text(room.toml)
+    os.environ["MICMESH_JOBS"] = "1"
+    if not day.use_cache:
+        os.environ["MICMESH_CACHE"] = str(folder / "cache")
+    scenario, cpu_s = room.scenario, dict[str, float]()
+    with (folder / "logs" / "progress.log").open("w") as log, redirect_stderr(log):
+        with _timed(cpu_s, "render"):
+            scenes = render(scenario, day.speech)
+        with _timed(cpu_s, "run"):
+            manifest = run_virtual(Job(scenario, scenes, day.settings, folder))
+        with _timed(cpu_s, "check"):
+            report = check_run(folder, words=day.words, html=day.keep_runs)
+    ((name, figures),) = report["rooms"].items()
+    for exhibit in (folder / "detail").glob(f"{name}-*"):
+        shutil.copyfile(exhibit, exhibit_path(day.folder, room.name, exhibit.name.removeprefix(f"{name}-")))
+    figures["crashes"] = len(manifest.crashes)
+    result = RoomResult(room.kind, room.seed, day.conditions, room.toml, figures, cpu_s)
+    result.save(day.folder)
+    if not day.keep_runs:
+        shutil.rmtree(folder / "cache" if manifest.crashes else folder, ignore_errors=True)
+    return result
+
+
+@contextmanager
+def _timed(cpu_s: dict[str, float], step: str) -> Iterator[None]:
+    began_s = time.process_time()
+    yield
+    cpu_s[step] = round(time.process_time() - began_s, 1)
