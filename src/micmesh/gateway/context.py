@@ -1,7 +1,8 @@
 """What every part of a gateway shares: its radio link, room time, the plans, the receive buffer and spare airtime."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from micmesh.gateway.alarms import Alarms
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.protocol.link import Link
@@ -16,3 +17,4 @@ class GatewayContext:
     plans: PlanFollower
     received: ReceiveBuffer
     budget: RepairBudget
+    alarms: Alarms = field(default_factory=Alarms)

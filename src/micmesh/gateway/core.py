@@ -51,6 +51,7 @@ class Gateway:
         self._context = context = GatewayContext(
             link, Timekeeper(link, random), PlanFollower(link), ReceiveBuffer(), RepairBudget()
         )
+        self.alarms = context.alarms
         self.observers: list[Callable[[Heard], None]] = [
             context.received.receive,
             context.time.receive,

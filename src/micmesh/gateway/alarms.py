@@ -1,0 +1,41 @@
+"""What is wrong with a room just now. Any part of a gateway reports here, and the status is made from it.
+
+An alarm lapses unless it is reported again, so nobody has to remember to clear one.
+"""
+
+from enum import StrEnum, auto
+
+_LASTS_S = 5.0
+
+
+class Alarm(StrEnum):
+    """Worst first. The value is the `kind` in `/health` and in the metric `micmesh_alarm`."""
+
+    GATEWAY_DOWN = auto()
+    CATCHING_UP = auto()
+    MESH_SILENT = auto()
+    FRAMES_LOST = auto()
+    FRAMES_LATE = auto()
+    FRAMES_DEGRADED = auto()
+    ARCHIVE_DOWN = auto()
+    ARCHIVE_SERVER_DOWN = auto()
+    ARCHIVE_DAMAGED = auto()
+    SAVING_BEHIND = auto()
+    KEEPER_DISK = auto()
+    FORGERY = auto()
+    DUPLICATE_NODE = auto()
+    NODES_MISSING = auto()
+    MICROPHONES_FAULTY = auto()
+    BATTERY_LOW = auto()
+
+
+class Alarms:
+    def __init__(self) -> None:
+        self._reported: dict[Alarm, tuple[str, float]] = {}
+
+    def report(self, alarm: Alarm, text: str, now_s: float, lasts_s: float = _LASTS_S) -> None:
+        """`text` tells a technician what is wrong, in a few words. `now_s` is Unix time."""
+        self._reported[alarm] = text, now_s + lasts_s
+
+    def current(self, now_s: float) -> dict[Alarm, str]:
+        return {alarm: text for alarm, (text, until_s) in self._reported.items() if now_s < until_s}
