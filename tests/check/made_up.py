@@ -49,6 +49,7 @@ class Draft:
     claimed_error_s: float = 0.0
     emitted_after_s: float = DELAY_S - 0.001
     received_after_s: float = DELAY_S
+    labels: dict[str, object] = field(default_factory=dict)  # outside the digest, written as they are
 
     def event(self, room: str) -> events.Frame:
         audio = events.to_audio(self.waveform)
@@ -112,6 +113,8 @@ class MadeUpRun:
     drafts: list[Draft]
     faults: list[dict[str, Any]] = field(default_factory=list)
     logs: dict[str, list[dict[str, Any]]] = field(default_factory=dict)
+    other_events: list[dict[str, Any]] = field(default_factory=list)
+    ends: bool = True  # whether a stream that stops early has an `end`
 
     def __post_init__(self) -> None:
         self.scenario = Scenario(duration_s=self.scene.samples / RATE_HZ, room_tables=(self.scene.room,))
@@ -125,11 +128,15 @@ class MadeUpRun:
             self.live += [(frame, received_s), (saved, received_s + 0.3)]
             record = {"stream": frame.stream, "seq": frame.seq, "digest": frame.digest}
             self.syncs += [{"node": node, "at": STARTED_AT + received_s + 0.1, **record} for node in KEEPERS]
+        for name, last in {draft.stream: draft for draft in self.drafts}.items():
+            if self.ends and last.true_s < self.scenario.duration_s - 1:
+                self.live.append((events.End(self.room, name, last.seq), self.scenario.duration_s + 9))
 
     def write(self, folder: Path) -> Path:
         with RunWriter(folder) as writer:
             for event, received_s in self.live:
                 writer.write(event, STARTED_AT + received_s)
+        self._add_labels_and_events(folder / "events.jsonl")
         write_copy(
             folder / "archive",
             self.room,
@@ -148,6 +155,13 @@ class MadeUpRun:
 
     def report(self, folder: Path, *, words: bool = False) -> dict[str, Any]:
         return check_run(self.write(folder), words=words, html=False)
+
+    def _add_labels_and_events(self, path: Path) -> None:
+        labels = {(draft.stream, draft.seq): draft.labels for draft in self.drafts}
+        lines = [json.loads(line) for line in path.read_text().splitlines()]
+        for line in lines:
+            line |= labels[line["stream"], line["seq"]] if line["type"] == "frame" else {}
+        self._write_lines(path, lines + [{"received_at": STARTED_AT + 99, **event} for event in self.other_events])
 
     def _write_lines(self, path: Path, lines: Iterable[dict[str, Any]]) -> None:
         path.write_text("".join(json.dumps({"room": self.room, **line}) + "\n" for line in lines))

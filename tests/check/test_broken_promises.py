@@ -73,7 +73,13 @@ SPOILED_FRAMES: dict[str, tuple[str, Callable[[Frames], Frames]]] = {
     "a step of half a millisecond": ("order_jump", lambda f: f[:40] + stream(offset=8.4)[40:]),
     "a late frame": ("order_late", lambda f: change(f, None, **LATE)),
     "a late frame that lies about its capture": ("order_late", lambda f: change(f, None, claimed_error_s=0.1, **LATE)),
-    "a backdated frame": ("order_emitted_at", lambda f: change(f, received_after_s=0.5)),
+    "a backdated frame": ("order_emitted_at", lambda f: change(f, received_after_s=0.34)),
+    "an overdue frame with no mark": ("order_unmarked", lambda f: change(f, received_after_s=0.36)),
+    "a late emission that is only marked late": (
+        "order_late",
+        lambda f: change(f, None, labels={"late": True}, **LATE),
+    ),
+    "an impossible chance of speech": ("labels_missing", lambda f: change(f, labels={"active": 1.5})),
     "a frame emitted after it arrived": ("order_emitted_at", lambda f: change(f, emitted_after_s=0.24)),
     "a degraded frame of two nodes": ("order_degraded", lambda f: change(f, degraded=True)),
     "a degraded frame that is filtered": ("order_degraded", lambda f: change(f, degraded=True, borrowed=())),
@@ -145,10 +151,45 @@ def test_a_frame_may_be_lost_when_every_node_was_killed(tmp_path: Path) -> None:
     assert "order_lost" not in MadeUpRun(room(), frames, faults=[killed]).report(tmp_path)["broken"]
 
 
-def test_a_frozen_gateway_excuses_a_slow_delivery(tmp_path: Path) -> None:
-    frames = change(stream(), received_after_s=0.9)
+@pytest.mark.parametrize(("late", "broken"), [(True, {}), (False, {"order_unmarked": 1})])
+def test_a_frozen_gateway_must_mark_a_slow_delivery(late: bool, broken: dict[str, int], tmp_path: Path) -> None:
+    frames = change(stream(), received_after_s=0.9, labels={"late": late})
     frozen = fault(frames[loud()].true_s + 0.2, 0.7, "pause", "gateway")
-    assert MadeUpRun(room(), frames, faults=[frozen]).report(tmp_path)["broken"] == {}
+    assert MadeUpRun(room(), frames, faults=[frozen]).report(tmp_path)["broken"] == broken
+
+
+@pytest.mark.parametrize(
+    ("frames", "ends", "broken"), [(60, False, {"order_unfinished": 1}), (60, True, {}), (64, False, {})]
+)
+def test_a_stream_ends_or_reaches_the_last_two_seconds(
+    frames: int, ends: bool, broken: dict[str, int], tmp_path: Path
+) -> None:
+    gone = fault(frames * 0.064, None, "kill", "gateway")
+    assert MadeUpRun(room(), stream()[:frames], faults=[gone], ends=ends).report(tmp_path)["broken"] == broken
+
+
+@pytest.mark.parametrize(
+    ("faults", "owed"),
+    [
+        ([], True),
+        ([fault(1, 2, "kill", "gateway"), fault(1, None, "kill", "archive", servers=[2])], True),
+        ([fault(1, None, "kill", "archive", servers=[0, 2])], False),
+        ([fault(5.9, None, "kill", "gateway")], False),
+    ],
+)
+def test_a_live_frame_is_owed_to_an_archive_that_is_up(
+    faults: list[dict[str, object]], owed: bool, tmp_path: Path
+) -> None:
+    run = MadeUpRun(room(), stream(), faults=faults)
+    del run.archive[40], run.live[2 * 40 + 1]
+    assert run.report(tmp_path)["broken"] == ({"saved_live_not_archived": 1} if owed else {})
+
+
+def test_a_gap_event_admits_a_loss_and_other_kinds_of_event_are_no_fault(tmp_path: Path) -> None:
+    count = len(stream())
+    gap = {"type": "gap", "stream": "0", "first": count, "last": count + 3, "why": "damaged"}
+    run = MadeUpRun(room(), stream(), other_events=[gap, {"type": "weather"}])
+    assert run.report(tmp_path)["broken"] == {"order_gap": 1}
 
 
 def edit_live(run: MadeUpRun, kind: type[Frame] | type[Saved], **fields: object) -> None:

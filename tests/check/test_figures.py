@@ -42,6 +42,8 @@ def test_ten_decibels_less_noise_on_a_drifting_clock_reads_ten_more(tmp_path: Pa
     for draft in frames:
         draft.claimed_error_s = 0.3
     report = MadeUpRun(room(), frames).report(tmp_path)
+    assert (report["switches_per_min"], report["active_missed_share"]) == (0, None)
+    assert report["snr_checked_filtered"] == report["snr_checked"] > 0
     for key in ("gain_db", "worst_gain_db", "solo_gain_db", "overlap_gain_db"):
         assert report[key] == pytest.approx(10, abs=0.1), key
     assert report["delay_p50_ms"] == pytest.approx(200, abs=0.01)
@@ -119,9 +121,79 @@ def test_of_two_streams_at_once_the_better_counts_and_the_other_is_a_ghost(tmp_p
 def test_a_late_start_and_a_change_of_stream_are_counted(tmp_path: Path) -> None:
     frames = cleaned(0, span=slice(125, 400)) + cleaned(0, name="5", span=slice(400, None))
     report = MadeUpRun(room(), frames).report(tmp_path)
+    assert report["unlinked_stream_changes"] == 1
     missed_s = room().in_turn(0, 0, 125 * 1024).sum() / RATE_HZ
     assert report["rooms"]["aspen"]["talkers"][0]["first_word_s"] == pytest.approx(missed_s, abs=0.05)
     assert (report["ghost_streams"], report["stream_changes"]) == (0, 1)
+
+
+def test_same_talker_mends_a_change_of_stream_or_joins_two_talkers(tmp_path: Path) -> None:
+    frames = cleaned(0, span=slice(150)) + cleaned(0, name="5", span=slice(150, 300)) + cleaned(1, span=slice(200))
+    links = [{"type": "same_talker", "stream": stream, "as": "0"} for stream in "51"]
+    report = MadeUpRun(room(), frames, other_events=links).report(tmp_path)
+    assert (report["stream_changes"], report["unlinked_stream_changes"], report["wrong_same_talker"]) == (1, 0, 1)
+    assert "labels_missing" not in report["broken"]
+
+
+@pytest.mark.parametrize(("opening", "counted"), [(46, 0), (50, 4)])
+def test_up_to_three_seconds_of_backfill_is_neither_late_nor_degraded(
+    opening: int, counted: int, tmp_path: Path
+) -> None:
+    scene = small_room(10, talkers=1, at_once=1, snr_db=35)
+    frames = drafts(scene, 0, quieter_db=0)
+    for draft in frames[:opening]:
+        draft.degraded = True
+        draft.emitted_after_s = draft.received_after_s = frames[opening].true_s + 0.2 - draft.true_s
+    report = MadeUpRun(scene, frames, faults=[fault(0.5, 1, "kill", "any")]).report(tmp_path)
+    in_turn = frame_table(tmp_path)["in_turn"]
+    assert (report["broken"], report["backfill_frames"]) == ({}, 46)
+    share = in_turn[46 : 46 + counted].sum() / in_turn[46:].sum()
+    assert (report["late_share"], report["degraded_share"]) == pytest.approx((share, share))
+    assert (share > 0, report["recovery_s"]) == (counted > 0, 0)
+    assert report["first_word_however_late_s"] < 0.1 < 2 < report["first_word_s"]
+
+
+@pytest.mark.parametrize(("seconds", "level", "mixed"), [(1.5, 3, (0, 0)), (3.5, 3, (1, 1)), (3.5, 0.1, (1, 0))])
+def test_a_stream_that_carries_a_second_talker_for_two_seconds_is_mixed(
+    seconds: float, level: float, mixed: tuple[int, int], tmp_path: Path
+) -> None:
+    frames = cleaned(0, 20)
+    for draft in frames:
+        draft.waveform *= (
+            room().in_turn(0, 1024 * draft.seq, 1024 * (draft.seq + 1)).all() and draft.waveform.std() > 0.003
+        )
+    intruder = drafts(room(), 1, quieter_db=20, node=frames[0].reference, clock=drifting(-100, 9.6, 400))
+    speaking = [draft for draft in intruder if room().in_turn(1, 1024 * draft.seq, 1024 * (draft.seq + 1)).all()]
+    for draft in speaking[: round(seconds / 0.064)]:
+        frames[draft.seq].waveform = level * draft.waveform
+    report = MadeUpRun(room(), frames).report(tmp_path)
+    assert (report["mixed_streams"], report["loudly_mixed_streams"]) == mixed
+
+
+def test_a_fallback_is_held_against_the_best_living_microphone(tmp_path: Path) -> None:
+    scene = small_room(10, talkers=1, at_once=1, snr_db=35)
+    ranking = np.argsort(-scene.mic_snr_db[0]).tolist()
+    frames = drafts(scene, 0, quieter_db=0, node=ranking[-1])
+    for draft in frames[1:]:
+        draft.degraded = True
+    loss_db = MadeUpRun(scene, frames).report(tmp_path / "all")["fallback_loss_db"]
+    assert loss_db == pytest.approx(np.ptp(scene.mic_snr_db[0]), abs=2)
+    others_dead = [fault(0, None, "kill", "any", nodes=ranking[:-1])]
+    assert MadeUpRun(scene, frames, faults=others_dead).report(tmp_path / "one")["fallback_loss_db"] == 0
+
+
+def test_switches_active_and_the_worst_moment_are_found(tmp_path: Path) -> None:
+    frames = [pair[seq // 4 % 2] for seq, pair in enumerate(zip(cleaned(0), cleaned(0, 0), strict=True))]
+    last = next(turn for turn in reversed(room().turns) if turn.talker == 0 and turn.stop - turn.start > 4 * RATE_HZ)
+    for draft in frames:
+        draft.labels = {"active": 0.2 if draft.seq % 5 == 0 else 0.9}
+        if last.start < draft.true_s * RATE_HZ < last.start + 3 * RATE_HZ:
+            draft.received_after_s = 0.26
+    report = MadeUpRun(room(), frames).report(tmp_path)
+    assert report["switches_per_min"] == pytest.approx(60 / (4 * 0.064), rel=0.05)
+    assert report["snr_checked_filtered"] == pytest.approx(report["snr_checked"] / 2, rel=0.1)
+    assert (report["active_missed_share"], report["active_false_share"]) == pytest.approx((0.2, 0.8), abs=0.04)
+    assert report["rooms"]["aspen"]["talkers"][0]["worst_moment"]["at_s"] == pytest.approx(last.start / RATE_HZ, abs=2)
 
 
 def test_recovery_runs_to_the_first_good_second(tmp_path: Path) -> None:
@@ -156,7 +228,10 @@ def test_air_clocks_epochs_and_cpu_come_from_the_labs_logs(tmp_path: Path) -> No
     frames = cleaned(0)
     rates = {frames[0].reference: 50e-6, frames[0].borrowed[0]: 52e-6, 99: 0.0}
     logs = {
-        "air": [{"at": STARTED_AT + step / 10, "bytes": 62_500 if step == 77 else 12_500} for step in range(400)],
+        "air": [
+            {"at": STARTED_AT + step / 10, "bytes": 62_500 if step == 77 else 12_500, "datagrams": 30}
+            for step in range(400)
+        ],
         "clocks": [
             {"node": node, "at": STARTED_AT + second, "room_s": second * (1 + rate)}
             for node, rate in rates.items()
@@ -171,7 +246,7 @@ def test_air_clocks_epochs_and_cpu_come_from_the_labs_logs(tmp_path: Path) -> No
     )
     report = check_run(tmp_path, html=False)
     expected = {"kbps_mean": 1010, "kbps_peak": 1400, "clock_error_ppm": 2, "epochs_per_min": 12}
-    expected |= {"cores_per_room": 1, "node_mb": 20}
+    expected |= {"datagrams_per_s": 300, "cores_per_room": 1, "node_mb": 20}
     assert {key: report[key] for key in expected} == pytest.approx(expected)
     assert report["busiest_node_cpu"] == 0.25
 
@@ -199,5 +274,15 @@ def test_word_errors_count_a_missing_talker_and_a_double(tmp_path: Path) -> None
     double = [dataclasses.replace(draft, stream="5", epoch=2) for draft in frames]
     once = MadeUpRun(scene, frames).report(tmp_path / "once", words=True)
     assert once["wer"] < 0.7
+    assert once["caption_wer"] < 0.7
+    halved = [dataclasses.replace(draft, waveform=draft.waveform * (draft.true_s > 5.5)) for draft in frames]
+    late_start = MadeUpRun(scene, halved).report(tmp_path / "late", words=True)
+    assert (
+        late_start["wer_first_5s"]
+        > 0.85
+        > once["wer_first_5s"]
+        == pytest.approx(once["wer_first_5s_best_mic"], abs=0.3)
+    )
+    assert late_start["caption_wer"] > once["caption_wer"] + 0.1
     assert MadeUpRun(scene, frames + double).report(tmp_path / "twice", words=True)["wer"] > once["wer"] + 0.6
     assert MadeUpRun(scene, []).report(tmp_path / "never", words=True)["wer"] == 1

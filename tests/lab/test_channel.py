@@ -40,7 +40,7 @@ def test_datagrams_queue_and_are_dropped_past_100_ms_but_still_counted() -> None
     sent = [channel.transmit(0, TOPIC, 1372, 0) for _ in range(50)]  # 2.8 ms each
     assert [each[0][1] for each in sent if each] == pytest.approx(0.0028 * np.arange(1, 37))
     assert channel.read_meter(before_s=0.05) == []
-    assert channel.read_meter() == [(0, 50 * 1400, 14 * 1400)]
+    assert channel.read_meter() == [(0, 50 * 1400, 14 * 1400, 50)]
 
 
 def test_an_oversized_datagram_is_dropped() -> None:

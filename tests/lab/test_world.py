@@ -97,7 +97,7 @@ def test_a_hook_can_kill_a_station_between_two_effects() -> None:
     world = world_of()
     world.before_effect.append(before_the_first_write)
     world.run_until(1)
-    assert [offered for _, offered, _ in world.channel.read_meter()] == [1028]
+    assert [offered for _, offered, *_ in world.channel.read_meter()] == [1028]
     assert world.disks[0].files == {}
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from statistics import median
 
 from micmesh.common import InputError
-from micmesh.lab.day import results, tables
+from micmesh.lab.day import page, results, tables
 from micmesh.lab.day.results import RoomResult
 
 _ROOMS_AT_EACH_END = 5
@@ -49,6 +49,8 @@ def report(folder: Path, finished: list[RoomResult], others: list[RoomResult] | 
         headings, *rooms = tables.changes_by_room(finished, others)
         del rooms[_ROOMS_AT_EACH_END:-_ROOMS_AT_EACH_END]
         print(tables.as_text([headings, *rooms]))
+    (folder / "day.html").write_text(page.day_page(folder, finished, others), encoding="utf-8")
+    print(f"The worst rooms, and their worst moments, are in {folder / 'day.html'}")
 
 
 def _column(key: str, finished: list[RoomResult]) -> tables.Column:

@@ -9,8 +9,10 @@ import soundfile
 from micmesh.common import RATE_HZ, Samples
 from micmesh.lab.check.room import Evidence
 from micmesh.lab.check.signals import in_band
+from micmesh.lab.check.talkers import Talker
 
 _LONGEST = 6 * RATE_HZ
+_WORST_MOMENTS = 3
 _VOICE_RMS = 0.07
 
 
@@ -33,8 +35,22 @@ def clip(evidence: Evidence, talker: int) -> Clip | None:
     def voices(span: tuple[int, int]) -> int:
         return sum(int(truth.in_turn(other, np.arange(*span, 1000.0)).sum()) for other in range(len(truth.turns)))
 
-    start, stop = max(spans, key=voices)
-    image, noise = truth.image_and_noise(talker, evidence.best_mics[talker].node, start, stop)
+    return _cut(evidence, talker, *max(spans, key=voices))
+
+
+def worst_clips(evidence: Evidence, talkers: list[Talker]) -> dict[int, Clip]:
+    """By talker, the room's few worst moments."""
+    moments = {talker.number: talker.worst_moment for talker in talkers if talker.worst_moment}
+    worst = sorted(moments.items(), key=lambda item: item[1].gain_db)[:_WORST_MOMENTS]
+    return {
+        talker: _cut(evidence, talker, round(at_s * RATE_HZ), round((at_s + for_s) * RATE_HZ))
+        for talker, (at_s, for_s, _) in worst
+    }
+
+
+def _cut(evidence: Evidence, talker: int, start: int, stop: int) -> Clip:
+    node, mic, _ = evidence.best_mics[talker]
+    image, noise = evidence.truth.image_and_noise(talker, node, start, stop, mic)
     scale = min(_VOICE_RMS / (float(image.std()) + 1e-9), 0.9 / (float(np.abs(image + noise).max()) + 1e-9))
     after = None
     for sound in evidence.sounds:

@@ -11,11 +11,12 @@ import numpy as np
 
 from micmesh.common import RATE_HZ, Floats
 from micmesh.lab.check.operations import AIR_STEP_S, SETTLING_S, Usage
-from micmesh.lab.check.room import Outcome, WordErrors
+from micmesh.lab.check.room import Outcome
 from micmesh.lab.check.sound import DEADLINE_S
 from micmesh.lab.check.talkers import LEAST_DATA_S, Talker
 
 Figures: TypeAlias = dict[str, Any]
+_WORD_FIGURES = ("wer", "wer_best_mic", "wer_dry", "caption_wer", "wer_first_5s", "wer_first_5s_best_mic")
 
 
 def figures(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
@@ -23,7 +24,7 @@ def figures(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
     return {
         "broken": dict(sorted(broken.items())),
         **_quality([outcome for outcome in outcomes if outcome.scored], broken["never_worse"]),
-        **_words([outcome.words for outcome in outcomes if outcome.words]),
+        **_words(outcomes),
         **_delivery(outcomes),
         **_upkeep(outcomes, duration_s),
     }
@@ -42,6 +43,7 @@ def talker_figures(talker: Talker) -> Figures:
         "best_mic_snr_db": best_mic_snr_db,
         "leak_db": talker.leak_db,
         "first_word_s": talker.first_word_s,
+        "worst_moment": talker.worst_moment and talker.worst_moment._asdict(),
         "streams": talker.streams,
     }
 
@@ -69,10 +71,24 @@ def _joined(arrays: Iterable[Floats]) -> Floats:
     return np.concatenate([np.empty(0), *arrays])
 
 
+def _counts(outcomes: Sequence[Outcome]) -> Counter[str]:
+    return sum((outcome.counts for outcome in outcomes), Counter[str]())
+
+
+def _enough(frames: int, counts: Counter[str]) -> bool:
+    """Whether so many frames of the usual length make 5 s."""
+    return frames * counts["samples"] / max(1, counts["frames"]) >= LEAST_DATA_S * RATE_HZ
+
+
+def _share(part: str, whole: str, counts: Counter[str]) -> float | None:
+    return counts[part] / counts[whole] if _enough(counts[whole], counts) else None
+
+
 def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
     talkers = [talker for outcome in outcomes for talker in outcome.talkers]
     speakers = [talker for talker in talkers if talker.turns_s >= LEAST_DATA_S]
     margins_db = _joined(outcome.margins_db for outcome in outcomes)
+    losses_db, counts = _joined(outcome.fallback_losses_db for outcome in outcomes), _counts(outcomes)
 
     def gains_db(span: str) -> list[float | None]:
         return [talker.spans[span].gain_db for talker in talkers]
@@ -86,55 +102,67 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
         "first_ten_minutes_gain_db": _over(mean, gains_db("first_ten_minutes")),
         "last_ten_minutes_gain_db": _over(mean, gains_db("last_ten_minutes")),
         "snr_checked": len(margins_db),
+        "snr_checked_filtered": counts["checked_filtered"],
         "snr_violations": violations,
         "worst_margin_db": margins_db.min().item() if len(margins_db) else None,
+        "fallback_loss_db": losses_db.mean().item() if _enough(len(losses_db), counts) else None,
+        "active_missed_share": _share("active_missed", "rated_speech", counts),
+        "active_false_share": _share("active_false", "rated_out_of_turn", counts),
         "leak_db": _over(mean, (talker.leak_db for talker in talkers)),
         "talkers_found_share": _over(mean, (bool(talker.streams) for talker in speakers)),
         "ghost_streams": sum(len(outcome.ghosts) for outcome in outcomes),
         "stream_changes": sum(len(talker.streams[1:]) for talker in talkers),
+        "unlinked_stream_changes": counts["unlinked_changes"],
+        "wrong_same_talker": counts["wrong_links"],
+        "mixed_streams": sum(outcome.mixed.at_any_level for outcome in outcomes),
+        "loudly_mixed_streams": sum(outcome.mixed.loudly for outcome in outcomes),
         "first_word_s": _over(median, (talker.first_word_s for talker in speakers)),
+        "first_word_however_late_s": _over(median, (talker.first_word_however_late_s for talker in speakers)),
     }
     return quality if outcomes else dict.fromkeys(quality)
 
 
-def _words(rooms: Sequence[WordErrors]) -> Figures:
-    spoken = sum(room.spoken for room in rooms)
-    names = ("wer", "wer_best_mic", "wer_dry")
-    return {name: sum(room.errors[name] for room in rooms) / spoken if spoken else None for name in names}
+def _words(outcomes: Sequence[Outcome]) -> Figures:
+    def rate(name: str) -> float | None:
+        rooms = [outcome.words[name] for outcome in outcomes if outcome.words]
+        spoken = sum(room.spoken for room in rooms)
+        return sum(room.errors for room in rooms) / spoken if spoken else None
+
+    return {name: rate(name) for name in _WORD_FIGURES}
 
 
 def _delivery(outcomes: Sequence[Outcome]) -> Figures:
-    counts = sum((outcome.counts for outcome in outcomes), Counter[str]())
+    counts = _counts(outcomes)
     delays_s = _joined(outcome.delays_s for outcome in outcomes)
     saved_s = _joined(outcome.saved_delays_s for outcome in outcomes)
-    acknowledged_s = saved_s[np.isfinite(saved_s)]
     spoken = counts["speech_samples"] >= LEAST_DATA_S * RATE_HZ
-    frame_s = counts["samples"] / RATE_HZ / max(1, counts["frames"])
-    enough_saved = len(acknowledged_s) * frame_s >= LEAST_DATA_S
     return {
         "delay_p50_ms": 1000 * np.quantile(delays_s, 0.5).item() if spoken else None,
         "delay_p99_ms": 1000 * np.quantile(delays_s, 0.99).item() if spoken else None,
         "late_share": np.mean(delays_s > DEADLINE_S).item() if spoken else None,
         "degraded_share": counts["degraded"] / len(delays_s) if spoken else None,
         "single_mic_share": counts["single_mic"] / len(delays_s) if spoken else None,
+        "switches_per_min": counts["switches"] * 60 * RATE_HZ / counts["speech_samples"] if spoken else None,
         "recovery_s": _over(max, (seconds for outcome in outcomes for seconds in outcome.recoveries_s)),
-        "saved_share": len(acknowledged_s) / len(saved_s) if len(saved_s) * frame_s >= LEAST_DATA_S else None,
-        "saved_p99_ms": 1000 * np.quantile(acknowledged_s, 0.99).item() if enough_saved else None,
+        "saved_share": _share("saved", "frames", counts),
+        "saved_p99_ms": 1000 * np.quantile(saved_s, 0.99).item() if _enough(len(saved_s), counts) else None,
         "streams": counts["streams"],
         "frames": counts["frames"],
+        "backfill_frames": counts["backfill"],
         "lost_frames": counts["lost"],
     }
 
 
 def _upkeep(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
-    airs = [outcome.air_kbps for outcome in outcomes if len(outcome.air_kbps) * AIR_STEP_S >= LEAST_DATA_S]
+    airs = [outcome.airtime for outcome in outcomes if len(outcome.airtime.kbps) * AIR_STEP_S >= LEAST_DATA_S]
     second = np.full(round(1 / AIR_STEP_S), AIR_STEP_S)
     errors_ppm = _joined(outcome.clock_errors_ppm for outcome in outcomes)
     settled_s = duration_s - SETTLING_S
     most_epochs = max(outcome.counts["epochs"] for outcome in outcomes)
     return {
-        "kbps_mean": _over(max, (air.mean() for air in airs)),
-        "kbps_peak": _over(max, (np.convolve(air, second, "valid").max() for air in airs)),
+        "kbps_mean": _over(max, (air.kbps.mean() for air in airs)),
+        "kbps_peak": _over(max, (np.convolve(air.kbps, second, "valid").max() for air in airs)),
+        "datagrams_per_s": _over(max, (air.datagrams_per_s for air in airs)),
         "clock_error_ppm": np.sqrt(np.mean(errors_ppm**2)).item() if len(errors_ppm) >= LEAST_DATA_S else None,
         "epochs_per_min": most_epochs * 60 / settled_s if settled_s >= LEAST_DATA_S else None,
     }

@@ -4,7 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 MEANINGS = {
-    "labels_missing": "an event lacks a label, or names a node that the room does not have",
+    "labels_missing": "an event lacks a label, or has an impossible one, such as a node that the room does not have",
     "labels_reference": "a frame's reference is not among its nodes",
     "labels_single_node": "a frame that names one node is neither that node's signal nor silence",
     "labels_epoch_down": "an epoch went down",
@@ -13,10 +13,13 @@ MEANINGS = {
     "saved_content": "a frame's audio and labels do not give its digest",
     "saved_changed": "a frame has two contents: live, saved or in the archive",
     "saved_not_archived": "the archive lacks a saved frame",
+    "saved_live_not_archived": "the gateway and the archive were up at the end, yet the archive lacks a live frame",
     "order_gap": "a stream skipped a seq",
+    "order_unfinished": "a stream has no end, and stops short of the run's last 2 s",
     "order_repeat": "a stream repeated a seq, went back, or went on after its end",
     "order_jump": "a stream's audio is not continuous in time",
     "order_late": "a frame emitted over 250 ms after its capture is not marked degraded",
+    "order_unmarked": "a frame that arrived over 350 ms after its capture is marked neither degraded nor late",
     "order_emitted_at": "a frame's emitted_at cannot be squared with when it arrived",
     "order_degraded": "a degraded frame is not the recording of one node",
     "order_lost": "a lost frame is not empty, or a living node had recorded that moment",

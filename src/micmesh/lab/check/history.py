@@ -1,8 +1,9 @@
 """What the recording client got from one room, held as columns so that a day's run fits in memory."""
 
+import math
 import struct
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, NamedTuple
@@ -41,6 +42,8 @@ class _Frame(_Event, tag="frame"):
     emitted_at: float
     borrowed: tuple[int, ...] = ()
     lost: bool = False
+    late: bool = False
+    active: float | None = None
 
 
 class _Saved(_Event, tag="saved"):
@@ -58,6 +61,25 @@ class _Groups(_Event, tag="groups"):
 class _End(_Event, tag="end"):
     stream: str
     seq: int
+
+
+class _SameTalker(_Event, tag="same_talker"):
+    stream: str
+    earlier: str = msgspec.field(name="as")
+
+
+class Gap(_Event, tag="gap"):
+    stream: str
+    first: int
+    last: int
+    why: str
+
+
+class _AnyEvent(msgspec.Struct):
+    type: str
+
+
+_KINDS = (_Frame, _Saved, _Groups, _End, _SameTalker, Gap)
 
 
 class Table:
@@ -147,10 +169,19 @@ class Stream:
 
 @dataclass
 class History:
-    streams: list[Stream]
-    saved: dict[str, NDArray[np.void]]
-    groupings: list[Grouping]
-    endings: dict[str, Ending]
+    streams: list[Stream] = field(default_factory=list)
+    saved: dict[str, NDArray[np.void]] = field(default_factory=dict)
+    groupings: list[Grouping] = field(default_factory=list)
+    endings: dict[str, Ending] = field(default_factory=dict)
+    continues: dict[str, str] = field(default_factory=dict)  # by stream: the earlier one that `same_talker` last named
+    gaps: list[Gap] = field(default_factory=list)
+
+    def identity(self, stream: str) -> str:
+        """One name for all the streams that `same_talker` events join."""
+        chain = [stream]
+        while (earlier := self.continues.get(chain[-1])) is not None and earlier not in chain:
+            chain.append(earlier)
+        return chain[-1] if earlier is None else min(chain[chain.index(earlier) :])
 
 
 def _frame_table() -> Table:
@@ -161,6 +192,8 @@ def _frame_table() -> Table:
         reference="i",
         degraded="?",
         lost="?",
+        late="?",
+        active="d",  # NaN if the frame does not say
         samples="i",
         digest="q",
         claimed_s="d",
@@ -169,38 +202,52 @@ def _frame_table() -> Table:
     )
 
 
-def _with_only(known: frozenset[int], frame: _Frame) -> _Frame:
+def _vetted(frame: _Frame, known: frozenset[int], findings: Findings) -> _Frame:
     """The frame has to keep its place in the stream's audio, whatever is wrong with its labels."""
+    if frame.active is not None and not 0 <= frame.active <= 1:
+        findings.add("labels_missing", why="active is not from 0 to 1", stream=frame.stream, seq=frame.seq)
+    if known.issuperset((frame.reference, *frame.nodes, *frame.borrowed)):
+        return frame
+    findings.add("labels_missing", why="no such node", stream=frame.stream, seq=frame.seq)
     nodes, borrowed = (tuple(node for node in named if node in known) for named in (frame.nodes, frame.borrowed))
     reference = frame.reference if frame.reference in known else 0
     return msgspec.structs.replace(frame, nodes=nodes, borrowed=borrowed, reference=reference)
+
+
+def _is_of_another_kind(line: bytes) -> bool:
+    """The live API may add kinds of event, of which no promise speaks."""
+    try:
+        kind = msgspec.json.decode(line, type=_AnyEvent).type
+    except msgspec.DecodeError:
+        return False
+    return kind not in {known.__struct_config__.tag for known in _KINDS}
 
 
 def read_history(run: Run, room: Room, findings: Findings) -> History:
     frames: defaultdict[str, Table] = defaultdict(_frame_table)
     labels: defaultdict[str, dict[Label, int]] = defaultdict(dict)
     saved = defaultdict[str, Table](lambda: Table(seq="q", digest="q", first="q", second="q", received_s="d"))
-    history = History([], {}, [], {})
-    decode = msgspec.json.Decoder(_Frame | _Saved | _Groups | _End).decode
+    history = History()
+    decode = msgspec.json.Decoder(_Frame | _Saved | _Groups | _End | _SameTalker | Gap).decode
     known = frozenset(range(room.nodes))
     for line in run.lines("events.jsonl", f'"{room.name}"'):
         try:
             event = decode(line)
         except msgspec.DecodeError as error:
-            findings.add("labels_missing", why=str(error), event=line.decode(errors="replace").strip())
+            if not _is_of_another_kind(line):
+                findings.add("labels_missing", why=str(error), event=line.decode(errors="replace").strip())
             continue
         if event.room != room.name:
             continue
         received_s = event.received_at - run.started_at
         match event:
             case _Frame():
-                if not known.issuperset((event.reference, *event.nodes, *event.borrowed)):
-                    findings.add("labels_missing", why="no such node", stream=event.stream, seq=event.seq)
-                    event = _with_only(known, event)
+                event = _vetted(event, known, findings)
                 seen = labels[event.stream]
                 label = seen.setdefault(Label(event.nodes, event.borrowed), len(seen))
                 frames[event.stream].add(
-                    *(event.seq, event.epoch, label, event.reference, event.degraded, event.lost, event.samples),
+                    *(event.seq, event.epoch, label, event.reference, event.degraded, event.lost, event.late),
+                    *(math.nan if event.active is None else event.active, event.samples),
                     *(hash(event.digest), event.captured_at - run.started_at, event.emitted_at - run.started_at),
                     received_s,
                 )
@@ -210,6 +257,10 @@ def read_history(run: Run, room: Room, findings: Findings) -> History:
                 history.groupings.append(Grouping(received_s, event.epoch, event.groups))
             case _End():
                 history.endings.setdefault(event.stream, Ending(received_s, event.seq))
+            case _SameTalker():
+                history.continues[event.stream] = event.earlier
+            case Gap():
+                history.gaps.append(event)
     folder = run.folder / "streams" / room.name
     history.streams = [
         Stream(name, folder / f"{name}.flac", table.array(), list(labels[name])) for name, table in frames.items()

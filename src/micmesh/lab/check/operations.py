@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -10,6 +11,7 @@ from micmesh.common import RATE_HZ, Floats
 from micmesh.lab.check.history import History, Table
 from micmesh.lab.check.run import Fault, Run
 from micmesh.lab.check.sound import DEADLINE_S, Sound
+from micmesh.lab.check.truth import Truth
 
 SETTLING_S = 30.0
 AIR_STEP_S = 0.1
@@ -21,6 +23,7 @@ class _Air(msgspec.Struct):
     room: str
     at: float
     bytes: int
+    datagrams: float = math.nan  # the logs of version 0.2 do not say
 
 
 class _Clock(msgspec.Struct):
@@ -29,6 +32,11 @@ class _Clock(msgspec.Struct):
     at: float
     room_s: float
     true_s: float | None = None  # the same as `at`, from the room's sample 0 and so with more digits
+
+
+class Airtime(NamedTuple):
+    kbps: Floats  # for each step of the run
+    datagrams_per_s: float | None
 
 
 class Process(msgspec.Struct):
@@ -48,26 +56,29 @@ def read_usage(run: Run) -> Usage | None:
     return msgspec.json.decode(path.read_bytes(), type=Usage) if path.is_file() else None
 
 
-def recoveries_s(sounds: list[Sound], faults: list[Fault], duration_s: float) -> list[float | None]:
+def recoveries_s(sounds: list[Sound], faults: list[Fault], truth: Truth) -> list[float | None]:
     """For each fault, the time until a full second of good frames; None if a later fault took over the count."""
     if not sounds:
         return [None] * len(faults)
     starts = np.concatenate([sound.timing.starts_s for sound in sounds])
     stops = starts + np.concatenate([sound.stream.frames["samples"] for sound in sounds]) / RATE_HZ
     bad = np.concatenate([sound.stream.frames["degraded"] | (sound.delays_s > DEADLINE_S) for sound in sounds])
+    bad &= ~np.concatenate([sound.backfill for sound in sounds])
     order = np.argsort(starts)
     starts, stops, bad = starts[order], stops[order], bad[order]
     # A stretch with no frames at all is no recovery either.
     covered_until, next_start = np.append(-np.inf, np.maximum.accumulate(stops)), np.append(starts, np.inf)
-    hole = (next_start - covered_until > _RECOVERED_FOR_S) & (covered_until < duration_s - _RECOVERED_FOR_S)
+    hole = (next_start - covered_until > _RECOVERED_FOR_S) & (covered_until < truth.duration_s - _RECOVERED_FOR_S)
     spoiled_from = np.concatenate([starts[bad], covered_until[hole]])
     spoiled = sorted(zip(spoiled_from.tolist(), np.concatenate([stops[bad], next_start[hole]]).tolist(), strict=True))
-    return [_recovery_s(fault, faults, spoiled, duration_s) for fault in faults]
+    return [_recovery_s(fault, faults, spoiled, truth) for fault in faults]
 
 
-def _recovery_s(fault: Fault, faults: list[Fault], spoiled: list[tuple[float, float]], end_s: float) -> float | None:
+def _recovery_s(fault: Fault, faults: list[Fault], spoiled: list[tuple[float, float]], truth: Truth) -> float | None:
     from_s = fault.until_s if fault.target == "gateway" or not fault.stops_process else fault.at_s
-    if from_s >= end_s:
+    if from_s == math.inf and fault.target == "gateway" and truth.room.standby_gateway:
+        from_s = fault.at_s  # the fault has no end, but the standby should take over
+    if from_s >= (end_s := truth.duration_s):
         return None
     good_s = from_s
     for start_s, stop_s in spoiled:
@@ -79,13 +90,17 @@ def _recovery_s(fault: Fault, faults: list[Fault], spoiled: list[tuple[float, fl
     return min(good_s, end_s) - from_s
 
 
-def air_kbps(run: Run, room: str) -> Floats:
-    """What was offered to the radio in each 100 ms while the room sounded; nothing if the lab kept no log."""
-    steps: defaultdict[int, int] = defaultdict(int)
+def airtime(run: Run, room: str) -> Airtime:
+    """What was offered to the radio while the room sounded."""
+    sent_bytes, datagrams = np.zeros((2, round(run.scenario.duration_s / AIR_STEP_S)))
     for entry in run.log("air.jsonl", _Air, room):
-        steps[math.floor((entry.at - run.started_at) / AIR_STEP_S + 0.01)] += entry.bytes
-    count = round(run.scenario.duration_s / AIR_STEP_S) if steps else 0
-    return np.asarray(np.array([steps[step] for step in range(count)]) * 8 / 1000 / AIR_STEP_S)
+        if 0 <= (step := math.floor((entry.at - run.started_at) / AIR_STEP_S + 0.01)) < len(sent_bytes):
+            sent_bytes[step] += entry.bytes
+            datagrams[step] += entry.datagrams
+    if not sent_bytes.any():
+        return Airtime(np.empty(0), None)
+    per_s = float(datagrams.mean() / AIR_STEP_S)
+    return Airtime(sent_bytes * 8 / 1000 / AIR_STEP_S, None if math.isnan(per_s) else per_s)
 
 
 def clock_errors_ppm(run: Run, room: str, sounds: list[Sound]) -> Floats:

@@ -18,6 +18,8 @@ _CLOCKS_DIFFER_S = 0.002  # two nodes' ideas of room time, on top of the travel 
 _CLOCK_RESOLUTION_S = 0.002  # between the gateway's machine and the client's
 _LONGEST_DELIVERY_S = 0.1  # from the gateway to a client that is connected
 _RECONNECTION_S = 5.0
+_LATEST_UNMARKED_S = 0.35
+_LAST_SECONDS = 2.0
 _BOOT_S = 2.0  # before a restarted node knows what time it is
 _INAUDIBLE_POWER = (1 / 32768) ** 2
 
@@ -30,6 +32,12 @@ def check_order(sound: Sound, history: History, truth: Truth, faults: list[Fault
     if ending.last_seq > frames["seq"].max():
         findings.add("order_gap", stream=stream.id, ended_at_seq=ending.last_seq)
     flag(findings, "order_repeat", stream, (steps < 1) | (frames["received_s"] > ending.received_s))
+    for gap in history.gaps:  # nothing is deleted during a run, so a `gap` event admits a loss and excuses none
+        if gap.stream == stream.id and gap.last >= frames["seq"].max():
+            findings.add("order_gap", stream=stream.id, first=gap.first, last=gap.last, why=gap.why)
+    stops_s = float((sound.timing.starts_s + frames["samples"] / RATE_HZ).max())
+    if stream.id not in history.endings and stops_s < truth.duration_s - _LAST_SECONDS:
+        findings.add("order_unfinished", stream=stream.id, seq=int(frames["seq"].max()), at_s=round(stops_s, 3))
     _check_continuity(sound, truth, findings)
     _check_lateness(sound, faults, findings)
     _check_fallbacks(sound, truth, faults, findings)
@@ -54,7 +62,10 @@ def _check_lateness(sound: Sound, faults: list[Fault], findings: Findings) -> No
     emitted_s, delivery_s = frames["emitted_s"] - starts_s, frames["received_s"] - frames["emitted_s"]
     columns = {"at_s": starts_s, "emitted_ms": 1000 * emitted_s, "received_ms": 1000 * sound.delays_s}
     flag(findings, "order_late", stream, ~frames["degraded"] & (emitted_s > DEADLINE_S), **columns)
-    backdated = ~frames["degraded"] & (sound.delays_s > DEADLINE_S) & (delivery_s > _LONGEST_DELIVERY_S)
+    unmarked = ~frames["degraded"] & ~frames["late"]
+    overdue = unmarked & (sound.delays_s > _LATEST_UNMARKED_S)
+    flag(findings, "order_unmarked", stream, overdue, **columns)
+    backdated = unmarked & ~overdue & (sound.delays_s > DEADLINE_S) & (delivery_s > _LONGEST_DELIVERY_S)
     for fault in faults:
         if fault.target == "gateway" and fault.stops_process:
             backdated &= (frames["received_s"] < fault.at_s) | (frames["emitted_s"] > fault.until_s + _RECONNECTION_S)

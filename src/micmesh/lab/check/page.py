@@ -1,16 +1,14 @@
 """report.html: the verdict first, then the figures, then each room, worst first. It needs no other file."""
 
-import base64
 import json
-from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from html import escape
-from importlib.resources import files
 
 from micmesh.lab.check import plots
 from micmesh.lab.check.clips import Clip, clip
 from micmesh.lab.check.figures import Figures
 from micmesh.lab.check.findings import MEANINGS
+from micmesh.lab.check.markup import head, inline, player, table
 from micmesh.lab.check.room import Evidence, Outcome
 from micmesh.lab.check.run import Run
 from micmesh.lab.check.summary import SECTIONS, shown, verdict
@@ -64,9 +62,7 @@ def page(run: Run, report: Figures, rooms: dict[str, Exhibits]) -> str:
     sections = (
         _room(room, report["rooms"][room], rooms[room], rank) for rank, room in enumerate(sorted(rooms, key=trouble))
     )
-    return f"""<!doctype html>
-<html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
-<title>micmesh: {name}</title><style>{files(__package__).joinpath("page.css").read_text()}</style>
+    return f"""{head(name)}
 <h1 class="{"bad" if report["broken"] or not report["frames"] else "good"}">{verdict(report)}</h1>
 <p class="soft">{about}</p>
 <div class="tiles">{"".join(_promise(prefix, report["broken"]) for prefix in _PROMISES)}</div>
@@ -98,19 +94,13 @@ def _headline(key: str, report: Figures) -> str:
     return f"<div><b>{value.format(shown(key, report[key]))}</b>{text}</div>"
 
 
-def _table(rows: Iterable[Sequence[object]], headings: Sequence[str] = ()) -> str:
-    head = "<tr>" + "".join(f"<th>{heading}</th>" for heading in headings) + "</tr>" if headings else ""
-    body = "".join("<tr>" + "".join(f"<td>{cell}</td>" for cell in row) + "</tr>" for row in rows)
-    return f"<table>{head}{body}</table>"
-
-
 def _section(title: str, report: Figures) -> str:
     rows = [
         (f'<span title="{key}">{words}</span>', shown(key, report[key]))
         for key, words in SECTIONS[title].items()
         if report[key] is not None
     ]
-    return f"<section><h3>{title}</h3>{_table(rows)}</section>" if rows else ""
+    return f"<section><h3>{title}</h3>{table(rows)}</section>" if rows else ""
 
 
 def _room(name: str, room: Figures, shows: Exhibits, rank: int) -> str:
@@ -121,16 +111,16 @@ def _room(name: str, room: Figures, shows: Exhibits, rank: int) -> str:
     parts = [f"<summary><b>{escape(name)}</b> {' &middot; '.join(brief)}</summary>"]
     if shows.map is not None:
         parts.append(
-            f'<div class="pair"><figure><img alt="Map of the room" src="{_inline("image/webp", shows.map)}">'
+            f'<div class="pair"><figure><img alt="Map of the room" src="{inline("image/webp", shows.map)}">'
             "<figcaption>Talkers are numbered, and dots are nodes. Lines join a talker to its last group. "
             "The nodes know none of these positions.</figcaption></figure>"
             f"<div>{_talkers(room['talkers'], shows.clips if rank < _ROOMS_WITH_AUDIO else None)}</div></div>"
         )
-    parts.append(f'<img alt="Frames, epochs, delay and air over time" src="{_inline("image/webp", shows.timeline)}">')
+    parts.append(f'<img alt="Frames, epochs, delay and air over time" src="{inline("image/webp", shows.timeline)}">')
     if faults := room["recoveries"]:
         rows = [(f"{f['do']} {f['target']}", f"{f['at_s']:.1f}", shown("", f["recovery_s"])) for f in faults[:200]]
-        table = _table(rows, ("fault", "at, s", "recovery, s"))
-        parts.append(f'<details><summary>Each fault</summary><div class="figures">{table}</div></details>')
+        each = table(rows, ("fault", "at, s", "recovery, s"))
+        parts.append(f'<details><summary>Each fault</summary><div class="figures">{each}</div></details>')
     if shows.cases:
         cases = escape("\n".join(json.dumps(case) for case in shows.cases))
         parts.append(f'<p class="soft">The first of detail/broken.jsonl:</p><pre>{cases}</pre>')
@@ -141,16 +131,8 @@ def _talkers(talkers: list[Figures], clips: list[Clip | None] | None) -> str:
     keys = {"turns_s": "talked, s", "best_mic_snr_db": "best mic, dB", "snr_db": "stream, dB", "gain_db": "gain, dB"}
     rows = [[talker["talker"], *(shown(key, talker[key]) for key in keys)] for talker in talkers]
     if clips is None:
-        return _table(rows, ("talker", *keys.values()))
+        return table(rows, ("talker", *keys.values()))
     for row, pair in zip(rows, clips, strict=True):
-        row += [_audio(pair.before), _audio(pair.after)] if pair else ["", ""]
+        row += [player(pair.before), player(pair.after)] if pair else ["", ""]
     note = '<p class="soft">Each clip is the turn, in that talker\'s second half, that others talk over most.</p>'
-    return _table(rows, ("talker", *keys.values(), "before: best microphone", "after: the stream")) + note
-
-
-def _audio(mp3: bytes | None) -> str:
-    return "no stream" if mp3 is None else f'<audio controls src="{_inline("audio/mpeg", mp3)}"></audio>'
-
-
-def _inline(kind: str, data: bytes) -> str:
-    return f"data:{kind};base64,{base64.b64encode(data).decode()}"
+    return table(rows, ("talker", *keys.values(), "before: best microphone", "after: the stream")) + note

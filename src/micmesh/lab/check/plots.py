@@ -82,7 +82,7 @@ def timeline(evidence: Evidence, outcome: Outcome) -> bytes:
     epochs.vlines(list(firsts_s.values()), 0, 1, _INK, linewidth=0.8)
     epochs.set_yticks([0.5], ["epochs"])
     _draw_delay(delay, evidence)
-    _draw_air(air, outcome.air_kbps, evidence.run.scenario.radio.kbps)
+    _draw_air(air, outcome.airtime.kbps, evidence.run.scenario.radio.kbps)
     for axes in every:
         for fault in evidence.run.faults_in(outcome.name):
             axes.axvspan(fault.at_s, min(fault.until_s, duration_s), color=_FAULT, alpha=0.06, linewidth=0)

@@ -9,11 +9,12 @@ from typing import Any
 import msgspec
 from threadpoolctl import threadpool_limits
 
+from micmesh.lab.check.clips import worst_clips
 from micmesh.lab.check.figures import Figures, cost_figures, figures, talker_figures
 from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.operations import read_usage
 from micmesh.lab.check.page import Exhibits, exhibits, page
-from micmesh.lab.check.room import Outcome, gather, judge, write_frames
+from micmesh.lab.check.room import Evidence, Outcome, gather, judge, write_frames
 from micmesh.lab.check.run import Run
 from micmesh.lab.scenario import Room
 
@@ -50,7 +51,21 @@ def _check_room(run: Run, room: Room, *, words: bool, html: bool) -> tuple[Outco
             from micmesh.lab.check.words import word_errors
 
             outcome.words = word_errors(evidence, evidence.truth.scene)
-        return outcome, exhibits(evidence, outcome) if html else None
+        if not html:
+            return outcome, None
+        shows = exhibits(evidence, outcome)
+        _write_exhibits(evidence, outcome, shows)
+        return outcome, shows
+
+
+def _write_exhibits(evidence: Evidence, outcome: Outcome, shows: Exhibits) -> None:
+    """The timeline and the worst moments, as files in detail/."""
+    contents: dict[str, bytes | None] = {"timeline.webp": shows.timeline}
+    for talker, clip in worst_clips(evidence, outcome.talkers).items():
+        contents |= {f"worst-{talker}-mic.mp3": clip.before, f"worst-{talker}-stream.mp3": clip.after}
+    for name, content in contents.items():
+        if content is not None:
+            (evidence.run.folder / "detail" / f"{outcome.name}-{name}").write_bytes(content)
 
 
 def _report(run: Run, outcomes: list[Outcome]) -> Figures:

@@ -1,16 +1,20 @@
 """Checks one room, and keeps what the figures need."""
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 from micmesh.common import Floats
 from micmesh.lab.check import operations
+from micmesh.lab.check.fallbacks import fallback_losses_db
 from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.history import History, read_history
 from micmesh.lab.check.labels import check_epochs, check_frame_labels, flag
+from micmesh.lab.check.mixing import Mixed, mixed_streams
 from micmesh.lab.check.order import check_order
 from micmesh.lab.check.run import Run
 from micmesh.lab.check.saved import check_content, check_saved, first_saved_s
@@ -35,10 +39,9 @@ class Evidence:
     best_mics: list[Microphone]  # by talker
 
 
-@dataclass(frozen=True)
-class WordErrors:
+class WordErrors(NamedTuple):
+    errors: int
     spoken: int
-    errors: dict[str, int]  # by the name of the figure
 
 
 @dataclass
@@ -50,14 +53,16 @@ class Outcome:
     findings: Findings
     talkers: list[Talker]
     ghosts: list[str]
+    mixed: Mixed
     counts: Counter[str]
     delays_s: Floats
     saved_delays_s: Floats
     margins_db: Floats
+    fallback_losses_db: Floats
     recoveries_s: list[float | None]
-    air_kbps: Floats
+    airtime: operations.Airtime
     clock_errors_ppm: Floats
-    words: WordErrors | None = None
+    words: dict[str, WordErrors] = field(default_factory=dict)  # by the name of the figure
 
 
 def gather(run: Run, room: Room, findings: Findings) -> Evidence:
@@ -77,7 +82,7 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
     run, truth, history, sounds = evidence.run, evidence.truth, evidence.history, evidence.sounds
     name, faults = truth.room.name, run.faults_in(truth.room.name)
     check_epochs(run, name, history, findings)
-    check_saved(run, name, history, findings)
+    check_saved(run, truth.room, history, findings)
     counts = Counter(streams=len(sounds), epochs=operations.epochs_after_settling(history, truth.duration_s))
     delays_s, saved_delays_s = [np.empty(0)], [np.empty(0)]
     for sound in sounds:
@@ -85,21 +90,15 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
         check_content(sound.stream, findings)
         check_order(sound, history, truth, faults, findings)
         _check_never_worse(sound, findings)
-        frames, speech = sound.stream.frames, speech_frames(sound, truth)
-        delays_s.append(sound.delays_s[speech])
-        saved_delays_s.append(first_saved_s(history, sound.stream) - sound.timing.starts_s)
-        counts.update(
-            frames=len(frames),
-            speech_samples=int(frames["samples"][speech].sum()),
-            degraded=int(frames["degraded"][speech].sum()),
-            single_mic=int(sound.stream.single[speech].sum()),
-            lost=int(frames["lost"].sum()),
-            samples=int(sound.stream.edges[-1]),
-        )
+        delays_s.append(sound.delays_s[speech_frames(sound, truth)])
+        until_saved_s = first_saved_s(history, sound.stream) - sound.timing.starts_s
+        saved_delays_s.append(until_saved_s[np.isfinite(until_saved_s) & ~sound.backfill])
+        counts.update(_frame_counts(sound, truth), saved=int(np.isfinite(until_saved_s).sum()))
     talkers = [
         score_talker(talker, [sound for sound in sounds if sound.talker == talker], best_mic, truth, faults)
         for talker, best_mic in enumerate(evidence.best_mics)
     ]
+    counts.update(_link_counts(history, sounds, talkers))
     ghosts = {sound.stream.id for sound in sounds if sound.talker is None}.union(*(t.doubles for t in talkers))
     return Outcome(
         name=name,
@@ -107,19 +106,55 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
         findings=findings,
         talkers=talkers,
         ghosts=sorted(ghosts),
+        mixed=mixed_streams(sounds, truth),
         counts=counts,
         delays_s=np.concatenate(delays_s),
         saved_delays_s=np.concatenate(saved_delays_s),
         margins_db=np.concatenate([np.empty(0), *(margins_db(sound)[sound.checked] for sound in sounds)]),
-        recoveries_s=operations.recoveries_s(sounds, faults, truth.duration_s),
-        air_kbps=operations.air_kbps(run, name),
+        fallback_losses_db=np.concatenate([np.empty(0), *(fallback_losses_db(each, truth, faults) for each in sounds)]),
+        recoveries_s=operations.recoveries_s(sounds, faults, truth),
+        airtime=operations.airtime(run, name),
         clock_errors_ppm=operations.clock_errors_ppm(run, name, sounds),
     )
 
 
 def speech_frames(sound: Sound, truth: Truth) -> Mask:
-    """The frames in their talker's turns. In a recording, whose turns nobody knows, those that are not muted."""
-    return sound.in_turn if truth.scene is not None else ~sound.silent | sound.stream.frames["lost"]
+    """The frames in their talker's turns, less backfill. In a recording, which has no turns, those not muted."""
+    spoken = sound.in_turn if truth.scene is not None else ~sound.silent | sound.stream.frames["lost"]
+    return np.asarray(spoken & ~sound.backfill)
+
+
+def _frame_counts(sound: Sound, truth: Truth) -> dict[str, int]:
+    stream, frames, speech = sound.stream, sound.stream.frames, speech_frames(sound, truth)
+    treatments = np.where(sound.silent, 0, np.where(stream.single, 1, 2))
+    rated = ~np.isnan(frames["active"])
+    out_of_turn = rated & ~sound.in_turn & ~sound.silent
+    tallies = {
+        "speech_samples": frames["samples"][speech],
+        "degraded": frames["degraded"][speech],
+        "single_mic": stream.single[speech],
+        "lost": frames["lost"],
+        "backfill": sound.backfill,
+        "checked_filtered": sound.checked & ~stream.single,
+        "switches": (np.diff(treatments) != 0) & speech[1:] & speech[:-1],
+        "rated_speech": rated & sound.checked,
+        "active_missed": (frames["active"] < 0.5) & sound.checked,
+        "rated_out_of_turn": out_of_turn,
+        "active_false": (frames["active"] >= 0.5) & out_of_turn,
+    }
+    whole = {"frames": len(frames), "samples": int(stream.edges[-1])}
+    return whole | {name: int(tally.sum()) for name, tally in tallies.items()}
+
+
+def _link_counts(history: History, sounds: list[Sound], talkers: list[Talker]) -> dict[str, int]:
+    """How well `same_talker` events mend the changes of stream."""
+    owners = {sound.stream.id: sound.talker for sound in sounds if sound.talker is not None}
+    links = [pair for pair in history.continues.items() if owners.keys() >= set(pair)]
+    changes = [pair for talker in talkers for pair in pairwise(map(history.identity, talker.streams))]
+    return {
+        "wrong_links": sum(owners[stream] != owners[earlier] for stream, earlier in links),
+        "unlinked_changes": sum(before != after for before, after in changes),
+    }
 
 
 def margins_db(sound: Sound) -> Floats:
@@ -156,6 +191,8 @@ def write_frames(evidence: Evidence, path: Path) -> None:
                 "reference": frames["reference"],
                 "named_nodes": stream.named_counts,
                 "degraded": frames["degraded"],
+                "backfill": sound.backfill,
+                "active": frames["active"].round(3),
                 "silent": sound.silent,
                 "in_turn": sound.in_turn,
                 "checked": sound.checked,

@@ -21,6 +21,7 @@ class _Struck(msgspec.Struct):
     until: float | None = None
     room: str | None = None
     nodes: tuple[int, ...] = ()
+    servers: tuple[int, ...] = ()
     stream: int | str | None = None
 
 
@@ -40,6 +41,7 @@ class Fault:
     target: int | str
     room: str | None  # None if it concerns them all
     nodes: tuple[int, ...]
+    servers: tuple[int, ...]  # of the archive
     stream: str | None
 
     @property
@@ -73,6 +75,7 @@ class Run:
                 target=struck.target,
                 room=struck.room,
                 nodes=struck.nodes,
+                servers=struck.servers,
                 stream=None if struck.stream is None else str(struck.stream),
             )
             for struck in sorted(file.faults, key=lambda struck: struck.at)

@@ -12,6 +12,7 @@ from micmesh.lab.check.history import History, Stream, Table
 from micmesh.lab.check.labels import flag
 from micmesh.lab.check.run import Run
 from micmesh.lab.check.signals import Indices, chunks
+from micmesh.lab.scenario import Room
 
 _CLOCK_RESOLUTION_S = 2e-6  # times are logged to a microsecond
 
@@ -85,13 +86,22 @@ def _read_archive(run: Run, room: str, findings: Findings) -> NDArray[np.void]:
     return table.array()
 
 
-def check_saved(run: Run, room: str, history: History, findings: Findings) -> None:
+def _can_save_at_the_end(run: Run, room: Room) -> bool:
+    """Whether a gateway and two of the archive's three servers were up when the sound ended."""
+    lasting = [fault for fault in run.faults_in(room.name) if fault.until_s > run.scenario.duration_s]
+    gateways_down = sum(fault.target == "gateway" and fault.stops_process for fault in lasting)
+    servers_down = {server for fault in lasting for server in fault.servers}
+    return gateways_down <= room.standby_gateway and len(servers_down) <= 1
+
+
+def check_saved(run: Run, room: Room, history: History, findings: Findings) -> None:
     table = Table(stream="q", seq="q", digest="q", node="q", at_s="d")
-    for sync in run.log("syncs.jsonl", _Sync, room):
+    for sync in run.log("syncs.jsonl", _Sync, room.name):
         table.add(hash(str(sync.stream)), sync.seq, hash(sync.digest), sync.node, sync.at - run.started_at)
     syncs = table.array()
     synced_s = _Lookup(_key(syncs["stream"], syncs["seq"], syncs["digest"], syncs["node"]), syncs["at_s"])
-    archive = _read_archive(run, room, findings)
+    archive = _read_archive(run, room.name, findings)
+    can_save = _can_save_at_the_end(run, room)
 
     live = {stream.id: stream.frames for stream in history.streams}
     for name in live | history.saved:
@@ -100,7 +110,12 @@ def check_saved(run: Run, room: str, history: History, findings: Findings) -> No
         versions = np.unique(np.concatenate([np.stack([rows["seq"], rows["digest"]], 1) for rows in readings]), axis=0)
         for seq in np.unique(versions[1:, 0][np.diff(versions[:, 0]) == 0]).tolist():
             findings.add("saved_changed", stream=name, seq=seq)
-        if (saved := history.saved.get(name)) is None:
+        saved = history.saved.get(name)
+        if can_save and name in live:
+            accounted = archived["seq"] if saved is None else np.union1d(archived["seq"], saved["seq"])
+            for seq in np.setdiff1d(live[name]["seq"], accounted).tolist():
+                findings.add("saved_live_not_archived", stream=name, seq=seq)
+        if saved is None:
             continue
         for seq in np.setdiff1d(saved["seq"], archived["seq"]).tolist():
             findings.add("saved_not_archived", stream=name, seq=seq)

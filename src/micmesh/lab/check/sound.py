@@ -30,6 +30,7 @@ _OVERLAP_FRAMES = 32
 _CONTEXT_FRAMES = 2  # so that the band filter has settled
 _AUDIBLE_DB = -20.0
 _LEAST_SHARE = 1 / 3
+_LONGEST_BACKFILL_S = 3.0
 
 # `product` and `delivered` count only what arrived on time; `all_product` and `energy` count everything.
 CELL_SUMS = np.dtype([(name, "f4") for name in ("product", "delivered", "image", "all_product", "energy", "samples")])
@@ -53,6 +54,13 @@ class Sound:
     @property
     def delays_s(self) -> Floats:
         return np.asarray(self.stream.frames["received_s"] - self.timing.starts_s)
+
+    @property
+    def backfill(self) -> Mask:
+        """The degraded frames, up to 3 s of them, that open the stream and were captured before it was first sent."""
+        frames = self.stream.frames
+        opening = np.logical_and.accumulate(frames["degraded"] & (self.timing.starts_s < frames["emitted_s"][0]))
+        return np.asarray(opening & (np.cumsum(frames["samples"]) <= _LONGEST_BACKFILL_S * RATE_HZ))
 
     @property
     def explained_share(self) -> float:
@@ -184,9 +192,14 @@ def _rate_microphones(sound: Sound, truth: Truth, talker: int, chunk: slice) -> 
             sound.best_snr_db[rows[better]], sound.best_node[rows[better]] = snr_db[better], node
 
 
-def _frame_snrs_db(truth: Truth, talker: int, node: int, starts: Floats, lengths: Indices) -> Floats:
+def span_energies(truth: Truth, talker: int, node: int, starts: Floats, lengths: Indices) -> Samples:
+    """(2, span): the energy of the talker's image at a node, and of all else there, in each of some nearby spans."""
     whole = np.rint(starts).astype(np.int64)
     first = int(whole.min())
     squares = np.square(truth.image_and_noise(talker, node, first, int((whole + lengths).max()) + 1))
-    image, noise = np.add.reduceat(squares, np.stack([whole, whole + lengths], 1).ravel() - first, axis=1)[:, ::2]
+    return np.add.reduceat(squares, np.stack([whole, whole + lengths], 1).ravel() - first, axis=1)[:, ::2]
+
+
+def _frame_snrs_db(truth: Truth, talker: int, node: int, starts: Floats, lengths: Indices) -> Floats:
+    image, noise = span_energies(truth, talker, node, starts, lengths)
     return np.where(image > 0, decibels(image, noise), -np.inf)

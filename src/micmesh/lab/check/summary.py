@@ -17,18 +17,30 @@ SECTIONS = {
         "wer": "errors on the streams",
         "wer_best_mic": "on the best microphones",
         "wer_dry": "on the dry voices",
+        "caption_wer": "in the captions",
+        "wer_first_5s": "in each talker's first 5 s",
+        "wer_first_5s_best_mic": "in those, on the best microphones",
     },
     "never worse": {
         "snr_violations": "frames over 1 dB worse",
         "snr_checked": "frames checked",
+        "snr_checked_filtered": "of those, filtered",
         "worst_margin_db": "the worst frame, dB",
         "single_mic_share": "frames from one microphone",
+        "switches_per_min": "switches between filtered, one microphone and silence, a minute",
     },
     "talkers": {
         "talkers_found_share": "found",
         "ghost_streams": "streams of nobody, or doubles",
         "stream_changes": "changes of stream",
+        "unlinked_stream_changes": "of those, with no same_talker event",
+        "wrong_same_talker": "same_talker events that join two talkers",
+        "mixed_streams": "streams with a second talker",
+        "loudly_mixed_streams": "of those, near their usual level",
         "first_word_s": "speech missed at first, s",
+        "first_word_however_late_s": "even with backfill, s",
+        "active_missed_share": "speech not marked active",
+        "active_false_share": "other sound marked active",
         "epochs_per_min": "epochs a minute",
     },
     "delay": {
@@ -40,12 +52,14 @@ SECTIONS = {
     "faults": {
         "recovery_s": "longest recovery, s",
         "gain_after_fault_db": "gain just after losing a head, dB",
+        "fallback_loss_db": "degraded frames below the best living microphone, dB",
         "lost_frames": "frames that nobody recorded",
     },
     "saving": {"saved_share": "frames saved", "saved_p99_ms": "99% saved within, ms", "frames": "frames"},
     "cost": {
         "kbps_mean": "air, kbps",
         "kbps_peak": "in the busiest second",
+        "datagrams_per_s": "datagrams a second",
         "clock_error_ppm": "clock error, ppm",
         "cores_per_room": "cores a room",
         "busiest_node_cpu": "busiest node, of one core",
@@ -57,9 +71,9 @@ SECTIONS = {
 def shown(key: str, value: float | None) -> str:
     if value is None:
         return "-"
-    if key.endswith(("_share", "_cpu")) or key.startswith("wer"):
+    if key.endswith(("_share", "_cpu")) or "wer" in key.split("_"):
         return f"{value:.2%}" if key.endswith("_share") else f"{value:.1%}"
-    if isinstance(value, int) or key.endswith(("_ms", "_mb")) or key.startswith("kbps"):
+    if isinstance(value, int) or key.endswith(("_ms", "_mb")) or key.startswith(("kbps", "datagrams")):
         return f"{value:.0f}"
     return f"{value:.1f}" if key == "turns_s" else f"{value:.2f}"
 

@@ -16,7 +16,9 @@ LEAST_DATA_S = 5.0
 CELL_S = CELL / RATE_HZ
 _FLOOR_DB = -10.0
 _UNSCORED_START_S, _UNSCORED_END_S = 5.0, 1.0
-_CONTENDERS = 3  # the microphones that are best over all turns are tried over the scored ones
+# The nodes that are best over all turns are tried over the scored ones, where one knock can change their order.
+_LEAST_CONTENDERS, _MOST_CONTENDERS, _CONTENDS_WITHIN_DB = 3, 8, 3.0
+_MOMENT_S, _LEAST_IN_MOMENT_S = 4.0, 2.0
 _LONGEST_DOUBLE_S = 2.0
 _LEAK_AFTER_S = 0.5
 _LEAST_LEAK_DB = -90.0
@@ -28,7 +30,14 @@ _MIC_SUMS = np.dtype([(name, "f4") for name in ("product", "delivered", "image")
 
 class Microphone(NamedTuple):
     node: int
+    mic: int
     cells: NDArray[np.void]
+
+
+class Moment(NamedTuple):
+    at_s: float
+    for_s: float
+    gain_db: float
 
 
 @dataclass(frozen=True)
@@ -60,6 +69,8 @@ class Talker:
     spans: dict[str, Comparison]  # all, solo, overlap, after_fault, first_ten_minutes, last_ten_minutes
     leak_db: float | None
     first_word_s: float
+    first_word_however_late_s: float  # backfill and other late audio count as carried
+    worst_moment: Moment | None
 
 
 def _si_snr_db(product: Floats, energy: Floats, image: Floats) -> Floats:
@@ -111,17 +122,25 @@ def score_talker(talker: int, sounds: list[Sound], best_mic: Microphone, truth: 
         },
         leak_db=_leak_db(cells["energy"][only_others & (carriers >= 0)], cells["energy"][in_turn & (carriers >= 0)]),
         first_word_s=_first_word_s(cells[in_turn], mic[in_turn]),
+        first_word_however_late_s=_first_word_s(_however_late(cells[in_turn]), mic[in_turn]),
+        worst_moment=_worst_moment(cells, mic, scored),
     )
 
 
 def best_microphone(truth: Truth, talker: int) -> Microphone:
     assert truth.scene is not None
-    nodes = np.argsort(-np.nan_to_num(truth.scene.mic_snr_db[talker], nan=-np.inf))[:_CONTENDERS].tolist()
-    contenders = [Microphone(node, np.zeros(cell_count(truth), _MIC_SUMS)) for node in nodes]
+    snrs_db = np.nan_to_num(truth.scene.mic_snr_db[talker], nan=-np.inf)
+    count = np.clip(np.sum(snrs_db > snrs_db.max() - _CONTENDS_WITHIN_DB), _LEAST_CONTENDERS, _MOST_CONTENDERS)
+    contenders = [
+        Microphone(node, mic, np.zeros(cell_count(truth), _MIC_SUMS))
+        for node in np.argsort(-snrs_db)[:count].tolist()
+        for mic in range(truth.room.mics_per_node)
+    ]
     for start, stop in truth.turn_spans(talker):
         span = slice(start // CELL, min(stop // CELL + 1, cell_count(truth)))
-        for node, cells in contenders if span.start < span.stop else ():
-            image, noise = truth.image_and_noise(talker, node, span.start * CELL, span.stop * CELL).reshape(2, -1, CELL)
+        for node, mic, cells in contenders if span.start < span.stop else ():
+            both = truth.image_and_noise(talker, node, span.start * CELL, span.stop * CELL, mic)
+            image, noise = both.reshape(2, -1, CELL)
             cells["product"][span] = ((image + noise) * image).sum(axis=1)
             cells["delivered"][span] = np.square(image + noise).sum(axis=1)
             cells["image"][span] = np.square(image).sum(axis=1)
@@ -179,14 +198,34 @@ def _leak_db(while_others_talk: Floats, in_turn: Floats) -> float | None:
     return max(float(decibels(while_others_talk.mean(dtype=float), in_turn.mean(dtype=float))), _LEAST_LEAK_DB)
 
 
+def _however_late(cells: NDArray[np.void]) -> NDArray[np.void]:
+    everything = cells.copy()
+    everything["product"], everything["delivered"] = cells["all_product"], cells["energy"]
+    return everything
+
+
+def _sliding(values: NDArray[np.generic], seconds: float) -> Floats:
+    """The sum over each stretch of cells of that length."""
+    totals, width = np.cumsum(np.append(0.0, values)), round(seconds / CELL_S)
+    return np.asarray(totals[width:] - totals[:-width])
+
+
+def _sliding_snr_db(cells: NDArray[np.void], seconds: float, where: Mask | bool = True) -> Floats:
+    return _si_snr_db(*(_sliding(cells[name] * where, seconds) for name in ("product", "delivered", "image")))
+
+
+def _worst_moment(cells: NDArray[np.void], mic: NDArray[np.void], scored: Mask) -> Moment | None:
+    """The few seconds of scored speech in which the stream gained least over the best microphone."""
+    if not (starts := np.flatnonzero(_sliding(scored, _MOMENT_S) * CELL_S >= _LEAST_IN_MOMENT_S)).size:
+        return None
+    ours, theirs = (np.maximum(_sliding_snr_db(each, _MOMENT_S, scored)[starts], _FLOOR_DB) for each in (cells, mic))
+    worst = np.argmin(ours - theirs)
+    return Moment(float(starts[worst] * CELL_S), _MOMENT_S, float(ours[worst] - theirs[worst]))
+
+
 def _first_word_s(cells: NDArray[np.void], mic: NDArray[np.void]) -> float:
     """Seconds of turns before the first full second of them that the stream carried well enough; at most, all."""
-    width = round(_FIRST_WORD_WINDOW_S / CELL_S)
-
-    def sliding_snr_db(sums: NDArray[np.void]) -> Floats:
-        totals = [np.cumsum(np.append(0.0, sums[name])) for name in ("product", "delivered", "image")]
-        return _si_snr_db(*(total[width:] - total[:-width] for total in totals))
-
-    good = sliding_snr_db(cells) >= sliding_snr_db(mic) - _FIRST_WORD_WITHIN_DB
+    ours, theirs = (_sliding_snr_db(each, _FIRST_WORD_WINDOW_S) for each in (cells, mic))
+    good = ours >= theirs - _FIRST_WORD_WITHIN_DB
     good &= cells["delivered"][: len(good)] > 0
     return float((good.argmax() if good.any() else len(cells)) * CELL_S)

@@ -44,10 +44,12 @@ class Truth:
         assert self.scene is not None
         return partial(self.scene.image, talker)
 
-    def image_and_noise(self, talker: int, node: int, start: int, stop: int) -> Samples:
-        """Two rows, in band: the talker's image at a node, and all else there."""
-        image = self.image(talker)(node, start - SETTLE, stop + SETTLE)
-        return in_band(np.stack([image, self.mic(node, start - SETTLE, stop + SETTLE) - image]))[:, SETTLE:-SETTLE]
+    def image_and_noise(self, talker: int, node: int, start: int, stop: int, mic: int = 0) -> Samples:
+        """Two rows, in band: the talker's image at one of a node's microphones, and all else there."""
+        assert self.scene is not None
+        span = start - SETTLE, stop + SETTLE
+        image = self.scene.image(talker, node, *span, mic)
+        return in_band(np.stack([image, self.scene.recorded(node, *span)[mic] - image]))[:, SETTLE:-SETTLE]
 
     def in_turn(self, talker: int, positions: Floats, tail_s: float = 0.0) -> Mask:
         """Which positions lie in one of the talker's turns, or within `tail_s` after one."""

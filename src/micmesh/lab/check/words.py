@@ -1,43 +1,66 @@
 """Word error rates: one recogniser, cutting phrases in one way, on the streams, the best microphones and dry voices."""
 
+import asyncio
 import re
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 
+import numpy as np
 from meeteval.wer.wer.cp import cp_word_error_rate
 
 from micmesh.client.asr import PhraseCutter, Recogniser
+from micmesh.client.captions import Caption, caption
 from micmesh.common import RATE_HZ, Samples
+from micmesh.events import Event
+from micmesh.lab.check.replay import replay
 from micmesh.lab.check.room import Evidence, WordErrors
 from micmesh.lab.check.signals import SETTLE, Reader, in_band
 from micmesh.lab.scene import Scene
 
 _LONGEST_PHRASE_S = 12.0
+_OPENING_S = 5.0
 _READ = 60 * RATE_HZ
 _SPELLED_OUT = {"mr": "mister", "mrs": "missus", "dr": "doctor", "st": "saint"}
 
 
-def word_errors(evidence: Evidence, scene: Scene) -> WordErrors:
-    """Every stream counts, whole: a ghost's words are insertions, and an undiscovered talker's are deletions."""
-    talkers = range(scene.room.talkers)
-    said, read = _said(scene), partial(_transcript, Recogniser())
+def word_errors(evidence: Evidence, scene: Scene) -> dict[str, WordErrors]:
+    """Every stream counts, whole: a ghost's words are insertions, and an undiscovered talker's are deletions.
+
+    A talker whose speech has no transcript is left out, with that talker's streams.
+    """
+    said, recogniser = _said(scene), Recogniser()
+    if not any(said.values()):
+        return {}
+    read = partial(_transcript, recogniser)
+    sounds = [sound for sound in evidence.sounds if sound.talker is None or sound.talker in said]
+    left_out = {sound.stream.id for sound in evidence.sounds} - {sound.stream.id for sound in sounds}
 
     def best_mic(talker: int, start: int, stop: int) -> Samples:
-        return scene.mic(evidence.best_mics[talker].node, start, stop) * scene.in_turn(talker, start, stop)
+        node, mic, _ = evidence.best_mics[talker]
+        return np.asarray(scene.recorded(node, start, stop)[mic] * scene.in_turn(talker, start, stop))
 
-    heard = {
-        "wer": {stream.id: read(stream.audio, int(stream.edges[-1])) for stream in evidence.history.streams},
-        "wer_best_mic": {str(talker): read(partial(best_mic, talker), scene.samples) for talker in talkers},
-        "wer_dry": {str(talker): read(partial(scene.dry, talker), scene.samples) for talker in talkers},
+    streams = [read(sound.stream.audio, int(sound.stream.edges[-1])) for sound in sounds]
+    best_mics = {talker: read(partial(best_mic, talker), scene.samples) for talker in said}
+    heard: dict[str, Iterable[str]] = {
+        "wer": streams,
+        "wer_best_mic": best_mics.values(),
+        "wer_dry": [read(partial(scene.dry, talker), scene.samples) for talker in said],
+        "caption_wer": _captions(evidence, recogniser, left_out),
     }
+    in_order = sorted(zip(sounds, streams, strict=True), key=lambda pair: pair[0].timing.starts[0])
+    own = {talker: " ".join(text for sound, text in in_order if sound.talker == talker) for talker in said}
     spoken = sum(len(text.split()) for text in said.values())
-    return WordErrors(spoken, {name: _errors(said, texts) for name, texts in heard.items()})
+    return {name: WordErrors(_errors(said, texts), spoken) for name, texts in heard.items()} | {
+        "wer_first_5s": _opening_errors(scene, own),
+        "wer_first_5s_best_mic": _opening_errors(scene, best_mics),
+    }
 
 
 def word_error_rate(scene: Scene, voice: Reader) -> float | None:
     """Of one signal for each talker, read as `voice(talker, start, stop)` on the room's true clock."""
     said, recogniser = _said(scene), Recogniser()
-    heard = {talker: _transcript(recogniser, partial(voice, int(talker)), scene.samples) for talker in said}
+    heard = [_transcript(recogniser, partial(voice, talker), scene.samples) for talker in said]
     spoken = sum(len(text.split()) for text in said.values())
     return _errors(said, heard) / spoken if spoken else None
 
@@ -48,9 +71,49 @@ def plain(text: str) -> str:
     return " ".join(_SPELLED_OUT.get(word, word) for word in words)
 
 
-def _said(scene: Scene) -> dict[str, str]:
-    talkers = range(scene.room.talkers)
-    return {str(t): plain(" ".join(turn.text for turn in scene.turns if turn.talker == t)) for t in talkers}
+def _said(scene: Scene) -> dict[int, str]:
+    """By talker, for all but those who speak with no transcript."""
+    texts = {t: [turn.text for turn in scene.turns if turn.talker == t] for t in range(scene.room.talkers)}
+    return {talker: plain(" ".join(turns)) for talker, turns in texts.items() if any(turns) or not turns}
+
+
+def _captions(evidence: Evidence, recogniser: Recogniser, left_out: set[str]) -> list[str]:
+    """The final captions of each talker that the client can tell apart."""
+    history, lines = evidence.history, list[Caption]()
+
+    async def events() -> AsyncIterator[Event]:
+        for event in replay(evidence.run, evidence.truth.room.name, history):
+            yield event
+
+    asyncio.run(caption(events(), recogniser.transcribe, lines.append))
+    texts = defaultdict[str, list[str]](list)
+    for line in sorted(line for line in lines if line.final and line.stream not in left_out):
+        texts[history.identity(line.stream)].append(line.text)
+    return [plain(" ".join(phrases)) for phrases in texts.values()]
+
+
+def _opening_errors(scene: Scene, heard: dict[int, str]) -> WordErrors:
+    """Over the words of each talker's first 5 s of turns, which are taken to be evenly spread within a turn."""
+    errors = spoken = 0
+    for talker, text in heard.items():
+        opening, left = list[str](), _OPENING_S * RATE_HZ
+        for turn in (turn for turn in scene.turns if turn.talker == talker):
+            words = plain(turn.text).split()
+            opening += words[: round(len(words) * max(0, left) / (turn.stop - turn.start))]
+            left -= turn.stop - turn.start
+        errors += distance_to_a_prefix(opening, text.split()[: 2 * len(opening)])
+        spoken += len(opening)
+    return WordErrors(errors, spoken)
+
+
+def distance_to_a_prefix(said: list[str], heard: list[str]) -> int:
+    """The least Levenshtein distance from `said` to any start of `heard`."""
+    distances = list(range(len(heard) + 1))
+    for word in said:
+        before, distances = distances, [distances[0] + 1]
+        for index, other in enumerate(heard):
+            distances.append(min(before[index] + (word != other), before[index + 1] + 1, distances[-1] + 1))
+    return min(distances)
 
 
 def _transcript(recogniser: Recogniser, read: Callable[[int, int], Samples], length: int) -> str:
@@ -63,9 +126,9 @@ def _transcript(recogniser: Recogniser, read: Callable[[int, int], Samples], len
     return plain(" ".join(texts))
 
 
-def _errors(said: dict[str, str], heard: dict[str, str]) -> int:
+def _errors(said: dict[int, str], heard: Iterable[str]) -> int:
     """cpWER's count. meeteval takes at most 20 speakers, so the shortest beyond those count as insertions."""
-    texts = sorted(heard.values(), key=len, reverse=True)
+    texts = sorted(heard, key=len, reverse=True)
     paired = dict(enumerate(texts[:20])) or {0: ""}
-    errors = cp_word_error_rate(said or {"": ""}, paired, reference_sort=False, hypothesis_sort=False).errors
+    errors = cp_word_error_rate(said or {0: ""}, paired, reference_sort=False, hypothesis_sort=False).errors
     return int(errors) + sum(len(text.split()) for text in texts[20:])

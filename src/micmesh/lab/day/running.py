@@ -115,7 +115,7 @@ def _run_room(day: Day, room: DrawnRoom) -> RoomResult:
         with _timed(cpu_s, "run"):
             manifest = run_virtual(Job(scenario, scenes, day.settings, folder))
         with _timed(cpu_s, "check"):
-            report = check_run(folder, words=day.words, html=day.keep_runs)
+            report = check_run(folder, words=day.words)
     ((name, figures),) = report["rooms"].items()
     for exhibit in (folder / "detail").glob(f"{name}-*"):
         shutil.copyfile(exhibit, exhibit_path(day.folder, room.name, exhibit.name.removeprefix(f"{name}-")))

@@ -27,6 +27,7 @@ COLUMNS = (
     Column("wer", "wer", median, ".1%"),
     Column("best mic", "wer_best_mic", median, ".1%"),
     Column("captions", "caption_wer", median, ".1%"),
+    Column("first 5 s", "wer_first_5s", median, ".1%"),
     Column("misses", "snr_violations", sum, ".0f"),
     Column("of frames", "snr_checked", sum, ".0f"),
     Column("one mic", "single_mic_share", median, ".0%"),
@@ -34,13 +35,14 @@ COLUMNS = (
     Column("ghosts", "ghost_streams", mean, ".2f"),
     Column("changes", "stream_changes", mean, ".2f"),
     Column("mixed", "mixed_streams", mean, ".2f"),
+    Column("loudly", "loudly_mixed_streams", mean, ".2f"),
     Column("first word s", "first_word_s", median, ".1f"),
     Column("p99 ms", "delay_p99_ms", median, ".0f"),
     Column("kbps", "kbps_mean", median, ".0f"),
 )
 LEGEND = (
     "Medians over rooms, except: least is the worst room's gain; misses (of the 1 dB promise) and frames are totals; "
-    "found, ghosts, changes (of stream) and mixed (streams) are means."
+    "found, ghosts, changes (of stream) and mixed (streams, at any level or loudly) are means."
 )
 _COMPARED = tuple(column for column in COLUMNS if column.heading not in ("least", "best mic", "of frames"))
 

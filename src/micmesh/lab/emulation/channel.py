@@ -51,6 +51,7 @@ class Channel:
         self._spells: defaultdict[int, tuple[bool, float]] = defaultdict(lambda: (False, -math.inf))  # deaf, until
         self._offered: Counter[int] = Counter()
         self._dropped: Counter[int] = Counter()
+        self._datagrams: Counter[int] = Counter()
 
     def impose(self, conditions: Conditions) -> None:
         if conditions.radio != self._conditions.radio:
@@ -68,6 +69,7 @@ class Channel:
         cost = size + HEADER_BYTES
         period = math.floor(at_s / METER_S)
         self._offered[period] += cost
+        self._datagrams[period] += 1
         if size > MAX_DATAGRAM_BYTES or self._free_at_s - at_s > BACKLOG_S:
             self._dropped[period] += cost
             return []
@@ -90,10 +92,13 @@ class Channel:
                 receptions.append((receiver, arrives_s, arrives_s + noise_s, urgent))
         return receptions
 
-    def read_meter(self, before_s: float = math.inf) -> list[tuple[float, int, int]]:
-        """(start, bytes offered, bytes dropped) for each period that ended by then and has not been read."""
+    def read_meter(self, before_s: float = math.inf) -> list[tuple[float, int, int, int]]:
+        """(start, bytes offered, bytes dropped, datagrams offered) for each unread period that ended by then."""
         periods = sorted(period for period in self._offered if (period + 1) * METER_S <= before_s)
-        return [(period * METER_S, self._offered.pop(period), self._dropped.pop(period, 0)) for period in periods]
+        return [
+            (period * METER_S, self._offered.pop(period), self._dropped.pop(period, 0), self._datagrams.pop(period))
+            for period in periods
+        ]
 
     def _audience(self, topic: int) -> list[tuple[int, bool]]:
         if topic not in self._audiences:

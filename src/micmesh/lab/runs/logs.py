@@ -42,9 +42,9 @@ class RoomLogs:
         ]
         self._write("syncs", true_s, entries)
 
-    def air(self, periods: Iterable[tuple[float, int, int]]) -> None:
-        for start_s, offered, dropped in periods:
-            self._write("air", start_s, [{"bytes": offered, "dropped_bytes": dropped}])
+    def air(self, periods: Iterable[tuple[float, int, int, int]]) -> None:
+        for start_s, offered, dropped, datagrams in periods:
+            self._write("air", start_s, [{"bytes": offered, "dropped_bytes": dropped, "datagrams": datagrams}])
 
     def footprints(self, entries: Iterable[dict[str, object]], true_s: float) -> None:
         self._write("footprints", true_s, entries)
