@@ -193,14 +193,14 @@ def test_an_impossible_room_is_refused(keys: dict[str, Any], problem: str) -> No
         render(small(**keys))
 
 
-def test_speech_that_is_missing_short_or_at_another_rate_is_refused(tmp_path: Path) -> None:
+def test_speech_that_is_missing_silent_or_at_another_rate_is_refused(tmp_path: Path) -> None:
     scenario = small(nodes=1, talkers=1, at_once=1)
     with pytest.raises(InputError, match="--speech: found no"):
         render(scenario, tmp_path / "nowhere")
-    with pytest.raises(InputError, match="less than 8 s"):
-        render(scenario, write_speech(tmp_path, np.full(RATE_HZ, 0.1)))
+    with pytest.raises(InputError, match="has no speech"):
+        render(scenario, write_speech(tmp_path, np.zeros(RATE_HZ)))
     with pytest.raises(InputError, match="44100 Hz"):
         render(scenario, write_speech(tmp_path, np.full(RATE_HZ, 0.1), 44_100))
-    (tmp_path / "7/1/7-1.trans.txt").unlink()
+    (tmp_path / "7/1/7-1.trans.txt").write_text("7-1-0001 ANOTHER FILE\n")
     with pytest.raises(InputError, match="has no line"):
         render(scenario, tmp_path)

@@ -72,6 +72,8 @@ def test_a_walk_covers_its_distance_in_its_time_inside_the_room(metres: float) -
 class CountingReader:
     """Says W00 to W89, each a burst of noise of 0.4 s, with a pause after every third."""
 
+    name = "counting"
+
     def fingerprint(self) -> str:
         return "counting"
 

@@ -23,6 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("parts", type=Path, nargs="+", metavar="PART", help="each machine's --out folder")
     parser.add_argument("--out", type=Path, required=True, metavar="RUN", help="a new or empty folder")
     parser.add_argument("--speech", type=Path, metavar="DIR", help="as given to `micmesh run`")
+    parser.add_argument("--noises", type=Path, metavar="DIR", help="as given to `micmesh run`")
     parser.add_argument(
         "--fault",
         nargs=4,
@@ -44,7 +45,7 @@ def run(arguments: argparse.Namespace) -> int:
     except msgspec.ValidationError:
         raise InputError("write --fault as kill, pause or partition, a machine's number, and two times") from None
     faults = [entry for outage in declared for entry in outages.entries(outage, list(manifests.values()))]
-    scenes = render(scenarios.parse(manifests[parts[0]].scenario), arguments.speech)
+    scenes = render(scenarios.parse(manifests[parts[0]].scenario), arguments.speech, noises=arguments.noises)
     for room, theirs in (pair for manifest in manifests.values() for pair in manifest.scenes.items()):
         if Path(theirs).name != scenes[room].name:  # a scene's folder is named after all that went into it
             raise InputError(f"room {room} was rendered from other speech or other code; give the run's --speech")

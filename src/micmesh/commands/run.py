@@ -31,6 +31,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("scenario", type=Path, metavar="SCENARIO.toml")
     add("--out", type=Path, required=True, metavar="RUN", help="a new or empty folder for the run")
     add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
+    add("--noises", type=Path, metavar="DIR", help="recorded noises, as KIND/*.ogg (default: made-up ones)")
     add("--port", type=int, help="of the live API and the page (default: any that is free)")
     add("--virtual", action="store_true", help="run on virtual time: the same bytes for the same seed")
     add_caution(parser)
@@ -53,7 +54,7 @@ def run(arguments: argparse.Namespace) -> int:
             run_folder.require_unused(arguments.disks, "--disks")
     if not arguments.virtual and placement is None:
         require_free(arguments.port)
-    scenes = render(scenario, arguments.speech, placement.rooms_here if placement else None)
+    scenes = render(scenario, arguments.speech, placement.rooms_here if placement else None, arguments.noises)
     job = Job(scenario, scenes, settings, arguments.out)
     if arguments.virtual:
         return summarise(run_virtual(job), job.folder)

@@ -37,25 +37,25 @@ def _channels_of(file: Path) -> int:
     return int(info.channels)
 
 
-def read_responses(file: Path) -> Samples:
+def read_responses(file: Path, key: str = "responses") -> Samples:
     """Measured impulse responses at 16 kHz, as (talker, node, tap)."""
     try:
         responses = np.load(file, allow_pickle=False)
     except OSError as error:
-        raise InputError(f"responses: cannot read {file}: {error.strerror}") from error
+        raise InputError(f"{key}: cannot read {file}: {error.strerror}") from error
     except (ValueError, EOFError) as error:
-        raise InputError(f"responses: {file} is not a .npy file of numbers") from error
+        raise InputError(f"{key}: {file} is not a .npy file of numbers") from error
     if not isinstance(responses, np.ndarray) or responses.dtype.kind not in "fi":
-        raise InputError(f"responses: {file} is not a .npy file of numbers")
+        raise InputError(f"{key}: {file} is not a .npy file of numbers")
     if (
         responses.ndim != 3
         or not responses.size
         or not 16 <= responses.shape[2] <= 10 * RATE_HZ
         or responses.shape[1] > 250
     ):
-        raise InputError(f"responses: {file} has the shape {list(responses.shape)}, and must be [talker, node, tap]")
+        raise InputError(f"{key}: {file} has the shape {list(responses.shape)}, and must be [talker, node, tap]")
     if not np.isfinite(responses).all() or not responses.any(axis=(1, 2)).all():
-        raise InputError(f"responses: {file} has a talker whose responses are all zero, or are not numbers")
+        raise InputError(f"{key}: {file} has a talker whose responses are all zero, or are not numbers")
     return responses.astype(np.float32)
 
 

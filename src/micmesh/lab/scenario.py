@@ -101,6 +101,7 @@ class Room(_Table, frozen=True):
     crowd_db: RelativeDb | None = None
     music_db: RelativeDb | None = None
     changes: tuple[Change, ...] = ()
+    mic_responses: str | None = None  # a file like `responses`, from whose first 2.5 ms microphones' own are cut
     responses: str | None = None  # a file of measured impulse responses, in place of the simulated room
     recording: str | None = None  # takes the place of every key above that describes sound
     slow_nodes: Share = 0.0
@@ -204,6 +205,10 @@ def _naming_the_key(message: str) -> str:
 
 
 def _settled(room: Room, written: Mapping[str, Any], beside: Path) -> Room:
+    if room.mic_responses is not None:
+        file = _located(room.mic_responses, beside)
+        read_responses(file, "mic_responses")
+        room = replace(room, mic_responses=str(file.resolve()))
     if room.responses is not None:
         room = _with_responses(room, written, _located(room.responses, beside))
     if "at_once" not in written and room.talkers == 1:

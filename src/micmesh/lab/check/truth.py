@@ -79,7 +79,8 @@ class Truth:
         return self._quiet_powers[node]
 
     def travel_s(self, node: int, other: int) -> float:
-        if self.scene is None:
+        """The longest that sound takes between two nodes, wherever they are moved to."""
+        if self.scene is None or self.room.responses is not None:
             return _UNKNOWN_DISTANCE_M / SPEED_M_S
-        mics_m = self.scene.layout.mics_m
-        return float(np.linalg.norm(np.subtract(mics_m[node][0], mics_m[other][0]))) / SPEED_M_S
+        here, there = ([site.mics_m[0] for site in self.scene.truth.sites if site.node == n] for n in (node, other))
+        return float(np.linalg.norm(np.array(here)[:, None] - there, axis=2).max()) / SPEED_M_S

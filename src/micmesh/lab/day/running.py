@@ -111,7 +111,7 @@ def _run_room(day: Day, room: DrawnRoom) -> RoomResult:
     scenario, cpu_s = room.scenario, dict[str, float]()
     with (folder / "logs" / "progress.log").open("w") as log, redirect_stderr(log):
         with _timed(cpu_s, "render"):
-            scenes = render(scenario, day.speech)
+            scenes = render(scenario, day.speech, noises=day.noises)
         with _timed(cpu_s, "run"):
             manifest = run_virtual(Job(scenario, scenes, day.settings, folder))
         with _timed(cpu_s, "check"):

@@ -38,23 +38,27 @@ class Mirrors:
     bounces: Floats
     weights: Floats
 
-    def reflections(self, source_m: Point, mic_m: Point, absorption: float) -> Samples:
-        """(direction, tap): all paths but the direct one, by which of `DIRECTIONS` they leave the source in."""
+    def reflections(self, source_m: Point, mic_m: Point, absorption: float, by_direction: bool = True) -> Samples:
+        """(direction, tap): all paths but the direct one, by which of `DIRECTIONS` they leave in, or all in one row."""
         paths_m = mic_m - self.centres_m - self.flips * (source_m - np.divide(self.size_m, 2))
         lengths_m = np.sqrt(np.einsum("pa,pa->p", paths_m, paths_m))
-        directions = np.argmax((self.flips * paths_m) @ DIRECTIONS.T, axis=1)
+        directions = np.argmax((self.flips * paths_m) @ DIRECTIONS.T, axis=1) if by_direction else 0
+        rows = len(DIRECTIONS) if by_direction else 1
         amplitudes = self.weights * np.exp(self.bounces * (math.log1p(-absorption) / 2)) / lengths_m
         delays = np.maximum(lengths_m * (RATE_HZ / SPEED_M_S), _SINC_TAPS // 2 + 1)
         heard = delays < self.taps - _SINC_TAPS
         # The responses are built end to end, in one call.
-        responses = _impulses((delays + self.taps * directions)[heard], amplitudes[heard], len(DIRECTIONS) * self.taps)
+        responses = _impulses((delays + self.taps * directions)[heard], amplitudes[heard], rows * self.taps)
         return np.asarray(signal.sosfilt(_LEAK, responses.reshape(-1, self.taps)), np.float32)
 
-    def response(self, source_m: Point, mic_m: Point, absorption: float) -> Samples:
-        """The whole response. The direct sound has an amplitude of 1 at 1 m."""
+    def direct(self, source_m: Point, mic_m: Point) -> Samples:
+        """The direct path, which has an amplitude of 1 at 1 m."""
         distance_m = np.array([math.dist(source_m, mic_m)])
         direct = _impulses(distance_m * (RATE_HZ / SPEED_M_S) + _SINC_TAPS, 1 / distance_m, self.taps + _SINC_TAPS)
-        whole: Samples = direct[_SINC_TAPS:] + self.reflections(source_m, mic_m, absorption).sum(axis=0)
+        return direct[_SINC_TAPS:]
+
+    def response(self, source_m: Point, mic_m: Point, absorption: float) -> Samples:
+        whole: Samples = self.direct(source_m, mic_m) + self.reflections(source_m, mic_m, absorption).sum(axis=0)
         return whole
 
     def rt60_s(self, pairs_m: Sequence[tuple[Point, Point]], absorption: float) -> float:

@@ -1,23 +1,31 @@
 """Where rendered rooms are kept, each in a folder named by a digest of all that decides its sound.
 
 The cache is $MICMESH_CACHE, or else ~/.cache/micmesh. Any of its folders may be deleted when no run needs it.
+Beyond $MICMESH_CACHE_GB, the rooms that were used longest ago are deleted, except those that a `Scene` has open.
 """
 
 import fcntl
 import hashlib
 import os
 import shutil
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Collection, Iterable
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from micmesh.common import InputError
+from micmesh.lab.rooms.order import Order
 from micmesh.lab.rooms.speech import Reader
-from micmesh.lab.rooms.staging import Order
 from micmesh.lab.scenario import Room
+from micmesh.lab.scene.scene import TRUTH_FILE
 
-_EDITION = 1  # raise this with any change that makes the same order sound different
+_EDITION = 2  # raise this with any change that makes the same order sound different
+_DEFAULT_LIMIT_GB = 30.0
+_JUST_USED_S = 120  # a room that was asked for this recently may be about to be opened
 
 
 def cache_folder() -> Path:
@@ -32,10 +40,55 @@ def folders_for(orders: list[Order]) -> list[Path]:
 
     def folder_for(order: Order) -> Path:
         room = msgspec.convert(msgspec.to_builtins(order.room), Room)  # a default of 25 and a written 25.0 are alike
-        content = _EDITION, order.seed, room, order.samples, [fingerprint(reader) for reader in order.readers]
+        measured = [
+            file and hashlib.sha256(Path(file).read_bytes()).hexdigest()
+            for file in (room.responses, room.mic_responses)
+        ]
+        room = replace(room, responses=None, mic_responses=None, slow_nodes=0.0, standby_gateway=False)
+        voices = [fingerprint(reader) for reader in order.readers + order.crowd_readers]
+        content = _EDITION, order.seed, room, order.samples, voices, measured, order.sounds.fingerprint()
         return cache_folder() / f"{order.room.name}-{hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]}"
 
     return [folder_for(order) for order in orders]
+
+
+def mark_used(folders: Iterable[Path]) -> None:
+    for folder in folders:
+        with suppress(OSError):  # it is not rendered yet, or the cache is read-only
+            os.utime(folder)
+
+
+def evict(keep: Collection[Path]) -> None:
+    """Deletes the least recently used rooms until the cache is within its limit, as far as they are not in use."""
+    rooms = []
+    for truth_file in cache_folder().glob(f"*/{TRUTH_FILE}"):
+        with suppress(FileNotFoundError):  # another process has just evicted it
+            folder = truth_file.parent
+            rooms.append((folder.stat().st_mtime, sum(file.stat().st_size for file in folder.iterdir()), folder))
+    excess = sum(size for _, size, _ in rooms) - limit_bytes()
+    for used_at, size, folder in sorted(rooms):
+        if excess > 0 and folder not in keep and time.time() - used_at > _JUST_USED_S and _delete_unless_open(folder):
+            excess -= size
+
+
+def limit_bytes() -> float:
+    asked = os.environ.get("MICMESH_CACHE_GB") or str(_DEFAULT_LIMIT_GB)
+    if not asked.replace(".", "", 1).isdecimal():
+        raise InputError(f"MICMESH_CACHE_GB must be a number of gigabytes, not {asked}")
+    return float(asked) * 1e9
+
+
+def _delete_unless_open(folder: Path) -> bool:
+    try:
+        with (folder / TRUTH_FILE).open("rb") as truth:
+            fcntl.flock(truth, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            evicted = folder.rename(folder.with_suffix(".evicted"))  # so that nobody finds half a room
+    except BlockingIOError:
+        return False
+    except FileNotFoundError:
+        return True
+    shutil.rmtree(evicted, ignore_errors=True)
+    return True
 
 
 def fill_once(folder: Path, fill: Callable[[Path], None]) -> None:

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.random import Generator
 
 from micmesh.common import RATE_HZ, Floats, InputError, Samples
+from micmesh.lab.rooms.attendance import silences_s
 from micmesh.lab.rooms.speech import TURN_S, Piece, Reader, pieces
 from micmesh.lab.scenario import Room
 from micmesh.lab.scene.truth import Turn
@@ -25,22 +26,26 @@ _BUSIEST = 0.9  # the share of the time that one talker can fill, given those br
 class _Talker:
     """Hands out a reader's pieces, from the first again when they run out, and keeps those that it has used."""
 
-    def __init__(self, reader: Reader, random: Generator) -> None:
+    def __init__(self, reader: Reader, interjections: float, random: Generator) -> None:
         self.speech: list[Samples] = []
-        self._pieces = cycle(self._keeping(reader, random))
+        self._unused: list[tuple[int, Piece]] = []
+        self._pieces = cycle(self._keeping(reader, interjections, random))
 
     def next_piece(self) -> tuple[int, Piece]:
         """A piece, and where it starts in `speech` laid end to end."""
-        return next(self._pieces)
+        return self._unused.pop() if self._unused else next(self._pieces)
 
-    def _keeping(self, reader: Reader, random: Generator) -> Iterator[tuple[int, Piece]]:
+    def put_back(self, speech_start: int, piece: Piece) -> None:
+        self._unused.append((speech_start, piece))
+
+    def _keeping(self, reader: Reader, interjections: float, random: Generator) -> Iterator[tuple[int, Piece]]:
         kept = 0
-        for piece in pieces(reader.utterances(random), random):
+        for piece in pieces(reader.utterances(random), random, interjections):
             self.speech.append(piece.samples)
             yield kept, piece
             kept += len(piece.samples)
         if not kept:
-            raise InputError(f"--speech: {reader} has less than {TURN_S[1]:g} s of speech")
+            raise InputError(f"--speech: reader {reader.name} has no speech")
 
 
 def converse(
@@ -49,18 +54,31 @@ def converse(
     """The turns in order of start, and each talker's speech. The end of the run may cut a turn short."""
     if not readers:
         return [], []
-    talkers = [_Talker(reader, own) for reader, own in zip(readers, random.spawn(len(readers)), strict=True)]
+    talkers = [
+        _Talker(reader, room.interjections, own)
+        for reader, own in zip(readers, random.spawn(len(readers)), strict=True)
+    ]
     shares = talk_shares(room)
     breath = _BREATH_S * RATE_HZ if shares.max() <= _BUSIEST else 0
     free_at = RATE_HZ * random.uniform(*_OPENING_S, len(talkers))
     spoken = np.zeros(len(talkers))
+    excused = np.zeros(len(talkers))  # samples for which each was away, and so does not have to make up
+    silences = [RATE_HZ * np.array(silences_s(room, talker)).reshape(-1, 2) for talker in range(len(talkers))]
     head_start = _MEAN_TURN * max(0, 1 - 1 / room.at_once) / 2  # or the run would open with too few voices
     turns: list[Turn] = []
     while (due := spoken.sum() / room.at_once - head_start) < samples and free_at.min() < samples:
-        behind = (spoken + _MEAN_TURN * random.uniform(0, 1.5, len(talkers))) / shares
+        behind = (spoken + _MEAN_TURN * random.uniform(0, 1.5, len(talkers))) / shares + excused
         talker = int(np.argmin(np.where(free_at < samples, behind + np.maximum(free_at - due, 0), np.inf)))
         start = int(max(due + RATE_HZ * random.normal(0, _EARLY_OR_LATE_S) * bool(turns), free_at[talker]))
         speech_start, piece = talkers[talker].next_piece()
+        in_the_way = [
+            until for since, until in silences[talker] if since < start + len(piece.samples) and start < until
+        ]
+        if in_the_way:
+            free_at[talker] = min(in_the_way[0], samples) + 1
+            excused[talker] = max(excused[talker], free_at[talker] - spoken[talker] / shares[talker] - _MEAN_TURN)
+            talkers[talker].put_back(speech_start, piece)
+            continue
         spoken[talker] += len(piece.samples)
         free_at[talker] = start + len(piece.samples) + breath
         if start < samples:

@@ -5,7 +5,9 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.random import Generator
+from scipy.spatial.distance import cdist
 
 from micmesh.common import Floats, InputError, Point
 from micmesh.lab.scenario import Room
@@ -19,6 +21,10 @@ _MOUTH_FROM_TABLE_M = (0.15, 0.6)
 _NODES_PER_ROUND_TABLE = 6
 _MIC_SPACING_M = 0.04
 _VENTS = 3
+_STANDING_MOUTH_M = 1.6
+_CROWD = 30
+_CROWD_FROM_NODES_M = 2.0
+_FLOOR_SAMPLES = 3000
 
 
 class _Furniture(NamedTuple):
@@ -28,7 +34,41 @@ class _Furniture(NamedTuple):
 
 
 def lay_out(room: Room, random: Generator) -> Layout:
-    tables, nodes_on, table_of = _FURNISH[room.layout](room, random)
+    """A lectern or a crowd needs open floor. The furniture is pushed back from the front wall until there is enough."""
+    for cleared_m in np.arange(0, 0.6 * room.size_m[0], 0.5).tolist():
+        layout = _furnish(room, cleared_m, random)
+        floor_m = _floor_m(room, _FLOOR_SAMPLES, _STANDING_MOUTH_M, random)
+        nearest_m = cdist(floor_m, layout.nodes_m).min(axis=1)
+        crowd_m = floor_m[nearest_m >= _CROWD_FROM_NODES_M]
+        if nearest_m.max() < room.lectern_m or (room.crowd_db is not None and len(crowd_m) < 5 * _CROWD):
+            continue
+        if room.lectern_m:
+            misses_m = np.abs(nearest_m - room.lectern_m)
+            fitting_m = floor_m[misses_m <= max(misses_m.min(), 0.05)]
+            front_m = fitting_m[[fitting_m[:, 0].argmin()]]
+            layout = replace(layout, seats_m=points(front_m) + layout.seats_m[1:])
+        return layout if room.crowd_db is None else replace(layout, crowd_m=points(crowd_m[:_CROWD]))
+    key = "lectern_m" if room.lectern_m else "crowd_db"
+    raise InputError(f"room {room.name}: {key}: there is no floor that far from the nodes; raise size_m")
+
+
+def scattered_m(room: Room, layout: Layout, count: int, height_m: float, random: Generator) -> Floats:
+    """(person, xyz): anywhere in the room, but if possible no nearer to a node than a seated talker is."""
+    floor_m = _floor_m(room, 10 * count, height_m, random)
+    too_near = cdist(floor_m, layout.nodes_m).min(axis=1) < NEAREST_NODE_M[0]
+    return np.asarray(floor_m[np.argsort(too_near, kind="stable")[:count]])
+
+
+def _floor_m(room: Room, count: int, height_m: float, random: Generator) -> Floats:
+    places_m = random.uniform(WALL_GAP_M, np.subtract(room.size_m, WALL_GAP_M), (count, 3))
+    places_m[:, 2] = height_m + random.uniform(-0.1, 0.1, count)
+    return places_m
+
+
+def _furnish(room: Room, cleared_m: float, random: Generator) -> Layout:
+    furnished = replace(room, size_m=(room.size_m[0] - cleared_m, *room.size_m[1:]))
+    tables, nodes_on, table_of = _FURNISH[room.layout](furnished, random)
+    tables = [replace(table, centre_m=(table.centre_m[0] + cleared_m, table.centre_m[1])) for table in tables]
     nodes_m = np.concatenate([_scatter(table, count, random) for table, count in zip(tables, nodes_on, strict=True)])
     seats_m: list[Point] = []
     for table in table_of:

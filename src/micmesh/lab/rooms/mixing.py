@@ -7,8 +7,9 @@ import numpy as np
 from scipy import signal
 
 from micmesh.common import RATE_HZ, Floats, to_pcm16
+from micmesh.lab.rooms.acoustics import Mirrors
 from micmesh.lab.rooms.noise import Levels, Noise
-from micmesh.lab.rooms.staging import Order
+from micmesh.lab.rooms.order import Order
 from micmesh.lab.scene.propagation import CHUNK
 from micmesh.lab.scene.truth import Truth
 from micmesh.lab.scene.voices import Voices
@@ -29,11 +30,11 @@ def start_recording(folder: Path, truth: Truth) -> None:
         (folder / f"{node}.wav").write_bytes(header)
 
 
-def mix(order: Order, folder: Path, truth: Truth, levels: Levels, chunks: range) -> Floats:
+def mix(order: Order, folder: Path, truth: Truth, mirrors: Mirrors, levels: Levels, chunks: range) -> Floats:
     """Returns (talker, node, 3): image . image, image . recording and recording . recording, in band and in turn."""
     room = truth.room
     start, stop = chunks.start * CHUNK, chunks.stop * CHUNK
-    voices, noise = Voices(folder, truth), Noise(order, folder, truth, levels, chunks)
+    voices, noise = Voices(folder, truth), Noise(order, folder, truth, mirrors, levels, chunks)
     in_turn = [voices.in_turn(talker, start, stop) for talker in range(room.talkers)]
     products = np.zeros((room.talkers, room.nodes, 3))
     for node in range(room.nodes):

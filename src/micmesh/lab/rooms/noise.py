@@ -1,8 +1,9 @@
-"""All that a microphone records besides the talkers: ventilation, its own hiss, and its faults."""
+"""All that a microphone records besides the talkers: ventilation, backgrounds, short events, hiss and faults."""
 
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import lru_cache, partial
 from pathlib import Path
 
 import numpy as np
@@ -10,16 +11,24 @@ from scipy import signal
 
 from micmesh.common import RATE_HZ, Samples
 from micmesh.lab.rooms.acoustics import Mirrors
-from micmesh.lab.rooms.staging import SPEECH_RMS, Order
-from micmesh.lab.scene.propagation import CHUNK, Spectra, convolved, transform
+from micmesh.lab.rooms.backgrounds import Background, background_levels_db
+from micmesh.lab.rooms.disturbances import Disturbances, amplitude
+from micmesh.lab.rooms.order import Order
+from micmesh.lab.rooms.responses import Responses, speech_gains
+from micmesh.lab.rooms.staging import SPEECH_RMS
+from micmesh.lab.scene.propagation import CHUNK, Spectra, chunk_of, summed, transform
 from micmesh.lab.scene.truth import Truth
-from micmesh.lab.scene.voices import Voices
+from micmesh.lab.scene.voices import Voices, across_sites, fixed_file
 
-VENTS_FILE = "vents.npy"  # (node, microphone, vent, tap), scaled so that white noise comes out at a mean power of 1
+SCRATCH = "scratch"  # a subfolder for what is needed only while mixing
+_VENTS_FILE = (
+    f"{SCRATCH}/vents.npy"  # (site, microphone, vent, tap), scaled so that white noise comes out at a mean power of 1
+)
 _VENT_SHARE = 0.7  # of the noise's power; the rest is each microphone's own
 _RUMBLE = signal.butter(1, (80, 500), "bandpass", fs=RATE_HZ, output="sos")
 _LEVEL_TURNS = 3  # a talker's level at its nearest nodes is measured on this many turns
 _LEVEL_NODES = 2
+_SELF_NOISE_DB_SPL = (24, 36)  # at `mic_spread = 1`
 
 # Faults, relative to a talker at its best microphone. A dead microphone has a gain of 0.
 _CLIPS_AT = 0.7
@@ -38,13 +47,9 @@ class Levels:
 
 
 def write_vents(folder: Path, truth: Truth, mirrors: Mirrors) -> None:
-    layout = truth.layout
-    responses = [
-        [[mirrors.response(vent_m, mic_m, truth.absorption) for vent_m in layout.vents_m] for mic_m in mics_m]
-        for mics_m in layout.mics_m
-    ]
+    responses = Responses(folder, truth, mirrors).to_all(truth.layout.vents_m, by_direction=True)
     vents = signal.sosfilt(_RUMBLE, responses)
-    np.save(folder / VENTS_FILE, (vents / np.sqrt(np.square(vents).sum(axis=(2, 3)).mean())).astype(np.float32))
+    np.save(folder / _VENTS_FILE, (vents / np.sqrt(np.square(vents).sum(axis=(2, 3)).mean())).astype(np.float32))
 
 
 def find_levels(truth: Truth, best_levels: Iterable[float]) -> Levels:
@@ -62,6 +67,8 @@ def best_level(folder: Path, truth: Truth, talker: int) -> float:
         return 0.0
     mouth_m = truth.routes[talker].mouth_m(np.array([turns[0].start / RATE_HZ]))
     by_distance = np.argsort(np.linalg.norm(truth.layout.nodes_m - mouth_m, axis=1)).tolist()
+    if truth.room.responses is not None:
+        by_distance = np.argsort(-speech_gains(np.load(fixed_file(folder, talker))[:, 0])).tolist()
     levels = [0.0]
     for node in [node for node in by_distance if truth.gains[node][0]][:_LEVEL_NODES]:
         image = np.concatenate([voices.image(talker, node, turn.start, turn.stop) for turn in turns])
@@ -72,29 +79,48 @@ def best_level(folder: Path, truth: Truth, talker: int) -> float:
 class Noise:
     """The noise of some chunks. Each chunk has its own draws, so chunks can be made in any order and still join up."""
 
-    def __init__(self, order: Order, folder: Path, truth: Truth, levels: Levels, chunks: range) -> None:
+    def __init__(
+        self, order: Order, folder: Path, truth: Truth, mirrors: Mirrors, levels: Levels, chunks: range
+    ) -> None:
         self._order = order
         self._truth = truth
         self._levels = levels
         self._chunks = chunks
-        self._responses = np.load(folder / VENTS_FILE, mmap_mode="r")
+        self._responses = np.load(folder / _VENTS_FILE, mmap_mode="r")
         self._taps = self._responses.shape[-1]
-        self._vents = [self._vent_spectra(chunk) for chunk in chunks]
+        self._vents = {chunk: self._vent_spectra(chunk) for chunk in chunks}
+        self._vent_responses = lru_cache(2)(lambda site, mic: transform(self._responses[site, mic], self._taps))
+        span = chunks.start * CHUNK, chunks.stop * CHUNK
+        self._others: list[Background | Disturbances] = [
+            Disturbances(order, truth, Responses(folder, truth, mirrors), *span),
+            *(Background(folder / SCRATCH, truth, kind, chunks) for kind in background_levels_db(truth.room)),
+        ]
 
     def added_to(self, voices: Samples, node: int, mic: int) -> Samples:
         """What the microphone records, given the sum of the talkers' images."""
         faults = {bad.kind for bad in self._truth.room.bad_mics if bad.node == node}
         speech, noise, gain = self._levels.speech, self._levels.noise, self._truth.gains[node][mic]
-        responses = transform(self._responses[node, mic], self._taps)
-        vents = np.concatenate([convolved(vents, responses, self._taps) for vents in self._vents])
+        vents = np.concatenate(
+            [across_sites(self._truth, node, chunk, partial(self._vents_at, mic, chunk)) for chunk in self._chunks]
+        )
         hiss = np.concatenate([self._white("hiss", node, mic, chunk) for chunk in self._chunks])
-        hiss *= noise * math.sqrt(1 - _VENT_SHARE) + speech * _HISS_WHEN_NOISY * ("noisy" in faults)
+        self_noise = self._truth.room.mic_spread * amplitude(
+            self._order.random("self-noise", node, mic).uniform(*_SELF_NOISE_DB_SPL)
+        )
+        hiss *= math.hypot(noise * math.sqrt(1 - _VENT_SHARE), speech * self_noise) + speech * _HISS_WHEN_NOISY * (
+            "noisy" in faults
+        )
         recorded = voices + gain * (noise * math.sqrt(_VENT_SHARE) * vents + hiss)
+        for other in self._others:
+            recorded += gain * speech * other.heard(node, mic)
         if "hum" in faults:
             recorded += gain * speech * _HUM * self._hum(node)
         if "clipping" in faults:
             recorded = recorded.clip(-gain * speech * _CLIPS_AT, gain * speech * _CLIPS_AT)
         return np.asarray(recorded, np.float32)
+
+    def _vents_at(self, mic: int, chunk: int, site: int) -> Samples:
+        return chunk_of(summed(self._vents[chunk], self._vent_responses(site, mic)), self._taps)
 
     def _vent_spectra(self, chunk: int) -> Spectra:
         reach = range(chunk - math.ceil(self._taps / CHUNK), chunk + 1)

@@ -16,6 +16,9 @@ from micmesh.common import RATE_HZ, Floats, InputError, Samples
 TURN_S = (2.0, 8.0)
 _FRAME = RATE_HZ // 100  # levels are measured, and cuts made, every 10 ms
 _SHORTEST, _LONGEST = (round(100 * seconds) for seconds in TURN_S)
+_INTERJECTION_FRAMES = (30, 300)
+_INTERJECTION_DB = 8  # louder or quieter than a turn, at most
+_VOWEL_DB = -10  # an interjection holds a frame this loud, so it is never just a breath
 _PAUSE_FRAMES = 15  # longer than the hush before a p, t or k
 _SPEECH_RANGE_DB = 30  # a frame this far below an utterance's loud ones is silence
 _BREATH_FRAMES = 6  # silence left at each end of a piece
@@ -35,6 +38,9 @@ class Utterance(NamedTuple):
 class Reader(Protocol):
     """One person's voice."""
 
+    @property
+    def name(self) -> str: ...
+
     def __hash__(self) -> int: ...
 
     def fingerprint(self) -> str:
@@ -47,6 +53,10 @@ class Reader(Protocol):
 @dataclass(frozen=True)
 class LibriSpeechReader:
     folder: Path
+
+    @property
+    def name(self) -> str:
+        return self.folder.name
 
     def fingerprint(self) -> str:
         digest = hashlib.sha256()
@@ -118,14 +128,14 @@ def _check_audio(file: Path) -> None:
 
 
 class Piece(NamedTuple):
-    """One turn's worth of speech, with an rms of 1."""
+    """One turn's worth of speech, with an rms of 1 unless it is an interjection."""
 
     samples: Samples
     words: list[str]
     word_samples: Floats  # about where the middle of each word is
 
 
-def pieces(utterances: Iterator[Utterance], random: Generator) -> Iterator[Piece]:
+def pieces(utterances: Iterator[Utterance], random: Generator, interjections: float = 0.0) -> Iterator[Piece]:
     """Reads the utterances in order, as one text, and cuts it at pauses. Less than one turn is left over."""
     samples, words = np.zeros(0, np.float32), list[str]()
     levels_db, word_frames = np.zeros(0), np.zeros(0)
@@ -138,11 +148,13 @@ def pieces(utterances: Iterator[Utterance], random: Generator) -> Iterator[Piece
         word_frames = np.append(word_frames, len(levels_db) + _word_frames(utterance.text.split(), spoken))
         samples = np.append(samples, utterance.samples[: len(more_db) * _FRAME])
         levels_db = np.append(levels_db, more_db)
-        while cut := _next_cut(levels_db, random):
-            start, stop = cut
+        while cut := _next_cut(levels_db, interjections, random):
+            start, stop, gain = cut
             said = int(np.searchsorted(word_frames, stop))
             yield Piece(
-                _shaped(samples[start * _FRAME : stop * _FRAME]), words[:said], (word_frames[:said] - start) * _FRAME
+                gain * _shaped(samples[start * _FRAME : stop * _FRAME]),
+                words[:said],
+                (word_frames[:said] - start) * _FRAME,
             )
             samples, levels_db = samples[stop * _FRAME :], levels_db[stop:]
             words, word_frames = words[said:], word_frames[said:] - stop
@@ -163,18 +175,23 @@ def _word_frames(words: list[str], spoken: np.ndarray) -> Floats:
     return np.asarray(spoken[(middles * len(spoken)).astype(int)], np.float64)
 
 
-def _next_cut(levels_db: Floats, random: Generator) -> tuple[int, int] | None:
-    """The frames of the next piece, or None if there are too few to choose from."""
+def _next_cut(levels_db: Floats, interjections: float, random: Generator) -> tuple[int, int, float] | None:
+    """The frames and the gain of the next piece, or None if there are too few to choose from."""
     spoken = np.flatnonzero(levels_db > -_SPEECH_RANGE_DB)
     start = max(int(spoken[0]) - _BREATH_FRAMES, 0) if len(spoken) else len(levels_db)
     if len(levels_db) - start < _LONGEST:
         return None
-    lengths = np.arange(_SHORTEST, _LONGEST)
+    shortest, longest, gain = _SHORTEST, _LONGEST, 1.0
+    if interjections and random.random() < interjections:
+        shortest, longest = _INTERJECTION_FRAMES
+        shortest = int(np.clip(np.argmax(levels_db[start:] > _VOWEL_DB) + _PAUSE_FRAMES, shortest, longest - 1))
+        gain = 10 ** (random.uniform(-_INTERJECTION_DB, _INTERJECTION_DB) / 20)
+    lengths = np.arange(shortest, longest)
     hush_db = 10 * np.log10(uniform_filter1d(10 ** (levels_db / 10), _PAUSE_FRAMES).clip(1e-4))
-    detours_s = np.abs(lengths - random.uniform(_SHORTEST, _LONGEST)) / 100
+    detours_s = np.abs(lengths - random.uniform(shortest, longest)) / 100 * (_LONGEST / longest) ** 2
     cut = start + int(lengths[np.argmin(hush_db[start + lengths] + _DB_PER_SECOND * detours_s)])
     last_spoken = int(spoken[spoken < cut][-1])
-    return start, max(min(last_spoken + 1 + _BREATH_FRAMES, cut), start + _SHORTEST)
+    return start, max(min(last_spoken + 1 + _BREATH_FRAMES, cut), start + shortest), gain
 
 
 def _shaped(samples: Samples) -> Samples:

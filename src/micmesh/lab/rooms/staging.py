@@ -1,44 +1,34 @@
-"""Sets a room up before anything sounds: furniture, people, what they will say, and the responses that carry it."""
+"""Sets a room up before anything sounds: furniture, devices, people, what they will say, and what else will happen."""
 
-from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.random import Generator
 
 from micmesh.common import RATE_HZ, Floats
 from micmesh.lab.rooms.acoustics import Mirrors, find_absorption, find_mirrors
 from micmesh.lab.rooms.conversation import converse
+from micmesh.lab.rooms.devices import draw_devices
+from micmesh.lab.rooms.disturbances import plan_disturbances, plan_moves
 from micmesh.lab.rooms.layouts import lay_out
+from micmesh.lab.rooms.order import Order
 from micmesh.lab.rooms.routes import plan_route
-from micmesh.lab.rooms.speech import Reader
-from micmesh.lab.scenario import Room, random_for
-from micmesh.lab.scene.propagation import RESPONSE_SCALE
-from micmesh.lab.scene.truth import Truth
-from micmesh.lab.scene.voices import reflections_file, speech_file
+from micmesh.lab.scenario import Room
+from micmesh.lab.scene.devices import DEVICES_FILE
+from micmesh.lab.scene.truth import Truth, Turn
+from micmesh.lab.scene.voices import speech_file
 
 SPEECH_RMS = 0.0125  # 1 m from a mouth: -38 dB, so that eight loud talkers still fit in 16 bits
 _SPREAD_DB = 3  # of talkers' levels, and of nodes' gains
 _MIC_SPREAD_DB = 0.5  # of a node's other microphones from its first
+_UNLIKE_SPREAD_DB = 6  # more of the same, at `mic_spread = 1`
 _RT60_PAIRS = 24
 
 
-@dataclass(frozen=True)
-class Order:
-    """Everything that decides how a room sounds."""
-
-    seed: int
-    room: Room
-    samples: int
-    readers: list[Reader]  # by talker
-
-    def random(self, *purpose: str | int) -> Generator:
-        return random_for(self.seed, self.room.name, *purpose)
-
-
 def stage(order: Order, folder: Path) -> tuple[Truth, Mirrors]:
-    """Makes every draw but those of the noise, and writes the talkers' speech."""
-    room = order.room
+    """Makes every draw but those of the noise, and writes the talkers' speech and the microphones' responses."""
+    room, duration_s = order.room, order.samples / RATE_HZ
     layout = lay_out(room, order.random("layout"))
     mirrors = find_mirrors(room, order.random("mirrors"))
     pairs_m = [(source_m, node_m) for source_m in layout.seats_m or layout.vents_m for node_m in layout.nodes_m]
@@ -49,26 +39,35 @@ def stage(order: Order, folder: Path) -> tuple[Truth, Mirrors]:
     for talker, level in enumerate(_spread(_SPREAD_DB, order.random("levels"), room.talkers)):
         np.save(speech_file(folder, talker), speech[talker] * np.float32(SPEECH_RMS * level))
     routes = [
-        plan_route(room, layout, talker, order.samples / RATE_HZ, order.random("route", talker))
-        for talker in range(room.talkers)
+        plan_route(room, layout, talker, duration_s, order.random("route", talker)) for talker in range(room.talkers)
     ]
+    if room.mic_spread or room.mic_responses:
+        np.save(folder / DEVICES_FILE, draw_devices(room, order.random("devices")))
+    moves = plan_moves(room, layout, routes, turns, duration_s, order.random("moves"))
+    disturbances = plan_disturbances(room, duration_s, order.random("disturbances"))
+    turns, gains = _with_pa(room, turns), _gains(order).tolist()
+    readers = [reader.name for reader in order.readers]
+    truth = Truth(room, order.samples, layout, routes, turns, gains, absorption, rt60_s, moves, disturbances, readers)
+    return truth, mirrors
 
+
+def _with_pa(room: Room, turns: list[Turn]) -> list[Turn]:
+    """A roving microphone goes to each talker who begins a turn while it is free."""
+    marked, free_at = [], 0
+    for turn in turns:
+        amplified = turn.talker == 0 if room.pa == "presenter" else room.pa == "roving" and turn.start >= free_at
+        free_at = turn.stop if amplified else free_at
+        marked.append(replace(turn, amplified=amplified))
+    return marked
+
+
+def _gains(order: Order) -> Floats:
+    room = order.room
     gains = np.tile(_spread(_SPREAD_DB, order.random("gains"), room.nodes, 1), room.mics_per_node)
     gains[:, 1:] *= _spread(_MIC_SPREAD_DB, order.random("mic gains"), room.nodes, room.mics_per_node - 1)
+    gains *= _spread(_UNLIKE_SPREAD_DB * room.mic_spread, order.random("unlike gains"), *gains.shape)
     gains[[bad.node for bad in room.bad_mics if bad.kind == "dead"]] = 0
-    return Truth(room, order.samples, layout, routes, turns, gains.tolist(), absorption, rt60_s), mirrors
-
-
-def write_reflections(folder: Path, truth: Truth, mirrors: Mirrors, talker: int, place: int) -> None:
-    place_m = truth.routes[talker].places_m[place]
-    responses = [
-        [
-            (mirrors.reflections(place_m, mic_m, truth.absorption) * RESPONSE_SCALE).astype(np.float16)
-            for mic_m in mics_m
-        ]
-        for mics_m in truth.layout.mics_m
-    ]
-    np.save(reflections_file(folder, talker, place), responses)
+    return gains
 
 
 def _spread(by_db: float, random: Generator, *shape: int) -> Floats:

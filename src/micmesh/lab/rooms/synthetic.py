@@ -27,6 +27,10 @@ class SyntheticReader:
     pitch: int  # 0 to 100
     words_per_minute: int
 
+    @property
+    def name(self) -> str:
+        return self.voice
+
     def fingerprint(self) -> str:
         return f"{self} {metadata.version('espeakng-loader')} {hashlib.sha256(_SENTENCES.read_bytes()).hexdigest()}"
 

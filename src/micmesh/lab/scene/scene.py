@@ -1,5 +1,8 @@
 """A rendered room, read from its folder. The folder is also a valid `recording`."""
 
+import fcntl
+import os
+import weakref
 from pathlib import Path
 from typing import Self
 
@@ -21,6 +24,9 @@ class Scene(Voices, Recording):
 
     def __init__(self, folder: Path, truth: Truth) -> None:
         super().__init__(folder, truth)
+        in_use = os.open(folder / TRUTH_FILE, os.O_RDONLY)
+        weakref.finalize(self, os.close, in_use)
+        fcntl.flock(in_use, fcntl.LOCK_SH)  # keeps the cache from evicting the room
         self.room = truth.room
         self.samples = truth.samples
         self.layout = truth.layout
@@ -40,6 +46,10 @@ class Scene(Voices, Recording):
         """What the node's first microphone recorded."""
         first: Samples = self.recorded(node, start, stop)[0]
         return first
+
+    def mic_m(self, node: int, times_s: ArrayLike) -> Floats:
+        """(time, xyz): the node's first microphone, which may be moved."""
+        return self.truth.mic_m(node, np.atleast_1d(np.asarray(times_s, np.float64)))
 
     def mouth_m(self, talker: int, times_s: ArrayLike) -> Floats:
         """(time, xyz)."""
