@@ -7,10 +7,11 @@ from itertools import pairwise
 import numpy as np
 
 from audit.placing import Placed
-from audit.record import Breach, Json, Record
+from audit.record import Breach, Record
 from audit.truth import RATE_HZ, Truth, decibels, energy
 
 DEADLINE_S = 0.25
+_LATEST_UNMARKED_S = 0.35
 _SOUND_M_S = 343
 # The documents give no tolerances, so these are the audit's own.
 _SEAM_S = 0.001  # the largest jump that still counts as continuous
@@ -26,7 +27,7 @@ def check_continuity(stream: list[Placed], truth: Truth) -> Iterator[Breach]:
         jump_s = (after.start - before.start - between) / RATE_HZ
         apart_m = np.linalg.norm(truth.places_m[after.frame.reference] - truth.places_m[before.frame.reference])
         if abs(jump_s) > _SEAM_S + apart_m / _SOUND_M_S + 2e-4 * between / RATE_HZ:
-            yield Breach("continuous", f"{_at(after)} jumps by {jump_s * 1e3:.1f} ms since seq {before.frame.seq}")
+            yield Breach("order_jump", f"{_at(after)} jumps by {jump_s * 1e3:.1f} ms since seq {before.frame.seq}")
 
 
 def check_times(stream: list[Placed], record: Record, first_got_at: dict[str, float]) -> Iterator[Breach]:
@@ -35,16 +36,18 @@ def check_times(stream: list[Placed], record: Record, first_got_at: dict[str, fl
         emitted_s, got_s = frame.emitted_at - true_at, first_got_at[str(frame)] - true_at
         ages = f"{_at(placed)}: emitted at age {emitted_s * 1e3:.1f} ms, first got at {got_s * 1e3:.1f} ms"
         if placed.sure and abs(frame.captured_at - true_at) > _STAMP_S:
-            yield Breach("captured_at", f"{_at(placed)} is stamped {(frame.captured_at - true_at) * 1e3:+.1f} ms off")
-        if emitted_s > got_s + 0.001:
-            yield Breach("emitted_at", ages)
-        if not frame.degraded and emitted_s > DEADLINE_S:
-            yield Breach("late_unmarked", ages)
-        elif not frame.degraded and got_s > max(DEADLINE_S, emitted_s + _DELIVERY_S):
-            stopped = any(
-                _stops_gateway(fault) and abs(fault["at"] - frame.emitted_at) < 0.1 for fault in record.faults
+            yield Breach(
+                "labels_captured_at", f"{_at(placed)} is stamped {(frame.captured_at - true_at) * 1e3:+.1f} ms off"
             )
-            yield Breach("late_as_gateway_stopped" if stopped else "late_on_arrival", ages)
+        if emitted_s > got_s + 0.001:
+            yield Breach("order_emitted_at", ages)
+        marked = frame.degraded or frame.late
+        if not frame.degraded and emitted_s > DEADLINE_S:
+            yield Breach("order_late", ages)
+        elif not marked and got_s > _LATEST_UNMARKED_S:
+            yield Breach("order_unmarked", ages)
+        elif not marked and got_s > max(DEADLINE_S, emitted_s + _DELIVERY_S):
+            yield Breach("order_emitted_at", ages)
 
 
 def check_single_microphones(stream: list[Placed], truth: Truth) -> Iterator[Breach]:
@@ -52,7 +55,7 @@ def check_single_microphones(stream: list[Placed], truth: Truth) -> Iterator[Bre
         frame = placed.frame
         plain = len(frame.contributors) == 1 and (frame.degraded or any(frame.pcm))
         if plain and _in_the_run(placed, truth) and (match_db := placed.match_db(truth)) < _MATCH_DB:
-            promise = "degraded_is_a_mic" if frame.degraded else "one_node_is_its_mic"
+            promise = "order_degraded" if frame.degraded else "labels_single_node"
             yield Breach(promise, f"{_at(placed)} matches node {frame.reference} by {match_db:.1f} dB")
 
 
@@ -69,7 +72,7 @@ def check_lost(stream: list[Placed], record: Record, truth: Truth) -> Iterator[B
                 for node in fault["nodes"]
             }
             if witnesses := set(range(len(truth.mics))) - excused:
-                yield Breach("lost", f"{_at(placed)} is lost, though {len(witnesses)} nodes lived through it")
+                yield Breach("order_lost", f"{_at(placed)} is lost, though {len(witnesses)} nodes lived through it")
 
 
 def margins_db(stream: list[Placed], talker: int, truth: Truth) -> Iterator[tuple[Placed, float]]:
@@ -91,10 +94,6 @@ def check_never_worse(margins: list[tuple[Placed, float]]) -> Iterator[Breach]:
         if margin_db < -1:
             made = f"{len(placed.frame.contributors)} nodes" + ("" if any(placed.frame.pcm) else ", muted")
             yield Breach("never_worse", f"{_at(placed)} ({made}) is {-margin_db:.1f} dB below its best microphone")
-
-
-def _stops_gateway(fault: Json) -> bool:
-    return fault["target"] == "gateway" and fault["do"] in ("kill", "pause")
 
 
 def _in_the_run(placed: Placed, truth: Truth) -> bool:

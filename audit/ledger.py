@@ -25,30 +25,34 @@ def check_ledger(record: Record) -> Iterator[Breach]:
 
 
 def _labels(frame: Frame) -> Iterator[Breach]:
-    if frame.lost:
-        right = frame.degraded and not frame.contributors and not any(frame.pcm)
-    else:
-        right = frame.reference in frame.nodes and len(frame.contributors) == len(frame.nodes) + len(frame.borrowed)
-        right &= not frame.degraded or len(frame.contributors) == 1
-    right &= frame.stream.isdigit() and 0 <= frame.epoch < 2**53
+    named = f"{frame}: nodes {frame.nodes} + {frame.borrowed}, reference {frame.reference}"
+    if frame.lost and (not frame.degraded or frame.contributors or any(frame.pcm)):
+        yield Breach("order_lost", named)
+    if not frame.lost and frame.reference not in frame.nodes:
+        yield Breach("labels_reference", named)
+    if not frame.lost and frame.degraded and len(frame.contributors) != 1:
+        yield Breach("order_degraded", named)
+    right = frame.stream.isdigit() and 0 <= frame.epoch < 2**53
+    right &= len(frame.contributors) == len(frame.nodes) + len(frame.borrowed)
     if not right or not 0 < frame.samples <= _LONGEST_FRAME or len(frame.pcm) != 2 * frame.samples:
-        yield Breach("labels", f"{frame}: nodes {frame.nodes} + {frame.borrowed}, reference {frame.reference}")
+        yield Breach("labels_missing", named)
 
 
 def _order(reading: Reading) -> Iterator[Breach]:
     for frames in reading.streams().values():
         if reading.from_start and frames[0].seq != 0:
-            yield Breach("order", f"{reading.name} began with {frames[0]}")
+            yield Breach("order_gap", f"{reading.name} began with {frames[0]}")
         for before, frame in pairwise(frames):
             if frame.seq != before.seq + 1:
-                yield Breach("order", f"{reading.name} got {frame} after {before}")
+                name = "order_gap" if frame.seq > before.seq else "order_repeat"
+                yield Breach(name, f"{reading.name} got {frame} after {before}")
             elif frame.epoch < before.epoch:
-                yield Breach("epochs", f"{reading.name}: the epoch fell at {frame}")
+                yield Breach("labels_epoch_down", f"{reading.name}: the epoch fell at {frame}")
             elif frame.lost and frame.reference != before.reference:
-                yield Breach("labels", f"{reading.name}: {frame} is lost, and has not the last reference")
+                yield Breach("order_lost", f"{reading.name}: {frame} is lost, and has not the last reference")
     for earlier, later in pairwise(reading.of("groups")):
         if later["epoch"] < earlier["epoch"]:
-            yield Breach("epochs", f"{reading.name} got groups {later['epoch']} after {earlier['epoch']}")
+            yield Breach("labels_epoch_down", f"{reading.name} got groups {later['epoch']} after {earlier['epoch']}")
 
 
 def _notices_in_order(reading: Reading) -> Iterator[Breach]:
@@ -57,19 +61,19 @@ def _notices_in_order(reading: Reading) -> Iterator[Breach]:
     for saved in reading.of("saved"):
         stream, seq = saved["stream"], int(saved["seq"])
         if seq > (due := next_seq.get(stream, seq)):
-            yield Breach("saved_in_order", f"{reading.name} was told of {stream}:{seq} before {due}")
+            yield Breach("saved_out_of_order", f"{reading.name} was told of {stream}:{seq} before {due}")
         next_seq[stream] = max(due, seq + 1)
     got_at = {(frame.stream, frame.seq): frame.received_at for frame in reading.frames}
     for end in reading.of("end"):
         if (last_at := got_at.get((end["stream"], end["seq"]))) and last_at > end["received_at"]:
-            yield Breach("order", f"{reading.name} got the end of {end['stream']} before its last frame")
+            yield Breach("order_repeat", f"{reading.name} got the end of {end['stream']} before its last frame")
 
 
 def _own_group(record: Record) -> Iterator[Breach]:
     groups = {plan["epoch"]: plan["groups"] for plan in (*record.plans, *record.live[0].of("groups"))}
     for frame in record.live[0].frames:
         if not frame.degraded and not {*frame.nodes} <= {*groups.get(frame.epoch, {}).get(frame.stream, ())}:
-            yield Breach("own_group", f"{frame}: no plan of epoch {frame.epoch} gives it nodes {frame.nodes}")
+            yield Breach("labels_other_group", f"{frame}: no plan of epoch {frame.epoch} gives it nodes {frame.nodes}")
 
 
 def _one_group_a_node(record: Record) -> Iterator[Breach]:
@@ -83,7 +87,7 @@ def _one_group_a_node(record: Record) -> Iterator[Breach]:
             streams_of[frame.epoch, node].add(frame.stream)
     for (epoch, node), streams in streams_of.items():
         if len(streams) > 1:
-            yield Breach("one_group", f"node {node} is in {sorted(streams)} in epoch {epoch}")
+            yield Breach("labels_two_groups", f"node {node} is in {sorted(streams)} in epoch {epoch}")
 
 
 def _one_content(record: Record) -> Iterator[Breach]:
@@ -92,11 +96,11 @@ def _one_content(record: Record) -> Iterator[Breach]:
         for frame in reading.frames:
             kept = archived.get(str(frame))
             if frame.digest != frame.true_digest():
-                yield Breach("digest", f"{reading.name}: {frame} is not what its digest says")
+                yield Breach("saved_content", f"{reading.name}: {frame} is not what its digest says")
             if kept is None:
-                yield Breach("archived", f"{reading.name} got {frame}, which the archive lacks")
+                yield Breach("saved_live_not_archived", f"{reading.name} got {frame}, which the archive lacks")
             elif (frame.true_digest(), frame.borrowed, frame.lost) != (kept.true_digest(), kept.borrowed, kept.lost):
-                yield Breach("same_content", f"{reading.name}: {frame} differs from the archive's")
+                yield Breach("saved_changed", f"{reading.name}: {frame} differs from the archive's")
 
 
 def _saved(reading: Reading, record: Record) -> Iterator[Breach]:
@@ -109,17 +113,19 @@ def _saved(reading: Reading, record: Record) -> Iterator[Breach]:
         name, now = f"{saved['stream']}:{saved['seq']}", saved["received_at"]
         times = [synced_at.get((node, saved["stream"], saved["seq"], saved["digest"])) for node in set(saved["on"])]
         if sum(at is not None and at <= now for at in times) < 2:
-            yield Breach("two_disks", f"{reading.name} at {now}: {name} is on {saved['on']}, synced at {times}")
+            yield Breach("saved_not_synced", f"{reading.name} at {now}: {name} is on {saved['on']}, synced at {times}")
         if archived.get(name) != saved["digest"]:
-            yield Breach("saved_kept", f"{reading.name} was told that {name} is saved, but the archive disagrees")
+            yield Breach(
+                "saved_not_archived", f"{reading.name} was told that {name} is saved, but the archive disagrees"
+            )
         if first_said.setdefault(name, saved["on"]) != saved["on"]:
-            yield Breach("saved_once", f"{reading.name} got two different `saved` for {name}")
+            yield Breach("saved_repeat_differs", f"{reading.name} got two different `saved` for {name}")
 
 
 def _nothing_missed(reading: Reading, record: Record) -> Iterator[Breach]:
     """A reader is owed all that anyone got, from the point at which it joined."""
     if not reading.finished:
-        yield Breach("complete", f"{reading.name} was never told that the room had closed")
+        yield Breach("resume_incomplete", f"{reading.name} was never told that the room had closed")
     streams = reading.streams()
     saved = {(event["stream"], event["seq"]) for event in reading.of("saved")}
     ends = {(event["stream"], event["seq"]) for event in reading.of("end")}
@@ -129,12 +135,14 @@ def _nothing_missed(reading: Reading, record: Record) -> Iterator[Breach]:
         if not frames and not reading.from_start and whole[-1].emitted_at < joined_at:
             continue
         if not frames or frames[-1].seq != whole[-1].seq or {s for t, s in ends if t == stream} != {whole[-1].seq}:
-            yield Breach("complete", f"{reading.name} lacks the end of {stream}, which is {whole[-1].seq}")
+            yield Breach("resume_incomplete", f"{reading.name} lacks the end of {stream}, which is {whole[-1].seq}")
         if frames and frames[0].seq and whole[0].captured_at > joined_at - _SURELY_YOUNG_S:
-            yield Breach("complete", f"{reading.name} joined a young stream at {frames[0]}")
+            yield Breach("resume_incomplete", f"{reading.name} joined a young stream at {frames[0]}")
         if unsaved := [frame.seq for frame in frames if (stream, frame.seq) not in saved]:
-            yield Breach("complete", f"{reading.name} lacks {len(unsaved)} `saved` of {stream}, from {unsaved[0]}")
+            yield Breach(
+                "resume_incomplete", f"{reading.name} lacks {len(unsaved)} `saved` of {stream}, from {unsaved[0]}"
+            )
     epochs = {event["epoch"] for event in reading.of("groups")}
     owed = {event["epoch"] for event in record.live[0].of("groups") if event["epoch"] > min(epochs, default=0)}
     if missed := owed - epochs:
-        yield Breach("complete", f"{reading.name} lacks the groups of epochs {sorted(missed)}")
+        yield Breach("resume_incomplete", f"{reading.name} lacks the groups of epochs {sorted(missed)}")

@@ -35,6 +35,7 @@ class Frame(msgspec.Struct, frozen=True):
     received_at: float = 0.0
     borrowed: tuple[int, ...] = ()
     lost: bool = False
+    late: bool = False
     audio: bytes = b""
 
     def __str__(self) -> str:

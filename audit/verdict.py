@@ -43,7 +43,7 @@ def judge(record: Record, truth: Truth) -> Verdict:
         breaches += hearing.check_lost(stream, record, truth)
         breaches += hearing.check_never_worse(margins)
     if not snr_checked:
-        breaches.append(Breach("some_sound", "no talker got a frame that was not degraded"))
+        breaches.append(Breach("nothing_checked", "no talker got a frame that was not degraded"))
 
     def is_on_time(placed: Placed) -> bool:
         return placed.frame.received_at - record.started_at - placed.start / RATE_HZ <= hearing.DEADLINE_S

@@ -32,10 +32,12 @@ def manifest(run: Path) -> dict[str, Any]:
 @contextmanager
 def launched(*words: str | Path, clock_ahead_s: float = 0) -> Iterator[subprocess.Popen[str]]:
     skew = f"import time; host_s = time.time; time.time = lambda: host_s() + {clock_ahead_s}"
+    # A shell starts a background job with SIGINT ignored, and children inherit that.
+    at_a_terminal = "import signal; signal.signal(signal.SIGINT, signal.default_int_handler)"
     command = [
         sys.executable,
         "-c",
-        f"{skew}; from micmesh.commands.cli import main; exit(main())",
+        f"{skew}; {at_a_terminal}; from micmesh.commands.cli import main; exit(main())",
         "run",
         *map(str, words),
     ]

@@ -1,4 +1,7 @@
-"""How good a choice each degraded frame was: its node's SNR against the best living microphone's in that second."""
+"""How good a choice each degraded frame was: its node's SNR against the best living microphone's in that second.
+
+Both SNRs are taken over that second's degraded frames.
+"""
 
 import numpy as np
 
@@ -21,22 +24,18 @@ def fallback_losses_db(sound: Sound, truth: Truth, faults: list[Fault]) -> Float
 
 def _losses_db(sound: Sound, truth: Truth, faults: list[Fault], rows: Indices) -> Floats:
     assert sound.talker is not None
-    frames, whole_s = sound.stream.frames, np.floor(sound.timing.starts_s)
-    # The best microphone is that over all of the talker's frames in the second, whether degraded or not.
-    around = np.flatnonzero(sound.in_turn & np.isin(whole_s, whole_s[rows]))
-    starts, lengths = sound.timing.starts[around], frames["samples"][around]
-    energies = np.zeros((2, truth.room.nodes, len(around)))
+    frames, starts = sound.stream.frames[rows], sound.timing.starts[rows]
+    energies = np.zeros((2, truth.room.nodes, len(rows)))
     for node in range(truth.room.nodes):
         for near in runs(np.cumsum(np.diff(starts, prepend=starts[0]) > RATE_HZ)):
-            energies[:, node, near] = span_energies(truth, sound.talker, node, starts[near], lengths[near])
-    best = np.zeros(len(around), np.int64)
-    for second in runs(whole_s[around]):
-        image, noise = energies[..., second].sum(axis=2)
-        snrs_db, from_s = np.where(image > 0, decibels(image, noise), -np.inf), whole_s[around][second.start]
+            energies[:, node, near] = span_energies(truth, sound.talker, node, starts[near], frames["samples"][near])
+    losses_db = []
+    for second in runs(starts // RATE_HZ):
+        snrs_db, from_s = decibels(*energies[..., second].sum(axis=2)), starts[second.start] // RATE_HZ
+        living = np.asarray(energies[0, :, second].any(axis=1))
         for fault in faults:
             if fault.stops_process and fault.at_s < from_s + 1 and fault.until_s > from_s:
-                snrs_db[list(fault.nodes)] = -np.inf
-        best[second] = snrs_db.argmax() if np.isfinite(snrs_db.max()) else frames["reference"][around[second]]
-    columns = np.searchsorted(around, rows)
-    theirs, ours = energies[:, best[columns], columns], energies[:, frames["reference"][rows], columns]
-    return np.asarray((decibels(*theirs) - decibels(*ours))[theirs[0] > 0])
+                living[list(fault.nodes)] = False
+        if living.any():
+            losses_db += np.maximum(snrs_db[living].max() - snrs_db[frames["reference"][second]], 0).tolist()
+    return np.array(losses_db)

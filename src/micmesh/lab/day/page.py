@@ -70,7 +70,7 @@ def _room(day: Path, result: RoomResult, is_open: bool) -> str:
     brief += [] if figures["wer"] is None else [f"word errors {shown('wer', figures['wer'])}"]
     brief += [f'<span class="bad">{count:,} {escape(breach)}</span>' for breach, count in figures["broken"].items()]
     rows = []
-    for talker in sorted(figures["talkers"], key=lambda talker: (talker["worst_moment"] or {}).get("gain_db", 0)):
+    for talker in sorted(figures["talkers"], key=lambda talker: (talker.get("worst_moment") or {}).get("gain_db", 0)):
         if mic := exhibit(f"worst-{talker['talker']}-mic.mp3"):
             moment = talker["worst_moment"]
             when = f"{moment['at_s']:.0f} to {moment['at_s'] + moment['for_s']:.0f} s"

@@ -32,15 +32,15 @@ class Promises:
     _seats: dict[tuple[int, int], str] = field(default_factory=dict)  # by (epoch, node), its stream
     _synced: set[tuple[int, str, int, str]] = field(default_factory=set)
 
-    def require(self, holds: object, promise: str, what: object) -> None:
+    def require(self, holds: object, breach: str, what: object) -> None:
         if not holds:
-            self.broken.append(f"{promise}: {what}")
+            self.broken.append(f"{breach}: {what}")
 
     def see_groups(self, epoch: int, groups: Mapping[str, Sequence[int]]) -> None:
         for stream, nodes in groups.items():
             for node in nodes:
                 seat = self._seats.setdefault((epoch, node), stream)
-                self.require(seat == stream, "labels", f"node {node} is in two groups in epoch {epoch}")
+                self.require(seat == stream, "labels_two_groups", f"node {node} is in two groups in epoch {epoch}")
 
     def see_sync(self, node: int, data: bytes) -> None:
         self._synced.update((node, str(it.stream), it.seq, it.digest.hex()) for it in wal_records.parse(data))
@@ -48,40 +48,48 @@ class Promises:
     def see_frame(self, frame: Frame, now_s: float, reader_since_s: float) -> None:
         key, name = (frame.stream, frame.seq), _name(frame)
         if first := self.live.get(key):
-            self.require(first.digest == frame.digest, "saved", f"{name} reached clients in two versions")
+            self.require(first.digest == frame.digest, "saved_changed", f"{name} reached clients in two versions")
             return
         self.live[key] = self.unsaved[key] = frame
         self.counts.update(frames=1, degraded=frame.degraded, lost=frame.lost)
-        self.require(frame.is_intact() and (frame.lost or frame.reference in frame.nodes), "labels", name)
+        self.require(frame.is_intact(), "saved_content", name)
+        self.require(frame.lost or frame.reference in frame.nodes, "labels_reference", name)
         if before := self.live.get((frame.stream, frame.seq - 1)):
-            self.require(frame.epoch >= before.epoch, "labels", f"{name} goes back in epoch")
-            self.require(abs(frame.captured_at - before.captured_at - SLOT_S) < 0.02, "order", f"{name} skips time")
-        self.require(before or frame.seq == 0, "order", f"{name} follows a gap")
+            self.require(frame.epoch >= before.epoch, "labels_epoch_down", f"{name} goes back in epoch")
+            self.require(
+                abs(frame.captured_at - before.captured_at - SLOT_S) < 0.02, "order_jump", f"{name} skips time"
+            )
+        self.require(before or frame.seq == 0, "order_gap", f"{name} follows a gap")
         if frame.degraded:
             self._see_degraded(frame)
         else:
             self.see_groups(frame.epoch, {frame.stream: frame.nodes})
             honest = frame.emitted_at == now_s or frame.emitted_at <= reader_since_s  # or else a predecessor's
-            self.require(honest and frame.emitted_at - frame.captured_at < ON_TIME_S, "order", f"{name} is late")
+            self.require(honest, "order_emitted_at", f"{name} is backdated")
+            self.require(frame.emitted_at - frame.captured_at < ON_TIME_S, "order_late", f"{name} is late")
         good = not frame.degraded and now_s - frame.captured_at <= ON_TIME_S
         self.good_in_a_row = self.good_in_a_row + 1 if good else 0
 
     def _see_degraded(self, frame: Frame) -> None:
         true_s = frame.captured_at - STARTED_AT
         if frame.lost:
-            self.require(not self.surely_recorded(true_s), "order", f"{_name(frame)} is lost, yet was recorded")
+            self.require(not self.surely_recorded(true_s), "order_lost", f"{_name(frame)} is lost, yet was recorded")
         else:
             recorded = level(frame.reference, true_s + np.arange(BLOCK) / RATE_HZ).mean()
             matches = abs(frame.waveform.mean() - recorded) < LEVEL_A_SECOND * SLOT_S / 2
-            self.require(matches and len(frame.nodes) == 1, "order", f"{_name(frame)} is not its node's recording")
+            self.require(
+                matches and len(frame.nodes) == 1, "order_degraded", f"{_name(frame)} is not its node's recording"
+            )
 
     def see_saved(self, saved: Saved) -> None:
         self.unsaved.pop((saved.stream, saved.seq), None)
         synced = {node for node in saved.on if (node, saved.stream, saved.seq, saved.digest) in self._synced}
-        self.require(len(synced) == 2, "saved", f"{_name(saved)} is on the disks of {synced}, not of {saved.on}")
+        self.require(
+            len(synced) == 2, "saved_not_synced", f"{_name(saved)} is on the disks of {synced}, not of {saved.on}"
+        )
 
     def see_end(self, end: End) -> None:
-        self.require(self._ends.setdefault(end.stream, end.seq) == end.seq, "order", f"{end.stream} ends twice")
+        self.require(self._ends.setdefault(end.stream, end.seq) == end.seq, "order_repeat", f"{end.stream} ends twice")
 
     def settle(self) -> None:
         """After the run: the archive reads as one unbroken session, and holds exactly what clients got."""
@@ -94,11 +102,17 @@ class Promises:
                 self.see_end(event)
         digests = {(event.stream, event.seq): event.digest for event in stored if isinstance(event, Frame)}
         for key, frame in self.live.items():
-            self.require(digests.pop(key, None) == frame.digest, "saved", f"{_name(frame)} is not in the archive")
-        self.require(not digests, "saved", "the archive has frames that no client got")
-        self.require(not self.unsaved, "saved", "frames were never acknowledged")
+            kept = digests.pop(key, None)
+            breach = "saved_live_not_archived" if key in self.unsaved else "saved_not_archived"
+            self.require(
+                kept == frame.digest, "saved_changed" if kept else breach, f"{_name(frame)} is not in the archive"
+            )
+        self.require(not digests, "order_gap", "the archive has frames that no client got")
+        self.require(not self.unsaved, "saved_never_said", "frames were never acknowledged")
         for stream, frames in Counter(stream for stream, _ in self.live).items():
-            self.require(self._ends.get(stream) == frames - 1, "order", f"{stream} does not end with its last frame")
+            self.require(
+                self._ends.get(stream) == frames - 1, "order_unfinished", f"{stream} does not end with its last frame"
+            )
 
     def exposed_since_s(self) -> float:
         """The true time of capture of the oldest frame that a client has and the archive lacks."""
@@ -134,12 +148,12 @@ class Reader:
         require = self._promises.require
         match event:
             case Frame():
-                require(
-                    self._next_seqs.get(event.stream, event.seq) == event.seq, "order", f"{_name(event)} is out of turn"
-                )
+                due = self._next_seqs.get(event.stream, event.seq)
+                require(event.seq <= due, "order_gap", f"{_name(event)} is out of turn")
+                require(event.seq >= due, "order_repeat", f"{_name(event)} is out of turn")
                 self._next_seqs[event.stream] = event.seq + 1
             case Groups():
-                require(event.epoch >= self._epoch, "labels", f"groups go back to epoch {event.epoch}")
+                require(event.epoch >= self._epoch, "labels_epoch_down", f"groups go back to epoch {event.epoch}")
                 self._epoch = event.epoch
                 self._promises.see_groups(event.epoch, event.groups)
             case End():
