@@ -34,6 +34,7 @@ class Frame(_Tagged, frozen=True, tag="frame"):
     captured_at: float
     emitted_at: float
     audio: bytes = b""  # 16-bit little-endian PCM; silence is no bytes at all
+    active: float = 1.0  # the chance that the stream's talker is speaking in it; outside the digest
 
     @property
     def pcm(self) -> bytes:
@@ -67,7 +68,14 @@ class End(_Tagged, frozen=True, tag="end"):
     seq: int  # of the stream's last frame
 
 
-Event: TypeAlias = Frame | Saved | Groups | End
+class SameTalker(_Tagged, frozen=True, tag="same_talker"):
+    """`stream` goes on from an earlier one. Each stream gets at most one of these."""
+
+    stream: str
+    earlier: str = msgspec.field(name="as")
+
+
+Event: TypeAlias = Frame | Saved | Groups | End | SameTalker
 
 _encode = msgspec.json.Encoder().encode
 _decode = msgspec.json.Decoder(Event).decode
@@ -89,8 +97,8 @@ def digest(stream: str, seq: int, epoch: int, nodes: Sequence[int], reference: i
 def labels(event: Event) -> bytes:
     """An event as a JSON object, without any audio."""
     if isinstance(event, Frame):
-        # `audio` is the last field; cutting it off is cheaper than building a dict without it.
-        return _encode(msgspec.structs.replace(event, audio=b"")).removesuffix(b',"audio":""}') + b"}"
+        # Cutting `audio` out is cheaper than building a dict without it.
+        return _encode(msgspec.structs.replace(event, audio=b"")).replace(b',"audio":""', b"")
     return _encode(event)
 
 

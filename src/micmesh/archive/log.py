@@ -7,7 +7,9 @@ from dataclasses import dataclass
 import msgspec
 from msgspec import Struct
 
-from micmesh.events import Event
+from micmesh.events import Event, SameTalker
+
+LINKS_REMEMBERED = 256
 
 
 class Extent(Struct, array_like=True, frozen=True):
@@ -23,6 +25,7 @@ class Batch(Struct, frozen=True):
     events: tuple[Event, ...]  # each frame comes before its `saved`
     streams: dict[str, Extent]  # up to and with this batch: every open stream, and the last few hundred that ended
     checkpoint: bytes  # all that the next gateway needs of this batch and those before it; readers ignore it
+    links: tuple[SameTalker, ...] = ()  # the last `LINKS_REMEMBERED`, up to and with this batch
 
 
 @dataclass(frozen=True, slots=True)

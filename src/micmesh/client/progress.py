@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from micmesh.events import End, Event, Frame, Groups, Saved
+from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
 
 _FINISHED_STREAMS_NAMED = 32  # older ones lie too far back for a resume to meet, and would only lengthen the URL
 
@@ -14,6 +14,7 @@ class Progress:
         self._unsaved: defaultdict[str, set[int]] = defaultdict(set)
         self._ended: list[str] = []
         self._epoch = 0
+        self._links: set[SameTalker] = set()
 
     def record(self, event: Event) -> bool:
         """Returns whether the event is new. A frame always counts as new, so that the client hides no server fault."""
@@ -30,6 +31,10 @@ class Progress:
             case End():
                 self._ended.append(event.stream)
                 self._forget_oldest()
+            case SameTalker() if event in self._links:
+                return False
+            case SameTalker():
+                self._links.add(event)
         return True
 
     def query(self) -> dict[str, str]:

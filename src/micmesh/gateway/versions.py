@@ -14,6 +14,7 @@ from micmesh.protocol.messages import Frame, FrameVersion
 
 QUORUM = 2
 COPIES = 2
+_UNKNOWN_PERCENT = 50
 _SILENCE = bytes(2 * BLOCK)
 
 
@@ -29,13 +30,24 @@ class Position(Struct, array_like=True, frozen=True):
     ended: bool = False
     silent: bool = False  # the last frame was
     fragile_end: bool = False  # then the next must be from the same reference
+    active_percent: int = _UNKNOWN_PERCENT  # of the last frame
 
     def after(self, version: FrameVersion) -> "Position":
         began_at = self.began_at or version.captured_at
         place = version.seq + 1, version.slot + 1, version.epoch, version.reference
         return Position(
-            *place, began_at, version.captured_at, silent=not version.coded, fragile_end=version.fragile_end
+            *place,
+            began_at,
+            version.captured_at,
+            silent=not version.coded,
+            fragile_end=version.fragile_end,
+            active_percent=version.active_percent,
         )
+
+    @property
+    def expected_active_percent(self) -> int:
+        """For a next frame that no head judged. What the last frame said fades in about a second."""
+        return _UNKNOWN_PERCENT + int(0.95 * (self.active_percent - _UNKNOWN_PERCENT))
 
 
 @dataclass(slots=True, eq=False)
@@ -77,7 +89,7 @@ class Withheld(Struct, array_like=True, frozen=True):
 def of_frame(blank: FrameVersion, frame: Frame) -> FrameVersion:
     """A head's version."""
     labelled = replace(blank, epoch=frame.epoch, reference=frame.reference, nodes=frame.nodes, borrowed=frame.borrowed)
-    return replace(labelled, coded=frame.coded, fragile_end=frame.fragile_end)
+    return replace(labelled, coded=frame.coded, fragile_end=frame.fragile_end, active_percent=frame.active_percent)
 
 
 def of_signal(version: FrameVersion, node: int, coded: bytes) -> FrameVersion:
@@ -107,6 +119,7 @@ def frame_event(room: str, version: FrameVersion) -> events.Frame:
         captured_at=version.captured_at,
         emitted_at=version.emitted_at,
         audio=_audio(version.coded),
+        active=version.active_percent / 100,
     )
 
 

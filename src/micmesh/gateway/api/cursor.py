@@ -6,12 +6,12 @@ published before its last frame. Until that frame has been reached, those other 
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Self
 
 from micmesh.archive.log import Extent
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Event, Frame, Groups, Saved
+from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
 from micmesh.gateway.api.access import RefusalError
 from micmesh.gateway.api.recent import Recent, extent_up_to, time_of
 
@@ -40,6 +40,7 @@ class Cursor:
         self._told_epoch = epoch is not None
         self._epoch = -1 if epoch is None else epoch
         self._ended: set[str] = set()
+        self._links: set[SameTalker] = set()
         self._left_at = -math.inf
         self._whole_if_born_after = math.inf
         self._undecided: list[tuple[Event, float]] | None = []
@@ -55,7 +56,9 @@ class Cursor:
         return cls(_positions(query, "from"), next_saved, int(query["epoch"]) if "epoch" in query else None)
 
     @classmethod
-    def joining(cls, extents: Mapping[str, Extent], groups: Groups | None, now: float) -> Self:
+    def joining(
+        cls, extents: Mapping[str, Extent], groups: Groups | None, links: Collection[SameTalker], now: float
+    ) -> Self:
         """A fresh client, which must be shown the last `YOUNG_S` of history."""
         old = {
             stream: extent.frames
@@ -63,7 +66,8 @@ class Cursor:
             if extent.ended or extent.began_at < now - YOUNG_S
         }
         cursor = cls(old, dict(old), groups.epoch if groups else None)
-        cursor.ready = [groups] if groups else []
+        cursor.ready = [groups, *links] if groups else [*links]
+        cursor._links = set(links)
         cursor._ended = {stream for stream, extent in extents.items() if extent.ended}
         cursor._undecided, cursor._holds_groups = None, False
         return cursor
@@ -132,6 +136,10 @@ class Cursor:
             return is_news
         if isinstance(event, Frame):
             return self._lacks_frame(event)
+        if isinstance(event, SameTalker):
+            is_news = event not in self._links and (self._told_saved or published_at >= self._left_at)
+            self._links.add(event)
+            return is_news
         next_seq = self._next_seq.get(event.stream)
         if next_seq is None:
             return False

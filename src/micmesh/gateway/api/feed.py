@@ -61,7 +61,7 @@ class Feed:
             await recent.changed()
         self._opened_at = recent.opened_at
         if self._asked is None:
-            self._cursor = Cursor.joining(recent.extents, recent.groups, self._unix_s())
+            self._cursor = Cursor.joining(recent.extents, recent.groups, recent.links, self._unix_s())
             return self._unix_s() - YOUNG_S - _OVERLAP_S, False
         self._cursor = self._asked
         since = self._cursor.look_back(recent)

@@ -10,9 +10,9 @@ from collections.abc import AsyncGenerator, Iterable
 from operator import itemgetter
 from typing import TypeAlias
 
-from micmesh.archive.log import Extent, Tail
+from micmesh.archive.log import LINKS_REMEMBERED, Extent, Tail
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Event, Frame, Groups, Saved
+from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
 from micmesh.gateway.api.access import TOO_SLOW, DropError
 
 KEPT_S = 60.0
@@ -46,6 +46,7 @@ class Recent:
         self.trimmed_until = -math.inf  # what was published before is only in the archive
         self.extents: dict[str, Extent] = {}
         self.groups: Groups | None = None
+        self.links: list[SameTalker] = []
         self.closed = False  # the room will say no more
         self._entries: list[Entry] = []
         self._trimmed = 0
@@ -57,6 +58,7 @@ class Recent:
         if tail.before is not None:
             self.trimmed_until = made_at[0]
             self.extents = {stream: _at_earliest(extent) for stream, extent in tail.before.streams.items()}
+            self.links = list(tail.before.links)
             self._saves_trimmed = {stream: extent.frames for stream, extent in self.extents.items()}
         # A batch's notices were published, if ever, before the next batch was made.
         for batch, published_by in zip(tail.batches, made_at[1:], strict=True):
@@ -75,6 +77,8 @@ class Recent:
                     self.extents[event.stream] = Extent(extent.began_at, extent.frames, True)
                 case Groups():
                     self.groups = event
+                case SameTalker() if event not in self.links:
+                    self.links = [*self.links, event][-LINKS_REMEMBERED:]
         if self._entries and self._entries[0][0] < now - KEPT_S - _TRIM_EVERY_S:
             self._trim(now - KEPT_S)
         self._wake()

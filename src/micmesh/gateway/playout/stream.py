@@ -207,7 +207,10 @@ class StreamPlayout:
     def _blank(self, captured_at: float, now_s: float) -> FrameVersion:
         """The next frame's place and the least epoch that it may have, with no labels and no audio."""
         at = self._next
-        return FrameVersion(self.stream, at.seq, at.slot, at.epoch, 0, (), (), False, captured_at, now_s, b"", b"")
+        place = self.stream, at.seq, at.slot, at.epoch
+        judged = self._context.received.slots[at.slot].frames.get(self.stream)  # even if it came too late to use
+        active = judged[0][0].active_percent if judged else at.expected_active_percent
+        return FrameVersion(*place, 0, (), (), False, captured_at, now_s, b"", b"", active_percent=active)
 
     def _push(self, version: FrameVersion, overheard: bool, now_s: float) -> bool:
         try:

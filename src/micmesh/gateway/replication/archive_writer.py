@@ -1,6 +1,6 @@
 """Appends published frames to the archive once two keepers have synced them, and only then says `saved`.
 
-`groups` and `end` take the same way, so that no gateway can ever contradict one that a client has seen.
+`groups`, `end` and `same_talker` take the same way, so that no gateway can ever contradict one that a client has seen.
 """
 
 import math
@@ -11,8 +11,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from micmesh.archive.log import AppendRequest, Batch, LogHead, NoAnswer
-from micmesh.events import End, Event, Groups, Saved
+from micmesh.archive.log import LINKS_REMEMBERED, AppendRequest, Batch, LogHead, NoAnswer
+from micmesh.events import End, Event, Groups, SameTalker, Saved
 from micmesh.gateway.replication.checkpoint import Checkpoint
 from micmesh.gateway.versions import COPIES, Entry, Position, frame_event
 from micmesh.protocol.messages import FrameVersion, ReplicaSet
@@ -36,7 +36,7 @@ class _Draft(Struct, array_like=True, frozen=True):
     at: float
     checkpoint: Checkpoint
     versions: list[FrameVersion] = []
-    notices: list[Saved | Groups | End] = []
+    notices: list[Saved | Groups | End | SameTalker] = []
 
     def batch(self, room: str) -> Batch:
         frames = (frame_event(room, version) for version in self.versions)
@@ -52,6 +52,7 @@ class ArchiveWriter:
         self._waiting: defaultdict[int, deque[Entry]] = defaultdict(deque)
         self._ending: list[int] = []
         self._plans: list[Plan] = []
+        self._links: list[SameTalker] = []
         # Batches are held for a while, in case the archive loses what it has acknowledged.
         self._drafts: deque[tuple[float, bytes]] = deque()
         self._untold: _Draft | None = None
@@ -77,6 +78,9 @@ class ArchiveWriter:
 
     def end(self, stream: int) -> None:
         self._ending.append(stream)
+
+    def link(self, stream: int, earlier: int) -> None:
+        self._links.append(SameTalker(self._room, str(stream), str(earlier)))
 
     def regroup(self, plan: Plan) -> None:
         last = self._plans[-1] if self._plans else self.checkpoint.plan
@@ -124,12 +128,12 @@ class ArchiveWriter:
         return list(told.notices) if told else []
 
     def _has_work(self) -> bool:
-        return bool(self._plans or self._ending or any(self._waiting.values()))
+        return bool(self._plans or self._ending or self._links or any(self._waiting.values()))
 
     def _draft(self, now_s: float, replica_set: ReplicaSet, nodes: tuple[int, ...]) -> None:
         positions = dict(self.checkpoint.positions)
         versions: list[FrameVersion] = []
-        notices: list[Saved | Groups | End] = []
+        notices: list[Saved | Groups | End | SameTalker] = []
         for stream, entries in self._waiting.items():
             while entries and entries[0].is_durable and len(versions) < _FRAMES_A_BATCH:
                 entry = entries.popleft()
@@ -141,12 +145,20 @@ class ArchiveWriter:
         if self._plans and self._may_tell_groups(versions, positions):
             plan = self._plans.pop(0)
             notices.insert(0, groups_event(self._room, plan))
-        notices += self._ends(positions)
+        links = (*self.checkpoint.links, *self._links)[-LINKS_REMEMBERED:]
+        notices += [*self._links, *self._ends(positions)]
+        self._links = []
         if not notices:
             return
         number = self.checkpoint.number + 1
         self.checkpoint = replace(
-            self.checkpoint, number=number, positions=positions, plan=plan, replica_set=replica_set, nodes=nodes
+            self.checkpoint,
+            number=number,
+            positions=positions,
+            plan=plan,
+            replica_set=replica_set,
+            nodes=nodes,
+            links=links,
         )
         self._untold = _Draft(now_s, self.checkpoint, versions, notices)
         self._drafts.append((now_s, msgspec.msgpack.encode(self._untold)))

@@ -4,7 +4,7 @@ import msgspec
 from msgspec import Struct
 
 from micmesh.archive.log import Batch, Extent, LogHead
-from micmesh.events import Event
+from micmesh.events import Event, SameTalker
 from micmesh.gateway.versions import Position
 from micmesh.protocol.messages import ReplicaSet
 from micmesh.protocol.plan import Plan
@@ -18,6 +18,7 @@ class Checkpoint(Struct, frozen=True):
     plan: Plan | None = None  # that of the last `groups` event
     replica_set: ReplicaSet | None = None
     nodes: tuple[int, ...] = ()  # all that were ever heard
+    links: tuple[SameTalker, ...] = ()  # as in `Batch`
 
     @staticmethod
     def at(head: LogHead) -> "Checkpoint":
@@ -25,4 +26,4 @@ class Checkpoint(Struct, frozen=True):
 
     def batch(self, at: float, events: tuple[Event, ...] = ()) -> Batch:
         streams = {str(stream): Extent(it.began_at, it.seq, it.ended) for stream, it in self.positions.items()}
-        return Batch(at, events, streams, msgspec.msgpack.encode(self))
+        return Batch(at, events, streams, msgspec.msgpack.encode(self), self.links)

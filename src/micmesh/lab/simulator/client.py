@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
-from micmesh.events import End, Event, Frame, Groups, Saved
+from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
 
 
 class VirtualClient:
@@ -13,6 +13,7 @@ class VirtualClient:
         self._unsaved: defaultdict[str, dict[int, str]] = defaultdict(dict)
         self._ended: set[str] = set()
         self._epoch = -1
+        self._links: set[SameTalker] = set()
 
     def resume(self, archived: Iterable[Event]) -> None:
         for event in archived:
@@ -33,6 +34,8 @@ class VirtualClient:
                 self._epoch = event.epoch
             case End():
                 self._ended.add(event.stream)
+            case SameTalker():
+                self._links.add(event)
         self._receive(event)
 
     def _missed(self, event: Event) -> bool:
@@ -45,3 +48,5 @@ class VirtualClient:
                 return event.epoch > self._epoch
             case End():
                 return event.stream not in self._ended
+            case SameTalker():
+                return event not in self._links

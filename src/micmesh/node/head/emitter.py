@@ -117,4 +117,6 @@ def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: Gua
     used = {group.reference, *(node for node, _ in estimate.channels if verdict.filtered)}
     nodes = tuple(node for node in group.nodes if node in used)
     borrowed = tuple(sorted(used - {*nodes}))
-    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *fragile_ends(verdict), faint)
+    active = estimate.evidence.audible[0] if estimate.evidence else 0.0 if estimate.dozing else 0.5
+    hints = *fragile_ends(verdict), faint, round(100 * float(active))
+    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *hints)

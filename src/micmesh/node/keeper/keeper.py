@@ -183,7 +183,7 @@ class Keeper:
         for it in self._frames:
             if (it.stream, it.slot, it.epoch) == (version.stream, version.slot, version.epoch):
                 labelled = replace(version, reference=it.reference, nodes=it.nodes, borrowed=it.borrowed)
-                return replace(labelled, coded=it.coded, fragile_end=it.fragile_end)
+                return replace(labelled, coded=it.coded, fragile_end=it.fragile_end, active_percent=it.active_percent)
         return None
 
     def _list_versions(self, request: RecoverRequest) -> None:

@@ -1,6 +1,6 @@
 """The messages that carry sound, or ask for it: tags 20 to 29."""
 
-from typing import Annotated
+from typing import Annotated, TypeAlias
 
 from msgspec import Meta
 
@@ -8,6 +8,8 @@ from micmesh.protocol.messages.wire import Wire
 from micmesh.protocol.plan import NodeId, Serial, Slot
 
 LONGEST_GAP_SLOTS = 256
+
+Percent: TypeAlias = Annotated[int, Meta(ge=0, le=100)]
 
 
 class Signal(Wire, frozen=True, tag=20):
@@ -41,6 +43,7 @@ class Frame(Wire, frozen=True, tag=21):
     fragile_start: bool = False  # it keeps the 1 dB promise only if the frame before is from the same microphone
     fragile_end: bool = False  # and likewise the frame after
     faint: bool = False  # it would break that promise by being rounded to 16 bits
+    active_percent: Percent = 100  # the chance that the stream's talker is speaking in it
 
 
 class SignalsRequest(Wire, frozen=True, tag=22):

@@ -4,6 +4,7 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
+from micmesh.protocol.messages.audio import Percent
 from micmesh.protocol.messages.wire import Wire
 from micmesh.protocol.plan import NodeId, Serial, Slot
 
@@ -28,6 +29,7 @@ class FrameVersion(Struct, array_like=True, frozen=True, gc=False):
     term: Serial = 0
     lsn: Serial = 0
     fragile_end: bool = False  # as in `Frame`
+    active_percent: Percent = 100
 
     @property
     def rank(self) -> tuple[int, int]:
