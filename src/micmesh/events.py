@@ -4,7 +4,7 @@ A frame is one binary message: a line of JSON, a newline, then its audio. Any ot
 """
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TypeAlias
 
 import msgspec
@@ -73,6 +73,29 @@ class SameTalker(_Tagged, frozen=True, tag="same_talker"):
 
     stream: str
     earlier: str = msgspec.field(name="as")
+
+
+class Talkers:
+    """Follows `same_talker` events. A talker goes by the id of the first stream that carried them."""
+
+    def __init__(self, links: Iterable[SameTalker] = ()) -> None:
+        self._earlier: dict[str, str] = {}
+        for link in links:
+            self.add(link)
+
+    def add(self, link: SameTalker) -> None:
+        if (later := self.of(link.stream)) != (earlier := self.of(link.earlier)):
+            self._earlier[later] = earlier
+
+    def of(self, stream: str) -> str:
+        while stream in self._earlier:
+            stream = self._earlier[stream]
+        return stream
+
+    def name_of(self, stream: str, names: Mapping[str, str]) -> str:
+        """The name given to this stream, or else to another of its talker's, or else the talker's id."""
+        talker = self.of(stream)
+        return names.get(stream) or next((name for it, name in names.items() if self.of(it) == talker), talker)
 
 
 Event: TypeAlias = Frame | Saved | Groups | End | SameTalker

@@ -19,7 +19,7 @@ from micmesh.archive.copy import write_copy
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, Batch, LogHead
 from micmesh.commands.cli import main
-from micmesh.events import Event, Frame
+from micmesh.events import Event, Frame, SameTalker
 from tests.gateway.scripted_room import ScriptedRoom, free_access, tone
 
 
@@ -96,6 +96,14 @@ def test_an_export_is_aligned_and_says_where_each_frame_came_from(run: Path) -> 
         (float(t.begin_time), float(t.duration)) for t in RTTM.load(out / "turns.rttm") if t.speaker_id == "Ada_Byron"
     ]
     assert turns == [pytest.approx((2.2, 3.07), abs=0.06), pytest.approx((6.3, 1.7), abs=0.06)]
+
+
+def test_an_export_joins_the_streams_of_one_talker_under_one_name(run: Path) -> None:
+    write_copy(run / "archive", "aspen", [replace(it, links=(SameTalker("aspen", "2", "1"),)) for it in meeting()])
+    (run / "names.json").write_text('{"aspen": {"1": "Ada"}}')
+    assert archive("export", run, "aspen", "--out", run / "out", "--names", run / "names.json") == 0
+    assert json.loads((run / "out/export.json").read_text())["speakers"] == {"1": "Ada", "2": "Ada"}
+    assert np.array_equal(*(soundfile.read(run / f"out/{name}.flac")[0] for name in ("talker-1", "mixdown")))
 
 
 def test_an_export_says_exactly_what_it_cut_to_follow_drift(run: Path) -> None:

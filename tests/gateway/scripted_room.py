@@ -11,7 +11,7 @@ import numpy as np
 from micmesh.archive.jetstream import ArchiveUnreachableError
 from micmesh.archive.log import Batch, Extent, Tail
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
-from micmesh.events import End, Event, Frame, Groups, Saved, digest, to_audio
+from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, to_audio
 from micmesh.gateway.api.access import Access
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
@@ -61,6 +61,9 @@ class ScriptedRoom:
         self._note(End(self.name, stream, self._next_seq.pop(stream) - 1))
         self.regroup()
 
+    def link(self, stream: str, earlier: str) -> None:
+        self._note(SameTalker(self.name, stream, earlier))
+
     def regroup(self) -> None:
         self._epoch += 1
         self._note(Groups(self.name, self._epoch, {stream: (int(stream),) for stream in self._next_seq}))
@@ -89,7 +92,8 @@ class ScriptedRoom:
                 streams[event.stream] = extent_up_to(event)
             elif isinstance(event, End):
                 streams[event.stream] = Extent(streams[event.stream].began_at, event.seq + 1, True)
-        self.archive.append(Batch(self.now, tuple(events), streams, b""))
+        links = tuple(event for event in self.history if isinstance(event, SameTalker))
+        self.archive.append(Batch(self.now, tuple(events), streams, b"", links))
         self.now += 0.001
         self._publish([event for event in events if not isinstance(event, Frame)])
 

@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 from micmesh.client.progress import Progress
-from micmesh.events import End, Event, Frame, Groups, Saved
+from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
 from micmesh.gateway.api import feed
 from micmesh.gateway.api.access import GONE, DropError
 from micmesh.gateway.api.cursor import Cursor
@@ -57,6 +57,7 @@ def live_a_while(room: ScriptedRoom, random: Random, streams: list[str]) -> None
         if random.random() < 0.4:
             streams.append(str(len(room.history)))
             room.begin(streams[-1])
+            room.link(streams[-1], streams[0])
         room.advance(random.choice([6, 7, 9, 40, 1100 if random.random() < 0.1 else 13]))
         if len(streams) > 1 and random.random() < 0.4:
             room.end(streams.pop(random.randrange(len(streams))))
@@ -91,6 +92,7 @@ def test_nothing_is_missed_or_repeated_across_absences_and_restarts(seed: int, s
             assert seqs(got, stream) == seqs(room.history, stream)
         assert set(of_kind(got, Saved)) == set(of_kind(room.history, Saved))
         assert sorted(map(repr, of_kind(got, End))) == sorted(map(repr, of_kind(room.history, End)))
+        assert of_kind(got, SameTalker) == of_kind(room.history, SameTalker)
         epochs = [event.epoch for event in got if isinstance(event, Groups)]
         assert sorted(set(epochs)) == list(range(1, len(of_kind(room.history, Groups)) + 1))
         if says == "all it knows":
@@ -269,5 +271,22 @@ def test_a_client_that_left_after_two_plans_is_not_taken_back_to_the_first(resta
             pass
         epochs = [event.epoch for event in before + after if isinstance(event, Groups)]
         assert epochs == sorted(epochs) and set(epochs) == {1, 2, 3, 4}
+
+    asyncio.run(story())
+
+
+def test_a_new_client_of_a_new_gateway_is_told_once_which_streams_are_one_talkers() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("2")
+        room.link("2", "1")
+        room.advance(400)
+        room.restart()
+        room.begin("3")
+        room.link("3", "2")
+        room.advance(8)
+        async with connected(room, None) as received:
+            room.advance(8)
+        assert of_kind(received, SameTalker) == of_kind(room.history, SameTalker)
 
     asyncio.run(story())

@@ -1,4 +1,7 @@
-"""A span of a room as files for other tools: one FLAC a talker and a mixdown, all aligned, with RTTM and provenance."""
+"""A span of a room as files for other tools: one FLAC a stream and a mixdown, all aligned, with RTTM and provenance.
+
+A talker who had several streams also gets one file with all of them.
+"""
 
 import json
 import re
@@ -14,7 +17,7 @@ from numpy.typing import NDArray
 
 from micmesh.archive.spans import Span, is_as_saved, stamp
 from micmesh.common import InputError
-from micmesh.events import RATE_HZ, Frame, Saved, labels
+from micmesh.events import RATE_HZ, Frame, Saved, Talkers, labels
 
 _CHUNK = 10 * RATE_HZ
 _SLIP = RATE_HZ // 50  # room time drifts against Unix time; a stream is put right at 20 ms, or 10 in a silence
@@ -53,7 +56,12 @@ class _Track:
 
 
 async def export(
-    room: str, span: Span, frames: AsyncIterator[tuple[Frame, Saved | None]], out: Path, names: Mapping[str, str]
+    room: str,
+    span: Span,
+    frames: AsyncIterator[tuple[Frame, Saved | None]],
+    out: Path,
+    names: Mapping[str, str],
+    talkers: Talkers,
 ) -> list[str]:
     """Returns the streams written. `out` appears whole or not at all."""
     if out.exists():
@@ -66,8 +74,11 @@ async def export(
     try:
         streams, length = await _write_tracks(span, frames, draft)
         if streams:
-            _write_mixdown(streams, length, draft)
-            speakers = {stream: re.sub(r"\s+", "_", names.get(stream, stream)) for stream in streams}
+            _write_mix(streams, length, draft / "mixdown.flac")
+            for talker in {talkers.of(stream) for stream in streams}:
+                if len(own := [stream for stream in streams if talkers.of(stream) == talker]) > 1:
+                    _write_mix(own, length, draft / f"talker-{talker}.flac")
+            speakers = {stream: re.sub(r"\s+", "_", talkers.name_of(stream, names)) for stream in streams}
             _write_rttm(room, speakers, draft)
             summary = {"room": room, "start": stamp(span.start), "samples": length, "speakers": speakers}
             (draft / "export.json").write_text(json.dumps(summary, indent=2) + "\n")
@@ -102,12 +113,12 @@ async def _write_tracks(
     return list(tracks) if length else [], length
 
 
-def _write_mixdown(streams: list[str], length: int, folder: Path) -> None:
-    with ExitStack() as files, soundfile.SoundFile(folder / "mixdown.flac", "w", RATE_HZ, 1, "PCM_16") as mixdown:
-        tracks = [files.enter_context(soundfile.SoundFile(folder / f"{stream}.flac")) for stream in streams]
+def _write_mix(streams: list[str], length: int, path: Path) -> None:
+    with ExitStack() as files, soundfile.SoundFile(path, "w", RATE_HZ, 1, "PCM_16") as mix:
+        tracks = [files.enter_context(soundfile.SoundFile(path.with_stem(stream))) for stream in streams]
         for _ in range(0, length, _CHUNK):
             total = np.sum([track.read(_CHUNK, "int16") for track in tracks], axis=0, dtype=np.int32)
-            mixdown.write(total.clip(-32768, 32767).astype(np.int16))
+            mix.write(total.clip(-32768, 32767).astype(np.int16))
 
 
 def _write_rttm(room: str, speakers: Mapping[str, str], folder: Path) -> None:

@@ -10,7 +10,7 @@ from typing import TextIO
 
 from micmesh.client.asr import Phrase, PhraseCutter
 from micmesh.common import Samples
-from micmesh.events import RATE_HZ, End, Event, Frame
+from micmesh.events import RATE_HZ, End, Event, Frame, SameTalker, Talkers
 
 _LONGEST_PHRASE_S = 6.0  # the recogniser reads a growing phrase again and again, so its length sets the cost
 _UPDATE_S = 0.7
@@ -25,6 +25,7 @@ class Caption:
     stream: str
     text: str
     final: bool
+    talker: str  # the first stream that carried this voice, as far as is known yet
 
 
 @dataclass
@@ -42,6 +43,7 @@ class Captioner:
     """Decides what to recognise next. When the recogniser lags, updates are skipped but finished phrases never are."""
 
     def __init__(self) -> None:
+        self.talkers = Talkers()
         self._streams: dict[str, _Stream] = {}
         self._finished: list[tuple[Caption, Samples]] = []
         self._busy: dict[str, float] = {}  # the start of what is being recognised
@@ -56,6 +58,8 @@ class Captioner:
                 voice.captioned = 0  # words after the cut leave the screen with that phrase, so read them again at once
         elif isinstance(event, End) and event.stream in self._streams:
             self._end(event.stream)
+        elif isinstance(event, SameTalker):
+            self.talkers.add(event)
 
     def close(self) -> None:
         for stream in list(self._streams):
@@ -100,7 +104,7 @@ class Captioner:
 
     def _task(self, stream: str, phrase: Phrase, *, final: bool) -> tuple[Caption, Samples]:
         start = self._streams[stream].time_of(phrase.start)
-        return Caption(start, start + len(phrase.samples) / RATE_HZ, stream, "", final), phrase.samples
+        return Caption(start, start + len(phrase.samples) / RATE_HZ, stream, "", final, stream), phrase.samples
 
 
 class WebVtt:
@@ -122,10 +126,10 @@ class WebVtt:
         if caption.final and caption.text:
             heapq.heappush(self._waiting, caption)
 
-    def write_until(self, at: float) -> None:
+    def write_until(self, at: float, talkers: Talkers) -> None:
         while self._waiting and self._waiting[0].start <= at:
             cue = heapq.heappop(self._waiting)
-            voice, text = html.escape(cue.stream), html.escape(cue.text, quote=False)
+            voice, text = html.escape(talkers.of(cue.stream)), html.escape(cue.text, quote=False)
             self._file.write(f"{self._stamp(cue.start)} --> {self._stamp(cue.end)}\n<v {voice}>{text}\n\n")
         self._file.flush()
 
@@ -162,11 +166,12 @@ async def caption(
                 await changed.wait()
                 continue
             blank, samples = task
-            show(line := replace(blank, text=await asyncio.to_thread(transcribe, samples)))
+            text = await asyncio.to_thread(transcribe, samples)
+            show(line := replace(blank, text=text, talker=captioner.talkers.of(blank.stream)))
             captioner.done(line.stream)
             if subtitles:
                 subtitles.add(line)
-                subtitles.write_until(captioner.settled_until)
+                subtitles.write_until(captioner.settled_until, captioner.talkers)
 
     listening = asyncio.create_task(listen())
     try:
@@ -175,4 +180,4 @@ async def caption(
     finally:
         listening.cancel()
         if subtitles:
-            subtitles.write_until(math.inf)
+            subtitles.write_until(math.inf, captioner.talkers)

@@ -27,7 +27,7 @@ from micmesh.archive.spans import Span, stamp
 from micmesh.archive.stores import RunCopy, Servers, Store
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import Frame
+from micmesh.events import Frame, Talkers
 from micmesh.proxy.names import read_names
 
 _DAY_S = 86_400
@@ -80,7 +80,8 @@ async def _export(store: Store, arguments: argparse.Namespace) -> int:
     """write a span as aligned FLAC for each talker, with a mixdown, RTTM and each frame's provenance"""
     room, span = arguments.room, await _span(store, arguments)
     names = read_names(arguments.names).get(room, {}) if arguments.names else {}
-    if not (streams := await export(room, span, spans.frames_of(store, room, span), arguments.out, names)):
+    talkers = Talkers((await spans.newest_batch(store, room)).links)
+    if not (streams := await export(room, span, spans.frames_of(store, room, span), arguments.out, names, talkers)):
         raise InputError(f"the archive has no audio of {room} from {span}; nobody had a stream, or it was deleted")
     print(f"{arguments.out}: {len(streams)} streams from {stamp(span.start)}")
     return 0

@@ -54,19 +54,19 @@ class _Screen:
 
     def __init__(self) -> None:
         self._numbers: dict[str, int] = {}
-        self._unfinished: dict[str, str] = {}
+        self._unfinished: dict[str, tuple[str, str]] = {}  # by stream: its talker and its words
 
     def show(self, line: Caption) -> None:
-        talker = f"talker {self._numbers.setdefault(line.stream, len(self._numbers) + 1)}"
+        talker = f"talker {self._numbers.setdefault(line.talker, len(self._numbers) + 1)}"
         if self._unfinished:
             print(f"\x1b[{len(self._unfinished)}F\x1b[J", end="")
         if line.final:
-            self._unfinished.pop(talker, None)
+            self._unfinished.pop(line.stream, None)
             if line.text:
                 print(f"{time.strftime('%H:%M:%S', time.localtime(line.start))}  {talker}: {line.text}")
         elif sys.stdout.isatty():
-            self._unfinished[talker] = line.text
+            self._unfinished[line.stream] = talker, line.text
         room_for_text = max(10, shutil.get_terminal_size().columns - 24)
-        for name, text in self._unfinished.items():
+        for name, text in self._unfinished.values():
             print(f"\x1b[2m     ...  {name}: {text[-room_for_text:]}\x1b[0m")
         sys.stdout.flush()

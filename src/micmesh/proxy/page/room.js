@@ -15,6 +15,7 @@ const MOST_GAIN_DB = 36;
 export class RoomView {
   #lanes = new Map();
   #names = {};
+  #earlier = new Map(); // by stream, from same_talker events
   #chosen = null;
   #hearing = null; // { stream, kind: "clean" } or { stream, node, kind: "raw", stop }
   #loudestDb = 30;
@@ -80,7 +81,7 @@ export class RoomView {
     for (const { stream, nodes } of status.streams) {
       const hearing = this.#hearing?.stream === stream && this.#hearing.kind;
       const [colour, seat] = [colourOf(status, stream), seatOf(status, stream)];
-      this.#laneOf(stream).update({ colour, seat, name: this.#names[stream], nodes, stream, hearing });
+      this.#laneOf(stream).update({ colour, seat, name: this.#nameOf(stream), nodes, stream, hearing });
     }
     this.#find(".empty").hidden = this.#lanes.size > 0;
     this.#find(".lab-bar").hidden = !this.#lab;
@@ -117,6 +118,7 @@ export class RoomView {
   }
 
   #receive(event) {
+    if (event.type === "same_talker") this.#earlier.set(event.stream, event.as);
     if (event.type !== "frame") return;
     const db = levelDb(event.pcm);
     this.#loudestDb = Math.max(db, this.#loudestDb - (db > 0 ? LOUDEST_FADES_DB : 0));
@@ -160,6 +162,11 @@ export class RoomView {
     this.#stopCaptions = on ? follow(`${this.#path}/captions`, (line) => show(JSON.parse(line))) : null;
     this.#find("[data-do=captions]").ariaPressed = on;
     sessionStorage.captions = on ? "on" : "off";
+  }
+
+  #nameOf(stream) {
+    const talkerOf = (id) => (this.#earlier.has(id) ? talkerOf(this.#earlier.get(id)) : id);
+    return this.#names[stream] ?? Object.entries(this.#names).find(([id]) => talkerOf(id) === talkerOf(stream))?.[1];
   }
 
   #name(stream, name) {
