@@ -13,6 +13,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 RATE_HZ = 16_000
+DEADLINE_S = 0.25  # from the capture of a frame's first sample to its client
 _FULL_SCALE = 32768
 
 
@@ -35,6 +36,7 @@ class Frame(_Tagged, frozen=True, tag="frame"):
     emitted_at: float
     audio: bytes = b""  # 16-bit little-endian PCM; silence is no bytes at all
     active: float = 1.0  # the chance that the stream's talker is speaking in it; outside the digest
+    late: bool = False  # it left for this client past its deadline; outside the digest, and never stored
 
     @property
     def pcm(self) -> bytes:
@@ -123,6 +125,12 @@ def labels(event: Event) -> bytes:
         # Cutting `audio` out is cheaper than building a dict without it.
         return _encode(msgspec.structs.replace(event, audio=b"")).replace(b',"audio":""', b"")
     return _encode(event)
+
+
+def as_sent(event: Event, now: float) -> Event:
+    """The event as it leaves for a client at that Unix time."""
+    is_late = isinstance(event, Frame) and now - event.captured_at > DEADLINE_S
+    return msgspec.structs.replace(event, late=True) if is_late else event
 
 
 def to_message(event: Event) -> bytes | str:

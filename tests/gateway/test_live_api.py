@@ -8,6 +8,7 @@ from pathlib import Path
 from random import Random
 
 import aiohttp
+import msgspec
 import pytest
 import uvloop
 from aiohttp import web
@@ -24,7 +25,9 @@ from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_
 
 
 async def everything(url: str, room: str = "aspen", token: str | None = None) -> list[Event]:
-    return [event async for event in Client(url, token).events(room, from_start=True)]
+    """Without `late`, which depends on when each frame left."""
+    events = [event async for event in Client(url, token).events(room, from_start=True)]
+    return [msgspec.structs.replace(it, late=False) if isinstance(it, Frame) else it for it in events]
 
 
 def frames(events: list[Event]) -> list[Frame]:
@@ -37,6 +40,24 @@ def short_meeting(name: str = "aspen") -> ScriptedRoom:
     room.advance(70)
     room.close()
     return room
+
+
+def test_a_frame_is_marked_late_for_the_client_that_gets_it_late_and_for_no_other() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        async with venue(room) as access:
+            prompt = Client(access.url).frames("aspen", from_start=True)
+            room.advance(1)
+            first = await anext(prompt)
+            room.advance(5)
+            room.close()
+            again, *_, newest = [frame async for frame in Client(access.url).frames("aspen", from_start=True)]
+            await prompt.aclose()
+        assert (first.late, again.late, newest.late) == (False, True, False)
+        assert again.digest == first.digest and again.is_intact()
+
+    uvloop.run(story())
 
 
 def test_the_client_rides_out_a_gateway_restart() -> None:

@@ -1,18 +1,13 @@
 """What a client got live is what is saved, whatever becomes of the gateway that gave it."""
 
-from functools import partial
-from typing import Any
 from unittest.mock import patch
 
-import pytest
-
-from micmesh.events import Frame
 from micmesh.gateway.core import Gateway, Outbox
 from micmesh.gateway.playout.speculation import SpeculativeVersion
 from micmesh.gateway.versions import Entry
 from micmesh.lab.fuzz.promises import ON_TIME_S
 from micmesh.lab.fuzz.schedule import ScheduledFault
-from micmesh.lab.fuzz.trial import Trial
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.scenario import Fault
 from micmesh.protocol.messages import FrameVersion, Topic
 from micmesh.protocol.station import Effect, Send
@@ -115,34 +110,16 @@ def test_a_successor_adopts_a_frame_that_was_chosen_unseen() -> None:
     assert played.promises.live[str(version.stream), version.seq].digest == version.digest.hex()
 
 
-def unmarked_and_late(played: Trial) -> list[Frame]:
-    """Runs it, and returns the frames that first reached a client late and not degraded."""
-    late, see_frame = [], played.promises.see_frame
-
-    def watch(frame: Frame, now_s: float, since_s: float) -> None:
-        is_new = (frame.stream, frame.seq) not in played.promises.live
-        if is_new and not frame.degraded and now_s - frame.captured_at > ON_TIME_S:
-            late.append(frame)
-        see_frame(frame, now_s, since_s)
-
-    with patch.object(played.promises, "see_frame", watch):
-        frames_of(played)
-    return late
-
-
-@pytest.mark.parametrize(("disk", "any_late"), [("kept", False), ("empty", True)])
-def test_what_a_dead_gateway_had_only_announced_is_chosen_again_if_its_slate_survives(
-    disk: Any, any_late: bool
-) -> None:
-    played = trial(fault_at(3, "pause", "any", 0.01), loss=0)
-    world, kills = played.world, [Fault(do="kill", target="gateway", for_s=0.5, disk=disk)]
-
-    def kill_before_the_echoes(station: int, effect: Effect) -> None:
-        if kills and world.now_s > 1 and isinstance(effect, Send) and effect.topic == Topic.REPLICATION:
-            world.at(world.now_s + 0.001, partial(played._strike_fault, kills.pop()))
-
-    world.before_effect.append(kill_before_the_echoes)
-    assert bool(unmarked_and_late(played)) == any_late
+def test_a_frame_that_a_dead_gateway_had_only_replicated_reaches_the_client_marked_late() -> None:
+    with StubbedRoom() as room:
+        for kill in range(5):
+            room.run(1.5 + 0.013 * kill)
+            room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
+        room.run(2)
+    overdue = [frame for frame, at in room.frames if at - frame.captured_at > ON_TIME_S + 0.002]
+    assert any(not frame.degraded for frame in overdue)
+    assert all(frame.late and frame.is_intact() for frame in overdue)
+    assert not any(frame.late for frame, at in room.frames if at - frame.captured_at < ON_TIME_S)
 
 
 def test_a_gateway_frozen_in_the_middle_of_a_step_does_not_then_publish_a_late_frame() -> None:

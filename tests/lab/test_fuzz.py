@@ -8,17 +8,15 @@ import pytest
 
 from micmesh.archive.log import AppendRequest, LogHead, NoAnswer
 from micmesh.gateway.playout.stream import StreamPlayout
-from micmesh.gateway.versions import Entry, Withheld
+from micmesh.gateway.versions import Entry
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.lab.fuzz.schedule import draw
 from micmesh.lab.fuzz.trial import play
-from micmesh.lab.scenario import Fault
 from micmesh.node.coordinator import coordinator
 from micmesh.node.keeper.keeper import Keeper
 
 SCHEDULES = 24
 _exchange = MemoryArchive.exchange
-_a_frame_behind = property(lambda track: track.published.seq - 1)  # as if the slate were written after publishing
 
 
 def _follow_every_gateway(keeper: Keeper, term: int) -> bool:
@@ -45,7 +43,6 @@ SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = 
     "second copy": (lambda: patch.object(Entry, "is_durable", property(lambda it: it.synced_by)), "is on the disks of"),
     "epoch rule": (lambda: patch.object(StreamPlayout, "_follows_on", lambda *_: True), "goes back in epoch"),
     "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda old, *_: old + 1), "two groups"),
-    "last word": (lambda: patch.object(StreamPlayout, "withheld_from_seq", _a_frame_behind), "two versions"),
     "quorum": (lambda: patch.object(Entry, "has_quorum", True), "two versions"),
 }
 
@@ -55,17 +52,6 @@ def test_a_random_schedule_breaks_no_promise(seed: int) -> None:
     verdict = play(draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
     assert verdict.counts["frames"] > 30
-
-
-def _leaves_a_slate(seed: int) -> bool:
-    faults = [scheduled.what for scheduled in draw(seed).faults if isinstance(scheduled.what, Fault)]
-    return any((fault.do, fault.target, fault.disk) == ("kill", "gateway", "kept") for fault in faults)
-
-
-@pytest.mark.parametrize("seed", [*filter(_leaves_a_slate, range(SCHEDULES))])
-def test_nor_does_it_if_no_successor_finds_a_slate(seed: int) -> None:
-    with patch.object(Withheld, "covers", lambda *_: False):
-        test_a_random_schedule_breaks_no_promise(seed)
 
 
 @pytest.mark.parametrize("safeguard", SABOTAGE)

@@ -60,18 +60,3 @@ def test_nothing_outlives_the_launcher_not_even_a_node_that_the_page_paused(tmp_
         launcher.send_signal(ending)
         assert launcher.wait() != 0
     wait_until(lambda: all(map(is_gone, family)))
-
-
-def test_an_interrupted_run_leaves_no_slate_in_shared_memory(tmp_path: Path) -> None:
-    with launched(write_scenario(tmp_path, "duration_s = 30"), "--out", tmp_path / "run") as launcher:
-        wait_for_line(launcher, "Live at")
-
-        def slates() -> list[Path]:
-            family = psutil.Process(launcher.pid).children(recursive=True)
-            return [Path(file.path) for each in family for file in each.open_files() if "/shm/micmesh-" in file.path]
-
-        wait_until(lambda: bool(slates()))
-        (slate,) = slates()
-        launcher.send_signal(signal.SIGINT)
-        launcher.wait()
-    assert not slate.exists()

@@ -13,7 +13,6 @@ from micmesh.gateway.failover.term import Term
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.gateway.replication.archive_writer import groups_event
-from micmesh.gateway.versions import Withheld
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Topic, inbox_topic, signal_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan
@@ -29,7 +28,6 @@ _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
 class Outbox:
     events: list[Event] = field(default_factory=list)
     request: AppendRequest | None = None
-    withheld: Withheld | None = None  # a host that passes this on to the next gateway must note it before the events go
 
 
 class Gateway:
@@ -40,14 +38,12 @@ class Gateway:
     published, unchanged. `saved`, `groups` and `end` are published only once they are in the archive.
     """
 
-    def __init__(self, room: str, key: bytes, random: Random, withheld: Withheld | None = None) -> None:
-        """`withheld` is the last word of a gateway that is surely dead."""
+    def __init__(self, room: str, key: bytes, random: Random) -> None:
         self.wake_at_s = -math.inf
         self.finished = False  # the sound has stopped, and every stream is ended and saved
         self.link = link = Link(GATEWAY_ID, key, random)
         self._room = room
         self._random = random
-        self._withheld = withheld or Withheld()
         self._context = context = GatewayContext(
             link, Timekeeper(link, random), PlanFollower(link), ReceiveBuffer(), RepairBudget()
         )
@@ -86,7 +82,6 @@ class Gateway:
         outbox, self._outbox = self._outbox, Outbox()
         if self._term is not None and not self.deposed:
             outbox.events += self._term.publish(now_s)
-            outbox.withheld = self._term.withheld() if outbox.events else None
         return outbox
 
     def wins_term_by(self, log_head: LogHead) -> bool:
@@ -156,8 +151,7 @@ class Gateway:
         if checkpoint.plan is not None:
             self._context.plans.adopt(checkpoint.plan)
             self._outbox.events.append(groups_event(self._room, checkpoint.plan))
-        recalled = self._takeover.recovery.versions()
-        adoptions = adopt(checkpoint, [entry for entry in recalled if not self._withheld.covers(entry.version)])
+        adoptions = adopt(checkpoint, self._takeover.recovery.versions())
         self._term = Term(self._room, self._context, self._random, log_head)
         self._term.adopt(adoptions, self._takeover.recovery.keepers(), now_s)
         adopted = sum(len(entries) for _, entries in adoptions.values())

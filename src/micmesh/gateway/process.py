@@ -2,27 +2,22 @@
 
 import asyncio
 import gc
-import hashlib
 import logging
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from random import SystemRandom
 
-import msgspec
-
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, LogHead, NoAnswer, Tail
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
-from micmesh.devices.watermark import PublishWatermark
 from micmesh.gateway.api.access import Access
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent
 from micmesh.gateway.api.web import http_protocol, listening
 from micmesh.gateway.core import Gateway
-from micmesh.gateway.versions import Withheld
 
 _log = logging.getLogger(__name__)
 
@@ -47,9 +42,7 @@ async def serve(
         finally:
             await asyncio.shield(archive.close())  # a client that hangs up cancels its feed
 
-    slate = open_slate(room, key)
-    last_word = slate.read()
-    core = Gateway(room, key, SystemRandom(), msgspec.msgpack.decode(last_word, type=Withheld) if last_word else None)
+    core = Gateway(room, key, SystemRandom())
     if closing_at is not None:
         core.close(closing_at)
     recent = Recent()
@@ -58,14 +51,8 @@ async def serve(
     api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s)
     async with http_protocol(api.routes(), access) as protocol, listening(protocol, access), open_archive() as archive:
         gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
-        await _Host(core, devices, archive, slate, recent, monitor).run()
-    slate.discard()
+        await _Host(core, devices, archive, recent, monitor).run()
     _log.warning("another gateway has taken over", extra={"room": room})
-
-
-def open_slate(room: str, key: bytes) -> PublishWatermark:
-    """The one that this room's gateways use on this machine."""
-    return PublishWatermark("micmesh-" + hashlib.sha256(b"slate" + key + room.encode()).hexdigest()[:32])
 
 
 class _Host:
@@ -76,7 +63,6 @@ class _Host:
         core: Gateway,
         devices: Devices,
         archive: RoomArchive,
-        slate: PublishWatermark,
         recent: Recent,
         monitor: Monitor,
     ) -> None:
@@ -84,7 +70,6 @@ class _Host:
         self._driver = Driver(core, devices)
         self._unix_s: Callable[[], float] = devices.clock.now_s
         self._archive = archive
-        self._slate = slate
         self._recent = recent
         self._monitor = monitor
         self._loop = asyncio.get_running_loop()
@@ -140,8 +125,6 @@ class _Host:
             recent.open(self._tail, self._unix_s())
             self._tail = Tail()
         outbox = core.collect(now := self._unix_s())
-        if outbox.withheld is not None:
-            self._slate.write(msgspec.msgpack.encode(outbox.withheld))
         if outbox.events:
             recent.extend(outbox.events, now)
             self._monitor.count(outbox.events)
@@ -149,4 +132,3 @@ class _Host:
             self._requests.put_nowait(outbox.request)
         if core.finished and not recent.closed:
             recent.close()
-            self._slate.discard()

@@ -1,6 +1,5 @@
 """From a choice, as the mesh holds it, to the frame that clients and the archive get; and where a stream stands."""
 
-import math
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -71,19 +70,6 @@ class Entry:
     @property
     def is_durable(self) -> bool:
         return len(self.synced_by) >= COPIES
-
-
-class Withheld(Struct, array_like=True, frozen=True):
-    """A gateway's word, given before each publication, on the frames that neither it nor any before it has published.
-
-    Only its very last word is true. A successor that has that word may choose those frames afresh.
-    """
-
-    term: int = 0
-    from_seq: dict[int, int] = {}  # by stream
-
-    def covers(self, version: FrameVersion) -> bool:
-        return version.term <= self.term and version.seq >= self.from_seq.get(version.stream, math.inf)
 
 
 def of_frame(blank: FrameVersion, frame: Frame) -> FrameVersion:

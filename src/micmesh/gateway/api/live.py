@@ -11,7 +11,7 @@ from aiohttp import WSCloseCode, web
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
-from micmesh.events import End, Frame, to_audio, to_message
+from micmesh.events import End, Frame, as_sent, to_audio, to_message
 from micmesh.gateway.api.access import TOO_SLOW, DropError, RefusalError
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed, Past
@@ -84,7 +84,7 @@ class LiveApi:
     async def _events(self, cursor: Cursor | None) -> Messages:
         async with self._open_past() as past, aclosing(Feed(self._recent, past, cursor, self._unix_s).runs()) as runs:
             async for run in runs:
-                yield map(to_message, run)
+                yield (to_message(as_sent(event, self._unix_s())) for event in run)  # lazy: judged at the socket
 
     async def _stream_audio(self, stream: str) -> Messages:
         async for run in self._recent.follow(self._recent.position_at(math.inf)):

@@ -9,7 +9,7 @@ from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.replication.replica_set import ReplicaSetManager
 from micmesh.gateway.replication.replicator import Replicator
-from micmesh.gateway.versions import Entry, Position, Withheld, frame_event
+from micmesh.gateway.versions import Entry, Position, frame_event
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import DurableAck, MemoryAck
 
@@ -52,9 +52,6 @@ class Term:
         for entry in entries:
             self.writer.add(entry)
         return [frame_event(self._room, entry.version) for entry in entries]
-
-    def withheld(self) -> Withheld:
-        return Withheld(self.number, {stream: it.withheld_from_seq for stream, it in self._streams.playouts.items()})
 
     def step(self, now_s: float, sound_ends_s: float) -> float:
         if now_s >= self._keepers.review_at_s:

@@ -50,11 +50,6 @@ class StreamPlayout:
     def done(self) -> bool:
         return not self._pending and self._next.slot >= self.stop_slot
 
-    @property
-    def withheld_from_seq(self) -> int:
-        """The first that nobody has published. An adopted version may have been, by a predecessor."""
-        return self.published.seq + sum(entry.adopted for entry in self._pending)
-
     def adopt(self, entry: Entry, now_s: float) -> None:
         self._speculative.settle(entry)
         self._pending.append(entry)

@@ -8,7 +8,6 @@ from random import Random
 
 from micmesh.archive.log import LogHead, NoAnswer
 from micmesh.gateway.core import Gateway
-from micmesh.gateway.versions import Withheld
 from micmesh.lab.emulation.equipment import Boot
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.lab.fuzz.promises import Reader
@@ -32,10 +31,7 @@ class _Hosted:
 
 
 class Gateways:
-    def __init__(
-        self, boot: Boot, world: World, archive: MemoryArchive, new_reader: Callable[[], Reader], slate: Withheld | None
-    ) -> None:
-        self.slate = slate  # the first gateway's; rivals run on other machines
+    def __init__(self, boot: Boot, world: World, archive: MemoryArchive, new_reader: Callable[[], Reader]) -> None:
         self.wake_at_s = -math.inf
         self.sound_ends_s = math.inf
         self._boot = boot
@@ -43,8 +39,7 @@ class Gateways:
         self._archive = archive
         self._new_reader = new_reader
         self._hosted: list[_Hosted] = []
-        self.start_another(slate)
-        self._first = self._hosted[0]
+        self.start_another()
 
     @property
     def finished(self) -> bool:
@@ -54,8 +49,8 @@ class Gateways:
     def leading(self) -> bool:
         return all(hosted.core.caught_up for hosted in self._hosted)
 
-    def start_another(self, withheld: Withheld | None = None) -> None:
-        core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)), withheld)
+    def start_another(self) -> None:
+        core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)))
         core.close(self.sound_ends_s)
         self._hosted.append(_Hosted(core, self._new_reader()))
         self._world.wake(GATEWAY_ID)
@@ -95,8 +90,6 @@ class Gateways:
                 lazy = frozenset[int]().union(*(each.tune.lazy for each in self._hosted))
                 effects[index] = Tune(lazy - urgent, urgent)
         outbox = hosted.core.collect(now_s)
-        if hosted is self._first:
-            self.slate = outbox.withheld or self.slate
         for event in outbox.events:
             hosted.reader.read(event, now_s)
         if outbox.request is not None:

@@ -54,7 +54,6 @@ class Trial:
         self._calm_from_s = max((scheduled.at_s for scheduled in schedule.faults), default=FIRST_FAULT_S)
         self._losses: list[tuple[float, int]] = []  # when each station lost its memory, or was replaced
         self._archive_wiped = False
-        self._machine_lost = False  # the gateway's, if it was killed with its disk: then its slate is gone too
         self._trace: list[str] = []
         world.before_effect.append(self._watch)
         world.after_sync.append(self.promises.see_sync)
@@ -86,9 +85,7 @@ class Trial:
     def _make_station(self, boot: Boot) -> Station:
         if boot.me != GATEWAY_ID:
             return Node(boot.me, boot.key, boot.random, NodeSettings(), boot.files)
-        slate = self._gateways.slate if self._gateways and not self._machine_lost else None
-        self._machine_lost = False
-        self._gateways = Gateways(boot, self.world, self.archive.memory, lambda: Reader(self.promises), slate)
+        self._gateways = Gateways(boot, self.world, self.archive.memory, lambda: Reader(self.promises))
         self._gateways.close(self._sound_ends_s)
         return self._gateways
 
@@ -141,7 +138,6 @@ class Trial:
         details = {"kill": fault.disk, "partition": "one way" * fault.one_way, "radio": fault.radio_changes}
         what = f"{strike.fault.do} {fault.target} {list(strike.victims)} {details.get(strike.fault.do, '')}"
         self._trace.append(f"{self.world.now_s:7.3f} {what} for {fault.for_s:.2f} s")
-        self._machine_lost |= strike.fault.do == "kill" and GATEWAY_ID in strike.victims and fault.disk != "kept"
         havoc.begin(strike)
         assert strike.until_s is not None
         self.world.at(strike.until_s, partial(havoc.end, strike))

@@ -63,8 +63,6 @@ class Session:
 
     def close(self) -> None:
         self._crew.dismiss("node", "gateway", "radio", "door", "recorder")
-        for room in self._rooms:
-            room.discard_slate()
 
     async def _measure(self) -> None:
         """CPU counts only while the rooms sound, so that idle seconds before and after do not flatter it."""

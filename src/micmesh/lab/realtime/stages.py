@@ -11,7 +11,6 @@ from functools import partial
 from pathlib import Path
 
 from micmesh.archive.servers import server_command
-from micmesh.gateway.process import open_slate
 from micmesh.lab.emulation.channel import Conditions
 from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, OLD_DISK_S, ActiveFaults, DiskFate
 from micmesh.lab.realtime.placement import Placement
@@ -97,11 +96,6 @@ class RoomStage(ProcessStage):
         if self._is_home:
             self._crew.start(Role("radio", self.room), lambda: self._programs.run_relay)
             self._port.send([Imposed(self._conditions)], self._programs.relay.address)
-
-    def discard_slate(self) -> None:
-        """Once the gateway is dead. One that closes its room does this itself."""
-        if self._is_home:
-            open_slate(self._programs.room.name, self._programs.key).discard()
 
     def impose(self, conditions: Conditions) -> None:
         self._conditions = conditions

@@ -6,7 +6,6 @@ from functools import partial
 from micmesh.archive.log import LogHead, NoAnswer
 from micmesh.events import Event
 from micmesh.gateway.core import Gateway
-from micmesh.gateway.versions import Withheld
 from micmesh.lab.emulation.channel import Conditions
 from micmesh.lab.emulation.equipment import seeded
 from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, ActiveFaults, DiskFate, timetable
@@ -57,7 +56,6 @@ class HostedGateway:
     def __init__(self, core: Gateway, room: str, world: World, archive: MemoryArchive, client: VirtualClient) -> None:
         self.core = core
         self.wake_at_s = core.wake_at_s
-        self.slate: Withheld | None = None
         self._room = room
         self._world = world
         self._archive = archive
@@ -73,7 +71,6 @@ class HostedGateway:
         effects = self.core.step(now_s, inputs)
         self.wake_at_s = self.core.wake_at_s
         outbox = self.core.collect(now_s)
-        self.slate = outbox.withheld or self.slate
         self._held += outbox.events
         if self.core.caught_up:
             self._serve()

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from micmesh.devices.protocols import Microphone
-from micmesh.events import Event
+from micmesh.events import Event, as_sent
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import CLOSING_S, Boot
@@ -29,7 +29,7 @@ class VirtualRoom:
         """`receive` gets what the client does, with the Unix time of receipt."""
         self.world = World(scenario, room, self._make_station, make_microphone)
         self.archive = VirtualArchive(self.world, scenario)
-        self._gateway: HostedGateway | None = None
+        self.gateway: HostedGateway | None = None
         self._name = room.name
         self._duration_s = scenario.duration_s
         self._make_node = make_node
@@ -39,17 +39,18 @@ class VirtualRoom:
     def run(self) -> None:
         """To the end of the sound, and on until every stream has ended and is saved, or that has taken too long."""
         self.world.run_until(self._duration_s)
-        while self.world.now_s < self._duration_s + CLOSING_S and not (self._gateway and self._gateway.core.finished):
+        while self.world.now_s < self._duration_s + CLOSING_S and not (self.gateway and self.gateway.core.finished):
             self.world.run_until(self.world.now_s + 0.1)
 
     def _make_station(self, boot: Boot) -> Station:
         if boot.me != GATEWAY_ID:
             return self._make_node(boot)
-        core = Gateway(self._name, boot.key, boot.random, self._gateway.slate if self._gateway else None)
+        core = Gateway(self._name, boot.key, boot.random)
         core.close(STARTED_AT + self._duration_s)
-        self._gateway = HostedGateway(core, self._name, self.world, self.archive.memory, self._client)
-        return self._gateway
+        self.gateway = HostedGateway(core, self._name, self.world, self.archive.memory, self._client)
+        return self.gateway
 
     def _deliver(self, event: Event) -> None:
         self.world.havoc.witness.see_event(event)
-        self._receive(event, STARTED_AT + self.world.now_s + _CLIENT_DELAY_S)
+        now = STARTED_AT + self.world.now_s
+        self._receive(as_sent(event, now), now + _CLIENT_DELAY_S)
