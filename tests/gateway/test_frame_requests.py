@@ -55,16 +55,16 @@ def test_one_that_was_missed_in_a_spell_of_deafness_is_asked_for_as_that_ends_an
 def test_a_queue_that_has_passed_does_not_stop_it_from_asking() -> None:
     budget = RepairBudget()
     for _ in range(50):
-        budget.observe_round_trip(0.06)
+        budget.rtt.observe(0.06)
     assert asks_ms(HEAD, range(140, 215), budget) == [215]
 
 
 def test_a_standing_queue_does_until_one_answer_is_quick() -> None:
     budget = RepairBudget()
     for _ in range(100):
-        budget.observe_round_trip(0.15)
+        budget.rtt.observe(0.15)
     assert asks_ms(HEAD, range(140, 190), budget) == []
-    budget.observe_round_trip(0.012)
+    budget.rtt.observe(0.012)
     assert asks_ms(HEAD, range(140, 190), budget) == [190]
 
 

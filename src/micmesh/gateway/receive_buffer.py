@@ -11,12 +11,12 @@ from micmesh.protocol.fallback import Fallbacks
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import BackfillFrame, Frame, Signal, Sketches, Unrecorded
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.retransmit import ChannelSensor
 
 _REACHABLE_S = 1.0
+_SENDING_S = 0.15
 _SENDER_REACHABLE_S = 0.3  # four signals; or its next sketches, if it has only stopped sending
 _PRESUMED_ALIVE_S = 15.0
-_DEAF_S = 0.4
-_IDLE_S = 0.005
 
 
 @dataclass(slots=True)
@@ -31,8 +31,7 @@ class ReceiveBuffer:
         self.slots: defaultdict[int, ReceivedSlot] = defaultdict(ReceivedSlot)
         self.heard_at_s: dict[int, float] = {}  # every node that is known to exist
         self.backfill_bytes = 400.0  # lately: nodes code more coarsely while the gateway catches up
-        self._hearing_since_s = math.inf
-        self._last_heard_at_s = self._idle_ended_s = -math.inf
+        self.channel = ChannelSensor()
         self._fallbacks = Fallbacks()
         self._signalled_at_s: dict[int, float] = {}
         self._sent_kbps: dict[int, int] = {}
@@ -40,11 +39,8 @@ class ReceiveBuffer:
     def receive(self, heard: Heard) -> None:
         if heard.sender == GATEWAY_ID:
             return
-        if heard.at_s - self._last_heard_at_s > _IDLE_S:
-            self._idle_ended_s = heard.at_s
-        if heard.at_s - self._last_heard_at_s > _DEAF_S:
-            self._hearing_since_s = heard.at_s
-        self._last_heard_at_s = self.heard_at_s[heard.sender] = max(heard.at_s, self._last_heard_at_s)
+        self.channel.observe(heard.at_s)
+        self.heard_at_s[heard.sender] = self.channel.heard_at_s
         message = heard.message
         if isinstance(message, Signal | BackfillFrame):
             self._receive_audio(heard.sender, message)
@@ -64,21 +60,13 @@ class ReceiveBuffer:
     def reaches(self, node: int, now_s: float, within_s: float = _REACHABLE_S) -> bool:
         return now_s - self.heard_at_s.get(node, -math.inf) < within_s
 
+    def is_sending(self, node: int, now_s: float) -> bool:
+        return self.reaches(node, now_s, _SENDING_S)
+
     def may_answer(self, node: int, now_s: float) -> bool:
         """A node that was sending when it was last heard is missed sooner."""
         was_sending = self._signalled_at_s.get(node, -math.inf) > self.heard_at_s.get(node, math.inf) - 2 * SLOT_S
         return self.reaches(node, now_s, _SENDER_REACHABLE_S if was_sending else _REACHABLE_S)
-
-    def hearing_for_s(self, now_s: float) -> float:
-        """How long the gateway has had ears. Only then does a node's silence say anything about that node."""
-        return now_s - self._hearing_since_s if now_s - self._last_heard_at_s < _DEAF_S else 0.0
-
-    def has_heard(self, since_s: float) -> bool:
-        return self._last_heard_at_s > since_s
-
-    def was_idle(self, since_s: float, now_s: float) -> bool:
-        """Without one, what has not come is still queued for the channel, and asking again only lengthens the queue."""
-        return self._idle_ended_s > since_s or now_s - self._last_heard_at_s > _IDLE_S
 
     def nodes_kbps(self, now_s: float) -> int:
         """Nodes that are out of reach count too for a while: if they are only cut off, they still share the channel."""
@@ -94,7 +82,7 @@ class ReceiveBuffer:
 
     def _receive_audio(self, node: int, sound: Signal | BackfillFrame) -> None:
         if isinstance(sound, Signal):
-            self._signalled_at_s[node] = self._last_heard_at_s
+            self._signalled_at_s[node] = self.channel.heard_at_s
         else:
             self.backfill_bytes += (len(sound.coded) - self.backfill_bytes) / 16
         for slot, coded in self._fallbacks.hear(node, sound):

@@ -1,6 +1,8 @@
-"""A token bucket of airtime for repairs that can wait, and an estimate of the round-trip time (RTT) to the nodes."""
+"""A token bucket of airtime for the repairs that can wait, which shrinks while the round trip shows a queue."""
 
 import math
+
+from micmesh.protocol.retransmit import RttEstimator
 
 _CEILING_KBPS = 3400  # of all traffic together
 _LEAST_KBPS = 400
@@ -8,15 +10,12 @@ _MOST_KBPS = 2400
 _CONGESTED_KBPS = 150
 _REGAINED_KBPS_A_SECOND = 500
 _BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel
-_CONGESTED_ROUND_TRIP_S = 0.06
-_NUDGE, _SLOW_NUDGE = 1.03, 1.002
 _BYTES_PER_KBIT = 125
 
 
 class RepairBudget:
     def __init__(self) -> None:
-        self.round_trip_s = 0.012  # the median
-        self.clear_round_trip_s = 0.012  # the lower tercile, over seconds: a passing queue does not move it
+        self.rtt = RttEstimator()
         self.is_short = False  # repairs have been using all that they may
         self._use = 0.0
         self._bearable_kbps = float(_MOST_KBPS)  # halves while there is a queue, since the channel may have shrunk
@@ -25,16 +24,6 @@ class RepairBudget:
         self._measured_at_s = -math.inf
         self._sent_bytes = 0
         self._spent_bytes = 0
-
-    @property
-    def timeout_s(self) -> float:
-        """An answer comes within this, unless it is lost or has to queue behind a slot's signals."""
-        return 1.4 * self.round_trip_s
-
-    @property
-    def is_congested(self) -> bool:
-        """The channel is narrower than it should be, and has a standing queue."""
-        return self.round_trip_s > _CONGESTED_ROUND_TRIP_S
 
     @property
     def free_at_s(self) -> float:
@@ -54,14 +43,10 @@ class RepairBudget:
             self.is_short = self._use > (0.35 if self.is_short else 0.6)
             self._live_kbps += 0.4 * (nodes_kbps + own_kbps - self._live_kbps)
             regained_kbps = min(self._bearable_kbps + _REGAINED_KBPS_A_SECOND * span_s, _MOST_KBPS)
-            self._bearable_kbps = max(self._bearable_kbps / 2, _CONGESTED_KBPS) if self.is_congested else regained_kbps
+            self._bearable_kbps = (
+                max(self._bearable_kbps / 2, _CONGESTED_KBPS) if self.rtt.is_congested else regained_kbps
+            )
             self._measured_at_s, self._sent_bytes, self._spent_bytes = now_s, sent_bytes, 0
-
-    def observe_round_trip(self, round_trip_s: float) -> None:
-        self.round_trip_s *= _NUDGE if round_trip_s > self.round_trip_s else 1 / _NUDGE
-        # One quick answer shows that a jam is over.
-        self.round_trip_s = min(self.round_trip_s, max(2 * round_trip_s, _CONGESTED_ROUND_TRIP_S / 2))
-        self.clear_round_trip_s *= _SLOW_NUDGE ** (1 if round_trip_s > self.clear_round_trip_s else -2)
 
     @property
     def _bytes_per_s(self) -> float:

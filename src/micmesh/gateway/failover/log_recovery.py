@@ -86,8 +86,8 @@ class LogRecovery:
     def step(self, now_s: float) -> float:
         if now_s < self._round_at_s:
             return self._round_at_s
-        self._round_at_s = now_s + _ROUND_S + self._context.budget.timeout_s
-        if not self._context.received.hearing_for_s(now_s):
+        self._round_at_s = now_s + _ROUND_S + self._context.budget.rtt.timeout_s
+        if not self._context.received.channel.hearing_for_s(now_s):
             self._answering_since_s = math.inf
         # A node that has stopped answering may have died, so it counts as unheard, and must start its list again.
         self._holdings = {node: it for node, it in self._holdings.items() if it.unanswered < _ASKS_UNANSWERED}

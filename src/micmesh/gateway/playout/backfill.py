@@ -8,6 +8,7 @@ from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import SignalsRequest, inbox_topic
+from micmesh.protocol.retransmit import NackScheduler
 
 _SLOTS_AN_ASK = 6
 _ENVELOPE_BYTES = 70
@@ -15,7 +16,6 @@ _ASK_BYTES = 100
 _SENDER_ANSWERS_S = 0.1
 _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
-_SENDING_S = 0.15
 _TRIES_A_NODE = 4
 
 
@@ -26,8 +26,7 @@ class Backfill:
         self._link = link
         self._received = received
         self._budget = budget
-        self._asked: defaultdict[int, list[int]] = defaultdict(list)  # by slot: whom, each time
-        self._due_s: dict[int, float] = {}
+        self._nacks = NackScheduler[int](link)  # by slot
 
     def best_heard(self, slot: int, preferred: Sequence[int]) -> int | None:
         signals = self._received.slots[slot].signals
@@ -37,73 +36,71 @@ class Backfill:
         """The best node heard for a slot that is late anyway, or None while a better one is worth waiting for."""
         heard = self._received.slots[slot]
         if (
-            self._budget.is_congested and heard.signals
+            self._budget.rtt.is_congested and heard.signals
         ):  # asking for a better one would only put all of them further behind
             return self.best_heard(slot, preferred)
-        settling = self._received.hearing_for_s(now_s) < _SETTLE_S
+        settling = self._received.channel.hearing_for_s(now_s) < _SETTLE_S
         for node in preferred:
             if node in heard.signals:
                 return node
             may_answer = settling or self._received.may_answer(node, now_s)
-            if may_answer and node not in heard.unrecorded and self._asked[slot].count(node) < _TRIES_A_NODE:
+            if may_answer and node not in heard.unrecorded and self._nacks.attempts(slot, node) < _TRIES_A_NODE:
                 return None
         return min(heard.signals, default=None)
 
-    def has_the_best(self, slot: int, group: Sequence[int], now_s: float) -> bool:
-        """For a live slot: whether the best node that is still sending has been heard."""
-        best = next((node for node in group if self._received.reaches(node, now_s, _SENDING_S)), None)
-        return best in self._received.slots[slot].signals
+    def has_any(self, slot: int, nodes: Sequence[int]) -> bool:
+        return not self._received.slots[slot].signals.keys().isdisjoint(nodes)
 
     def was_fetched(self, slot: int, node: int) -> bool:
-        return node in self._asked.get(slot, ())
+        return self._nacks.attempts(slot, node) > 0
 
     def nobody_recorded(self, slot: int) -> bool:
         """A node that does not answer may only be paused or cut off, so it counts as having the slot."""
         unrecorded = self._received.slots[slot].unrecorded
         return bool(unrecorded) and unrecorded.issuperset(self._received.heard_at_s)
 
-    def ask_unless_heard(self, slot: int, group: Sequence[int], now_s: float) -> None:
-        """For a live slot. Nodes with several microphones send only blends unasked, and those are no fallback."""
-        if self._received.slots[slot].signals.keys().isdisjoint(group):
-            sending = [node for node in group if self._received.reaches(node, now_s, _SENDING_S)]
-            for node in sending[:1]:
-                self._link.send(inbox_topic(node), SignalsRequest((slot,)))
+    def ask_unless_heard(self, slot: int, nodes: Sequence[int], now_s: float) -> None:
+        """For a live slot: asks the best node that still sends. One with several microphones sends only blends."""
+        signals = self._received.slots[slot].signals
+        best = next((node for node in nodes if node in signals or self._received.is_sending(node, now_s)), None)
+        if best is not None and best not in signals:
+            self._link.send(inbox_topic(best), SignalsRequest((slot,)))
 
     def fetch(self, slots: range, preferred: Sequence[int], senders: frozenset[int], now_s: float) -> float:
         """Asks for as many of the slots as the air allows, and returns when to call again."""
-        if self._received.hearing_for_s(now_s) < _SETTLE_S or not self._received.has_heard(now_s - _SETTLE_S):
+        if self._received.channel.hearing_for_s(now_s) < _SETTLE_S or not self._received.channel.has_heard(
+            now_s - _SETTLE_S
+        ):
             return now_s + _SETTLE_S / 3  # an ask made while deaf would only use up the best node's tries
         if now_s < self._budget.free_at_s:
             return self._budget.free_at_s
         missing = [slot for slot in slots if self.best_to_be_had(slot, preferred, now_s) is None]
-        due = [slot for slot in missing if self._is_due(slot, now_s)][:_SLOTS_AN_ASK]
+        due = [slot for slot in missing if now_s >= self._due_at_s(slot, senders)][:_SLOTS_AN_ASK]
         wanted = defaultdict(list)
         for slot in due:
-            self._due_s[slot] = now_s + _SPARE_ANSWERS_S
             for node in self._whom_to_ask(slot, preferred, senders, now_s):
                 wanted[node].append(slot)
-                self._asked[slot].append(node)
-                answers_s = _SENDER_ANSWERS_S if node in senders else _SPARE_ANSWERS_S
-                self._due_s[slot] = now_s + answers_s + self._budget.timeout_s
+        if due and not wanted:  # nobody who may have it is within reach
+            return now_s + _SPARE_ANSWERS_S
         for node, its_slots in wanted.items():
-            self._link.send(inbox_topic(node), SignalsRequest(tuple(its_slots)))
+            self._nacks.send(node, SignalsRequest(tuple(its_slots)), its_slots, now_s)
         answer_bytes = round(self._received.backfill_bytes) + _ENVELOPE_BYTES
         self._budget.spend(len(wanted) * _ASK_BYTES + len(due) * answer_bytes, now_s)
-        next_due_s = min((self._due_s.get(slot, now_s) for slot in missing), default=math.inf)
+        next_due_s = min((self._due_at_s(slot, senders) for slot in missing), default=math.inf)
         return max(next_due_s, self._budget.free_at_s)
 
     def forget(self, slot: int) -> None:
-        self._asked.pop(slot, None)
-        self._due_s.pop(slot, None)
+        self._nacks.forget(slot)
 
-    def _is_due(self, slot: int, now_s: float) -> bool:
-        return now_s >= self._due_s.get(slot, now_s)
+    def _due_at_s(self, slot: int, senders: frozenset[int]) -> float:
+        """A node that sends nothing wakes seldom, and so answers later."""
+        answers_s = _SENDER_ANSWERS_S if self._nacks.last_node(slot) in senders else _SPARE_ANSWERS_S
+        return self._nacks.due_at_s(slot, answers_s + self._budget.rtt.timeout_s)
 
     def _whom_to_ask(self, slot: int, preferred: Sequence[int], senders: frozenset[int], now_s: float) -> list[int]:
         """One node at first, and more at once the more have said no."""
-        unrecorded, asked = self._received.slots[slot].unrecorded, self._asked[slot]
+        unrecorded = self._received.slots[slot].unrecorded
         everyone = dict.fromkeys([*preferred, *sorted(senders), *self._received.heard_at_s])
         candidates = [node for node in everyone if node not in unrecorded and self._received.may_answer(node, now_s)]
-        candidates.sort(key=lambda node: asked.count(node) // _TRIES_A_NODE)
-        del asked[:-256]
+        candidates.sort(key=lambda node: self._nacks.attempts(slot, node) // _TRIES_A_NODE)
         return candidates[: max(1, 2 * (len(unrecorded) - 1))]

@@ -15,16 +15,12 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.gateway.playout.speculation import SpeculativeVersion
-from micmesh.gateway.replication.replicator import EMIT_BY_S
-from micmesh.protocol.messages import FrameRequest, FrameVersion, inbox_topic
+from micmesh.protocol import timing
+from micmesh.protocol.messages import FrameRequest, FrameVersion
+from micmesh.protocol.retransmit import NackScheduler
 
-FALL_BACK_AGES_S = (0.2, 0.234)  # the earliest and the latest: the slower the echoes, the earlier
-_FALLBACK_DUE_S = EMIT_BY_S - 0.004  # a late frame is worse than a degraded one
-_HEADLESS_AGES_S = (0.14, 0.19)  # the same, for a stream whose head has fallen silent
-_HEADLESS_DUE_S = 0.207  # so that its echoes are in before the signals that go out at 224 ms
 _HEADLESS_SLOTS = 2
 _SPECULATE_MISSES, _EAGER_MISSES = 2, 3  # after so many in a row it chooses nothing unseen; and asks only once a slot
-_LATEST_ASK_AGE_S = 0.205
 _QUICK_ANSWER, _ASK_ARRIVES, _LAST_CALL, _ASK_EVERY = 0.9, 0.7, 1.4, 1.8  # round trips over a clear channel
 _HEARING_S, LISTEN_EVERY_S = 0.005, 0.003
 _USUAL_SHARE, _OVERDUE_S = 0.8, 0.005  # a frame is overdue so long after that share of frames would have come
@@ -42,54 +38,58 @@ class FrameRequester:
         self._backfill = backfill
         self._speculative = speculative
         self._usual_age_s = 0.158
-        self._asked_at_s = -math.inf
+        self._nacks = NackScheduler[int](context.link)  # by stream: only one slot is awaited at a time
         self._misses = 0  # in a row
 
     def on_frame(self, age_s: float) -> None:
         """The frame came at that age. Uneven steps make the usual age settle at a quantile."""
         self._usual_age_s += 0.002 * (_USUAL_SHARE if age_s > self._usual_age_s else _USUAL_SHARE - 1)
-        self._asked_at_s, self._misses = -math.inf, 0
+        self._nacks.forget(self._stream)
+        self._misses = 0
 
     def on_miss(self) -> None:
-        self._asked_at_s, self._misses = -math.inf, self._misses + 1
+        self._nacks.forget(self._stream)
+        self._misses += 1
 
-    def fall_back_age_s(self, slot: int, age_s: float, fallback_nodes: Sequence[int], now_s: float) -> float:
-        """As late as will do; but sooner if the head has fallen silent and the best living node's signal is here."""
-        patience_s = self._context.budget.timeout_s
+    def fall_back_age_s(self, slot: int, age_s: float, fallback_nodes: Sequence[int]) -> float:
+        """As late as will do; but sooner if the head has fallen silent and a group member's signal is here."""
+        patience_s = self._context.budget.rtt.timeout_s
         if self._is_headless(slot):
-            early_s = _within(_HEADLESS_AGES_S, _HEADLESS_DUE_S - patience_s)
-            if age_s < early_s or self._backfill.has_the_best(slot, fallback_nodes, now_s):
+            early_s = _within(timing.HEADLESS_AGES_S, timing.HEADLESS_DUE_S - patience_s)
+            if age_s < early_s or self._backfill.has_any(slot, fallback_nodes):
                 return early_s
-        return _within(FALL_BACK_AGES_S, _FALLBACK_DUE_S - patience_s)
+        return _within(timing.FALLBACK_AGES_S, timing.FALLBACK_DUE_S - patience_s)
 
     def request(
         self, blank: FrameVersion, head: int | None, fallback_nodes: Sequence[int], needed_by_s: float, now_s: float
     ) -> float:
         """Returns when to call again. `blank` has only the frame's place, and the least epoch that it may have."""
-        received, round_trip_s = self._context.received, self._context.budget.clear_round_trip_s
-        if now_s + _QUICK_ANSWER * round_trip_s > needed_by_s or self._context.budget.is_congested:
+        received, round_trip_s = self._context.received, self._context.budget.rtt.clear_s
+        if now_s + _QUICK_ANSWER * round_trip_s > needed_by_s or self._context.budget.rtt.is_congested:
             return math.inf  # it would only delay the fallback
-        usual_at_s = blank.captured_at + min(self._usual_age_s, _LATEST_ASK_AGE_S - _OVERDUE_S)
+        usual_at_s = blank.captured_at + min(self._usual_age_s, timing.LATEST_NACK_AGE_S - _OVERDUE_S)
         # Asking hard gets through a spell of loss, but only adds to the trouble of a dead head.
-        again_at_s = self._asked_at_s + (_ASK_EVERY * round_trip_s if self._misses < _EAGER_MISSES else SLOT_S)
+        again_at_s = self._nacks.due_at_s(
+            self._stream, _ASK_EVERY * round_trip_s if self._misses < _EAGER_MISSES else SLOT_S
+        )
         if now_s < (ask_at_s := max(usual_at_s + _OVERDUE_S, again_at_s)):
             return ask_at_s
-        sent_at_s = max(usual_at_s - _USUAL_SPREAD_S, self._asked_at_s + _ASK_ARRIVES * round_trip_s)
-        if not received.was_idle(sent_at_s, now_s):
+        sent_at_s = max(usual_at_s - _USUAL_SPREAD_S, self._nacks.due_at_s(self._stream, _ASK_ARRIVES * round_trip_s))
+        if not received.channel.was_idle(sent_at_s, now_s):
             return now_s + LISTEN_EVERY_S
         plan = self._context.plans.at(blank.slot)
         if plan and plan.epoch >= blank.epoch and blank.seq and self._misses < _SPECULATE_MISSES:
             self._speculative.send(replace(blank, epoch=plan.epoch), now_s)
         # While the gateway is deaf every head's answer would be lost, so it asks blind only at the last call.
         last_call_s = needed_by_s - _LAST_CALL * round_trip_s
-        if now_s < last_call_s and not received.has_heard(now_s - _HEARING_S):
+        if now_s < last_call_s and not received.channel.has_heard(now_s - _HEARING_S):
             return min(now_s + LISTEN_EVERY_S, last_call_s)
+        first_failed = self._nacks.last_node(self._stream) is not None  # one NACK nearly always brings the frame
         if head is not None:
-            self._context.link.send(inbox_topic(head), FrameRequest(self._stream, blank.slot))
-        if self._misses >= _HEADLESS_SLOTS or self._asked_at_s > -math.inf:  # one ask nearly always brings the frame
+            self._nacks.send(head, FrameRequest(self._stream, blank.slot), [self._stream], now_s)
+        if self._misses >= _HEADLESS_SLOTS or first_failed or head is None:
             self._backfill.ask_unless_heard(blank.slot, fallback_nodes, now_s)
-        self._asked_at_s = now_s
-        return now_s + _ASK_EVERY * round_trip_s
+        return now_s + (SLOT_S if head is None else _ASK_EVERY * round_trip_s)
 
     def _is_headless(self, slot: int) -> bool:
         slots = self._context.received.slots

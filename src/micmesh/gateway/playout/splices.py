@@ -10,16 +10,14 @@ node's signal for the next frame. Ages count from a frame's first sample.
 
 import math
 
-from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.gateway.versions import Entry, Position, of_signal
-from micmesh.protocol.messages import Frame, FrameVersion
+from micmesh.protocol import timing
+from micmesh.protocol.messages import Frame, FrameVersion, SignalsRequest
+from micmesh.protocol.retransmit import NackScheduler
 
-_NEXT_FRAME_AGE_S = 2.5 * SLOT_S  # when the next frame's last block has been recorded
 _TURNS_S = 0.006  # in which the references send theirs
-_LAST_ASK_AGE_S = 0.19  # any later, and an answer would be of no use
-_GIVE_UP_AGE_S, _TOO_LATE_AGE_S = 0.21, 0.222  # between them, there is time to have a degraded frame echoed
 _LOOK_EVERY_S = 0.003
 
 
@@ -29,7 +27,7 @@ class SplicePoints:
     def __init__(self, context: GatewayContext, backfill: Backfill) -> None:
         self._context = context
         self._backfill = backfill
-        self._ask_at_s = -math.inf
+        self._nacks = NackScheduler[int](context.link)  # by node
         self._given_up_slot = -1
 
     def spliced(
@@ -44,7 +42,9 @@ class SplicePoints:
         if not (frame.faint or cut_before or at_an_end or abandoned):
             return version
         node = frame.reference if plain else self._backfill.best_heard(frame.slot, frame.nodes)
-        if node != frame.reference and now_s < version.captured_at + _LAST_ASK_AGE_S:  # another would be a new splice
+        if (
+            node != frame.reference and now_s < version.captured_at + timing.SPLICE_NACK_AGE_S
+        ):  # another would be a new splice
             self._ask(frame.reference, frame.slot, now_s)
             return None
         if node is None:
@@ -55,12 +55,20 @@ class SplicePoints:
     def holds(self, entry: Entry, now_s: float) -> bool:
         """Whether it may not be published yet."""
         version = entry.version
-        return not entry.adopted and now_s < version.captured_at + _GIVE_UP_AGE_S and self._lacks_next(version)
+        return (
+            not entry.adopted
+            and now_s < version.captured_at + timing.SPLICE_GIVE_UP_AGE_S
+            and self._lacks_next(version)
+        )
 
     def gives_up(self, entry: Entry, now_s: float) -> bool:
         """Whether it must be taken back. It is then chosen again, degraded."""
         version = entry.version
-        if entry.adopted or now_s >= version.captured_at + _TOO_LATE_AGE_S or not self._is_abandoned(version, now_s):
+        if (
+            entry.adopted
+            or now_s >= version.captured_at + timing.SPLICE_TOO_LATE_AGE_S
+            or not self._is_abandoned(version, now_s)
+        ):
             return False
         self._given_up_slot = version.slot
         return True
@@ -69,28 +77,34 @@ class SplicePoints:
         """Requests the next frame if it is overdue, and returns when to look again."""
         if not self.holds(entry, now_s):
             return math.inf
-        version, hop_s = entry.version, self._context.budget.round_trip_s / 2
-        due_s = version.captured_at + _NEXT_FRAME_AGE_S + hop_s
+        version, hop_s = entry.version, self._context.budget.rtt.median_s / 2
+        due_s = version.captured_at + timing.NEXT_RECORDED_AGE_S + hop_s
         # If its last block has come and makes no frame, the one before was lost, or the two are too long for a frame.
-        if now_s >= (due_s if self._was_heard(version, _NEXT_FRAME_AGE_S, now_s) else due_s + _TURNS_S + hop_s):
+        if now_s >= (
+            due_s if self._was_heard(version, timing.NEXT_RECORDED_AGE_S, now_s) else due_s + _TURNS_S + hop_s
+        ):
             self._ask(version.reference, version.slot + 1, now_s)
-        return min(max(due_s, now_s + _LOOK_EVERY_S), version.captured_at + _GIVE_UP_AGE_S + 1e-4)
+        return min(max(due_s, now_s + _LOOK_EVERY_S), version.captured_at + timing.SPLICE_GIVE_UP_AGE_S + 1e-4)
 
     def _ask(self, node: int, slot: int, now_s: float) -> None:
-        if now_s >= self._ask_at_s:
-            self._backfill.ask_unless_heard(slot, [node], now_s)
-            self._ask_at_s = now_s + self._context.budget.timeout_s
+        missing = node not in self._context.received.slots[slot].signals
+        if (
+            missing
+            and now_s >= self._nacks.due_at_s(node, self._context.budget.rtt.timeout_s)
+            and self._context.received.is_sending(node, now_s)
+        ):
+            self._nacks.send(node, SignalsRequest((slot,)), [node], now_s)
 
     def _lacks_next(self, version: FrameVersion) -> bool:
         return version.fragile_end and version.reference not in self._context.received.slots[version.slot + 1].signals
 
     def _is_abandoned(self, version: FrameVersion, now_s: float) -> bool:
         """The next frame has not come. If it was too late to request it, any recent packet from that node is enough."""
-        overdue = now_s >= version.captured_at + _GIVE_UP_AGE_S and self._lacks_next(version)
+        overdue = now_s >= version.captured_at + timing.SPLICE_GIVE_UP_AGE_S and self._lacks_next(version)
         # A gateway that has gone deaf could get no other version acknowledged.
-        hearing = self._context.received.has_heard(version.captured_at + _NEXT_FRAME_AGE_S + _TURNS_S)
-        came_late = version.emitted_at > version.captured_at + _LAST_ASK_AGE_S
-        return overdue and hearing and not (came_late and self._was_heard(version, _LAST_ASK_AGE_S, now_s))
+        hearing = self._context.received.channel.has_heard(version.captured_at + timing.NEXT_RECORDED_AGE_S + _TURNS_S)
+        came_late = version.emitted_at > version.captured_at + timing.SPLICE_NACK_AGE_S
+        return overdue and hearing and not (came_late and self._was_heard(version, timing.SPLICE_NACK_AGE_S, now_s))
 
     def _was_heard(self, version: FrameVersion, since_age_s: float, now_s: float) -> bool:
         return self._context.received.reaches(version.reference, now_s, now_s - version.captured_at - since_age_s)

@@ -10,18 +10,17 @@ from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.backfill import Backfill
-from micmesh.gateway.playout.frame_requests import FALL_BACK_AGES_S, LISTEN_EVERY_S, FrameRequester
+from micmesh.gateway.playout.frame_requests import LISTEN_EVERY_S, FrameRequester
 from micmesh.gateway.playout.speculation import SpeculativeVersion
 from micmesh.gateway.playout.splices import SplicePoints, cuts_short
-from micmesh.gateway.replication.replicator import EMIT_BY_S, LIVE_AGE_S, Replicator
+from micmesh.gateway.replication.replicator import Replicator
 from micmesh.gateway.versions import Entry, Position, of_frame, of_signal, with_digest
+from micmesh.protocol import timing
 from micmesh.protocol.messages import Frame, FrameVersion
 from micmesh.protocol.plan import Group
 
 WINDOW = 32  # at most this many of a stream's versions are announced and not yet published
 NODES_FORGET_S = 125.0
-# Each age is counted from the capture of a frame's first sample.
-_LATEST_FRAME_AGE_S = FALL_BACK_AGES_S[1] + 0.004
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S, _MOST_SHIFT_S = 0.25, 0.0005
@@ -119,19 +118,23 @@ class StreamPlayout:
     def _choose(self, captured_at: float, now_s: float) -> float:
         """Returns `now_s` if it got on, or else when to try again."""
         slot, age_s = self._next.slot, now_s - captured_at
-        fall_back_at_s = captured_at + self._requester.fall_back_age_s(slot, age_s, self._fallback_nodes(), now_s)
+        fall_back_at_s = captured_at + self._requester.fall_back_age_s(slot, age_s, self._fallback_nodes())
         last_chance = now_s >= fall_back_at_s
-        speculating = self._speculative.is_pending and age_s < EMIT_BY_S
-        for frame, arrived_at_s in self._versions(last_chance) if speculating or age_s < _LATEST_FRAME_AGE_S else ():
+        speculating = self._speculative.is_pending and age_s < timing.EMIT_BY_S
+        for frame, arrived_at_s in (
+            self._versions(last_chance) if speculating or age_s < timing.LATEST_FRAME_AGE_S else ()
+        ):
             if cuts_short(frame, self._next):
                 return self._fall_back(captured_at, now_s)
             if self._take_frame(frame, arrived_at_s, captured_at, now_s):
                 return now_s
         if speculating or not last_chance:  # a fallback would be acknowledged no sooner
-            ask_at_s = self._request(captured_at, captured_at + EMIT_BY_S if speculating else fall_back_at_s, now_s)
+            ask_at_s = self._request(
+                captured_at, captured_at + timing.EMIT_BY_S if speculating else fall_back_at_s, now_s
+            )
             self._awaited = slot, min(ask_at_s, now_s + LISTEN_EVERY_S if last_chance else fall_back_at_s)
             return self._awaited[1]
-        if self._next.seq == 0 and age_s < LIVE_AGE_S and slot < self._grace_until_slot:
+        if self._next.seq == 0 and age_s < timing.LIVE_AGE_S and slot < self._grace_until_slot:
             self._next = self.published = replace(self._next, slot=slot + 1, reached_at=captured_at)
             return now_s
         return self._fall_back(captured_at, now_s)
@@ -173,7 +176,7 @@ class StreamPlayout:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
         owed = [self._next.reference] if self._next.fragile_end else []  # the microphone that must go on
         preferred = list(dict.fromkeys([*owed, *(group.nodes if group else ()), *self._past_nodes]))
-        if age_s < LIVE_AGE_S and not owed:
+        if age_s < timing.LIVE_AGE_S and not owed:
             node = self._backfill.best_heard(slot, preferred)
         else:
             node = self._backfill.best_to_be_had(slot, preferred, now_s)
@@ -190,7 +193,9 @@ class StreamPlayout:
             lost = replace(self._blank(captured_at, now_s), reference=self._next.reference, degraded=True)
             self._push(lost, False, now_s)
             return now_s
-        overdue = min(max(int((age_s - FALL_BACK_AGES_S[0]) / SLOT_S), 0) + 1, _FETCH_AHEAD, self.stop_slot - slot)
+        overdue = min(
+            max(int((age_s - timing.FALLBACK_AGES_S[0]) / SLOT_S), 0) + 1, _FETCH_AHEAD, self.stop_slot - slot
+        )
         senders = plan.senders if (plan := self._context.plans.newest) else frozenset()
         again_at_s = self._backfill.fetch(range(slot, slot + int(overdue)), preferred, senders, now_s)
         return min(max(again_at_s, now_s + 0.002), now_s + SLOT_S)
@@ -218,4 +223,4 @@ class StreamPlayout:
 
 
 def _deadline_s(entry: Entry) -> float:
-    return math.inf if entry.adopted or entry.version.degraded else entry.version.captured_at + EMIT_BY_S
+    return math.inf if entry.adopted or entry.version.degraded else entry.version.captured_at + timing.EMIT_BY_S

@@ -87,15 +87,15 @@ class ReplicaSetManager:
             self._context.link.send(Topic.NEWS if overdue or changed else Topic.HEARTBEATS, self.replica_set)
 
     def _silent(self, now_s: float) -> set[int]:
-        patience_s = _SILENT_S + self._context.budget.timeout_s
-        if self._context.received.hearing_for_s(now_s) < patience_s:
+        patience_s = _SILENT_S + self._context.budget.rtt.timeout_s
+        if self._context.received.channel.hearing_for_s(now_s) < patience_s:
             return set()
         return {node for node, at_s in self._reported_at_s.items() if now_s - at_s > patience_s}
 
     def _blocking_the_quorum(self, now_s: float) -> set[int]:
         """If so many keepers have gone quiet that nothing can be published, they are replaced before the timeout."""
-        received, patience_s = self._context.received, _QUIET_S + self._context.budget.timeout_s
-        if min(received.hearing_for_s(now_s), now_s - self._changed_at_s) < patience_s:
+        received, patience_s = self._context.received, _QUIET_S + self._context.budget.rtt.timeout_s
+        if min(received.channel.hearing_for_s(now_s), now_s - self._changed_at_s) < patience_s:
             return set()
         quiet = {node for node in self._keepers if not received.reaches(node, now_s, patience_s)}
         return quiet if len(self._keepers - quiet) < QUORUM else set()

@@ -15,15 +15,12 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.gateway.versions import Entry
-from micmesh.protocol import wal_records
+from micmesh.protocol import timing, wal_records
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import DurableAck, FrameVersion, MemoryAck, Replicate, Topic
 
-EMIT_BY_S = 0.246  # after capture; the rest of 250 ms is for reaching the client
-LIVE_AGE_S = 0.3  # an older frame is late whatever is done, so nothing hurries for it
 _COALESCE_S = 0.02  # a frame that is late anyway waits this long for others to share a datagram with
 # A silent frame waits to share a datagram until one of these ages. In between, its acks would queue behind the signals.
-_SILENCE_AGES_S = (0.146, 0.182)
 _SPECULATIVE_COALESCE_S = 0.008  # frames are lost together, so their speculative versions can share a datagram too
 _POLL_S = 0.007
 _SPACING_S = 0.002  # versions this close together share a datagram, and its acks
@@ -61,7 +58,7 @@ class Replicator:
         elif version.coded or version.degraded:
             self._unacked[entry] = now_s
         else:
-            times_s = (version.captured_at + age_s for age_s in _SILENCE_AGES_S)
+            times_s = (version.captured_at + age_s for age_s in timing.SILENCE_AGES_S)
             self._unacked[entry] = next((at_s for at_s in times_s if at_s > now_s), now_s)
 
     def withdraw(self, entry: Entry) -> None:
@@ -76,7 +73,7 @@ class Replicator:
     def on_memory_ack(self, keeper: int, ack: MemoryAck, at_s: float) -> None:
         datagram, sent_at_s = self._datagrams.get(ack.newest, (range(0), None))
         if sent_at_s is not None:
-            self._budget.observe_round_trip(at_s - sent_at_s)
+            self._budget.rtt.observe(at_s - sent_at_s)
         for entry in self._newly_acked(keeper, ack, ack.mask):
             entry.acked_by.add(keeper)
             if entry in self._unacked and entry.has_quorum:
@@ -89,7 +86,7 @@ class Replicator:
                 if entry.lsn in datagram:  # the keeper got the record, so what it lacks is the audio
                     entry.overheard = False
                 # The other keepers' acks may well be enough, and about to come.
-                wait_s = self._budget.timeout_s / 2 if len(entry.missed_by) < 3 else 0.0
+                wait_s = self._budget.rtt.timeout_s / 2 if len(entry.missed_by) < 3 else 0.0
                 self._unacked[entry] = min(due_s, at_s + wait_s) if entry.version.digest else math.inf
 
     def on_durable_ack(self, keeper: int, ack: DurableAck, at_s: float) -> None:
@@ -126,11 +123,14 @@ class Replicator:
         """An ack is far more often lost than a record, and cheaper to ask for again."""
         if not any(entry.lsn and len(entry.missed_by) < 3 for entry in self._unacked):
             self._poll_at_s = math.inf
-        elif self._received.was_idle(self._sent_at_s, now_s) or now_s - self._sent_at_s > 2 * self._budget.timeout_s:
+        elif (
+            self._received.channel.was_idle(self._sent_at_s, now_s)
+            or now_s - self._sent_at_s > 2 * self._budget.rtt.timeout_s
+        ):
             self._last_lsn += 1  # so that its answers can be told from those that were lost
             self._transmit((), now_s)
             self._polls += 1
-            self._poll_at_s = now_s + min(max(_POLL_S, self._budget.timeout_s / 2) * max(1, self._polls - 4), 0.2)
+            self._poll_at_s = now_s + min(max(_POLL_S, self._budget.rtt.timeout_s / 2) * max(1, self._polls - 4), 0.2)
         else:
             self._poll_at_s = now_s + _POLL_S / 2
 
@@ -140,10 +140,10 @@ class Replicator:
         for entry, at_s in self._unacked.items():
             if at_s < due_s:
                 due_s = min(due_s, at_s if _is_urgent(entry, now_s) or _is_cheap(entry) else max(at_s, free_at_s))
-        return max(due_s, self._sent_at_s + (SLOT_S if self._budget.is_congested else _SPACING_S))
+        return max(due_s, self._sent_at_s + (SLOT_S if self._budget.rtt.is_congested else _SPACING_S))
 
     def _due(self, now_s: float) -> Iterator[tuple[FrameVersion, int]]:
-        again_at_s = now_s + _COPY_AGAIN_S + self._budget.timeout_s
+        again_at_s = now_s + _COPY_AGAIN_S + self._budget.rtt.timeout_s
         for waiting in (self._unsynced, self._unacked):  # the oldest first: saving goes in order
             for entry, at_s in waiting.items():
                 urgent = _is_urgent(entry, now_s)
@@ -173,7 +173,7 @@ class Replicator:
             size += needed
         if size:
             self._transmit(records[start:], now_s)
-            self._poll_at_s = now_s + self._budget.timeout_s
+            self._poll_at_s = now_s + self._budget.rtt.timeout_s
 
     def _transmit(self, records: Sequence[tuple[FrameVersion, int]], now_s: float) -> None:
         last_lsn = records[-1][0].lsn if records else self._last_lsn
@@ -203,4 +203,4 @@ def _is_cheap(entry: Entry) -> bool:
 
 
 def _is_urgent(entry: Entry, now_s: float) -> bool:
-    return now_s - entry.version.captured_at < LIVE_AGE_S
+    return now_s - entry.version.captured_at < timing.LIVE_AGE_S

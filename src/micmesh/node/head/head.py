@@ -20,9 +20,8 @@ from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
 from micmesh.protocol.station import Note
 from micmesh.protocol.timesync.timekeeper import Timekeeper
+from micmesh.protocol.timing import HEAD_DUE_S, HEAD_STALE_S
 
-_STALE_S = 0.13  # after a block's end: a frame made later could not be on time, so a head that is behind skips it
-_DUE_S = 0.112  # and one that is finished later has no time left for a busy radio or gateway
 _COMPLAIN_EVERY_S = 0.25
 
 
@@ -71,7 +70,7 @@ class Head:
             if (look_at_s := self._wait(slot, room_s)) is not None:
                 return self._time.local_s(look_at_s)
             self._filter(slot, self._own.pop(slot))
-            self._began_s, self._due_s = room_s, (slot + 1) * SLOT_S + _DUE_S
+            self._began_s, self._due_s = room_s, (slot + 1) * SLOT_S + HEAD_DUE_S
             return now_s  # the frames go out before the filter learns from them
         if not self.overload.is_resting(room_s):
             self._separator.learn()
@@ -89,7 +88,7 @@ class Head:
         if self._light != self.overload.is_light(room_s):
             self._light, self._plan = not self._light, None
             self._link.emit(Note("light", {"on": self._light}))
-        stale = [slot for slot in self._own if room_s > (slot + 1) * SLOT_S + _STALE_S]
+        stale = [slot for slot in self._own if room_s > (slot + 1) * SLOT_S + HEAD_STALE_S]
         misses = len(stale) + (self._due_s is not None and room_s > self._due_s and not self._rearranged)
         if misses and not self.overload.is_resting(room_s):
             self.overload.missed(misses, room_s)

@@ -11,10 +11,10 @@ from micmesh.dsp import codec
 from micmesh.dsp.mwf.estimate import Channel
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Signal, SignalsRequest, inbox_topic, signal_topic
+from micmesh.protocol.messages import Signal, SignalsRequest, signal_topic
+from micmesh.protocol.retransmit import ChannelSensor, NackScheduler
+from micmesh.protocol.timing import FILTER_S, HEAD_BUDGET_S
 
-_BUDGET_S = 0.102  # for waiting, and for the frame's three hops: to the gateway, to the keepers and back
-_USUAL_WORK_S = 0.018  # a head that takes longer to filter has that much less
 # The references and the head's own group, and one more for each stream that it stands in for.
 _MAJOR_NODES = 9  # each of the rest is worth under 0.1 dB
 _FEW_NODES, _MANY_NODES = 2, 4
@@ -76,8 +76,9 @@ class JitterBuffer:
         self._newest: dict[int, Signal] = {}
         self._lacking: set[tuple[int, int]] = set()  # (node, slot) that the last window went without
         self._repairs = float(_REPAIRS_SAVED)
-        self._asked_at_s: dict[int, float] = {}
-        self._heard_at_s = self._repaired_at_s = self._last_ask_at_s = -math.inf
+        self._nacks = NackScheduler[int](link)  # by node
+        self._channel = ChannelSensor()
+        self._repaired_at_s = -math.inf
 
     def tune(self, turns_s: Mapping[int, float]) -> None:
         """Listens to these nodes, each with its turn."""
@@ -85,7 +86,8 @@ class JitterBuffer:
         self._link.listen(self, lazy=map(signal_topic, turns_s))
 
     def receive(self, heard: Heard, room_s: float) -> None:
-        node, signal, self._heard_at_s = heard.sender, heard.message, room_s
+        node, signal = heard.sender, heard.message
+        self._channel.observe(room_s)
         if isinstance(signal, Signal) and node in self._arrivals.turns_s and 0 < room_s / SLOT_S - signal.slot < 4:
             self._signals[signal.slot][node] = signal
             if signal.slot >= self._newest.get(node, signal).slot:
@@ -113,7 +115,7 @@ class JitterBuffer:
             overdue = {node: slots for node, slots in overdue.items() if node in major}
         self._ask(overdue, end_s, room_s)  # even if it goes ahead now, since the next window needs them too
 
-        spent = self._repairs < 1 and room_s > self._last_ask_at_s + arrivals.round_trip_s
+        spent = self._repairs < 1 and room_s > self._nacks.last_sent_at_s + arrivals.round_trip_s
         if since_s >= give_up_s or (spent and all(usual_s[node] < due_s for node in missing)):
             # Where loss is heavy the major nodes need every repair, and many answers at once would hold up the frames.
             can_spare = self._repairs > _REPAIRS_SAVED / 2 and len(missing) <= _MANY_NODES
@@ -149,7 +151,7 @@ class JitterBuffer:
         arrivals = self._arrivals
         if missing.isdisjoint(major):
             return arrivals.all_in_s + (arrivals.spread_s if len(missing) <= _FEW_NODES else arrivals.margin_s)
-        budget_s = _BUDGET_S - max(self._work_s - _USUAL_WORK_S, 0)
+        budget_s = HEAD_BUDGET_S - max(self._work_s - FILTER_S, 0)  # a slow head has that much less
         least_s = min(arrivals.all_in_s + 4.5 * arrivals.spread_s, budget_s - arrivals.transit_s)
         patience = min(0.5 + self._repairs / _REPAIRS_SAVED * 2, 1)  # repairs run low where loss is heavy
         most_s = least_s + patience * max(budget_s - 3 * (arrivals.transit_s + arrivals.spread_s) - least_s, 0)
@@ -167,11 +169,9 @@ class JitterBuffer:
     def _ask(self, overdue: dict[int, tuple[int, ...]], end_s: float, room_s: float) -> None:
         """Losses come in spells, and whatever is sent to a deaf node only delays the others' frames."""
         again_s = self._arrivals.round_trip_s
-        deaf = self._heard_at_s < max(end_s, self._last_ask_at_s)
+        deaf = self._channel.heard_at_s < max(end_s, self._nacks.last_sent_at_s)
         answers_are_coming = room_s < self._repaired_at_s + again_s / 3  # so the rest are queued, not lost
         for node in list(overdue)[: 1 if deaf else None]:
-            waited_s = room_s - self._asked_at_s.get(node, -math.inf)
-            if waited_s >= again_s * (1 + answers_are_coming) and self._repairs >= 1:
-                self._link.send(inbox_topic(node), SignalsRequest(overdue[node]))
+            if room_s >= self._nacks.due_at_s(node, again_s * (1 + answers_are_coming)) and self._repairs >= 1:
+                self._nacks.send(node, SignalsRequest(overdue[node]), [node], room_s)
                 self._repairs -= len(overdue[node])
-                self._asked_at_s[node] = self._last_ask_at_s = room_s

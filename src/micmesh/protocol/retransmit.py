@@ -1,0 +1,112 @@
+"""Receiver-driven retransmission, as with RTP's NACKs (RFC 4585): all that heads and gateways share in asking again.
+
+A receiver decides what it lacks and what that is worth. `NackScheduler` says whether it may ask yet, and sends the
+NACK. `RttEstimator` gives the timeout. `ChannelSensor` tells a loss from a queue, and a silent peer from a deaf self.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Hashable, Iterable
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import Message, inbox_topic
+from micmesh.protocol.timing import RTT_S, TIMEOUT_RTTS
+
+_CONGESTED_RTT_S = 5 * RTT_S
+_MEDIAN_STEP, _CLEAR_STEP = 1.03, 1.002
+_IDLE_S = 0.005
+_DEAF_S = 0.4
+
+_Key = TypeVar("_Key", bound=Hashable)
+
+
+class RttEstimator:
+    """Tracks two quantiles of the round-trip time. A mean and variance (RFC 6298) would follow each slot's queue."""
+
+    def __init__(self) -> None:
+        self.median_s = RTT_S
+        self.clear_s = RTT_S  # the lower tercile, over seconds: a passing queue does not move it
+
+    @property
+    def timeout_s(self) -> float:
+        return TIMEOUT_RTTS * self.median_s
+
+    @property
+    def is_congested(self) -> bool:
+        """The channel is narrower than it should be, and has a standing queue."""
+        return self.median_s > _CONGESTED_RTT_S
+
+    def observe(self, rtt_s: float) -> None:
+        self.median_s *= _MEDIAN_STEP if rtt_s > self.median_s else 1 / _MEDIAN_STEP
+        self.median_s = min(self.median_s, max(2 * rtt_s, _CONGESTED_RTT_S / 2))  # one quick answer ends a jam
+        self.clear_s *= _CLEAR_STEP ** (1 if rtt_s > self.clear_s else -2)
+
+
+class ChannelSensor:
+    """What the times of all arrivals say about the channel."""
+
+    def __init__(self) -> None:
+        self.heard_at_s = -math.inf
+        self._idle_ended_s = -math.inf
+        self._hearing_since_s = math.inf
+
+    def observe(self, at_s: float) -> None:
+        if at_s - self.heard_at_s > _IDLE_S:
+            self._idle_ended_s = at_s
+        if at_s - self.heard_at_s > _DEAF_S:
+            self._hearing_since_s = at_s
+        self.heard_at_s = max(at_s, self.heard_at_s)
+
+    def has_heard(self, since_s: float) -> bool:
+        """If not, this station may be in a burst of loss, and every answer would be lost too."""
+        return self.heard_at_s > since_s
+
+    def hearing_for_s(self, now_s: float) -> float:
+        """How long it has heard somebody. Only in that time does a node's silence say anything about that node."""
+        return now_s - self._hearing_since_s if now_s - self.heard_at_s < _DEAF_S else 0.0
+
+    def was_idle(self, since_s: float, now_s: float) -> bool:
+        """If not, what has not come may still be queued, and a NACK would only lengthen the queue."""
+        return self._idle_ended_s > since_s or now_s - self.heard_at_s > _IDLE_S
+
+
+@dataclass(slots=True)
+class _Outstanding:
+    sent_at_s: float = -math.inf
+    node: int | None = None
+    attempts: Counter[int] = field(default_factory=Counter)
+
+
+_NEVER_SENT = _Outstanding()
+
+
+class NackScheduler(Generic[_Key]):
+    """Remembers whom a receiver has asked for each missing thing, and when. A key is a slot, a node or the like."""
+
+    def __init__(self, link: Link) -> None:
+        self.last_sent_at_s = -math.inf
+        self._link = link
+        self._outstanding: dict[_Key, _Outstanding] = {}
+
+    def send(self, node: int, nack: Message, keys: Iterable[_Key], now_s: float) -> None:
+        self._link.send(inbox_topic(node), nack)
+        self.last_sent_at_s = now_s
+        for key in keys:
+            outstanding = self._outstanding.setdefault(key, _Outstanding())
+            outstanding.sent_at_s, outstanding.node = now_s, node
+            outstanding.attempts[node] += 1
+
+    def due_at_s(self, key: _Key, timeout_s: float) -> float:
+        """When the last NACK will have gone unanswered for that long; minus infinity if none was sent."""
+        return self._outstanding.get(key, _NEVER_SENT).sent_at_s + timeout_s
+
+    def last_node(self, key: _Key) -> int | None:
+        return self._outstanding.get(key, _NEVER_SENT).node
+
+    def attempts(self, key: _Key, node: int) -> int:
+        return self._outstanding.get(key, _NEVER_SENT).attempts[node]
+
+    def forget(self, key: _Key) -> None:
+        self._outstanding.pop(key, None)
