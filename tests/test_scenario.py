@@ -13,7 +13,7 @@ from micmesh.common import InputError
 from micmesh.lab.recording import Recording
 from micmesh.lab.scenario import Scenario, load, parse
 
-SHIPPED = sorted((Path(__file__).parents[1] / "scenarios").glob("*.toml"))
+SHIPPED = sorted((Path(__file__).parents[1] / "scenarios").rglob("*.toml"))
 
 
 def from_toml(text: str) -> Scenario:
@@ -130,3 +130,28 @@ def test_a_recording_with_an_odd_file_is_refused(
     soundfile.write(recorded.parent / "takes/1.wav", np.zeros(shape), rate_hz)
     with pytest.raises(InputError, match=f"1.wav {problem}"):
         load(recorded)
+
+
+@pytest.mark.parametrize(
+    ("keys", "problem"),
+    [
+        ({"pa": "choir"}, r"room\[0\].pa: .*choir"),
+        ({"restless": 2}, "restless"),
+        ({"lectern_m": 9}, "lectern_m: is over half"),
+        ({"changes": [{"talker": 8}]}, r"changes\[0\].talker: the room has only 8"),
+        ({"changes": [{"do": "swap"}]}, "seat_of: a swap needs"),
+        ({"changes": [{"do": "arrive", "seat_of": 9}]}, "seat_of: the room has only 8"),
+        ({"responses": "absent.npy"}, "responses: cannot read"),
+        ({"responses": "flat.npy"}, r"responses: .* has the shape \[3, 100\]"),
+        ({"mic_responses": "text.npy"}, "mic_responses: .* is not a .npy file"),
+        ({"responses": "good.npy", "talkers": 3}, "responses: .* has talkers = 2, not 3"),
+        ({"responses": "good.npy", "restless": 1}, "restless: needs a simulated room"),
+    ],
+)
+def test_an_impossible_real_room_is_refused_in_one_line(tmp_path: Path, keys: dict[str, object], problem: str) -> None:
+    np.save(tmp_path / "flat.npy", np.ones((3, 100)))
+    np.save(tmp_path / "good.npy", np.ones((2, 3, 100)))
+    (tmp_path / "text.npy").write_text("not numbers")
+    with pytest.raises(InputError, match=problem) as refusal:
+        parse({"room": [keys]}, beside=tmp_path)
+    assert "\n" not in str(refusal.value)

@@ -35,6 +35,19 @@ def test_only_subscribers_hear_and_never_the_sender() -> None:
     ]
 
 
+def test_each_datagram_pays_its_toll_of_airtime() -> None:
+    channel = channel_for(Radio(loss=0, delay_ms=0, jitter_ms=0, toll_us=370), stations=2)
+    arrivals_s = [channel.transmit(0, TOPIC, 72, 0)[0][1] for _ in range(3)]  # 200 us of bytes each
+    assert arrivals_s == pytest.approx([570e-6, 1140e-6, 1710e-6])
+
+
+def test_a_shared_loss_is_a_loss_for_every_receiver() -> None:
+    channel = channel_for(Radio(loss=0, shared_loss=0.2))
+    counts = [len(hearers(channel, 0, at_s)) for at_s in range(2000)]
+    assert set(counts) == {0, 2}
+    assert counts.count(0) / 2000 == pytest.approx(0.2, abs=0.03)
+
+
 def test_datagrams_queue_and_are_dropped_past_100_ms_but_still_counted() -> None:
     channel = channel_for(PERFECT, stations=2)
     sent = [channel.transmit(0, TOPIC, 1372, 0) for _ in range(50)]  # 2.8 ms each

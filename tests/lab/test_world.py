@@ -1,12 +1,15 @@
 """The virtual world gives stations what real devices would, and faults do what they say."""
 
 import math
+import time
 from collections.abc import Sequence
+from itertools import count, pairwise
 from typing import Literal
 
 import pytest
 
 from micmesh.lab.emulation.equipment import Boot
+from micmesh.lab.emulation.slow_nodes import SlowStation
 from micmesh.lab.scenario import Fault, Radio, Room, Scenario
 from micmesh.lab.simulator.world import World
 from micmesh.protocol.station import Append, Arrival, Effect, Input, Send, Synced, Tune
@@ -59,6 +62,20 @@ def test_urgent_topics_wake_a_station_and_lazy_ones_wait() -> None:
     assert all(-0.0001 < wait_s < 0.0011 for wait_s in chatter(world, 1).waits_s())
     assert len(chatter(world, 2).waits_s()) > 85
     assert len(chatter(world, 2).steps) <= 11
+
+
+def test_a_slow_node_takes_ten_times_its_cpu_time_over_each_step(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(time, "thread_time", count(0, 0.03).__next__)  # every step seems to take 30 ms
+    world = World(Scenario(radio=Radio(loss=0)), Room(nodes=2, slow_nodes=1), Chatter, gateway=False)
+    sent_s: list[float] = []
+    world.before_effect.append(lambda _, effect: sent_s.append(world.now_s) if isinstance(effect, Send) else None)
+    world.run_until(3)
+    assert -2.7 <= sent_s[0] <= -2.6
+    assert [later - earlier for earlier, later in pairwise(sent_s)] == pytest.approx([0.3] * 18)
+
+    slept_s: list[float] = []
+    SlowStation(chatter(world, 0), slept_s.append).step(0, [])
+    assert slept_s == pytest.approx([0.27])
 
 
 def test_a_paused_station_wakes_to_a_buffer_that_overflowed() -> None:

@@ -22,6 +22,7 @@ from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import CLOSING_S, ClockModel, SoundCard, UnixClockModel, open_sound, seeded
 from micmesh.lab.emulation.inbox import RECEIVE_BUFFER_BYTES
 from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.emulation.slow_nodes import SlowStation, slow_nodes
 from micmesh.lab.realtime.labtime import RunTime, StationClock, Tangent
 from micmesh.lab.realtime.placement import Placement
 from micmesh.lab.realtime.radio import LabRadio
@@ -64,7 +65,8 @@ class RoomPrograms:
         sound = open_sound(self.room, job.scenes.get(self.room.name))
         microphone = SoundCard(LabMicrophone(sound, me, clock, job.scenario.duration_s))
         devices = self._devices(me, Tangent(clock), disk, RECEIVE_BUFFER_BYTES, microphone)
-        Driver(Node(me, self.key, SystemRandom(), job.settings, devices.disk.load()), devices).run()
+        node = Node(me, self.key, SystemRandom(), job.settings, devices.disk.load())
+        Driver(SlowStation(node) if me in slow_nodes(job.scenario, self.room) else node, devices).run()
 
     def run_gateway(self, disk: Path) -> None:
         log_as_json()

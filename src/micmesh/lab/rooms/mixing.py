@@ -35,7 +35,7 @@ def mix(order: Order, folder: Path, truth: Truth, mirrors: Mirrors, levels: Leve
     room = truth.room
     start, stop = chunks.start * CHUNK, chunks.stop * CHUNK
     voices, noise = Voices(folder, truth), Noise(order, folder, truth, mirrors, levels, chunks)
-    in_turn = [voices.in_turn(talker, start, stop) for talker in range(room.talkers)]
+    turns = [turn for turn in truth.turns if turn.start < stop and turn.stop > start]
     products = np.zeros((room.talkers, room.nodes, 3))
     for node in range(room.nodes):
         recorded = np.zeros((room.mics_per_node, stop - start), np.float32)
@@ -45,10 +45,11 @@ def mix(order: Order, folder: Path, truth: Truth, mirrors: Mirrors, levels: Leve
         with (folder / f"{node}.wav").open("r+b") as wav:
             wav.seek(_WAV_HEADER.size + 2 * room.mics_per_node * start)
             wav.write(to_pcm16(recorded.T[: truth.samples - start]).astype("<i2").tobytes())
-        for talker, turns in enumerate(in_turn):
-            if turns.any():
-                image, heard = signal.sosfilt(_BAND, [images[talker][turns], recorded[0, turns]])
-                products[talker, node] = image @ image, image @ heard, heard @ heard
+        in_band = signal.sosfilt(_BAND, recorded[0])
+        for turn in turns:
+            span = np.s_[max(turn.start - start, 0) : turn.stop - start]
+            image, heard = signal.sosfilt(_BAND, images[turn.talker][span]), in_band[span]
+            products[turn.talker, node] += image @ image, image @ heard, heard @ heard
     return products
 
 

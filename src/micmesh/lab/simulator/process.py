@@ -26,6 +26,7 @@ class SimulatedProcess:
         self.station = station
         self.clock = clock
         self.paused = False
+        self.busy_until_s = -math.inf  # a slow node takes no step before its last one is over
         self._microphone = microphone
         self._timeline = timeline
         self._on_due = on_due
@@ -44,6 +45,7 @@ class SimulatedProcess:
         self.wake(self._timeline.now_s)
 
     def wake(self, at_s: float) -> None:
+        at_s = max(at_s, self.busy_until_s)
         if at_s < self._due_s and not self.paused:
             self._due_s = at_s
             self._timeline.at(at_s, self._ring)

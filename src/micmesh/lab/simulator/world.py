@@ -4,9 +4,11 @@
     world.at(10, lambda: world.strike(Fault(do="kill", target=3, for_s=2)))
     world.run_until(20)
 
-Times are true seconds from the room's sample 0. Stations compute in no time at all.
+Times are true seconds from the room's sample 0. Stations compute in no time at all, except `slow_nodes`.
+Those are timed on the real processor, so a room that has any is not the same from run to run.
 """
 
+import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -17,6 +19,7 @@ from micmesh.lab.emulation.channel import Channel, Conditions
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import BOOT_S, Boot, ClockModel, UnixClockModel, seeded
 from micmesh.lab.emulation.faults import WATCHDOG_S, ActiveFaults, DiskFate, InjectedFault, timetable
+from micmesh.lab.emulation.slow_nodes import SLOWDOWN, slow_nodes
 from micmesh.lab.scenario import Fault, Room, Scenario
 from micmesh.lab.simulator.disk import VirtualDisk
 from micmesh.lab.simulator.process import SimulatedProcess
@@ -44,6 +47,7 @@ class World(Timeline):
         self._make_station = make_station
         self._make_microphone = make_microphone
         self._key = self._random("key").randbytes(32)
+        self._slow = slow_nodes(scenario, room)
         self._boots: Counter[int] = Counter()
         stations = [*range(room.nodes), *([GATEWAY_ID] if gateway else [])]
 
@@ -111,6 +115,7 @@ class World(Timeline):
     def _step(self, me: int) -> None:
         seat = self.seats[me]
         now_s, inputs = seat.gather()
+        began_s = time.thread_time() if me in self._slow else None
         try:
             effects = seat.station.step(now_s, inputs)
         except Exception as error:
@@ -120,13 +125,30 @@ class World(Timeline):
             self.on_crash(me, error)
             self.restart(me)
             return
+        if began_s is None:
+            self._finish_step(me, seat, now_s, effects)
+        else:
+            seat.busy_until_s = self.now_s + SLOWDOWN * (time.thread_time() - began_s)
+            self.at(seat.busy_until_s, partial(self._finish_slow_step, me, seat, now_s, effects))
+
+    def _finish_slow_step(self, me: int, seat: SimulatedProcess, stepped_s: float, effects: list[Effect]) -> None:
+        """As in a real driver, a datagram that carries its time of sending gets the time at which it really leaves."""
+        if self.seats.get(me) is seat:
+            now_s = seat.clock.local_s(self.now_s)
+            restamped = [
+                Send(each.topic, each.restamp(now_s)) if isinstance(each, Send) and each.restamp else each
+                for each in effects
+            ]
+            self._finish_step(me, seat, stepped_s, restamped)
+
+    def _finish_step(self, me: int, seat: SimulatedProcess, stepped_s: float, effects: list[Effect]) -> None:
         for effect in effects:
             for hook in self.before_effect:
                 hook(me, effect)
             if self.seats.get(me) is not seat:
                 return
             self._perform(me, effect)
-        seat.sleep(now_s)
+        seat.sleep(stepped_s)
 
     def _perform(self, me: int, effect: Effect) -> None:
         match effect:

@@ -1,0 +1,30 @@
+"""Nodes with a slower processor: each of their steps takes ten times the CPU time that it took on this machine."""
+
+import time
+from collections.abc import Callable, Sequence
+
+from micmesh.lab.scenario import Room, Scenario, random_for
+from micmesh.protocol.station import Effect, Input, Station
+
+SLOWDOWN = 10
+
+
+def slow_nodes(scenario: Scenario, room: Room) -> frozenset[int]:
+    drawn = random_for(scenario.seed, room.name, "slow nodes").permutation(room.nodes)
+    return frozenset(drawn[: round(room.slow_nodes * room.nodes)].tolist())
+
+
+class SlowStation:
+    """For real time. It sleeps out the rest of each step, so that it takes no processor from the other nodes."""
+
+    def __init__(self, station: Station, sleep: Callable[[float], None] = time.sleep) -> None:
+        self._station = station
+        self._sleep = sleep
+        self.wake_at_s = station.wake_at_s
+
+    def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
+        began_s = time.thread_time()
+        effects = self._station.step(now_s, inputs)
+        self._sleep((SLOWDOWN - 1) * (time.thread_time() - began_s))
+        self.wake_at_s = self._station.wake_at_s
+        return effects
