@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import soundfile
 
+from micmesh import __version__
 from micmesh.commands.cli import COMMANDS, main
 
 NODE = "node 1 --key room.key --disk disk --interface lo"
@@ -27,9 +28,10 @@ REFUSALS = {
     "separate short": "10 s are needed",
     "separate unrelated": "does not match",
     NODE: "needs PortAudio",
-    f"{NODE} --key precious": "not a room's key",
+    f"{NODE} --stdin --key precious": "is not a key",
     f"{NODE} --stdin --interface wlan99": "no network interface",
     f"{NODE} --stdin --disk precious": "choose another --disk",
+    "node a/b --disk disk": "NAME is up to 40",
     f"{NODE} --stdin": "sound ended at once",
     f"{GATEWAY} alder": "write --archive as",
     f"{GATEWAY} nats://127.0.0.1:1 --host 0.0.0.0": "needs a token",
@@ -101,6 +103,12 @@ def test_a_command_whose_extra_is_missing_names_it(
     monkeypatch.setitem(sys.modules, "uvloop", None)
     assert main(["door", "--help"]) == 2
     assert capsys.readouterr().err == "micmesh: `door` needs the module uvloop; run `pip install 'micmesh[gateway]'`\n"
+
+
+def test_it_tells_its_version(capsys: pytest.CaptureFixture[str]) -> None:
+    with pytest.raises(SystemExit):
+        main(["--version"])
+    assert capsys.readouterr().out == f"micmesh {__version__}\n"
 
 
 def test_a_key_is_random_and_private(desk: Path, tmp_path: Path) -> None:

@@ -7,6 +7,7 @@ from collections import defaultdict
 from contextlib import aclosing
 from pathlib import Path
 
+import aiohttp
 import pytest
 
 from micmesh.client import Client
@@ -33,12 +34,20 @@ def free_ports(count: int) -> list[int]:
     return [port for port in range(first, first + 10) if is_free(port) and is_free(port + 2000)][:count]
 
 
+async def approve_all(url: str, count: object) -> None:
+    async with aiohttp.ClientSession(url, headers={"Authorization": f"Bearer {TOKEN}"}, raise_for_status=True) as http:
+        while len(waiting := (await (await http.get("/v1/rooms/aspen/fleet")).json())["waiting"]) != count:
+            await asyncio.sleep(0.2)
+        await http.post("/v1/rooms/aspen/fleet", json={"nodes": waiting})
+
+
 async def listen_until_saved(venue: Venue, wanted: int) -> dict[str, list[Frame]]:
     """Until so many frames that several nodes filtered have been saved."""
     streams, client = defaultdict[str, list[Frame]](list), Client(venue.url, TOKEN)
     while '"listening"' not in venue.log("gateway"):
         assert venue.processes["gateway"].poll() is None, venue.log("gateway")
         await asyncio.sleep(0.2)
+    await approve_all(venue.url, ROOM["nodes"])
     async with aclosing(client.events("aspen", from_start=True)) as events:
         async for event in events:
             if isinstance(event, Frame):

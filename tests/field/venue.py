@@ -33,7 +33,7 @@ class Venue(ExitStack):
         addresses = [f"192.0.2.{_GATEWAY_HOST + n}" if separate_hosts else "127.0.0.1" for n in range(4)]
         self._gateway = ["--host", addresses[0], "--port", ports[0]]
         self._servers = [f"{address}:{port}" for address, port in zip(addresses[1:], ports[1:], strict=True)]
-        self._radio = ["--key", folder / "key", "--interface", "eth0" if separate_hosts else "lo"]
+        self._radio = ["--interface", "eth0" if separate_hosts else "lo"]
         self.url = f"http://{addresses[0]}:{ports[0]}"
         self.archive = ",".join(f"nats://{server}" for server in self._servers)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -44,14 +44,22 @@ class Venue(ExitStack):
     def start(self, scenario: Scenario, scene: Scene, *node_options: str) -> None:
         """The scene plays over and over."""
         (room,) = scenario.rooms
-        subprocess.run([sys.executable, "-m", "micmesh", "key", self._folder / "key"], check=True)
         for n in range(3):
             words = ["archive-server", n, "--servers", ",".join(self._servers), "--disk", self._folder]
             self._launch(f"archive-{n}", _GATEWAY_HOST + 1 + n, words)
-        words = ["gateway", room.name, "--archive", self.archive, *self._radio, *self._gateway]
+        words = [
+            "gateway",
+            room.name,
+            "--key",
+            self._folder / "key",
+            "--archive",
+            self.archive,
+            *self._radio,
+            *self._gateway,
+        ]
         self._launch("gateway", _GATEWAY_HOST, words)
         for n in range(room.nodes):
-            words = ["node", n, "--stdin", "--disk", self._folder, *self._radio, *node_options]
+            words = ["node", f"node-{n}", "--stdin", "--disk", self._folder / f"node-{n}", *self._radio, *node_options]
             self._launch(f"node-{n}", n + 1, words)
         self.started_at = time.time()
         player = threading.Thread(target=self._play, args=(scenario, _Loop(scene)))

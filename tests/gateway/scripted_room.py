@@ -12,12 +12,15 @@ from micmesh.archive.jetstream import ArchiveUnreachableError
 from micmesh.archive.log import Batch, Extent, Tail
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, to_audio
+from micmesh.gateway.alarms import Alarms
 from micmesh.gateway.api.access import Access
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent, extent_up_to
 from micmesh.gateway.api.web import http_protocol, listening
+from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Link
+from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.proxy.server import serve_proxy
 
 
@@ -32,6 +35,7 @@ class ScriptedRoom:
 
     def __init__(self, name: str = "aspen", now: float = 1_700_000_000.0) -> None:
         self.name = name
+        self.keys = LabKeys(bytes(32), name, 6).of(GATEWAY_ID)
         self.now = now
         self.archive: list[Batch] = []
         self.archive_is_up = True
@@ -45,7 +49,7 @@ class ScriptedRoom:
     def restart(self, tail_batches: int = TAIL_BATCHES) -> None:
         """A new gateway knows only the archive, and the frames that the nodes still hold."""
         self.recent = Recent()
-        self.monitor = Monitor(self.name, Link(1023, bytes(16), Random(0)), self.recent)
+        self.monitor = Monitor(self.name, Link(GATEWAY_ID, self.keys, Random(0)), self.recent, Alarms())
         self.now += 0.001
         first = max(len(self.archive) - tail_batches, 0)
         self.recent.open(Tail(self.archive[first:], self.archive[first - 1] if first else None), self.now)

@@ -22,13 +22,14 @@ from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.station import Send
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from tests.gateway.stories import delay_s, fault_at, frames_of, trial
+from tests.protocol.bare_link import keys_of
 
 HEAD, FALLBACK = 1, 2
 
 
 def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None) -> list[int]:
     """The ages at which a node is asked for a frame that never comes, on a channel that is busy but for a while."""
-    link = Link(GATEWAY_ID, bytes(16), Random(0))
+    link = Link(GATEWAY_ID, keys_of(GATEWAY_ID), Random(0))
     context = GatewayContext(
         link, Timekeeper(link, Random(0)), PlanFollower(link), ReceiveBuffer(), budget or RepairBudget()
     )

@@ -138,7 +138,8 @@ def test_a_frozen_gateway_is_reported_and_holds_up_no_other_room() -> None:
             waiting = asyncio.create_task(everything(outer.url, "birch"))
             assert len(frames(await everything(outer.url))) == 70
             assert await Client(outer.url).rooms() == ["birch", "aspen"]
-            assert await (await session.get("/health")).json() == {"rooms": 2, "gateways_up": 1, "rooms_in_trouble": 1}
+            health = {"rooms": 2, "gateways_up": 1, "rooms_in_trouble": 1, "alarms": {"gateway_down": 1}}
+            assert await (await session.get("/health")).json() == health
             families = text_string_to_metric_families(await (await session.get("/metrics")).text())
             metrics = {(s.name, s.labels["room"]): s.value for family in families for s in family.samples}
             assert metrics["micmesh_gateway_up", "birch"] == 0
@@ -171,7 +172,11 @@ def test_listening_beyond_loopback_needs_a_token() -> None:
         Access(host="0.0.0.0")
 
 
-@pytest.mark.parametrize("header", [{"Origin": "https://example.org"}, {"Host": "rebound.example.org"}])
+@pytest.mark.parametrize(
+    "header",
+    [{"Origin": "https://example.org"}, {"Host": "rebound.example.org"}, {"Origin": "http://127.0.0.1:3000"}],
+    ids=["another site", "a rebound name", "another port of this machine"],
+)
 @pytest.mark.parametrize("path", ["/v1/rooms", "/v1/rooms/aspen/status"])
 def test_another_web_site_cannot_listen_through_a_browser(header: dict[str, str], path: str) -> None:
     async def story() -> None:

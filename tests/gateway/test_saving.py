@@ -46,8 +46,8 @@ def test_full_keepers_hold_on_to_their_frames_while_others_take_over(monkeypatch
     played = trial(fault_at(0, "pause", "archive", 0.1, count=3), nodes=16, loss=0)
     frames = frames_of(played)
     stored = [
-        len(list(wal_records.parse(bytes(data))))
-        for disk in played.world.disks.values()
+        len(list(wal_records.parse(played.world.keys.read_disk(node, bytes(data)))))
+        for node, disk in played.world.disks.items()
         for data in disk.files.values()
     ]
     assert len(stored) > KEEPERS and sum(stored) < 1.15 * KEEPERS * len(frames)

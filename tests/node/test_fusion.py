@@ -17,6 +17,7 @@ from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.station import Arrival, Send, Tune
 from micmesh.protocol.timesync.timekeeper import Timekeeper
+from tests.protocol.bare_link import keys_of
 
 ME, STREAM = 5, 1
 
@@ -24,11 +25,11 @@ ME, STREAM = 5, 1
 class Harness:
     def __init__(self, nodes: tuple[int, ...], mics: int = 3) -> None:
         self.mics = mics
-        self.link, self._ear = Link(ME, bytes(16), Random(0)), Link(0, bytes(16), Random(1))
+        self.link, self._ear = Link(ME, keys_of(ME), Random(0)), Link(0, keys_of(0), Random(1))
         self.plans = PlanFollower(self.link)
         self.plans.adopt(Plan(1, 0, 0, (Group(STREAM, 0, nodes, nodes[0]),)))
         self.member = Member(
-            self.link, self.plans, CaptureBuffer(Timekeeper(Link(ME, bytes(16), Random(0)), Random(0)))
+            self.link, self.plans, CaptureBuffer(Timekeeper(Link(ME, keys_of(ME), Random(0)), Random(0)))
         )
         self.topics: frozenset[int] = frozenset()
 
@@ -89,7 +90,7 @@ def test_it_goes_plain_as_soon_as_it_hears_that_it_will_be_the_reference() -> No
 
 @pytest.mark.parametrize(("fused", "references", "taken"), [(True, [], 1), (False, [ME], 1), (True, [ME], 0)])
 def test_a_head_takes_no_fused_signal_for_a_reference(fused: bool, references: list[int], taken: int) -> None:
-    jitter_buffer = JitterBuffer(Link(0, bytes(16), Random(0)))
+    jitter_buffer = JitterBuffer(Link(0, keys_of(0), Random(0)))
     jitter_buffer.tune({ME: 0})
     jitter_buffer.receive(Heard(ME, Signal(10, codec.encode(noise(), 1e-3), fused), 0), 11 * SLOT_S)
     assert len(jitter_buffer.take(10, references)) == taken

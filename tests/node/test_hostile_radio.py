@@ -62,7 +62,6 @@ class Siege:
     def __init__(self, scene: Scene) -> None:
         self.events: list[Event] = []
         self.sent: list[bytes] = []
-        self.key = b""
         self.forged = 0
         self.room = VirtualRoom(
             SCENARIO,
@@ -90,7 +89,6 @@ class Siege:
         self.room.run()
 
     def _make_node(self, boot: Boot) -> Node:
-        self.key = boot.key
         return Node(boot.me, boot.key, boot.random, NodeSettings(), boot.files)
 
     def _record(self, _: int, effect: Effect) -> None:
@@ -114,14 +112,15 @@ def outsiders_forgery(random: Random, heard: Sequence[bytes]) -> bytes:
 
 
 class Insider:
-    """Holds the key, and sends messages of every kind in anyone's name: each field is overheard, or else absurd."""
+    """Holds every key, and sends messages of every kind in anyone's name: each field is overheard, or else absurd."""
 
     def __init__(self, siege: Siege, random: Random) -> None:
         self.well_formed = 0
         self._siege = siege
         self._random = random
-        self._ear = Link(500, siege.key, random)
-        self._mouths = [Link(me, siege.key, random) for me in (*range(7), GATEWAY_ID, GATEWAY_ID, GATEWAY_ID)]
+        keys = siege.room.world.keys
+        self._ear = Link(GATEWAY_ID, keys.of(GATEWAY_ID), random)
+        self._mouths = [Link(me, keys.of(me), random) for me in (*range(6), *[GATEWAY_ID] * 6)]
         self._read = 0
         self._overheard: defaultdict[str, list[Any]] = defaultdict(list)  # by the name of the field
 
@@ -156,6 +155,8 @@ class Insider:
         for datagram in self._siege.sent[self._read :]:
             if heard := self._ear.open(Arrival(datagram, 0)):
                 self._remember("", heard.message)
+                if heard.sender != GATEWAY_ID:  # with another boot, it would be shut out as a second machine
+                    self._mouths[heard.sender]._boot = datagram[2:9]
                 if isinstance(beacon := heard.message, Beacon):
                     for link in (self._ear, *self._mouths):
                         link.keep_time(beacon.time_base, beacon.count_s)

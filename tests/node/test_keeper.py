@@ -24,8 +24,8 @@ from micmesh.protocol.messages import (
 )
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Append, Arrival, Note, Remove, Send, Synced
+from tests.protocol.bare_link import keys_of
 
-KEY = bytes(32)
 STREAM = 2**52
 
 
@@ -39,7 +39,7 @@ class Bench:
     """One keeper, with the test as its gateway and its disk."""
 
     def __init__(self, files: dict[str, bytes] | None = None, listened_s: float = 2) -> None:
-        self._link, self._gateway = Link(5, KEY, Random(1)), Link(GATEWAY_ID, KEY, Random(2))
+        self._link, self._gateway = Link(5, keys_of(5), Random(1)), Link(GATEWAY_ID, keys_of(GATEWAY_ID), Random(2))
         self._keeper = Keeper(self._link, files or {})
         self.files = dict(files or {})
         self.appends: list[Append] = []
@@ -169,7 +169,7 @@ def test_nothing_is_let_go_until_the_gateway_says_that_the_archive_has_it() -> N
 
 
 def test_a_full_wal_refuses_rather_than_forgets() -> None:
-    wal = WriteAheadLog(Link(5, KEY, Random(1)), {})
+    wal = WriteAheadLog(Link(5, keys_of(5), Random(1)), {})
     taken = sum(wal.put(version(seq, coded=bytes(60_000))) for seq in range(CAPACITY_BYTES // 50_000))
     assert taken * 60_000 < CAPACITY_BYTES + 60_000 and not wal.is_healthy(0)
     assert [each.seq for each in wal.beyond({})] == list(range(taken))

@@ -2,13 +2,16 @@
 
 from random import Random
 
+from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Message
+
+keys_of = LabKeys(bytes(32), "aspen", 100).of
 
 
 class BareLink(Link):
     def __init__(self, me: int) -> None:
-        super().__init__(me, bytes(16), Random(me))
+        super().__init__(me, keys_of(me), Random(me))
         self._said: list[tuple[int, Message]] = []
 
     def send(self, topic: int, message: Message) -> None:

@@ -18,8 +18,8 @@ from micmesh.protocol.link import Link
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import HEADER_BYTES, Arrival, Send, Tune
 from micmesh.protocol.timesync.timekeeper import Timekeeper
+from tests.protocol.bare_link import keys_of
 
-KEY = bytes(32)
 BOOT_S = -3.0
 READING_S = 0.25
 _NOBODY = 999  # a station and a topic for the traffic that only fills the channel
@@ -68,7 +68,7 @@ class ClockRoom:
 
     def boot(self, station: int) -> None:
         clock, random = self._clock(station, next(self._order)), Random(self._random.random())
-        link = Link(station, KEY, random)
+        link = Link(station, keys_of(station), random)
         life = self.lives[station] = Life(clock, link, Timekeeper(link, random))
         self._at(self.now_s + random.uniform(0, 0.02), partial(self._step, station, life))
 

@@ -5,18 +5,20 @@ from random import Random
 
 import pytest
 
-from micmesh.protocol.anti_replay import WINDOW, ReplayFilter
+from micmesh.lab.emulation.keys import LabKeys
+from micmesh.protocol.anti_replay import ReplayFilter
+from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Echo, Message, Signal, TimeRequest
 from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Arrival, Note, Send
+from tests.protocol.bare_link import keys_of
 
-KEY = bytes(range(32))
 TIME_BASE = 77
 SIGNAL = Signal(5, b"the words of a talker")
 
 
-def booted(me: int, room_s: float = 1000, life: int = 0, key: bytes = KEY) -> Link:
-    link = Link(me, key, Random(f"{me} {life}"))
+def booted(me: int, room_s: float = 1000, life: int = 0, keys: Keyring | None = None) -> Link:
+    link = Link(me, keys or keys_of(me), Random(f"{me} {life}"))
     link.keep_time(TIME_BASE, room_s)
     return link
 
@@ -38,7 +40,7 @@ def test_a_message_arrives_with_its_sender_and_cannot_be_read_on_the_way() -> No
     assert heard is not None
     assert (heard.sender, heard.message) == (1, SIGNAL)
     assert b"talker" not in datagram
-    assert not hears(booted(2, key=bytes(32)), datagram)
+    assert not hears(booted(2, keys=LabKeys(b"another room", "aspen", 3).of(2)), datagram)
 
 
 def test_any_flipped_bit_or_cut_is_refused_and_does_not_shut_out_the_real_datagram() -> None:
@@ -57,9 +59,9 @@ def test_each_datagram_is_heard_once_in_whatever_order(message: Message) -> None
     assert sorted(datagram for datagram in twice if hears(receiver, datagram)) == sorted(datagrams)
 
 
-def test_what_has_fallen_out_of_the_window_is_refused() -> None:
+def test_a_far_higher_count_neither_lets_a_replay_in_nor_shuts_the_sender_out() -> None:
     seen = ReplayFilter()
-    assert [seen.admits(1, b"", count) for count in (1, WINDOW + 1, 1, 2, 2**32 - 1, 3)] == [1, 1, 0, 1, 1, 0]
+    assert [seen.admits(1, b"", count) for count in (1, 2049, 1, 2, 2**32 - 1, 2, 3)] == [1, 1, 0, 1, 1, 0, 1]
 
 
 def test_a_station_refuses_its_own_datagrams() -> None:

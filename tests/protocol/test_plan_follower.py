@@ -7,6 +7,7 @@ from micmesh.protocol.messages import Heartbeat, inbox_topic
 from micmesh.protocol.plan import Plan, next_serial
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.station import Send
+from tests.protocol.bare_link import keys_of
 
 
 def beat(coordinator: int, epoch: int, following: int, at_s: float, from_slot: int = 0) -> Heard:
@@ -14,7 +15,7 @@ def beat(coordinator: int, epoch: int, following: int, at_s: float, from_slot: i
 
 
 def follower_of(*heard: Heard) -> tuple[PlanFollower, Link]:
-    link = Link(0, bytes(16), Random(0))
+    link = Link(0, keys_of(0), Random(0))
     follower = PlanFollower(link)
     for each in heard:
         follower.receive(each)

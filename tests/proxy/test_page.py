@@ -13,7 +13,7 @@ from aiohttp import web
 from micmesh.dsp import codec
 from micmesh.gateway.api.web import http_protocol, json_response, listening
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Heartbeat, NodeHealth, NodeStatusReport, Signal
+from micmesh.protocol.messages import Heartbeat, NodeHealth, NodeStatusReport, Signal, Sketches
 from micmesh.protocol.plan import Group, Plan
 from micmesh.proxy import captioning
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
@@ -45,6 +45,8 @@ async def sound(room: ScriptedRoom) -> None:
         room.monitor.receive(Heard(0, Heartbeat(plan, 5), room.now))
         room.monitor.receive(Heard(0, census, room.now))
         room.monitor.receive(Heard(1, Signal(slot, raw), room.now))
+        for node in range(5):
+            room.monitor.receive(Heard(node, Sketches(slot, (), 0, 0, 0), room.now))
         await asyncio.sleep(0.064)
 
 

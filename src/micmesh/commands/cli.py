@@ -5,6 +5,7 @@ import importlib
 import sys
 from collections.abc import Sequence
 
+from micmesh import __version__
 from micmesh.common import InputError
 
 # A command's module is imported only when it is asked for, so that a node never loads the room simulator.
@@ -21,7 +22,7 @@ COMMANDS = {
     "explore": "play random schedules of faults on virtual time, and check the promises",
     "captions": "live text for each talker, and WebVTT",
     "separate": "turn your own recordings, one file a device, into one file a talker",
-    "key": "make a room's key",
+    "key": "make a key for a gateway or a node",
     "node": "run one microphone node, on a sound card or piped PCM",
     "gateway": "run a room's gateway",
     "archive-server": "run one of the archive's three servers",
@@ -65,6 +66,7 @@ def _parser(chosen: Sequence[str]) -> argparse.ArgumentParser:
         description="One clean live audio stream per talker.",
         epilog="Start with `micmesh demo`. `micmesh COMMAND --help` has examples.",
     )
+    parser.add_argument("--version", action="version", version=f"micmesh {__version__}")
     commands = parser.add_subparsers(metavar="COMMAND", required=True)
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, formatter_class=argparse.RawDescriptionHelpFormatter)

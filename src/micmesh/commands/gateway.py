@@ -1,10 +1,11 @@
 """Runs a room's gateway: it hears the nodes by UDP multicast, serves the live API, and saves to the archive.
 
-It keeps nothing on disk. If a second one is started for the room, that takes over and the first exits. The archive's
-token goes in MICMESH_ARCHIVE_TOKEN, and the clients' in MICMESH_TOKEN. docs/operating.md is the guide.
+It keeps only its key and the room's roster on disk, and makes both when it first starts. If a second one is started
+with the same key, that takes over and the first exits. The archive's token goes in MICMESH_ARCHIVE_TOKEN, and the
+clients' in MICMESH_TOKEN. docs/operating.md is the guide.
 
 example:
-  micmesh gateway aspen --key aspen.key --interface wlan0 --host 0.0.0.0 \\
+  micmesh gateway aspen --interface wlan0 --host 0.0.0.0 \\
       --archive nats://alder:4222,nats://birch:4222,nats://cedar:4222
 """
 
@@ -24,10 +25,14 @@ from micmesh.commands import stations
 from micmesh.commands.connecting import access_from, add_server_arguments
 from micmesh.common import InputError, log_as_json
 from micmesh.devices.disk import FolderDisk
-from micmesh.devices.keys import read_key
-from micmesh.devices.multicast import MulticastRadio
+from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.protocols import Devices
+from micmesh.gateway.api.fleet import Lobby
 from micmesh.gateway.process import serve
+from micmesh.protocol.keyring import Keyring
+from micmesh.protocol.lobby import TO_GATEWAYS, TO_NODES
+from micmesh.protocol.roster import Roster, verified
+from micmesh.protocol.station import Tune
 
 _log = logging.getLogger(__name__)
 
@@ -49,6 +54,7 @@ class _UnixClock:
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room", metavar="ROOM", help="its name, in the API and in the archive")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
+    parser.add_argument("--key", type=Path, metavar="FILE", help="its key, made if missing (default: ROOM.key)")
     stations.add_radio_arguments(parser)
     add_server_arguments(parser)
 
@@ -59,15 +65,30 @@ def run(arguments: argparse.Namespace) -> int:
         raise InputError(f"a room's name is letters, digits, - and _, not {room!r}")
     if not all(re.fullmatch(r"(nats|tls)://[^/]+", url) for url in urls):
         raise InputError("write --archive as nats://HOST:PORT,nats://HOST:PORT,nats://HOST:PORT")
-    key, access, clock = read_key(arguments.key), access_from(arguments), _UnixClock()
+    access, clock = access_from(arguments), _UnixClock()
     access.tls()  # so that a bad certificate is refused before anything starts
-    radio = MulticastRadio(key, clock.local_s, arguments.interface, arguments.radio_port)
+    lobby_radio = stations.open_radio(arguments, stations.LOBBY, clock.local_s)
+    lobby_radio.tune(Tune(frozenset({TO_GATEWAYS, TO_NODES}), frozenset()))
+    keys, roster_file = _read_keys(arguments.key or Path(f"{room}.key"), room)
+    radio = stations.open_radio(arguments, keys.roster.gateway, clock.local_s)
     log_as_json(stations.log_level(arguments))
     uvloop.run(_try_archive(urls, token))
     with tempfile.TemporaryDirectory() as unused:
         devices = Devices(clock, radio, FolderDisk(Path(unused)), stations.log_note)
-    uvloop.run(serve(room, key, devices, access, archive_urls=urls, archive_token=token))
+    lobby = Lobby(lobby_radio, roster_file)
+    uvloop.run(serve(room, keys, devices, access, lobby=lobby, archive_urls=urls, archive_token=token))
     return 0
+
+
+def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
+    """A roster that is missing or damaged comes back from the nodes."""
+    identity, file = read_identity(key), RosterFile(key)
+    roster = verified(file.signed) or Roster(room, identity.public_key, 0, b"")
+    if roster.gateway != identity.public_key:
+        raise InputError(f"{key} is a node's key, or {file.path} is another's roster; a gateway needs its own")
+    if roster.room != room:
+        raise InputError(f"{key} is the key of room {roster.room!r}; each room needs its own")
+    return Keyring(identity, roster), file
 
 
 async def _try_archive(urls: Sequence[str], token: str | None) -> None:

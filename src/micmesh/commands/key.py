@@ -1,4 +1,4 @@
-"""Makes a room's key. Copy the file to the room's gateway and to each of its nodes, and to nothing else.
+"""Makes a key for one gateway or one node. Each makes its own when it first starts, so this is only for doing it ahead.
 
 example:
   micmesh key aspen.key
@@ -7,7 +7,8 @@ example:
 import argparse
 from pathlib import Path
 
-from micmesh.devices.keys import make_key
+from micmesh.devices.keys import make_key, read_identity
+from micmesh.protocol.identity import fingerprint
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -16,5 +17,5 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     make_key(arguments.file)
-    print(f"Made {arguments.file}. Whoever has it can hear the room.")
+    print(f"Made {arguments.file}, with the fingerprint {fingerprint(read_identity(arguments.file).public_key)}.")
     return 0

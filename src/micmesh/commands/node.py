@@ -1,10 +1,11 @@
 """Runs one microphone node, on a sound card or on live PCM (16 kHz, 16-bit little-endian) from standard input.
 
-It finds the room's other nodes by UDP multicast, and exits when its sound ends. docs/operating.md is the guide.
+A new node makes its own key, announces itself by UDP multicast, and waits to be approved into a room on the page.
+It exits when its sound ends. docs/operating.md is the guide.
 
 examples:
-  micmesh node 7 --key aspen.key --disk /var/lib/micmesh --interface wlan0
-  arecord -t raw -f S16_LE -r 16000 -F 8000 | micmesh node 7 --key aspen.key --disk node7 --stdin
+  micmesh node --disk /var/lib/micmesh --interface wlan0
+  arecord -t raw -f S16_LE -r 16000 -F 8000 | micmesh node table-7 --disk node7 --stdin
 """
 
 import argparse
@@ -12,31 +13,50 @@ import fcntl
 import gc
 import logging
 import os
+import select
+import socket
+import subprocess
 import sys
+import threading
+import time
+from contextlib import closing
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
 
+import msgspec
 from threadpoolctl import threadpool_limits
 
+from micmesh import __version__
 from micmesh.commands import stations
 from micmesh.common import InputError, log_as_json
+from micmesh.devices.battery import battery_percent
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
-from micmesh.devices.keys import read_key
-from micmesh.devices.multicast import MulticastRadio
-from micmesh.devices.protocols import Devices
+from micmesh.devices.keys import RosterFile, read_identity
+from micmesh.devices.protocols import Devices, Radio
 from micmesh.devices.sound import LiveSound, SoundEndedError, pipe, sound_card
+from micmesh.node.enrolment import Enrolment
 from micmesh.node.node import Node
-from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.identity import fingerprint
+from micmesh.protocol.keyring import Keyring
+from micmesh.protocol.lobby import HELLO_EVERY_S, TO_NODES
+from micmesh.protocol.roster import NodeName
+from micmesh.protocol.station import Tune
 
 _MOST_MICROPHONES = 8
+_BEEP = "speaker-test -t sine -f 880 -l 1"
+_LOBBY_STEP_S = 0.4
 _log = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("id", type=int, metavar="ID", help="a number that no other node in the room has")
-    add("--disk", type=Path, required=True, metavar="DIR", help="where it keeps frames, in a folder node-ID")
+    add("name", nargs="?", metavar="NAME", help="how the page first lists it (default: the machine's name)")
+    add("--disk", type=Path, required=True, metavar="DIR", help="where it keeps frames, encrypted")
+    add("--key", type=Path, metavar="FILE", help="its key, made if missing (default: DIR/node.key)")
+    add("--identify", default=_BEEP, metavar="COMMAND", help="what makes it blink or beep (default: %(default)s)")
     stations.add_radio_arguments(parser)
     stations.add_caution(parser)
     add("--channels", type=int, default=1, metavar="N", help="how many microphones it has (default: 1)")
@@ -46,34 +66,95 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    me, channels = arguments.id, arguments.channels
-    if not 0 <= me < GATEWAY_ID:
-        raise InputError(f"a node's ID is from 0 to {GATEWAY_ID - 1}, not {me}")
+    name, channels, settings = _name(arguments.name), arguments.channels, stations.settings_from(arguments)
     if not 1 <= channels <= _MOST_MICROPHONES:
         raise InputError(f"--channels must be from 1 to {_MOST_MICROPHONES}")
-    key, settings = read_key(arguments.key), stations.settings_from(arguments)
     sound = LiveSound(pipe(sys.stdin.fileno()) if arguments.stdin else sound_card(arguments.device, channels), channels)
-    radio = MulticastRadio(key, sound.local_s, arguments.interface, arguments.radio_port)
-    disk = _claim(arguments.disk / f"node-{me}")
+    lobby = stations.open_radio(arguments, stations.LOBBY, lambda _: 0.0)
+    disk, key = _open_disk(arguments.disk), arguments.key or arguments.disk / "node.key"
+    identity, roster_file = read_identity(key), RosterFile(key)
+    _lock(arguments.disk)
+    identify = partial(_identify, arguments.identify)
+    enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify)
     log_as_json(stations.log_level(arguments))
     sound.settle()
-    node = Node(me, key, SystemRandom(), settings, disk.load())
-    gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
+    _log.info("announcing", extra={"node_name": name, "fingerprint": fingerprint(identity.public_key)})
+    threading.Thread(target=_attend, args=(lobby, enrolment, roster_file), name="lobby", daemon=True).start()
     try:
         with threadpool_limits(1):
-            Driver(node, Devices(sound, radio, disk, stations.log_note, sound)).run()
+            while True:
+                if seat := enrolment.seat:
+                    _serve(arguments, seat, enrolment, sound, disk, settings)
+                time.sleep(0.1)
+                sound.read(sound.now_s())  # and drops it: a node in no room keeps nothing
+                disk.finished()
     except SoundEndedError:
         _log.warning("the sound has ended")
     return 0 if arguments.stdin else 1
 
 
-def _claim(folder: Path) -> FolderDisk:
-    """The lock lasts as long as this process."""
+def _serve(
+    arguments: argparse.Namespace,
+    seat: tuple[int, Keyring],
+    enrolment: Enrolment,
+    sound: LiveSound,
+    disk: FolderDisk,
+    settings: NodeSettings,
+) -> None:
+    """Until the node is moved or revoked."""
+    me, keys = seat
+    _log.info("joined a room", extra={"room": keys.roster.room, "node": me})
+    node = Node(me, keys, SystemRandom(), settings, disk.load())
+    gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
+    with closing(stations.open_radio(arguments, keys.roster.gateway, sound.local_s)) as radio:
+        Driver(node, Devices(sound, radio, disk, stations.log_note, sound)).run(lambda: enrolment.seat is seat)
+    gc.unfreeze()
+    _log.warning("moved or revoked: it has left its room", extra={"room": keys.roster.room})
+
+
+def _attend(lobby: Radio, enrolment: Enrolment, roster_file: RosterFile) -> None:
+    lobby.tune(Tune(frozenset(), frozenset({TO_NODES})))
+    chores_at_s = 0.0
+    while True:
+        now_s, held = time.monotonic(), enrolment.signed_roster
+        for send in enrolment.step(now_s, lobby.receive()):
+            lobby.send(send)
+        if now_s >= chores_at_s or enrolment.signed_roster is not held:
+            chores_at_s, enrolment.battery_percent = now_s + HELLO_EVERY_S, battery_percent()
+            try:
+                roster_file.keep(enrolment.signed_roster)
+            except OSError as error:
+                _log.warning("cannot keep the roster", extra={"problem": str(error)})
+        select.select([lobby], (), (), _LOBBY_STEP_S)
+
+
+def _identify(command: str) -> None:
+    def run_it() -> None:
+        quiet = subprocess.DEVNULL
+        if status := subprocess.run(command, shell=True, stdin=quiet, stdout=quiet, stderr=quiet).returncode:
+            _log.warning("--identify failed", extra={"command": command, "status": status})
+
+    threading.Thread(target=run_it, name="identify", daemon=True).start()
+
+
+def _name(given: str | None) -> str:
+    name = given or socket.gethostname().partition(".")[0][:40]
     try:
-        disk = FolderDisk(folder)
-        fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise InputError(f"another node is running on {folder}; stop it, or give this one another ID") from None
+        return str(msgspec.convert(name, NodeName))
+    except msgspec.ValidationError:
+        raise InputError(f"a node's NAME is up to 40 letters, digits, dots, - and _, not {name!r}") from None
+
+
+def _open_disk(folder: Path) -> FolderDisk:
+    try:
+        return FolderDisk(folder / "sealed")
     except OSError as error:
         raise InputError(f"cannot use {folder} ({error.strerror}); choose another --disk") from None
-    return disk
+
+
+def _lock(folder: Path) -> None:
+    """For as long as this process lasts."""
+    try:
+        fcntl.flock(os.open(folder / "sealed", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise InputError(f"another node is running on {folder}; stop it, or give this one another --disk") from None

@@ -2,22 +2,28 @@
 
 import argparse
 import logging
-from pathlib import Path
+from collections.abc import Callable
 
 from micmesh.common import InputError
-from micmesh.devices.multicast import DEFAULT_PORT
+from micmesh.devices.multicast import DEFAULT_PORT, MulticastRadio
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.station import Note
+
+LOBBY = b"lobby"
 
 _log = logging.getLogger("micmesh.station")
 
 
 def add_radio_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("--key", type=Path, required=True, metavar="FILE", help="the room's key, from `micmesh key`")
     add("--interface", metavar="NAME", help="of the room's network (default: the one with the default route)")
     add("--radio-port", type=int, default=DEFAULT_PORT, metavar="N", help="UDP, the same for all (%(default)s)")
     add("--verbose", action="store_true", help="also log room time, every second")
+
+
+def open_radio(arguments: argparse.Namespace, name: bytes, local_s: Callable[[int], float]) -> MulticastRadio:
+    """`name` is a gateway's public key for its room's groups, or `LOBBY`."""
+    return MulticastRadio(name, local_s, arguments.interface, arguments.radio_port)
 
 
 def add_caution(parser: argparse.ArgumentParser, default: float = 1.0) -> None:

@@ -2,7 +2,7 @@
 
 import math
 import select
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from micmesh.devices.protocols import Devices
 from micmesh.protocol.station import Append, Effect, Input, Note, Overslept, Remove, Send, Station, Tune
@@ -21,8 +21,8 @@ class Driver:
         self.filenos = (devices.radio.fileno(), devices.disk.fileno())
         self._due_s = math.inf
 
-    def run(self) -> None:
-        while True:
+    def run(self, goes_on: Callable[[], bool] = lambda: True) -> None:
+        while goes_on():
             if rest_s := self.step():
                 select.select(self.filenos, (), (), rest_s)  # not poll or epoll: they count in whole milliseconds
 

@@ -1,4 +1,4 @@
-"""A room's key as a file: 256 random bits in hexadecimal, which only its owner may read."""
+"""A station's key as a file of 256 random bits that only its owner may read, and beside it its room's signed roster."""
 
 import os
 import secrets
@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from micmesh.common import InputError
+from micmesh.protocol.identity import Identity
 
 _KEY_BYTES = 32
 
@@ -18,14 +19,33 @@ def make_key(path: Path) -> None:
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from None
     with os.fdopen(descriptor, "w") as file:
-        print(secrets.token_hex(_KEY_BYTES), file=file)
+        print(secrets.token_hex(_KEY_BYTES), file=file, flush=True)
+        os.fsync(descriptor)
 
 
-def read_key(path: Path) -> bytes:
-    try:
-        with suppress(ValueError):
-            if len(key := bytes.fromhex(path.read_text())) == _KEY_BYTES:
-                return key
-    except OSError as error:
-        raise InputError(f"cannot read the key {path} ({error.strerror}); `micmesh key` makes one") from None
-    raise InputError(f"{path} is not a room's key; give a file that `micmesh key` made")
+def read_identity(path: Path) -> Identity:
+    """Makes the key if there is none yet."""
+    if not path.exists():
+        make_key(path)
+    with suppress(ValueError):
+        if len(secret := bytes.fromhex(path.read_text())) == _KEY_BYTES:
+            return Identity(secret)
+    raise InputError(f"{path} is not a key; name a file that micmesh made, or a new one")
+
+
+class RosterFile:
+    def __init__(self, key: Path) -> None:
+        self.path = key.with_name(f"{key.name}.roster")
+        self.signed = self.path.read_bytes() if self.path.exists() else b""
+
+    def keep(self, signed: bytes) -> None:
+        """Blocks. A power cut leaves the old roster or the new one, whole."""
+        if signed == self.signed:
+            return
+        draft = self.path.with_suffix(".new")
+        with draft.open("wb") as file:
+            file.write(signed)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(self.path)
+        self.signed = signed

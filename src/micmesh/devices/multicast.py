@@ -28,10 +28,10 @@ _MOST_AT_ONCE = 512  # from one socket, so that a flood cannot keep the station 
 
 
 class MulticastRadio:
-    def __init__(self, key: bytes, local_s: Callable[[int], float], interface: str | None, port: int) -> None:
+    def __init__(self, name: bytes, local_s: Callable[[int], float], interface: str | None, port: int) -> None:
         """`local_s` says what the station's clock read at a recent Unix time, given in nanoseconds.
 
-        The key picks the room's groups. Rooms that draw the same ones only cost each other some wake-ups.
+        The name picks the room's groups. Rooms that draw the same ones only cost each other some wake-ups.
         """
         if not hasattr(select, "epoll"):
             raise InputError("nodes and gateways run only on Linux")
@@ -40,7 +40,7 @@ class MulticastRadio:
         self._local_s = local_s
         self._port = port
         self._interface = _index_of(interface)
-        self._first_group = _FIRST_GROUP + int.from_bytes(hashlib.sha256(key).digest()) % _ROOM_BLOCKS * _TOPICS
+        self._first_group = _FIRST_GROUP + int.from_bytes(hashlib.sha256(name).digest()) % _ROOM_BLOCKS * _TOPICS
         self._receivers: dict[int, socket.socket] = {}  # by topic
         self._by_fileno: dict[int, socket.socket] = {}
         self._urgent = frozenset[int]()
@@ -77,6 +77,12 @@ class MulticastRadio:
 
     def rest(self, until_s: float) -> float:
         return until_s
+
+    def close(self) -> None:
+        for each in (*self._receivers.values(), self._sender):
+            each.close()
+        self._urgent_poll.close()
+        self._all_poll.close()
 
     def _group(self, topic: int) -> str:
         return str(self._first_group + topic)

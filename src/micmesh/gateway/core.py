@@ -13,6 +13,8 @@ from micmesh.gateway.failover.term import Term
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.gateway.replication.archive_writer import groups_event
+from micmesh.gateway.vetting import is_credible
+from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Topic, inbox_topic, signal_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan
@@ -38,10 +40,10 @@ class Gateway:
     published, unchanged. `saved`, `groups` and `end` are published only once they are in the archive.
     """
 
-    def __init__(self, room: str, key: bytes, random: Random) -> None:
+    def __init__(self, room: str, keys: Keyring, random: Random) -> None:
         self.wake_at_s = -math.inf
         self.finished = False  # the sound has stopped, and every stream is ended and saved
-        self.link = link = Link(GATEWAY_ID, key, random)
+        self.link = link = Link(GATEWAY_ID, keys, random)
         self._room = room
         self._random = random
         self._context = context = GatewayContext(
@@ -95,8 +97,9 @@ class Gateway:
         if self.deposed:
             self.wake_at_s = now_s + 60
             return self.link.flush()
+        plans = self._context.plans
         for arrival in inputs:
-            if isinstance(arrival, Arrival) and (heard := self.link.open(arrival)):
+            if isinstance(arrival, Arrival) and (heard := self.link.open(arrival)) and is_credible(heard, plans):
                 self._receive(heard)
         if self._context.plans.newest is not self._plan or now_s >= self._resubscribe_at_s:
             self._resubscribe(now_s)

@@ -13,24 +13,28 @@ from micmesh.archive.log import AppendRequest, LogHead, NoAnswer, Tail
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
 from micmesh.gateway.api.access import Access
+from micmesh.gateway.api.fleet import FleetApi, Lobby
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent
 from micmesh.gateway.api.web import http_protocol, listening
 from micmesh.gateway.core import Gateway
+from micmesh.gateway.registrar import Registrar
+from micmesh.protocol.keyring import Keyring
 
 _log = logging.getLogger(__name__)
 
 
 async def serve(
     room: str,
-    key: bytes,
+    keys: Keyring,
     devices: Devices,
     access: Access,
     *,
     archive_urls: Sequence[str],
     archive_token: str | None = None,
     closing_at: float | None = None,
+    lobby: Lobby | None = None,
 ) -> None:
     """Runs until it is cancelled, or another gateway takes the room over. `devices.clock` must tell Unix time."""
 
@@ -42,14 +46,21 @@ async def serve(
         finally:
             await asyncio.shield(archive.close())  # a client that hangs up cancels its feed
 
-    core = Gateway(room, key, SystemRandom())
+    core = Gateway(room, keys, SystemRandom())
     if closing_at is not None:
         core.close(closing_at)
     recent = Recent()
-    monitor = Monitor(room, core.link, recent)
+    monitor = Monitor(room, core.link, recent, core.alarms)
     core.observers.append(monitor.receive)
     api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s)
-    async with http_protocol(api.routes(), access) as protocol, listening(protocol, access), open_archive() as archive:
+    fleet = FleetApi(Registrar(keys, SystemRandom()), lobby, monitor, devices.clock.now_s)
+    routes = [*api.routes(), *fleet.routes()]
+    async with (
+        fleet.enrolling(),
+        http_protocol(routes, access) as protocol,
+        listening(protocol, access),
+        open_archive() as archive,
+    ):
         gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
         await _Host(core, devices, archive, recent, monitor).run()
     _log.warning("another gateway has taken over", extra={"room": room})

@@ -4,6 +4,8 @@ import math
 from collections.abc import Mapping, Sequence
 from random import Random
 
+from msgspec.structs import replace
+
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.node.coordinator.coordinator import Coordinator
@@ -14,10 +16,12 @@ from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.node.sender.member import Member
 from micmesh.node.sender.sketcher import Sketcher
 from micmesh.node.settings import NodeSettings
+from micmesh.protocol.disk_cipher import DiskCipher
+from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link, Role
 from micmesh.protocol.messages import Beacon, Signal, SnapshotRequest, Topic, TrackSnapshot, inbox_topic
 from micmesh.protocol.plan_follower import PlanFollower
-from micmesh.protocol.station import Arrival, Capture, Effect, Input, Note, Overslept, Synced
+from micmesh.protocol.station import Append, Arrival, Capture, Effect, Input, Note, Overslept, Synced
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _UNTIMED_STEP_S = 0.1
@@ -26,8 +30,12 @@ _RECEIVE_BATCHING_S = 3.2 * SLOT_S  # so that a member wakes to receive about as
 
 
 class Node:
-    def __init__(self, me: int, key: bytes, random: Random, settings: NodeSettings, files: Mapping[str, bytes]) -> None:
-        self._link = Link(me, key, random)
+    def __init__(
+        self, me: int, keys: Keyring, random: Random, settings: NodeSettings, files: Mapping[str, bytes]
+    ) -> None:
+        self._link = Link(me, keys, random)
+        self._disk_cipher = DiskCipher(keys.disk_key, self._link.boot)
+        files = {name: self._disk_cipher.open(stored) for name, stored in files.items()}
         self._settings = settings
         self._time = Timekeeper(self._link, random)
         self._capture = CaptureBuffer(self._time)
@@ -55,7 +63,10 @@ class Node:
             wakes_s.append(self._coordinator.step(now_s))
         self.wake_at_s = min(wakes_s)
         self._reduce_wakeups(now_s)
-        return self._link.flush()
+        return [self._sealed(effect) if isinstance(effect, Append) else effect for effect in self._link.flush()]
+
+    def _sealed(self, append: Append) -> Append:
+        return replace(append, data=self._disk_cipher.seal(append.data))
 
     def _reduce_wakeups(self, now_s: float) -> None:
         """Most nodes need neither a precise clock rate nor each datagram as soon as it arrives."""

@@ -1,27 +1,33 @@
 """A station's end of the radio: messages become sealed datagrams and back, and effects gather here for the driver.
 
 A datagram is a 14-byte header, then the message under AES-GCM with the room's key and the header as its nonce. The
-header names the sender, a number that it drew at boot, and a count, so no nonce needs a disk to be unique.
+header names the sender, a number that it drew at boot, and a count, so no nonce needs a disk to be unique. Inside the
+seal, the message is followed by proof of its sender: see `authentication`.
 
 A receiver refuses a count that it has seen. It cannot remember what it saw before it booted, so each seal also covers
 the room time of sending, and one that is not of the present fails. Only the messages that find room time are exempt.
 """
 
+import math
 import struct
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from random import Random
 from typing import Protocol
 
 import msgspec
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from micmesh.protocol.anti_replay import ReplayFilter
+from micmesh.protocol.authentication import Authenticator, Proof, split_proof
+from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.messages import Beacon, Message, TimeReply, TimeRequest
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import HEADER_BYTES, MAX_DATAGRAM_BYTES, Arrival, Effect, Note, Send, Tune
+from micmesh.protocol.vetting import EpochCeiling, Twins, is_allowed
 
-_HEADER = struct.Struct(">H7sIB")  # sender, boot, count, and the last digit of the tick in base 255
+_HEADER = struct.Struct(">H7sIB")  # form of proof and sender, boot, count, the tick's last digit in base 255
+_SENDERS = GATEWAY_ID + 1
 _DATE = struct.Struct(">Qq")  # time base and tick: sealed, but not sent
 _UNDATED = 255
 _UNDATED_MESSAGES = (Beacon, TimeRequest, TimeReply)
@@ -42,16 +48,19 @@ class Role(Protocol):
 
 
 class Link:
-    def __init__(self, me: int, key: bytes, random: Random) -> None:
+    def __init__(self, me: int, keys: Keyring, random: Random) -> None:
         self.me = me
         self.boot = random.getrandbits(56)
         self.sent_bytes = 0
-        self._cipher = AESGCM(key)
+        self.keys = keys
+        self.epochs, self.twins = EpochCeiling(), Twins()
+        self.unproven = (me, -math.inf)  # in whose name the last message without its proof came, and when
+        self._authenticator = Authenticator(me, keys)
         self._sent = 0
         self._boot = self.boot.to_bytes(7)
         self._time_base = self._tick = self._first_tick = 0
-        # Apart, so that undated datagrams of long-gone boots cannot crowd out the record of the dated ones.
-        self._dated, self._undated = ReplayFilter(), ReplayFilter()
+        # Apart, so that old undated datagrams and unproven ones cannot spoil the record of the others.
+        self._replays = defaultdict[tuple[bool, Proof], ReplayFilter](ReplayFilter)
         self._effects: list[Effect] = []
         self._wishes: dict[object, Tune] = {}
         self._patience_s = 0.0
@@ -64,22 +73,33 @@ class Link:
         self._first_tick = min(self._first_tick, self._tick)
 
     def send(self, topic: int, message: Message) -> None:
-        self._offer(Send(topic, self._seal(message)), message)
+        self._offer(Send(topic, self._seal(topic, message)), message)
 
     def send_stamped(self, topic: int, compose: Callable[[float], Message], now_s: float) -> None:
         """For a message that tells the time: it is composed again as it leaves, if the step itself took time."""
         message = compose(now_s)
-        self._offer(Send(topic, self._seal(message), lambda leaving_s: self._seal(compose(leaving_s))), message)
+        self._offer(Send(topic, self._seal(topic, message), lambda at_s: self._seal(topic, compose(at_s))), message)
 
-    def _seal(self, message: Message) -> bytes:
+    def _seal(self, topic: int, message: Message) -> bytes:
         self._sent += 1
         laps, count = divmod(self._sent, 2**32)
         if count == 0:
             self._boot = ((self.boot + laps) % 2**56).to_bytes(7)
-        dated = not isinstance(message, _UNDATED_MESSAGES)
-        header = _HEADER.pack(self.me, self._boot, count, self._tick % _UNDATED if dated else _UNDATED)
-        date = _DATE.pack(self._time_base, self._tick) if dated else None
-        return header + self._cipher.encrypt(header, _encode(message), date)
+        tick = None if isinstance(message, _UNDATED_MESSAGES) else self._tick
+        body, (date, period), who = _encode(message), self._dates(tick), self.me.to_bytes(2) + self._boot
+        self._authenticator.observe(message, self._tick * _TICK_S)
+        form, proof = self._authenticator.prove(
+            topic, message, who + count.to_bytes(4) + date + body, who + period + body
+        )
+        digit = _UNDATED if tick is None else tick % _UNDATED
+        header = _HEADER.pack(form * _SENDERS + self.me, self._boot, count, digit)
+        return header + self.keys.ciphers[0].encrypt(header, body + proof, date)
+
+    def _dates(self, tick: int | None) -> tuple[bytes, bytes]:
+        """What the seal covers, and the coarser date that a signature does."""
+        if tick is None:
+            return b"", bytes(_DATE.size)
+        return _DATE.pack(self._time_base, tick), _DATE.pack(self._time_base, tick // _FRESH_TICKS)
 
     def _offer(self, send: Send, message: Message) -> None:
         if len(send.datagram) > MAX_DATAGRAM_BYTES:
@@ -90,26 +110,51 @@ class Link:
 
     def open(self, arrival: Arrival) -> Heard | None:
         """The message in a datagram, or None if it is forged, malformed, stale, a replay or this station's own."""
-        datagram = arrival.datagram
+        datagram, at_s = arrival.datagram, arrival.at_s
         if not _HEADER.size <= len(datagram) <= MAX_DATAGRAM_BYTES:
             return None
-        sender, boot, count, digit = _HEADER.unpack_from(datagram)
-        if sender > GATEWAY_ID or (sender == self.me and boot == self._boot):
+        form_and_sender, boot, count, digit = _HEADER.unpack_from(datagram)
+        form, sender = divmod(form_and_sender, _SENDERS)
+        if sender not in self.keys.public_keys or (sender == self.me and boot == self._boot):
             return None
-        date, seen = None, self._undated
+        tick = None
         if digit != _UNDATED:
             oldest = max(self._tick - _FRESH_TICKS, self._first_tick)
             tick = oldest + (digit - oldest) % _UNDATED
             if tick > self._tick + _FRESH_TICKS:
                 return None
-            date, seen = _DATE.pack(self._time_base, tick), self._dated
+        header, (date, period) = datagram[: _HEADER.size], self._dates(tick)
+        body, proof = split_proof(self._decrypt(header, datagram[_HEADER.size :], date), form)
         try:
-            message = _decode(self._cipher.decrypt(datagram[: _HEADER.size], datagram[_HEADER.size :], date))
-        except (InvalidTag, ValueError, msgspec.DecodeError):
+            message = _decode(body)
+        except (ValueError, msgspec.DecodeError):
             return None
-        if (date is None and not isinstance(message, _UNDATED_MESSAGES)) or not seen.admits(sender, boot, count):
+        if tick is None and not isinstance(message, _UNDATED_MESSAGES):
             return None
-        return Heard(sender, message, arrival.at_s)
+        who = sender.to_bytes(2) + boot
+        kind = self._authenticator.check(
+            sender, message, form, proof, who + count.to_bytes(4) + date + body, who + period + body
+        )
+        if kind is None:
+            self.unproven = sender, at_s
+            return None
+        if not (
+            self._replays[tick is None, kind].admits(sender, boot, count)
+            and (sender == GATEWAY_ID or self.twins.admits(sender, boot, at_s, kind is not Proof.NONE))
+            and is_allowed(sender, message, at_s, self.epochs)
+        ):
+            return None
+        self._authenticator.observe(message, self._tick * _TICK_S)
+        return Heard(sender, message, at_s)
+
+    def _decrypt(self, header: bytes, sealed: bytes, date: bytes) -> bytes:
+        """Nothing, if it was not sealed with the room key."""
+        for cipher in self.keys.ciphers:
+            try:
+                return cipher.decrypt(header, sealed, date)
+            except InvalidTag:
+                continue
+        return b""
 
     def listen(self, role: object, *, lazy: Iterable[int] = (), urgent: Iterable[int] = ()) -> None:
         """Replaces one role's subscriptions. The station hears what any of its roles wants."""

@@ -15,9 +15,13 @@ _BOOT_BITS = 19
 _AUTHOR_BITS = 10
 
 
+def counter_of(serial: int) -> int:
+    return serial >> (_AUTHOR_BITS + _BOOT_BITS)
+
+
 def next_serial(after: int, author: int, boot: int) -> int:
     """A number above `after` that no other node can make, nor this one in another life."""
-    count = (after >> (_AUTHOR_BITS + _BOOT_BITS)) + 1
+    count = counter_of(after) + 1
     return (count << _AUTHOR_BITS | author) << _BOOT_BITS | boot % (1 << _BOOT_BITS)
 
 

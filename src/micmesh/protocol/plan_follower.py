@@ -4,9 +4,10 @@ import math
 from collections import deque
 
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Heartbeat, Outdated, ReplicaSet, Topic, inbox_topic
-from micmesh.protocol.plan import Plan
+from micmesh.protocol.messages import Frame, Heartbeat, HighestEpoch, Outdated, ReplicaSet, Topic, inbox_topic
+from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 from micmesh.protocol.station import Note
+from micmesh.protocol.vetting import FREE_COUNTER
 
 SILENCE_S = 0.7  # a coordinator unheard for this long has no more claim on its followers
 _PROTEST_EVERY_S = 1.0
@@ -17,7 +18,7 @@ class PlanFollower:
         self._link = link
         self._plans: deque[Plan] = deque(maxlen=32)
         self._following = 0
-        self._protested_at_s = -math.inf
+        self._protested_at_s = self._vouched_at_s = -math.inf
         self.heard_at_s = -math.inf  # when the newest plan's author last spoke
         self.gateway_heard_at_s: float | None = None  # when a gateway did, if one ever has
         self.congestion_level = 0
@@ -35,20 +36,40 @@ class PlanFollower:
                 return plan
         return None
 
+    def authorises(self, sender: int, frame: Frame) -> bool:
+        """Whether a plan made that sender the stream's head, and gave it the nodes that the frame names."""
+        plan = next((plan for plan in reversed(self._plans) if plan.epoch == frame.epoch), None)
+        return plan is not None and any(
+            (group.stream, group.head) == (frame.stream, sender) and {*frame.nodes} <= {*group.nodes}
+            for group in plan.groups
+        )
+
     def receive(self, heard: Heard) -> None:
         if isinstance(beat := heard.message, Heartbeat) and beat.plan.coordinator == heard.sender:
             self._consider(beat, heard.at_s)
+            if self._link.me == GATEWAY_ID:
+                self._vouch(heard.at_s)
         elif isinstance(heard.message, ReplicaSet):
             self.gateway_heard_at_s = heard.at_s
 
     def obey(self, beat: Heartbeat, at_s: float) -> None:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""
-        self.adopt(beat.plan)
+        self._append(beat.plan)
         self._following, self.congestion_level, self.doubts = beat.following, beat.congestion_level, beat.doubts
         self.heard_at_s = max(self.heard_at_s, at_s)
 
     def adopt(self, plan: Plan) -> None:
         """Takes a plan known from elsewhere, so that no lower epoch is followed again."""
+        if self._link.me == GATEWAY_ID:  # it has this from the archive
+            self._link.epochs.vouch(plan.epoch)
+        self._append(plan)
+
+    def _vouch(self, at_s: float) -> None:
+        if self.newest and counter_of(self.newest.epoch) >= FREE_COUNTER and at_s - self._vouched_at_s > SILENCE_S:
+            self._vouched_at_s = at_s
+            self._link.send(Topic.HEARTBEATS, HighestEpoch(self.newest.epoch))
+
+    def _append(self, plan: Plan) -> None:
         if self.newest is None or plan.epoch > self.newest.epoch:
             self._plans.append(plan)
             groups = {str(group.stream): list(group.nodes) for group in plan.groups}

@@ -1,4 +1,4 @@
-"""The rooms' statuses in Prometheus's text format. The only label is the room, so the series stay few."""
+"""The rooms' statuses in Prometheus's text format. The only labels are the room and an alarm's kind."""
 
 from collections.abc import Callable, Iterator, Sequence
 
@@ -6,6 +6,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.api.status import RoomStatus
 
 
@@ -15,8 +16,8 @@ def _scaled(value: float | None, factor: float) -> float | None:
 
 _METRICS: dict[str, tuple[str, Callable[[RoomStatus], float | None]]] = {
     "streams": ("Talkers with a stream.", lambda room: len(room.streams)),
-    "nodes_alive": ("Nodes that the coordinator hears.", lambda room: sum(node.alive for node in room.nodes)),
-    "nodes_silent": ("Nodes that it no longer hears.", lambda room: sum(not node.alive for node in room.nodes)),
+    "nodes_alive": ("Nodes that the gateway hears.", lambda room: sum(node.alive for node in room.nodes)),
+    "nodes_silent": ("Nodes on the roster that it does not.", lambda room: sum(not node.alive for node in room.nodes)),
     "nodes_faulty": ("Nodes whose microphone is faulty.", lambda room: sum(node.faulty for node in room.nodes)),
     "air_bits_per_second": ("Airtime that the nodes use.", lambda room: _scaled(room.air_kbps, 1000)),
     "delay_p50_seconds": ("Capture to emission, over the last 5 s.", lambda room: _scaled(room.delay_p50_ms, 0.001)),
@@ -40,6 +41,11 @@ class _Rooms(Collector):
         for room in self._rooms:
             up.add_metric([room.room], room.reachable)
         yield up
+        alarms = GaugeMetricFamily("micmesh_alarm", "Whether the room has this trouble.", labels=["room", "kind"])
+        for room in self._rooms:
+            for alarm in Alarm:
+                alarms.add_metric([room.room, alarm.value], alarm in room.alarms)
+        yield alarms
         for name, (meaning, read) in _METRICS.items():
             kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
             family = kind(f"micmesh_{name}", meaning, labels=["room"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
@@ -11,6 +12,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.api.access import Access, RefusalError
 from micmesh.gateway.api.status import RoomStatus
 from micmesh.gateway.api.web import accept_websocket, http_protocol, json_response, listening
@@ -85,7 +87,9 @@ class _Endpoints:
         rooms = await self._statuses()
         up = sum(room.reachable for room in rooms)
         body = {"rooms": len(rooms), "gateways_up": up, "rooms_in_trouble": sum(bool(room.troubles) for room in rooms)}
-        return json_response(body, 200 if up else 503)  # one broken room must not get the proxy restarted
+        alarms = Counter(kind for room in rooms for kind in room.alarms)
+        status = 200 if up else 503  # one broken room must not get the proxy restarted
+        return json_response(body | {"alarms": alarms}, status)
 
     async def _metrics(self, _: web.Request) -> web.StreamResponse:
         return web.Response(body=exposition(await self._statuses()), headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -138,4 +142,6 @@ class _Endpoints:
             async with self._session.get(url, timeout=_STATUS_WITHIN, raise_for_status=True) as answer:
                 return _decode_status(await answer.read())
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
-            return RoomStatus(room=room, reachable=False, troubles=["the gateway does not answer"])
+            return RoomStatus(
+                room=room, reachable=False, troubles=["the gateway does not answer"], alarms=[Alarm.GATEWAY_DOWN]
+            )

@@ -66,13 +66,16 @@ class Access:
             offered = query.get("token") or headers.get("Authorization", "").removeprefix("Bearer ")
             if not hmac.compare_digest(offered.encode(errors="replace"), self.token.encode()):
                 raise RefusalError(401, "the token is missing or wrong; give the one that the server was started with")
-        elif not all(_names_loopback(headers.get(name, "localhost")) for name in ("Host", "Origin")):
-            # Otherwise any web site that a technician opens could listen to the rooms through their browser.
-            raise RefusalError(403, "a server with no token answers only to this machine; use 127.0.0.1 or set a token")
+        elif not _is_own_page(headers):
+            # Otherwise any web site that a technician opens, or any other local server's page,
+            # could listen to the rooms through their browser.
+            raise RefusalError(403, "a server with no token answers only its own page on this machine; set a token")
 
 
-def _names_loopback(address: str) -> bool:
+def _is_own_page(headers: Mapping[str, str]) -> bool:
+    """Addressed to this machine and, if a browser sent it, from a page at the very same host and port."""
+    host, origin = headers.get("Host", "localhost"), headers.get("Origin")
     try:
-        return is_loopback(URL(address if "://" in address else f"//{address}").host or "")
+        return is_loopback(URL(f"//{host}").host or "") and (origin is None or origin.partition("://")[2] == host)
     except ValueError:
         return False

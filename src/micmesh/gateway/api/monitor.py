@@ -7,22 +7,37 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import Event, Frame, Saved
+from micmesh.events import End, Event, Frame, Saved
+from micmesh.gateway.alarms import Alarm, Alarms
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.api.status import NodeStatus, RoomStatus, StreamStatus, Totals
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Heartbeat, NodeStatusReport, Signal, Topic, signal_topic
-from micmesh.protocol.plan import Plan
+from micmesh.protocol.messages import (
+    DurableAck,
+    Heartbeat,
+    NodeHealth,
+    NodeStatusReport,
+    Signal,
+    Sketches,
+    Topic,
+    signal_topic,
+)
+from micmesh.protocol.plan import GATEWAY_ID, Plan
 
 _WINDOW_S = 5.0
 _MESH_SILENT_S = 3.0
 _DEGRADED_TROUBLE_SHARE = 0.02
 _UNSAVED_TROUBLE_S = 3.0
+_NODE_SILENT_S = 4.0
+_STALLED_S = 4.5
+_LATE_MS = 350
+_BACKFILL_FRAMES = 48  # a stream may open with 3 s of degraded frames, which is no trouble
 _TAP_BLOCKS = 32
 
 
 class Monitor:
-    def __init__(self, room: str, link: Link, recent: Recent) -> None:
+    def __init__(self, room: str, link: Link, recent: Recent, alarms: Alarms) -> None:
+        self.alarms = alarms
         self.totals = Totals()
         self.clients = 0
         self._room = room
@@ -30,7 +45,9 @@ class Monitor:
         self._recent = recent
         self._plan: Plan | None = None
         self._plan_heard_at = -math.inf
-        self._nodes: dict[int, NodeStatus] = {}
+        self._health: dict[int, NodeHealth] = {}
+        self._sketched_at: dict[int, float] = {}
+        self._captured_at: dict[str, float] = {}  # of each open stream's newest frame
         self._air_kbps: int | None = None
         self._unsaved: defaultdict[str, int] = defaultdict(int)
         self._taps: dict[asyncio.Queue[Signal], int] = {}
@@ -51,9 +68,11 @@ class Monitor:
                     self._plan, self._plan_heard_at = plan, heard.at_s
             case NodeStatusReport() as census if self._plan and heard.sender == self._plan.coordinator:
                 self._air_kbps = census.nodes_kbps
-                self._nodes |= {
-                    n.node: NodeStatus(n.node, n.alive, n.faulty, n.drift_ppm, n.x, n.y) for n in census.nodes
-                }
+                self._health |= {health.node: health for health in census.nodes}
+            case Sketches():  # a node sends them for as long as it lives, even if they are empty
+                self._sketched_at[heard.sender] = heard.at_s
+            case DurableAck(accepts_writes=False):
+                self.alarms.report(Alarm.KEEPER_DISK, f"the disk of node {heard.sender} is full or failing", heard.at_s)
 
     def count(self, events: Iterable[Event]) -> None:
         for event in events:
@@ -62,6 +81,9 @@ class Monitor:
                 self.totals.degraded_frames += event.degraded
                 self.totals.lost_frames += event.lost
                 self._unsaved[event.stream] += 1
+                self._captured_at[event.stream] = event.captured_at
+            elif isinstance(event, End):
+                self._captured_at.pop(event.stream, None)
             elif isinstance(event, Saved):
                 self.totals.saved_frames += 1
                 self._unsaved[event.stream] = max(0, self._unsaved[event.stream] - 1)
@@ -82,7 +104,7 @@ class Monitor:
         status = RoomStatus(
             room=self._room,
             troubles=[],
-            nodes=sorted(self._nodes.values(), key=lambda node: node.node),
+            nodes=[self._node_status(node, now) for node in sorted(self._link.keys.public_keys) if node != GATEWAY_ID],
             air_kbps=self._air_kbps,
             unsaved_s=round(max(self._unsaved.values(), default=0) * SLOT_S, 3),
             clients=self.clients,
@@ -91,32 +113,61 @@ class Monitor:
         if plan := self._plan:
             status.epoch, status.coordinator = plan.epoch, plan.coordinator
             status.streams = [StreamStatus(str(group.stream), group.nodes, group.head) for group in plan.groups]
-        if frames := [event for _, event in self._recent.since(now - _WINDOW_S) if isinstance(event, Frame)]:
+        lately = (event for _, event in self._recent.since(now - _WINDOW_S))
+        if frames := [it for it in lately if isinstance(it, Frame) and not (it.degraded and it.seq < _BACKFILL_FRAMES)]:
             delays_ms = sorted(1000 * (frame.emitted_at - frame.captured_at) for frame in frames)
             status.delay_p50_ms = round(delays_ms[len(frames) // 2], 1)
             status.delay_p99_ms = round(delays_ms[len(frames) * 99 // 100], 1)
             status.degraded_share = round(sum(frame.degraded for frame in frames) / len(frames), 4)
-        status.troubles = list(self._troubles(status, now))
+        if not self._recent.closed:
+            found = dict([*self._stream_troubles(status, frames, now), *self._node_troubles(status.nodes, now)])
+            found |= self.alarms.current(now)
+            status.alarms = [alarm.value for alarm in Alarm if alarm in found]
+            status.troubles = [found[alarm] for alarm in Alarm if alarm in found]
         return status
 
-    def _troubles(self, status: RoomStatus, now: float) -> Iterator[str]:
-        if self._recent.closed:
-            return
+    def hears(self, node: int, now: float) -> bool:
+        return now - self._sketched_at.get(node, -math.inf) < _NODE_SILENT_S
+
+    def _node_status(self, node: int, now: float) -> NodeStatus:
+        health = self._health.get(node) or NodeHealth(node, False, False, 0, *_on_the_rim(node))
+        return NodeStatus(node, self.hears(node, now), health.faulty, health.drift_ppm, health.x, health.y)
+
+    def _stream_troubles(self, status: RoomStatus, frames: list[Frame], now: float) -> Iterator[tuple[Alarm, str]]:
         if self._recent.opened_at is None:
-            yield "the gateway is catching up"
-        if self._is_silent(now):
-            yield "no node is heard"
+            yield Alarm.CATCHING_UP, "the gateway is catching up"
+        if lost := sum(frame.lost for frame in frames):
+            yield Alarm.FRAMES_LOST, f"{lost * SLOT_S:.1f} s of sound lost"
+        behind_s = max((now - captured_at for captured_at in self._captured_at.values()), default=0)
+        if behind_s > _STALLED_S:
+            yield Alarm.FRAMES_LATE, f"a stream is {behind_s:.0f} s behind"
+        elif (status.delay_p99_ms or 0) > _LATE_MS:
+            yield Alarm.FRAMES_LATE, f"frames are up to {status.delay_p99_ms:.0f} ms old"
         if (status.degraded_share or 0) > _DEGRADED_TROUBLE_SHARE:
-            yield f"{status.degraded_share:.0%} of frames degraded"
+            yield Alarm.FRAMES_DEGRADED, f"{status.degraded_share:.0%} of frames degraded"
         if status.unsaved_s > _UNSAVED_TROUBLE_S:
-            yield f"saving is {status.unsaved_s:.0f} s behind"
-        if silent := sum(not node.alive for node in status.nodes):
-            yield f"{silent} of {len(status.nodes)} nodes not heard"
-        if faulty := sum(node.alive and node.faulty for node in status.nodes):
-            yield f"{faulty} of {len(status.nodes)} microphones faulty"
+            yield Alarm.SAVING_BEHIND, f"saving is {status.unsaved_s:.0f} s behind"
+
+    def _node_troubles(self, nodes: list[NodeStatus], now: float) -> Iterator[tuple[Alarm, str]]:
+        if self._is_silent(now):
+            yield Alarm.MESH_SILENT, "no node is heard" if nodes else "no node has been approved"
+        if silent := sum(not node.alive for node in nodes):
+            yield Alarm.NODES_MISSING, f"{silent} of {len(nodes)} nodes not heard"
+        if faulty := sum(node.alive and node.faulty for node in nodes):
+            yield Alarm.MICROPHONES_FAULTY, f"{faulty} of {len(nodes)} microphones faulty"
+        if twins := [str(node) for node, at in self._link.twins.heard_at_s.items() if now - at < _WINDOW_S]:
+            yield Alarm.DUPLICATE_NODE, f"two machines run as node {', '.join(twins)}"
+        name, at = self._link.unproven
+        if now - at < _WINDOW_S:
+            yield Alarm.FORGERY, f"someone with the room key poses as {'a gateway' if name == GATEWAY_ID else 'a node'}"
 
     def _is_silent(self, now: float) -> bool:
         return now - self._plan_heard_at > _MESH_SILENT_S
 
     def _tune(self) -> None:
         self._link.listen(self, lazy=[Topic.REPORTS, Topic.HEARTBEATS, *map(signal_topic, self._taps.values())])
+
+
+def _on_the_rim(node: int) -> tuple[int, int]:
+    """Where to draw a node that no coordinator has placed. The golden angle keeps any number of them apart."""
+    return round(100 * math.cos(2.4 * node)), round(100 * math.sin(2.4 * node))

@@ -31,6 +31,7 @@ class Totals(Struct):
 class RoomStatus(Struct, kw_only=True):
     room: str
     troubles: list[str]  # worst first; none if all is well
+    alarms: list[str] = []  # the kind of each trouble: see `gateway.alarms.Alarm`
     reachable: bool = True
     epoch: int | None = None
     coordinator: int | None = None

@@ -12,6 +12,7 @@ from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.recording import Recording
 from micmesh.lab.scenario import Room, Scenario, random_for
 from micmesh.lab.scene import Scene
+from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.station import Capture
 
 BOOT_S = 3.0  # stations boot this long before the room's sample 0 sounds
@@ -22,7 +23,7 @@ _SOUND_BUFFER = 2 * RATE_HZ
 @dataclass(frozen=True)
 class Boot:
     me: int
-    key: bytes
+    key: Keyring
     random: Random
     files: Mapping[str, bytes]
 

@@ -21,6 +21,7 @@ from micmesh.lab.emulation.channel import Channel
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import CLOSING_S, ClockModel, SoundCard, UnixClockModel, open_sound, seeded
 from micmesh.lab.emulation.inbox import RECEIVE_BUFFER_BYTES
+from micmesh.lab.emulation.keys import LabKeys
 from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.emulation.slow_nodes import SlowStation, slow_nodes
 from micmesh.lab.realtime.labtime import RunTime, StationClock, Tangent
@@ -33,6 +34,8 @@ from micmesh.lab.runs.logs import RoomLogs
 from micmesh.lab.runs.recorder import record
 from micmesh.lab.scenario import Room
 from micmesh.node.node import Node
+from micmesh.protocol.disk_cipher import DiskCipher
+from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.proxy.server import serve_proxy
 
@@ -55,8 +58,11 @@ class Site:
 class RoomPrograms:
     site: Site
     room: Room
-    key: bytes
+    secret: bytes
     relay: RelayContact
+
+    def keys_of(self, me: int) -> Keyring:
+        return LabKeys(self.secret, self.room.name, self.room.nodes).of(me)
 
     def run_node(self, me: int, life: int, disk: Path) -> None:
         os.nice(_NODE_NICENESS)
@@ -64,18 +70,20 @@ class RoomPrograms:
         clock = Clock(job.scenario, self.room, me, life)
         sound = open_sound(self.room, job.scenes.get(self.room.name))
         microphone = SoundCard(LabMicrophone(sound, me, clock, job.scenario.duration_s))
-        devices = self._devices(me, Tangent(clock), disk, RECEIVE_BUFFER_BYTES, microphone)
-        node = Node(me, self.key, SystemRandom(), job.settings, devices.disk.load())
+        keys = self.keys_of(me)
+        devices = self._devices(me, keys, Tangent(clock), disk, RECEIVE_BUFFER_BYTES, microphone)
+        node = Node(me, keys, SystemRandom(), job.settings, devices.disk.load())
         Driver(SlowStation(node) if me in slow_nodes(job.scenario, self.room) else node, devices).run()
 
     def run_gateway(self, disk: Path) -> None:
         log_as_json()
         placement, started_at = self.site.placement, self.site.time.started_at
+        keys = self.keys_of(GATEWAY_ID)
         uvloop.run(
             serve(
                 self.room.name,
-                self.key,
-                self._devices(GATEWAY_ID, UnixClockModel(started_at), disk, _GATEWAY_BUFFER_BYTES),
+                keys,
+                self._devices(GATEWAY_ID, keys, UnixClockModel(started_at), disk, _GATEWAY_BUFFER_BYTES),
                 Access(placement.here.listen_host, placement.room_address(self.room.name)[1], placement.token),
                 archive_urls=[server.url for server in placement.archive],
                 archive_token=placement.token,
@@ -89,13 +97,20 @@ class RoomPrograms:
         Relay(channel, self.relay).run(self.site.time, self._logbook())
 
     def _devices(
-        self, me: int, dial: ClockModel, disk: Path, buffer_bytes: int, microphone: Microphone | None = None
+        self,
+        me: int,
+        keys: Keyring,
+        dial: ClockModel,
+        disk: Path,
+        buffer_bytes: int,
+        microphone: Microphone | None = None,
     ) -> Devices:
         time, logbook = self.site.time, self._logbook()
+        cipher = DiskCipher(keys.disk_key)
         return Devices(
             StationClock(time, dial),
             LabRadio(me, self.relay, time, dial, buffer_bytes),
-            FolderDisk(disk, lambda data: logbook.synced(me, data, time.now_s())),
+            FolderDisk(disk, lambda data: logbook.synced(me, cipher.open(data), time.now_s())),
             lambda note: logbook.note(me, note, dial, time.now_s()),
             microphone,
         )

@@ -19,6 +19,7 @@ from micmesh.lab.emulation.channel import Channel, Conditions
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import BOOT_S, Boot, ClockModel, UnixClockModel, seeded
 from micmesh.lab.emulation.faults import WATCHDOG_S, ActiveFaults, DiskFate, InjectedFault, timetable
+from micmesh.lab.emulation.keys import LabKeys
 from micmesh.lab.emulation.slow_nodes import SLOWDOWN, slow_nodes
 from micmesh.lab.scenario import Fault, Room, Scenario
 from micmesh.lab.simulator.disk import VirtualDisk
@@ -46,8 +47,8 @@ class World(Timeline):
         self._room = room
         self._make_station = make_station
         self._make_microphone = make_microphone
-        self._key = self._random("key").randbytes(32)
         self._slow = slow_nodes(scenario, room)
+        self.keys = LabKeys(self._random("key").randbytes(32), room.name, room.nodes)
         self._boots: Counter[int] = Counter()
         stations = [*range(room.nodes), *([GATEWAY_ID] if gateway else [])]
 
@@ -95,7 +96,7 @@ class World(Timeline):
             clock = Clock(self._scenario, self._room, victim, life)
             microphone = self._make_microphone(victim, clock) if self._make_microphone else None
         files = {name: bytes(data) for name, data in sorted(self.disks[victim].files.items())}
-        station = self._make_station(Boot(victim, self._key, self._random("station", victim, life), files))
+        station = self._make_station(Boot(victim, self.keys.of(victim), self._random("station", victim, life), files))
         self.seats[victim] = SimulatedProcess(station, clock, microphone, self, partial(self._step, victim))
         self.wake(victim)
 
@@ -166,7 +167,7 @@ class World(Timeline):
     def _synced(self, me: int, append: Append, ok: bool) -> None:
         self.seats[me].report(Synced(append.token, ok))
         for hook in self.after_sync if ok else ():
-            hook(me, append.data)
+            hook(me, self.keys.read_disk(me, append.data))
 
     def _random(self, *purpose: str | int) -> Random:
         return seeded(self._scenario, self._room.name, *purpose)

@@ -15,6 +15,7 @@ from micmesh.protocol.messages.groups import (
     MAX_CONGESTION_LEVEL,
     Closed,
     Heartbeat,
+    HighestEpoch,
     NodeHealth,
     NodeStatusReport,
     Outdated,
@@ -53,6 +54,7 @@ __all__ = [
     "FrameRequest",
     "FrameVersion",
     "Heartbeat",
+    "HighestEpoch",
     "MemoryAck",
     "Message",
     "NodeHealth",
@@ -88,6 +90,7 @@ Message: TypeAlias = (
     | TimeRequest
     | TimeReply
     | Heartbeat
+    | HighestEpoch
     | Outdated
     | NodeStatusReport
     | Sketches

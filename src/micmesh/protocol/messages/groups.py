@@ -61,6 +61,12 @@ class Outdated(Wire, frozen=True, tag=15):
     plan: Plan
 
 
+class HighestEpoch(Wire, frozen=True, tag=70):
+    """The gateway vouches that the room has got this far. See `vetting.EpochCeiling`."""
+
+    epoch: Serial
+
+
 class NodeHealth(Struct, array_like=True, frozen=True):
     node: NodeId
     alive: bool

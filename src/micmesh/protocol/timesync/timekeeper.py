@@ -20,6 +20,7 @@ from micmesh.protocol.timesync.master import Claim, TimeMaster
 from micmesh.protocol.timesync.rate_correction import corrected_s, uncorrected_s
 
 _FIRST_COUNT_S = 1000.0
+_LAST_COUNT_S = 1e9  # the time base that is ahead prevails, so one that a member has set far ahead must run out
 _CORRECTED_BY_S = _FIRST_COUNT_S + 6  # if there are nodes enough to set a rate correction
 _YOUNG_FOR_S = 30.0  # while talkers are being found, any node may be needed at once
 _SILENCE_S = 3 * SLOT_S  # after which a master may be dead
@@ -70,6 +71,8 @@ class Timekeeper:
 
     def receive(self, heard: Heard) -> None:
         match heard.message:
+            case Beacon(count_s) | TimeReply(beacon=Beacon(count_s)) if count_s > _LAST_COUNT_S:
+                pass
             case Beacon() as beacon:
                 self._take_beacon(beacon, Claim.of(heard.sender, beacon), heard.at_s)
             case Echo() as echo if self._master:
@@ -84,7 +87,7 @@ class Timekeeper:
 
     def step(self, now_s: float) -> float:
         """Returns when next to be stepped."""
-        if now_s < self._stepped_s - _STALE_S:
+        if now_s < self._stepped_s - _STALE_S or (self._held and self._clock.count_s(now_s) > _LAST_COUNT_S):
             self._start_over()
         if now_s - self._stepped_s > _STAND_IN_AFTER_S:
             self._awake_since_s = now_s  # what it did not hear while it was paused says nothing of the master
@@ -116,7 +119,7 @@ class Timekeeper:
         self._link.listen(self, lazy=[Topic.TIME, *[Topic.DENSE_TIME] * densely, inbox_topic(self._link.me)])
 
     def _start_over(self) -> None:
-        """Somebody has set this station's clock back, so all that it meant to do soon now lies far ahead."""
+        """The count has run out, or this station's clock was set back and all that it meant to do lies far ahead."""
         self._set(self._clock, locked=False)
         self._bootstrap = TimeBootstrap(self._link, self._random)
         self._master = self._follower = None

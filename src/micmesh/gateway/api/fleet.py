@@ -1,0 +1,167 @@
+"""A room's nodes as a technician manages them: list, approve, identify, move and revoke."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+from msgspec import Struct
+
+from micmesh.common import InputError
+from micmesh.devices.keys import RosterFile
+from micmesh.devices.protocols import Radio
+from micmesh.gateway.alarms import Alarm
+from micmesh.gateway.api.access import RefusalError
+from micmesh.gateway.api.monitor import Monitor
+from micmesh.gateway.api.web import json_response
+from micmesh.gateway.registrar import Registrar
+from micmesh.protocol.identity import fingerprint
+from micmesh.protocol.lobby import HELLO_EVERY_S, Hello
+from micmesh.protocol.roster import NodeName, PublicKey
+
+_STEP_S = 0.05
+_LOW_BATTERY_PERCENT = 15
+_Body = TypeVar("_Body")
+_log = logging.getLogger(__name__)
+
+
+class Lobby(Struct, frozen=True):
+    """What a gateway needs in order to enrol nodes. A lab room has none: its nodes are all enrolled from the start."""
+
+    radio: Radio
+    roster_file: RosterFile
+
+
+class FleetNode(Struct):
+    fingerprint: str
+    public_key: bytes
+    name: str
+    node: int | None  # None while it waits for approval
+    alive: bool
+    version: str | None
+    battery_percent: int | None
+
+
+class _Newcomer(Struct):
+    public_key: PublicKey
+    name: NodeName
+
+
+class _Approval(Struct):
+    nodes: list[_Newcomer]
+
+
+class _Removal(Struct):
+    to: PublicKey | None = None
+
+
+class FleetApi:
+    def __init__(
+        self, registrar: Registrar, lobby: Lobby | None, monitor: Monitor, unix_s: Callable[[], float]
+    ) -> None:
+        self._registrar = registrar
+        self._lobby = lobby
+        self._monitor = monitor
+        self._unix_s = unix_s
+        self._saving = asyncio.Lock()
+        self._has_listened_at = unix_s() + HELLO_EVERY_S + 1
+
+    def routes(self) -> list[web.RouteDef]:
+        fleet = f"/v1/rooms/{self._registrar.roster.room}/fleet"
+        return [
+            web.get(fleet, self._list),
+            web.post(fleet, self._approve),
+            web.delete(fleet + "/{node}", self._remove),
+            web.post(fleet + "/{node}/identify", self._identify),
+        ]
+
+    @asynccontextmanager
+    async def enrolling(self) -> AsyncIterator[None]:
+        task = asyncio.create_task(self._serve_lobby())
+        try:
+            yield
+        finally:
+            task.cancel()
+
+    async def _serve_lobby(self) -> None:
+        registrar, tried = self._registrar, b""
+        while self._lobby:
+            for send in registrar.step(now := self._unix_s(), self._lobby.radio.receive()):
+                self._lobby.radio.send(send)
+            low = [it.name for it in registrar.reports.values() if _is_low(it)]
+            if low:
+                self._monitor.alarms.report(Alarm.BATTERY_LOW, f"low battery: {', '.join(sorted(low)[:5])}", now)
+            if tried != registrar.signed_roster:
+                tried = registrar.signed_roster
+                await self._save(self._lobby)
+            await asyncio.sleep(_STEP_S)
+
+    async def _list(self, _: web.Request) -> web.StreamResponse:
+        registrar, now = self._registrar, self._unix_s()
+        members = [
+            _describe(it.public_key, it.name, it.node, self._monitor.hears(it.node, now), registrar.reports)
+            for it in sorted(registrar.roster.members, key=lambda member: member.node)
+        ]
+        waiting = [
+            _describe(it.public_key, it.name, None, True, {fingerprint(it.public_key): it})
+            for it in registrar.waiting(now)
+        ]
+        room = {"room": registrar.roster.room, "public_key": registrar.roster.gateway, "enrols": bool(self._lobby)}
+        return json_response(room | {"members": members, "waiting": waiting})
+
+    async def _approve(self, request: web.Request) -> web.StreamResponse:
+        nodes = [(it.public_key, it.name) for it in (await _body(request, _Approval)).nodes]
+        return await self._change(request, lambda now: self._registrar.approve(nodes, now))
+
+    async def _remove(self, request: web.Request) -> web.StreamResponse:
+        to = (await _body(request, _Removal)).to
+        return await self._change(request, lambda now: self._registrar.remove(request.match_info["node"], now, to))
+
+    async def _identify(self, request: web.Request) -> web.StreamResponse:
+        try:
+            self._registrar.identify(request.match_info["node"])
+        except InputError as error:
+            raise RefusalError(404, str(error)) from None
+        return json_response({})
+
+    async def _change(self, request: web.Request, change: Callable[[float], None]) -> web.StreamResponse:
+        if self._lobby is None:
+            raise RefusalError(409, "this is a lab room, whose nodes are set by its scenario")
+        await asyncio.sleep(self._has_listened_at - self._unix_s())  # its nodes may hold a newer roster than its own
+        try:
+            change(self._unix_s())
+        except InputError as error:
+            raise RefusalError(400, str(error)) from None
+        _log.info("roster changed", extra={"request": f"{request.method} {request.path}"})
+        if not await asyncio.shield(self._save(self._lobby)):
+            raise RefusalError(507, "the change is in force, but the gateway could not write it to its disk")
+        return await self._list(request)
+
+    async def _save(self, lobby: Lobby) -> bool:
+        async with self._saving:
+            try:
+                await asyncio.to_thread(lobby.roster_file.keep, self._registrar.signed_roster)
+            except OSError as error:
+                _log.warning("cannot keep the roster", extra={"problem": str(error)})
+                return False
+        return True
+
+
+def _is_low(hello: Hello) -> bool:
+    return hello.battery_percent is not None and hello.battery_percent <= _LOW_BATTERY_PERCENT
+
+
+def _describe(public_key: bytes, name: str, node: int | None, alive: bool, reports: dict[str, Hello]) -> FleetNode:
+    hello = reports.get(fingerprint(public_key))
+    version, battery = (hello.version, hello.battery_percent) if hello else (None, None)
+    return FleetNode(fingerprint(public_key), public_key, name, node, alive, version, battery)
+
+
+async def _body(request: web.Request, form: type[_Body]) -> _Body:
+    try:
+        return msgspec.json.decode(await request.read() or b"{}", type=form)
+    except (msgspec.DecodeError, ValueError) as error:
+        raise RefusalError(400, f"the request's JSON is wrong: {error}") from None

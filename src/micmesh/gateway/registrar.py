@@ -1,0 +1,134 @@
+"""A gateway's side of enrolment: it keeps the room's roster, hands it out, and lists the nodes that ask to join.
+
+Every member holds the signed roster too, so a gateway that comes back with an old one, or none, gets it from them.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable
+from random import Random
+
+from msgspec.structs import replace
+
+from micmesh.common import InputError
+from micmesh.protocol import lobby
+from micmesh.protocol.identity import fingerprint
+from micmesh.protocol.keyring import Keyring
+from micmesh.protocol.lobby import HELLO_EVERY_S, Hello, Identify, LobbyMessage, RosterPart, RosterRequest
+from micmesh.protocol.roster import Member, Roster
+from micmesh.protocol.station import Arrival, Send
+
+MOST_MEMBERS = 250
+_MOST_WAITING = 500
+_MOVES_REMEMBERED = 64  # a node that is off for more moves than this takes itself for revoked
+_GONE_S = 3 * HELLO_EVERY_S
+_REPEAT_AFTER_S = 0.5
+
+
+class Registrar:
+    def __init__(self, keys: Keyring, random: Random) -> None:
+        self.signed_roster = keys.roster.signed(keys.identity)  # for its host to keep
+        self.reports: dict[str, Hello] = {}  # by fingerprint: each member's last
+        self._keys = keys
+        self._random = random
+        self._fingerprint = fingerprint(keys.identity.public_key)
+        self._waiting: dict[str, tuple[Hello, float]] = {}
+        self._reassembler = lobby.Reassembler()
+        self._outbox: list[LobbyMessage] = []
+        self._rounds_owed = 0
+        self._quiet_until_s = self._asked_at_s = -math.inf
+
+    @property
+    def roster(self) -> Roster:
+        return self._keys.roster
+
+    def waiting(self, now_s: float) -> list[Hello]:
+        """Nodes that this room may take: new ones, those that it has revoked, and those that were sent here."""
+        fresh = [hello for hello, at_s in self._waiting.values() if now_s - at_s < _GONE_S]
+        return sorted((it for it in fresh if not self.roster.member(it.public_key)), key=lambda hello: hello.name)
+
+    def approve(self, nodes: Iterable[tuple[bytes, str]], now_s: float) -> None:
+        """Each is a public key and a name. One that is a member already stays as it is."""
+        roster = self.roster
+        for public_key, name in nodes:
+            if roster.member(public_key):
+                continue
+            if len(roster.members) >= MOST_MEMBERS:
+                raise InputError(f"a room holds {MOST_MEMBERS} nodes at most; revoke some first")
+            taken = {member.node for member in roster.members}
+            node = next(number for number in itertools.count() if number not in taken)
+            moved = {each: to for each, to in roster.moved.items() if each != fingerprint(public_key)}
+            roster = replace(
+                roster, members=(*roster.members, self._entry(roster, node, public_key, name)), moved=moved
+            )
+        self._publish(roster, now_s)
+
+    def remove(self, node: str, now_s: float, to: bytes | None = None) -> None:
+        """Changes the room key, since that node knows the old one. `to` is the gateway that may enrol it next."""
+        gone = self._member(node)
+        moves = [*self.roster.moved.items(), *([(node, to)] if to else [])][-_MOVES_REMEMBERED:]
+        roster = replace(self.roster, salt=self._random.randbytes(16), moved=dict(moves))
+        members = [self._entry(roster, it.node, it.public_key, it.name) for it in roster.members if it != gone]
+        self.reports.pop(node, None)
+        self._waiting.pop(node, None)
+        self._publish(replace(roster, members=tuple(members)), now_s)
+
+    def identify(self, node: str) -> None:
+        hello = self.reports.get(node) or self._waiting.get(node, (None, 0))[0]
+        if hello is None:
+            raise InputError(f"node {node} has not been heard; is it switched on?")
+        order = Identify(node, hello.challenge)
+        self._outbox[:0] = [replace(order, mac=lobby.mac_of(order, self._keys.identity, hello.public_key))] * 3
+
+    def step(self, now_s: float, arrivals: Iterable[Arrival]) -> list[Send]:
+        """Call it some 20 times a second. It sends one datagram at a time, so that none delays a frame."""
+        self._keys.step(now_s)
+        for message in lobby.decoded(arrivals):
+            if isinstance(message, Hello) and message.gateway in (None, self._fingerprint):
+                self._greet(message, now_s)
+            elif isinstance(message, RosterPart) and message.gateway == self._fingerprint:
+                self._catch_up(message, now_s)
+        if self._rounds_owed and not self._outbox and now_s >= self._quiet_until_s:
+            self._rounds_owed, self._quiet_until_s = self._rounds_owed - 1, now_s + _REPEAT_AFTER_S
+            self._outbox += lobby.parts_of(self.roster, self.signed_roster)
+        return [lobby.encoded(self._outbox.pop(0))] if self._outbox else []
+
+    def _greet(self, hello: Hello, now_s: float) -> None:
+        node, is_member = fingerprint(hello.public_key), self.roster.member(hello.public_key) is not None
+        if not is_member:
+            self._waiting.pop(node, None)
+            self._waiting[node] = hello, now_s
+            if len(self._waiting) > _MOST_WAITING:
+                del self._waiting[next(iter(self._waiting))]
+        elif hello.mac == lobby.mac_of(hello, self._keys.identity, hello.public_key):
+            self.reports[node] = hello
+        if hello.serial < self.roster.serial and (is_member or hello.serial):
+            self._rounds_owed = max(self._rounds_owed, 1)
+        elif hello.serial > self.roster.serial and now_s - self._asked_at_s > 1:
+            self._asked_at_s = now_s
+            self._outbox.append(RosterRequest(node))
+
+    def _catch_up(self, part: RosterPart, now_s: float) -> None:
+        mine = self.roster
+        if part.serial > mine.serial and (whole := self._reassembler.add(part)):
+            roster, signed = whole
+            if (roster.gateway, roster.room) == (mine.gateway, mine.room) and roster.serial > mine.serial:
+                self.signed_roster = signed
+                self._keys.update(roster, now_s)
+
+    def _member(self, node: str) -> Member:
+        for member in self.roster.members:
+            if fingerprint(member.public_key) == node:
+                return member
+        raise InputError(f"room {self.roster.room!r} has no node {node!r}")
+
+    def _entry(self, roster: Roster, node: int, public_key: bytes, name: str) -> Member:
+        try:
+            return roster.admitted(self._keys.identity, node, public_key, name)
+        except ValueError:
+            raise InputError(f"the public key given for {name} is not one") from None
+
+    def _publish(self, roster: Roster, now_s: float) -> None:
+        roster = replace(roster, serial=max(roster.serial + 1, int(now_s)))
+        self.signed_roster, self._rounds_owed = roster.signed(self._keys.identity), 2
+        self._keys.update(roster, now_s)

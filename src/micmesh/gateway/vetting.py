@@ -1,0 +1,18 @@
+"""What a gateway refuses from a node, besides what `protocol.vetting` has every station refuse."""
+
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Frame, RecoverReply, Superseded
+from micmesh.protocol.plan_follower import PlanFollower
+
+# A term holds the Unix time at which it began. The bound allows for any wrong clock, and rises as terms must.
+_MOST_TERM_AHEAD_S = 2**31
+_TERMS_PER_S = 2**20
+
+
+def is_credible(heard: Heard, plans: PlanFollower) -> bool:
+    message = heard.message
+    if isinstance(message, Frame):
+        return plans.authorises(heard.sender, message)
+    if isinstance(message, Superseded | RecoverReply):
+        return message.term < (heard.at_s + _MOST_TERM_AHEAD_S) * _TERMS_PER_S
+    return True

@@ -1,0 +1,136 @@
+"""Source authentication for multicast: which member of a room sent a datagram. All of them hold the room key.
+
+Frequent messages have few listeners who act on them, and carry a 32-bit MAC for each, under the key of that pair (a
+MAC vector: Castro and Liskov 1999, "Practical Byzantine fault tolerance"). Messages for the whole room are rare or
+repeat themselves, and carry a signature, which is checked once for as long as their content stays the same.
+A datagram's header gives its proof's *form*: the number of MACs, or `SIGNED`.
+journal/trust.md has the costs.
+"""
+
+import hashlib
+from collections.abc import Iterable
+from enum import Enum, auto
+
+from micmesh.protocol.identity import SIGNATURE_BYTES, is_signed_by
+from micmesh.protocol.keyring import Keyring
+from micmesh.protocol.messages import (
+    BackfillFrame,
+    Beacon,
+    Frame,
+    Heartbeat,
+    Message,
+    ReplicaSet,
+    Signal,
+    Sketches,
+    TimeRequest,
+    Topic,
+    TrackSnapshot,
+    inbox_topic,
+    signal_topic,
+)
+from micmesh.protocol.plan import GATEWAY_ID
+
+_MAC_BYTES = 4  # a forger must guess on the air, where it gets some 5,000 tries a second: one success in ten days
+_MOST_MACS = 20
+SIGNED = 63
+_ROLE_LASTS_S = 2.0
+_ANONYMOUS = (Beacon, TimeRequest, TrackSnapshot)  # any member may send these under its own name, to the same effect
+
+
+class Proof(Enum):
+    NONE = auto()
+    MAC = auto()
+    SIGNATURE = auto()
+
+
+class _Role:
+    """The stations that were lately named to a role, the most recently named last."""
+
+    def __init__(self) -> None:
+        self.holders: dict[int, float] = {}
+
+    def name(self, stations: Iterable[int], now_s: float) -> None:
+        named = dict.fromkeys(stations, now_s)
+        kept = {each: at_s for each, at_s in self.holders.items() if abs(now_s - at_s) < _ROLE_LASTS_S}
+        self.holders = {each: at_s for each, at_s in kept.items() if each not in named} | named
+
+
+class Authenticator:
+    def __init__(self, me: int, keys: Keyring) -> None:
+        self._me = me
+        self._keys = keys
+        self._heads, self._keepers, self._coordinators = _Role(), _Role(), _Role()
+        self._roles = {
+            Topic.FRAMES: self._keepers,
+            Topic.REPLICATION: self._keepers,
+            Topic.SKETCHES: self._coordinators,
+        }
+        # Others overhear these too, but use only their timing, or audio that the gateway names by its hash.
+        self._acted_on_by = {Signal: self._heads, Frame: self._keepers, Sketches: self._coordinators}
+        self._acted_on_by[BackfillFrame] = _Role()
+        self._signatures: dict[tuple[int, type], tuple[bytes, bytes]] = {}  # the last of a sender's, and what it covers
+
+    def observe(self, message: Message, room_s: float) -> None:
+        """Learns who listens, from every message that is sent or accepted."""
+        if isinstance(message, Heartbeat):
+            self._heads.name(sorted(message.plan.filterers), room_s)
+            self._coordinators.name([message.plan.coordinator], room_s)
+        elif isinstance(message, ReplicaSet):
+            self._keepers.name(message.keepers, room_s)
+
+    def prove(self, topic: int, message: Message, datagram: bytes, statement: bytes) -> tuple[int, bytes]:
+        """The form and the proof. MACs cover the `datagram`; a signature covers the `statement`, which repeats."""
+        if isinstance(message, _ANONYMOUS):
+            return 0, b""
+        if (listeners := self._listeners(topic)) is None:
+            last = self._signatures.get((self._me, type(message)))
+            if last is None or last[1] != statement:
+                last = self._signatures[self._me, type(message)] = self._keys.identity.sign(statement), statement
+            return SIGNED, last[0]
+        digest = hashlib.sha256(datagram).digest()
+        macs = [self._mac(each, digest) for each in listeners[-_MOST_MACS:] if self._is_peer(each)]
+        return len(macs), b"".join(macs)
+
+    def check(
+        self, sender: int, message: Message, form: int, proof: bytes, datagram: bytes, statement: bytes
+    ) -> Proof | None:
+        """How the sender is known, or None if the message must be refused."""
+        if isinstance(message, _ANONYMOUS):
+            return Proof.NONE
+        if form == SIGNED:
+            return Proof.SIGNATURE if self._is_signed(sender, message, proof, statement) else None
+        role = self._acted_on_by.get(type(message))
+        if role and self._me not in role.holders and GATEWAY_ID not in (sender, self._me):
+            return Proof.NONE
+        at = proof.find(self._mac(sender, hashlib.sha256(datagram).digest()))
+        return Proof.MAC if at % _MAC_BYTES == 0 and form <= _MOST_MACS else None
+
+    def _listeners(self, topic: int) -> list[int] | None:
+        """None if that may be anyone."""
+        if topic >= inbox_topic(0):
+            return [topic - inbox_topic(0)]
+        if topic >= signal_topic(0):
+            return [*self._heads.holders, GATEWAY_ID]
+        if topic in (Topic.ACKS, Topic.REPORTS):
+            return [GATEWAY_ID]
+        role = self._roles.get(Topic(topic))
+        return [*role.holders, GATEWAY_ID] if role else None
+
+    def _is_peer(self, station: int) -> bool:
+        return station != self._me or station == GATEWAY_ID  # a room may have two gateways
+
+    def _mac(self, peer: int, digest: bytes) -> bytes:
+        return hashlib.blake2s(digest, key=self._keys.pair_key(peer), digest_size=_MAC_BYTES).digest()
+
+    def _is_signed(self, sender: int, message: Message, signature: bytes, statement: bytes) -> bool:
+        if self._signatures.get((sender, type(message))) != (signature, statement):
+            if not is_signed_by(self._keys.public_keys[sender], signature, statement):
+                return False
+            self._signatures[sender, type(message)] = signature, statement
+        return True
+
+
+def split_proof(plaintext: bytes, form: int) -> tuple[bytes, bytes]:
+    """The encoded message, and the proof that follows it."""
+    end = max(len(plaintext) - (SIGNATURE_BYTES if form == SIGNED else form * _MAC_BYTES), 0)
+    return plaintext[:end], plaintext[end:]

@@ -1,0 +1,49 @@
+"""All the keys that one station holds for one room: its own, the room key, and the roster's public keys."""
+
+import math
+
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from micmesh.protocol.identity import Identity
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.roster import Roster
+
+SWITCH_AFTER_S = 3.0  # time for a new room key to reach every member before anyone sends with it
+_FORGET_AFTER_S = 8.0
+
+
+class Keyring:
+    def __init__(self, identity: Identity, roster: Roster) -> None:
+        """`identity` is the roster's gateway or one of its members."""
+        self.identity = identity
+        self.disk_key = identity.derive(b"disk" + roster.gateway + roster.room.encode())
+        self.ciphers: tuple[AESGCM, ...] = (AESGCM(roster.room_key(identity)),)  # sends with the first, hears all
+        self._newest_cipher = self.ciphers[0]
+        self._rekeyed_at_s = -math.inf
+        self._list(roster)
+
+    def update(self, roster: Roster, now_s: float) -> None:
+        """Takes a later roster of the same room. A new room key comes into use gradually, through `step`."""
+        if roster.salt != self.roster.salt:
+            self._newest_cipher, self._rekeyed_at_s = AESGCM(roster.room_key(self.identity)), now_s
+            self.ciphers = (*self.ciphers, self._newest_cipher)
+        self._list(roster)
+
+    def step(self, now_s: float) -> None:
+        if now_s >= self._rekeyed_at_s + SWITCH_AFTER_S and len(self.ciphers) > 1:
+            older = [cipher for cipher in self.ciphers if cipher is not self._newest_cipher]
+            self.ciphers = (self._newest_cipher, *(older if now_s < self._rekeyed_at_s + _FORGET_AFTER_S else ()))
+
+    def pair_key(self, station: int) -> bytes:
+        """What this station shares with that one alone."""
+        public_key = self.public_keys.get(station)
+        if public_key is None:
+            return self.identity.derive(b"shared with nobody")
+        if public_key not in self._pair_keys:
+            self._pair_keys[public_key] = self.identity.derive_shared(public_key, b"link")
+        return self._pair_keys[public_key]
+
+    def _list(self, roster: Roster) -> None:
+        self.roster = roster
+        self.public_keys = {GATEWAY_ID: roster.gateway} | {each.node: each.public_key for each in roster.members}
+        self._pair_keys: dict[bytes, bytes] = {}
