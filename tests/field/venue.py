@@ -11,6 +11,8 @@ from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
+import aiohttp
+
 from micmesh.common import RATE_HZ, Samples, to_pcm16
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.microphone import LabMicrophone
@@ -66,6 +68,12 @@ class Venue(ExitStack):
         player.start()
         self.callback(player.join)
         self.callback(self._stopped.set)
+
+    async def open_meeting(self) -> None:
+        """As the proxy would."""
+        state = {"revision": 1, "meeting": "test", "start": self.started_at}
+        async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {TOKEN}"}) as session:
+            await session.put(f"{self.url}/v1/rooms/aspen/listening", json=state, raise_for_status=True)
 
     def log(self, name: str) -> str:
         return (self._folder / f"{name}.log").read_text()

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.gateway.playout.frame_requests import FrameRequester
 from micmesh.gateway.playout.speculation import SpeculativeVersion
@@ -30,8 +31,9 @@ HEAD, FALLBACK = 1, 2
 def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None) -> list[int]:
     """The ages at which a node is asked for a frame that never comes, on a channel that is busy but for a while."""
     link = Link(GATEWAY_ID, keys_of(GATEWAY_ID), Random(0))
+    time = Timekeeper(link, Random(0))
     context = GatewayContext(
-        link, Timekeeper(link, Random(0)), PlanFollower(link), ReceiveBuffer(), budget or RepairBudget()
+        link, time, PlanFollower(link), ReceiveBuffer(), budget or RepairBudget(), ListeningAnnouncer(link, time)
     )
     speculative = SpeculativeVersion(Replicator(link, context.received, context.budget, 1))
     requester = FrameRequester(7, context, Backfill(link, context.received, context.budget), speculative)

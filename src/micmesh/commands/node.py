@@ -1,7 +1,7 @@
 """Runs one microphone node, on a sound card or on live PCM (16 kHz, 16-bit little-endian) from standard input.
 
 A new node makes its own key, announces itself by UDP multicast, and waits to be approved into a room on the page.
-It exits when its sound ends. docs/operating.md is the guide.
+It drops all sound until a meeting is open, and exits when its sound ends. docs/operating.md is the guide.
 
 examples:
   micmesh node --disk /var/lib/micmesh --interface wlan0
@@ -20,6 +20,7 @@ import sys
 import threading
 import time
 from contextlib import closing
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from random import SystemRandom
@@ -66,7 +67,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    name, channels, settings = _name(arguments.name), arguments.channels, stations.settings_from(arguments)
+    name, channels = _name(arguments.name), arguments.channels
+    settings = replace(stations.settings_from(arguments), listens_from_boot=False)
     if not 1 <= channels <= _MOST_MICROPHONES:
         raise InputError(f"--channels must be from 1 to {_MOST_MICROPHONES}")
     sound = LiveSound(pipe(sys.stdin.fileno()) if arguments.stdin else sound_card(arguments.device, channels), channels)

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from micmesh.gateway.alarms import Alarms
+from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.protocol.link import Link
@@ -17,4 +18,5 @@ class GatewayContext:
     plans: PlanFollower
     received: ReceiveBuffer
     budget: RepairBudget
+    listening: ListeningAnnouncer
     alarms: Alarms = field(default_factory=Alarms)

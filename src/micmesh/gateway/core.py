@@ -10,6 +10,7 @@ from micmesh.events import Event
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.failover.takeover import Takeover, adopt
 from micmesh.gateway.failover.term import Term
+from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.gateway.replication.archive_writer import groups_event
@@ -46,14 +47,17 @@ class Gateway:
         self.link = link = Link(GATEWAY_ID, keys, random)
         self._room = room
         self._random = random
+        time = Timekeeper(link, random)
+        self.listening = ListeningAnnouncer(link, time)
         self._context = context = GatewayContext(
-            link, Timekeeper(link, random), PlanFollower(link), ReceiveBuffer(), RepairBudget()
+            link, time, PlanFollower(link), ReceiveBuffer(), RepairBudget(), self.listening
         )
         self.alarms = context.alarms
         self.observers: list[Callable[[Heard], None]] = [
             context.received.receive,
             context.time.receive,
             context.plans.receive,
+            self.listening.receive,
         ]
         self._takeover = Takeover(context)
         self._term: Term | None = None
@@ -99,11 +103,12 @@ class Gateway:
             return self.link.flush()
         plans = self._context.plans
         for arrival in inputs:
-            if isinstance(arrival, Arrival) and (heard := self.link.open(arrival)) and is_credible(heard, plans):
+            heard = self.link.open(arrival) if isinstance(arrival, Arrival) else None
+            if heard and is_credible(heard, plans) and self.listening.admits(heard):
                 self._receive(heard)
         if self._context.plans.newest is not self._plan or now_s >= self._resubscribe_at_s:
             self._resubscribe(now_s)
-        wake_at_s = min(self._context.time.step(now_s), self._resubscribe_at_s)
+        wake_at_s = min(self._context.time.step(now_s), self.listening.step(now_s), self._resubscribe_at_s)
         if not self._context.time.locked or self._context.time.generation != self._generation:
             self._generation = self._context.time.generation
             self._context.received.clear_audio()
@@ -112,7 +117,7 @@ class Gateway:
         if self._term is None:
             wake_at_s = min(wake_at_s, self._takeover.step(now_s))
         else:
-            wake_at_s = min(wake_at_s, self._term.step(now_s, self._sound_ends_s))
+            wake_at_s = min(wake_at_s, self._term.step(now_s, min(self._sound_ends_s, self.listening.stopped_at_s)))
             self.finished = now_s >= self._sound_ends_s and self._term.idle
         writer = self._term.writer if self._term else self._takeover
         if now_s >= writer.due_at_s():

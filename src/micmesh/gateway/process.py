@@ -14,6 +14,7 @@ from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
 from micmesh.gateway.api.access import Access
 from micmesh.gateway.api.fleet import FleetApi, Lobby
+from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent
@@ -54,7 +55,7 @@ async def serve(
     core.observers.append(monitor.receive)
     api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s)
     fleet = FleetApi(Registrar(keys, SystemRandom()), lobby, monitor, devices.clock.now_s)
-    routes = [*api.routes(), *fleet.routes()]
+    routes = [*api.routes(), *fleet.routes(), *listening_routes(room, core.listening, devices.clock.now_s)]
     async with (
         fleet.enrolling(),
         http_protocol(routes, access) as protocol,

@@ -12,6 +12,7 @@ from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.node.coordinator.election import Election
 from micmesh.node.head.head import Head
 from micmesh.node.keeper.keeper import Keeper
+from micmesh.node.listening import ListeningGate
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.node.sender.member import Member
 from micmesh.node.sender.sketcher import Sketcher
@@ -39,6 +40,7 @@ class Node:
         self._settings = settings
         self._time = Timekeeper(self._link, random)
         self._capture = CaptureBuffer(self._time)
+        self._gate = ListeningGate(self._link, settings.listens_from_boot, self._capture.erase, self._forget_talkers)
         self._plans = PlanFollower(self._link)
         self._election = Election(self._link, self._plans, random)
         self._keeper = Keeper(self._link, files)
@@ -87,8 +89,8 @@ class Node:
         match happened:
             case Arrival() if heard := self._link.open(happened):
                 self._receive(heard)
-            case Capture():
-                self._capture.record(happened)
+            case Capture() if admitted := self._gate.admit(happened):
+                self._capture.record(admitted)
             case Synced():
                 self._keeper.synced(happened)
             case Overslept() if self._head:
@@ -102,7 +104,7 @@ class Node:
         elif isinstance(message, Signal):
             roles = self._coordinator, self._keeper, self._member, self._head
         else:
-            roles = self._coordinator, self._plans, self._time, self._keeper, self._member, self._head
+            roles = self._gate, self._coordinator, self._plans, self._time, self._keeper, self._member, self._head
             self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
             if isinstance(message, TrackSnapshot):
                 self._cache_snapshot(message)
@@ -118,6 +120,14 @@ class Node:
         self._snapshots[snapshot.stream] = snapshot.signature
         if len(self._snapshots) > _SNAPSHOTS_KEPT:
             del self._snapshots[next(iter(self._snapshots))]
+
+    def _forget_talkers(self) -> None:
+        """A coordinator starts afresh in this same step, and ends the streams whose talkers nobody knows."""
+        self._snapshots.clear()
+        self._leave_head()
+        if self._coordinator:
+            self._coordinator.resign()
+            self._coordinator = None
 
     def _update_coordinator_role(self, now_s: float) -> None:
         if self._election.leading and not self._coordinator:

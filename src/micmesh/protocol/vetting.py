@@ -6,6 +6,7 @@ from micmesh.protocol.messages import (
     Closed,
     Heartbeat,
     HighestEpoch,
+    Listening,
     Message,
     Outdated,
     RecoverRequest,
@@ -15,7 +16,7 @@ from micmesh.protocol.messages import (
 )
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 
-GATEWAY_ONLY = (Closed, HighestEpoch, RecoverRequest, ReplicaSet, Replicate, VersionsRequest)
+GATEWAY_ONLY = (Closed, HighestEpoch, Listening, RecoverRequest, ReplicaSet, Replicate, VersionsRequest)
 
 FREE_COUNTER = 2**23  # half of all: over a year of ten plans a minute
 _HEADROOM = 4096

@@ -17,7 +17,7 @@ from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed, Past
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
-from micmesh.gateway.api.web import CLOSING_S, accept_websocket, json_response, limit_buffers
+from micmesh.gateway.api.web import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
 
 Messages = AsyncGenerator[Iterable[bytes | str], None]
 
@@ -54,12 +54,12 @@ class LiveApi:
         ]
 
     async def _live(self, request: web.Request) -> web.StreamResponse:
-        self._check_room(request)
+        require_room(request, self._room)
         cursor = Cursor.resuming(request.query) if "from" in request.query else None
         return await self._send(request, self._events(cursor))
 
     async def _stream_pcm(self, request: web.Request) -> web.StreamResponse:
-        self._check_room(request)
+        require_room(request, self._room)
         stream = request.match_info["stream"]
         live = [name for name, extent in self._recent.extents.items() if not extent.ended]
         if stream not in live:
@@ -67,19 +67,15 @@ class LiveApi:
         return await self._send(request, self._stream_audio(stream))
 
     async def _node_pcm(self, request: web.Request) -> web.StreamResponse:
-        self._check_room(request)
+        require_room(request, self._room)
         node = int(request.match_info["node"])
         if node not in self._monitor.senders:
             raise RefusalError(404, f"node {node} sends no audio; only the nodes of a group do")
         return await self._send(request, self._node_audio(node))
 
     async def _status(self, request: web.Request) -> web.StreamResponse:
-        self._check_room(request)
+        require_room(request, self._room)
         return json_response(self._monitor.status(self._unix_s()))
-
-    def _check_room(self, request: web.Request) -> None:
-        if (room := request.match_info["room"]) != self._room:
-            raise RefusalError(404, f"there is no room {room!r}; this is the gateway of {self._room!r}")
 
     async def _events(self, cursor: Cursor | None) -> Messages:
         async with self._open_past() as past, aclosing(Feed(self._recent, past, cursor, self._unix_s).runs()) as runs:

@@ -5,6 +5,7 @@ import logging
 import socket
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -12,6 +13,8 @@ from aiohttp.typedefs import Handler
 
 from micmesh.common import InputError
 from micmesh.gateway.api.access import Access, RefusalError
+
+T = TypeVar("T")
 
 MAX_LINE_BYTES = 32_768  # room for a `from=` that names a thousand streams
 CLOSING_S = 1.0  # for a WebSocket's closing handshake
@@ -25,6 +28,18 @@ _log = logging.getLogger(__name__)
 
 def json_response(body: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(body), status=status, content_type="application/json")
+
+
+async def read_json(request: web.Request, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(await request.read(), type=kind)
+    except (msgspec.DecodeError, ValueError) as error:
+        raise RefusalError(400, f"the request's JSON is not as docs/api.md says: {error}") from None
+
+
+def require_room(request: web.Request, room: str) -> None:
+    if (asked := request.match_info["room"]) != room:
+        raise RefusalError(404, f"there is no room {asked!r}; this is the gateway of {room!r}")
 
 
 async def accept_websocket(request: web.Request) -> web.WebSocketResponse:

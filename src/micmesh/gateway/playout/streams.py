@@ -74,12 +74,16 @@ class Streams:
             return
         planned = {group.stream for group in plan.groups}
         self._noticed_at_s = {stream: self._noticed_at_s.get(stream, now_s) for stream in planned}
+        left_out = self._context.listening.state.left_out  # still tracked, so that other streams can cancel them
         for group in plan.groups:
-            self._follow(group, plan, now_s, now_slot)
+            if group.stream not in left_out:
+                self._follow(group, plan, now_s, now_slot)
         for stream, playout in self.playouts.items():
-            if stream in plan.ended:
+            if playout.published.slot < self._context.listening.first_slot:  # it must not go on through a mute
+                playout.stop_slot = 0
+            elif stream in plan.ended:
                 playout.stop_by(min(plan.from_slot, now_slot + 16))
-            elif now_s - self._planned_at_s[stream] > _ABSENCE_S:
+            elif stream in left_out or now_s - self._planned_at_s[stream] > _ABSENCE_S:
                 playout.stop_by(now_slot)
         epoch = max((playout.published.epoch for playout in self.playouts.values()), default=0)
         if epoch > plan.epoch:
@@ -103,6 +107,7 @@ class Streams:
             age_s = (now_slot - group.born_slot) * SLOT_S
             if age_s < _FRESH_S or now_s - self._noticed_at_s[group.stream] >= _PROBATION_S:
                 slot = group.born_slot if -_FRESH_S < age_s < _BACK_TO_BIRTH_S else now_slot
+                slot = max(slot, self._context.listening.first_slot)
                 epoch = min(plan.epoch, (self._context.plans.at(slot) or plan).epoch)
                 reached_at = self._context.time.local_s(frame_start_s(slot - 1))
                 position = Position(0, slot, epoch, group.reference, reached_at=reached_at)

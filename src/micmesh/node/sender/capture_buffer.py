@@ -83,6 +83,16 @@ class CaptureBuffer:
         self._partial_blocks.clear()
         self._next_slot = None
 
+    def erase(self, start_s: float, stop_s: float) -> None:
+        """Forgets the audio of a span of the node's own clock."""
+        start, stop = start_s * RATE_HZ, stop_s * RATE_HZ
+        self._kept = OrderedDict(item for item in self._kept.items() if item[1].stop <= start or item[1].start >= stop)
+        self._earlier = [cut for cut in self._earlier if cut.stop <= start or cut.start >= stop]
+        self._partial_blocks.clear()
+        self._join()
+        at = np.arange(self._uncut_from, self._uncut_to)
+        self._uncut = np.where((at >= start) & (at < stop), np.float32(0), self._uncut)
+
     def next_block_at_s(self, now_s: float, send_offset_s: float) -> float:
         """When to cut again. A sound card that is a little late is tried again soon, not a whole slot later."""
         slot = int(self._time.room_s(now_s) / SLOT_S)

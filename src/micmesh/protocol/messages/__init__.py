@@ -26,6 +26,7 @@ from micmesh.protocol.messages.groups import (
     SnapshotRequest,
     TrackSnapshot,
 )
+from micmesh.protocol.messages.listening import MOST_LEFT_OUT, Listening, ListeningState
 from micmesh.protocol.messages.replication import (
     DurableAck,
     FrameVersion,
@@ -45,6 +46,7 @@ __all__ = [
     "LONGEST_GAP_SLOTS",
     "MAX_CONGESTION_LEVEL",
     "MOST_CRYSTAL_PPM",
+    "MOST_LEFT_OUT",
     "BackfillFrame",
     "Beacon",
     "Closed",
@@ -55,6 +57,8 @@ __all__ = [
     "FrameVersion",
     "Heartbeat",
     "HighestEpoch",
+    "Listening",
+    "ListeningState",
     "MemoryAck",
     "Message",
     "NodeHealth",
@@ -99,6 +103,7 @@ Message: TypeAlias = (
     | Ready
     | Overloaded
     | Closed
+    | Listening
     | Signal
     | BackfillFrame
     | Frame

@@ -1,0 +1,81 @@
+"""Tells the nodes whether the room may listen, and keeps out the sound of any node that has not heard."""
+
+import math
+from collections.abc import Callable
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import BackfillFrame, Frame, Listening, ListeningState, Signal, Sketches, Topic
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+
+_REPEAT_EVERY_S = 2.0
+_URGENT_REPEATS = 4  # of a change, a slot apart, which is longer than a spell of loss
+_UNMUTED_SHOWN_S = 3.0
+
+
+class ListeningAnnouncer:
+    def __init__(self, link: Link, time: Timekeeper) -> None:
+        self.state = ListeningState()
+        self.stopped_at_s = math.inf  # no frame may be from after this time
+        self.meeting_ended: list[Callable[[], None]] = []  # for whatever holds voiceprints
+        self._link = link
+        self._time = time
+        self._started_at_s = 0.0
+        self._urgent_repeats = 0
+        self._sent_at_s = -math.inf
+        self._unmuted_at_s: dict[int, float] = {}  # when each node last sent sound that it should not have had
+
+    @property
+    def first_slot(self) -> int:
+        """No frame may be from before this slot. It needs room time."""
+        return max(math.ceil(self._time.room_s(self._started_at_s) / SLOT_S), 0) if self._started_at_s else 0
+
+    def set(self, state: ListeningState, now_s: float) -> None:
+        """Ignores all but a higher revision."""
+        before = self.state
+        if state.revision <= before.revision:
+            return
+        self.state, self._urgent_repeats, self._sent_at_s = state, _URGENT_REPEATS, -math.inf
+        self._started_at_s = min(state.start, now_s)
+        self.stopped_at_s = math.inf if state.stop is None else min(state.stop, now_s)
+        if not state.meeting or before.meeting not in ("", state.meeting):
+            for hook in self.meeting_ended:
+                hook()
+
+    def unmuted_nodes(self, now_s: float) -> list[int]:
+        return sorted(node for node, at_s in self._unmuted_at_s.items() if now_s - at_s < _UNMUTED_SHOWN_S)
+
+    def receive(self, heard: Heard) -> None:
+        """A standby learns the state from the leader."""
+        if isinstance(heard.message, Listening) and heard.sender == GATEWAY_ID:
+            self.set(heard.message.state, heard.at_s)
+
+    def admits(self, heard: Heard) -> bool:
+        """False for sound from outside the latest span of listening. A node that still sends it is told again."""
+        if not self.state.revision or not self._time.locked:
+            return True
+        match heard.message:
+            case Signal(slot=slot) | Frame(slot=slot) | BackfillFrame(slot=slot):
+                pass
+            case Sketches(first_slot=slot, sketches=sketches) if sketches:
+                pass
+            case _:
+                return True
+        if (late_s := self._time.local_s(slot * SLOT_S) - self.stopped_at_s) <= 0:
+            return slot >= self.first_slot
+        if late_s > _URGENT_REPEATS * SLOT_S and not isinstance(heard.message, Frame):  # a head may frame silence
+            self._unmuted_at_s[heard.sender] = heard.at_s
+            self._urgent_repeats = max(self._urgent_repeats, 1)
+        return False
+
+    def step(self, now_s: float) -> float:
+        if not (self.state.revision and self._time.locked):
+            return math.inf
+        if now_s >= self._due_at_s():
+            self._link.send(Topic.NEWS if self._urgent_repeats else Topic.HEARTBEATS, Listening(self.state, now_s))
+            self._urgent_repeats, self._sent_at_s = max(self._urgent_repeats - 1, 0), now_s
+        return self._due_at_s()
+
+    def _due_at_s(self) -> float:
+        return self._sent_at_s + (SLOT_S if self._urgent_repeats else _REPEAT_EVERY_S)

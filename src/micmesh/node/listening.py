@@ -1,0 +1,68 @@
+"""The gate between a node's microphone and all else. It is open only during a meeting that is not muted."""
+
+import math
+from collections.abc import Callable
+
+from micmesh.dsp.primitives.units import RATE_HZ
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Listening
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.station import Capture, Note
+
+LEASE_S = 40 * 60.0  # a room outlasts a dead gateway for 30 minutes; a node that was carried away stops
+
+
+class ListeningGate:
+    """Every time here is on the node's own clock."""
+
+    def __init__(
+        self, link: Link, is_open: bool, erase: Callable[[float, float], None], forget_talkers: Callable[[], None]
+    ) -> None:
+        self._link = link
+        self._erase = erase
+        self._forget_talkers = forget_talkers
+        self._revision = 0
+        self._start_s, self._stop_s = -math.inf, math.inf if is_open else -math.inf
+        self._confirmed_at_s = -math.inf  # when a gateway last repeated this very revision
+        self._lease_ends_s: float | None = None
+
+    def admit(self, capture: Capture) -> Capture | None:
+        """The part of a capture that the node may have."""
+        first, count = capture.first_sample, capture.samples.shape[1]
+        if self._lease_ends_s is None:
+            self._lease_ends_s = first / RATE_HZ + LEASE_S
+        start = max(self._start_s * RATE_HZ - first, 0)
+        stop = min(min(self._stop_s, self._lease_ends_s) * RATE_HZ - first, count)
+        if stop - start == count:
+            return capture
+        if stop - start < 1:
+            return None
+        return Capture(first + int(start), capture.samples[:, int(start) : int(stop)])
+
+    def receive(self, heard: Heard) -> None:
+        """Any message from a gateway renews the lease."""
+        if heard.sender != GATEWAY_ID:
+            return
+        message = heard.message
+        revision = message.state.revision if isinstance(message, Listening) else 0
+        if isinstance(message, Listening) and revision > self._revision:
+            self._adopt(message, heard.at_s)
+        is_current = revision == self._revision
+        if is_current:
+            self._confirmed_at_s = heard.at_s
+        # A gateway that knows less may extend a lease but not revive one: the meeting may have ended meanwhile.
+        if is_current or self._lease_ends_s is None or heard.at_s < self._lease_ends_s:
+            self._lease_ends_s = heard.at_s + LEASE_S
+
+    def _adopt(self, message: Listening, at_s: float) -> None:
+        state, was_open = message.state, self._stop_s == math.inf
+        start_s = at_s + min(state.start - message.sent_at, 0)
+        stop_s = math.inf if state.stop is None else at_s + min(state.stop - message.sent_at, 0)
+        missed_a_mute = was_open and start_s > self._confirmed_at_s
+        if missed_a_mute:
+            self._erase(self._confirmed_at_s, start_s)
+        if was_open and state.stop is not None:
+            self._erase(stop_s, math.inf)
+            self._forget_talkers()
+        self._revision, self._start_s, self._stop_s = state.revision, start_s, stop_s
+        self._link.emit(Note("listening", {"meeting": state.meeting, "is_on": state.stop is None}))

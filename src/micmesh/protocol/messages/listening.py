@@ -1,0 +1,29 @@
+"""Whether a room may listen: tag 60. docs/meetings.md describes the protocol."""
+
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct
+
+from micmesh.protocol.messages.wire import Wire
+from micmesh.protocol.plan import Serial
+
+MOST_LEFT_OUT = 64
+
+UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=2**40)]
+
+
+class ListeningState(Struct, frozen=True):
+    """A last-writer-wins register, which only the proxy writes. Revision 0 is that of a gateway not yet told."""
+
+    revision: Annotated[int, Meta(ge=0, lt=2**53)] = 0
+    meeting: Annotated[str, Meta(max_length=32)] = ""  # the open meeting's id, if there is one
+    start: UnixTime = 0.0  # of the latest span of listening
+    stop: UnixTime | None = None  # None while that span lasts
+    left_out: Annotated[tuple[Serial, ...], Meta(max_length=MOST_LEFT_OUT)] = ()  # streams not to publish or save
+
+
+class Listening(Wire, frozen=True, tag=60):
+    """A gateway repeats the state, once it has been told one."""
+
+    state: ListeningState
+    sent_at: UnixTime  # lets a node map the state's times to its own clock

@@ -1,0 +1,181 @@
+"""Meetings and mute, on real nodes and a real gateway in virtual time."""
+
+from collections.abc import Callable
+from functools import partial
+from random import Random
+
+import numpy as np
+import pytest
+
+from micmesh.common import RATE_HZ, Samples
+from micmesh.events import End, Event, Frame
+from micmesh.gateway.listening import ListeningAnnouncer
+from micmesh.lab.emulation.equipment import SoundCard
+from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.rooms import render
+from micmesh.lab.scenario import Fault, parse
+from micmesh.lab.scene import Scene
+from micmesh.lab.simulator.hosting import HostedGateway
+from micmesh.lab.simulator.room import VirtualRoom
+from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.node.listening import LEASE_S, ListeningGate
+from micmesh.node.node import Node
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Listening, ListeningState
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.station import Append, Capture, Effect, Send
+from tests.protocol.bare_link import keys_of
+
+SCENARIO = parse(
+    {"seed": 3, "duration_s": 14, "room": [{"nodes": 5, "talkers": 1, "rt60_s": 0.3, "size_m": [6, 5, 3]}]}
+)
+MUTED_S, UNMUTED_S = 5.0, 9.0
+
+
+class Room:
+    """A meeting that is muted for a while. With `phrase_s`, something loud is said for a second from then."""
+
+    def __init__(self, scene: Scene, phrase_s: float | None) -> None:
+        self.events: list[Event] = []
+        self.sent: list[bytes] = []
+        self.written: list[bytes] = []
+        self._scene, self._phrase_s = scene, phrase_s
+        settings = NodeSettings(caution=0, listens_from_boot=False)
+        self.room = VirtualRoom(
+            SCENARIO,
+            SCENARIO.rooms[0],
+            lambda boot: Node(boot.me, boot.key, boot.random, settings, boot.files),
+            lambda node, clock: SoundCard(LabMicrophone(self, node, clock, SCENARIO.duration_s)),
+            lambda event, _: self.events.append(event),
+        )
+        self.world = self.room.world
+        self.world.before_effect.append(self._record)
+        self.tell(0, 1, 0, None)
+        self.tell(MUTED_S, 2, 0, MUTED_S)
+        self.tell(UNMUTED_S, 4, UNMUTED_S, None)
+
+    @property
+    def announcer(self) -> ListeningAnnouncer:
+        gateway = self.world.seats[GATEWAY_ID].station
+        assert isinstance(gateway, HostedGateway)
+        return gateway.core.listening
+
+    def tell(self, at_s: float, revision: int, start_s: float, stop_s: float | None) -> None:
+        state = ListeningState(revision, "m", STARTED_AT + start_s, stop_s and STARTED_AT + stop_s)
+        self.world.at(at_s, lambda: self.announcer.set(state, STARTED_AT + at_s))
+
+    def strike(self, fault: Fault) -> None:
+        self.world.at(fault.at_s, partial(self.world.strike, fault))
+
+    def recorded(self, node: int, start: int, stop: int) -> Samples:
+        sound, at_s = self._scene.recorded(node, start, stop), np.arange(start, stop) / RATE_HZ
+        if self._phrase_s is None:
+            return sound
+        phrase = 0.1 * np.sin(2000 * at_s**2) * ((at_s >= self._phrase_s) & (at_s < self._phrase_s + 1))
+        return sound + phrase.astype(np.float32)
+
+    def frames(self, start_s: float, stop_s: float) -> list[Frame]:
+        return [it for it in self.events if isinstance(it, Frame) and start_s <= it.captured_at - STARTED_AT < stop_s]
+
+    def _record(self, _: int, effect: Effect) -> None:
+        if isinstance(effect, Send):
+            self.sent.append(effect.datagram)
+        elif isinstance(effect, Append):
+            self.written.append(effect.data)
+
+
+@pytest.fixture(scope="module")
+def scene() -> Scene:
+    return Scene.load(render(SCENARIO, None)[SCENARIO.rooms[0].name])
+
+
+def played(scene: Scene, phrase_s: float | None, arrange: Callable[[Room], None]) -> Room:
+    arrange(room := Room(scene, phrase_s))
+    room.room.run()
+    return room
+
+
+def test_a_phrase_spoken_while_muted_changes_no_byte_on_the_radio_a_disk_the_archive_or_the_api(scene: Scene) -> None:
+    """That is stricter than a search for the phrase, which coding or encryption could hide."""
+
+    def reboot(room: Room) -> None:
+        room.strike(Fault(at_s=MUTED_S + 0.5, do="kill", target="gateway", for_s=0.5))
+        room.strike(Fault(at_s=MUTED_S + 0.5, do="kill", target=1, for_s=0.5, disk="empty"))
+        room.tell(UNMUTED_S - 0.5, 2, 0, MUTED_S)  # the new gateway has known nothing until now
+
+    quiet, spoken = (played(scene, phrase_s, reboot) for phrase_s in (None, MUTED_S + 1.8))
+    assert (spoken.sent, spoken.written, spoken.events) == (quiet.sent, quiet.written, quiet.events)
+    assert any(frame.audio for frame in quiet.frames(0, MUTED_S))
+    assert any(frame.audio for frame in quiet.frames(UNMUTED_S, 99))
+    assert not quiet.frames(MUTED_S - 0.064, UNMUTED_S)
+
+    control = Room(scene, MUTED_S - 1.5)
+    control.world.run_until(MUTED_S)
+    assert control.written != quiet.written[: len(control.written)]
+
+
+def test_a_node_that_misses_the_whole_mute_is_named_and_none_of_its_sound_is_published(scene: Scene) -> None:
+    unmuted: list[int] = []
+
+    def deafen(room: Room) -> None:
+        def step(now_s: float, inputs: list[object]) -> list[Effect]:
+            is_deaf = MUTED_S <= room.world.now_s < UNMUTED_S + 1
+            return own_step(now_s, [it for it in inputs if isinstance(it, Capture) or not is_deaf])  # type: ignore[misc]
+
+        room.world.run_until(MUTED_S - 0.1)
+        node = room.world.seats[room.frames(0, 99)[-1].reference].station
+        own_step, node.step = node.step, step  # type: ignore[method-assign, assignment]
+        room.world.at(UNMUTED_S - 1, lambda: unmuted.extend(room.announcer.unmuted_nodes(STARTED_AT + UNMUTED_S - 1)))
+
+    room = played(scene, None, deafen)
+    assert unmuted == [room.frames(0, MUTED_S)[-1].reference]
+    assert not room.frames(MUTED_S - 0.064, UNMUTED_S) and room.frames(UNMUTED_S, 99)
+
+
+def test_a_stream_that_is_left_out_ends_and_does_not_come_back(scene: Scene) -> None:
+    room = Room(scene, None)
+    room.world.run_until(3)
+    stream = room.frames(0, 99)[-1].stream
+    room.announcer.set(ListeningState(9, "m", STARTED_AT, None, (int(stream),)), STARTED_AT + 3)
+    room.world.run_until(7)
+    assert not room.frames(3.3, 99)
+    assert [event.stream for event in room.events if isinstance(event, End)] == [stream]
+
+
+class Gate:
+    def __init__(self) -> None:
+        self.erased: list[tuple[float, float]] = []
+        self._gate = ListeningGate(
+            Link(0, keys_of(0), Random(0)), False, lambda *span: self.erased.append(span), lambda: None
+        )
+
+    def hear(self, at_s: float, state: ListeningState, sender: int = GATEWAY_ID) -> None:
+        self._gate.receive(Heard(sender, Listening(state, at_s), at_s))
+
+    def admitted_s(self, at_s: float) -> float:
+        """Of one second."""
+        capture = self._gate.admit(Capture(round(at_s * RATE_HZ), np.ones((1, RATE_HZ), np.float32)))
+        return capture.samples.size / RATE_HZ if capture else 0
+
+
+def test_a_node_listens_only_on_a_gateways_word_and_stops_when_that_is_long_past() -> None:
+    gate, on = Gate(), ListeningState(5, "m", 1.5)
+    gate.hear(1, on, sender=3)
+    assert gate.admitted_s(1) == 0
+    gate.hear(2, on)
+    assert [gate.admitted_s(at_s) for at_s in (1, 2 + 30 * 60, 2 + LEASE_S)] == [0.5, 1, 0]
+    gate.hear(3 + LEASE_S, ListeningState())
+    assert gate.admitted_s(4 + LEASE_S) == 0
+    gate.hear(5 + LEASE_S, on)
+    assert gate.admitted_s(5 + LEASE_S) == 1
+
+
+def test_a_node_erases_what_it_recorded_during_a_mute_that_it_heard_of_late_or_never() -> None:
+    gate = Gate()
+    gate.hear(2, ListeningState(1, "m", 1))
+    gate.hear(20, ListeningState(3, "m", 15))
+    gate.hear(30, ListeningState(4, "m", 15, 25))
+    gate.hear(31, ListeningState(3, "m", 15))
+    assert gate.erased == [(2, 15), (25, float("inf"))]
+    assert gate.admitted_s(32) == 0
