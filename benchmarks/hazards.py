@@ -22,7 +22,7 @@ import numpy as np
 from micmesh.lab.check.report import check_run
 from micmesh.lab.rooms import render
 from micmesh.lab.rooms.workers import job_limit
-from micmesh.lab.runs.job import Job
+from micmesh.lab.runs.run_folder import Job
 from micmesh.lab.scenario import parse
 from micmesh.lab.simulator.run import run_virtual
 from micmesh.node.settings import NodeSettings

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from micmesh.commands.cli import main
-from micmesh.lab.bench.baselines.given import Given
+from micmesh.lab.bench.baselines.given import BaselineInput
 from micmesh.lab.bench.baselines.textbook import cluster
 from micmesh.lab.bench.table import table
 from micmesh.lab.bench.trial import CONTENDERS, Result
@@ -23,12 +23,12 @@ rt60_s = 0.3
 
 
 def test_every_contender_is_scored_and_parts_join_up(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
-    scenario, mesh, peers, both = (str(tmp_path / name) for name in ("duet.toml", "1.json", "2.json", "3.json"))
+    scenario, mesh, baselines, both = (str(tmp_path / name) for name in ("duet.toml", "1.json", "2.json", "3.json"))
     Path(scenario).write_text(SCENARIO)
-    for out, names in (mesh, CONTENDERS[1:2]), (peers, CONTENDERS[2:]):
+    for out, names in (mesh, CONTENDERS[1:2]), (baselines, CONTENDERS[2:]):
         assert main(["bench", scenario, "--out", out, "--no-words", "--jobs", "1", "--only", *names]) == 0
     capsys.readouterr()
-    assert main(["bench", mesh, peers, peers, "--out", both]) == 0
+    assert main(["bench", mesh, baselines, baselines, "--out", both]) == 0
 
     rows = [line.split(" | ")[0] for line in capsys.readouterr().out.splitlines()[2:] if line.startswith("|")]
     assert rows == [f"| {name}" for name in CONTENDERS[1:]]
@@ -51,7 +51,7 @@ def test_a_contender_that_missed_a_room_gets_no_figure_beside_those_that_did_not
 
 def test_talkers_who_share_a_best_microphone_get_one_each() -> None:
     scores_db = np.array([[9.0, 8, 0], [9, 1, 2]])
-    given = Given(np.zeros((3, 1), np.float32), scores_db, scores_db[::-1])
+    given = BaselineInput(np.zeros((3, 1), np.float32), scores_db, scores_db[::-1])
     assert given.best_nodes(4) == [1, 0, 2]
     assert given.best_nodes(2, nearest=True) == [0, 1]
 

@@ -23,7 +23,7 @@ def test_a_copy_lost_while_the_archive_is_away_is_made_again() -> None:
         fault_at(0.5, "pause", "archive", 1, count=3), fault_at(2, "kill", "keepers", 9, count=2, disk="empty")
     )
     frames_of(played)
-    dead = played.world.havoc.struck[0].victims
+    dead = played.world.faults.struck[0].victims
     batches = [batch for batch in played.promises.archive if 3 < batch.at - STARTED_AT < 11]
     holders = {node for batch in batches for event in batch.events if isinstance(event, Saved) for node in event.on}
     assert len(dead) == 2 and holders and holders.isdisjoint(dead)

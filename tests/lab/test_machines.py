@@ -9,7 +9,7 @@ from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.lab.emulation.outages import Outage, entries
 from micmesh.lab.realtime.placement import Machine, on_one_machine, on_several_machines
-from micmesh.lab.realtime.room_placement import deal
+from micmesh.lab.realtime.room_placement import place_rooms
 from micmesh.lab.runs.run_folder import Manifest
 from micmesh.lab.scenario import Scenario, parse
 from tests.lab.tiny_runs import launched, log, manifest, wait_for_line, write_scenario
@@ -31,13 +31,13 @@ def test_rooms_nodes_and_archive_servers_are_dealt_to_the_machines() -> None:
 
 def test_a_babble_gets_a_machine_to_itself_where_meetings_share_one() -> None:
     rooms = parse({"room": [{"name": "meeting", "copies": 4}, {"name": "babble", "at_once": 6.5}]}).rooms
-    hosts = deal(rooms, range(3), {}, ())
+    hosts = place_rooms(rooms, range(3), {}, ())
     assert [list(hosts.values()).count(machine) for machine in hosts.values()] == [2, 2, 2, 2, 1]
 
 
 def test_a_machine_that_is_named_thrice_takes_three_times_the_rooms() -> None:
     rooms = parse({"room": [{"copies": 8}]}).rooms
-    assert Counter(deal(rooms, (1, 2, 2, 2), {}, ()).values()) == {(1,): 2, (2,): 6}
+    assert Counter(place_rooms(rooms, (1, 2, 2, 2), {}, ()).values()) == {(1,): 2, (2,): 6}
 
 
 def test_a_declared_outage_strikes_only_what_ran_on_that_machine() -> None:

@@ -18,8 +18,10 @@ from micmesh.lab.scenario import Scenario
 )
 def test_only_the_victims_disk_meets_its_fate(tmp_path: Path, fate: DiskFate, left: dict[str, str]) -> None:
     victim, bystander = disks = tmp_path / "archive/0", tmp_path / "archive/1"
-    with closing(ForkServer("gc")) as nursery:
-        stage = ArchiveStage(Supervisor(nursery, tmp_path, 0), Scenario(), on_one_machine(Scenario(), None), tmp_path)
+    with closing(ForkServer("gc")) as fork_server:
+        stage = ArchiveStage(
+            Supervisor(fork_server, tmp_path, 0), Scenario(), on_one_machine(Scenario(), None), tmp_path
+        )
         for disk in disks:
             disk.mkdir(parents=True)
             (disk / "grown").write_text("early")

@@ -11,39 +11,39 @@ EVERYONE = range(10)
 PLAN = {"epoch": 5, "coordinator": 9, "groups": {"1": [0, 1], "2": [2, 3, 4]}, "heads": {"1": 1, "2": 3}}
 
 
-def witness_of(*levels: tuple[float, float]) -> RoleObserver:
-    witness = RoleObserver()
+def observer_of(*levels: tuple[float, float]) -> RoleObserver:
+    observer = RoleObserver()
     for node in EVERYONE:
-        witness.see_plan(node, PLAN)
+        observer.see_plan(node, PLAN)
     for seq, pair in enumerate(levels):
         for stream, level in zip("12", pair, strict=True):
             audio = to_audio(np.full(1024, level))
-            witness.see_event(Frame("a", stream, seq, 5, (0,), (), 0, False, False, 1024, "", seq, seq, audio))
-            witness.see_event(Saved("a", stream, seq, "", (int(stream) + 4, 7 + seq % 2)))
-    return witness
+            observer.see_event(Frame("a", stream, seq, 5, (0,), (), 0, False, False, 1024, "", seq, seq, audio))
+            observer.see_event(Saved("a", stream, seq, "", (int(stream) + 4, 7 + seq % 2)))
+    return observer
 
 
-def aim(witness: RoleObserver, fault: Fault, running: range = EVERYONE) -> tuple[list[int], str | None]:
-    return witness.aim(fault, running, np.random.default_rng(1))
+def aim(observer: RoleObserver, fault: Fault, running: range = EVERYONE) -> tuple[list[int], str | None]:
+    return observer.aim(fault, running, np.random.default_rng(1))
 
 
 def test_roles_belong_to_the_stream_that_is_loudest_just_then() -> None:
-    witness = witness_of(*[(0.9, 0.0)] * 20, *[(0.1, 0.2)] * 10)
-    assert aim(witness, Fault(target="head")) == ([3], "2")
-    assert aim(witness, Fault(target="head", count=2)) == ([3, 1], "2")
-    assert aim(witness, Fault(target="group")) == ([2, 3, 4], "2")
-    assert aim(witness, Fault(target="keepers")) == ([6], "2")
-    assert aim(witness, Fault(target="keepers", count=2)) == ([6, 8], "2")
+    observer = observer_of(*[(0.9, 0.0)] * 20, *[(0.1, 0.2)] * 10)
+    assert aim(observer, Fault(target="head")) == ([3], "2")
+    assert aim(observer, Fault(target="head", count=2)) == ([3, 1], "2")
+    assert aim(observer, Fault(target="group")) == ([2, 3, 4], "2")
+    assert aim(observer, Fault(target="keepers")) == ([6], "2")
+    assert aim(observer, Fault(target="keepers", count=2)) == ([6, 8], "2")
 
 
 def test_in_silence_whoever_spoke_last_is_loudest() -> None:
-    assert aim(witness_of((0.9, 0.0), (0.0, 0.1), *[(0.0, 0.0)] * 20), Fault(target="head")) == ([3], "2")
+    assert aim(observer_of((0.9, 0.0), (0.0, 0.1), *[(0.0, 0.0)] * 20), Fault(target="head")) == ([3], "2")
 
 
 def test_the_coordinator_is_the_one_that_most_nodes_follow() -> None:
-    witness = witness_of()
-    witness.see_plan(0, PLAN | {"epoch": 6, "coordinator": 0})
-    assert aim(witness, Fault(target="coordinator")) == ([9], None)
+    observer = observer_of()
+    observer.see_plan(0, PLAN | {"epoch": 6, "coordinator": 0})
+    assert aim(observer, Fault(target="coordinator")) == ([9], None)
 
 
 def test_chance_picks_only_among_running_nodes() -> None:

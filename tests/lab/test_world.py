@@ -41,7 +41,7 @@ def world_of(*faults: Fault, seed: int = 1) -> World:
 
 
 def chatter(world: World, me: int) -> Chatter:
-    station = world.seats[me].station
+    station = world.processes[me].station
     assert isinstance(station, Chatter)
     return station
 
@@ -92,7 +92,7 @@ def test_a_killed_station_restarts_with_the_disk_that_the_fault_names(
 ) -> None:
     world = world_of(Fault(30, "kill", 0, for_s=5, disk=disk))
     world.run_until(34)
-    assert 0 not in world.seats
+    assert 0 not in world.processes
     world.run_until(36)
     assert len(chatter(world, 0).boot.files.get("log", b"")) == pytest.approx(1000 * seconds_kept, abs=100)
 
@@ -129,7 +129,7 @@ def test_a_full_disk_says_so() -> None:
 def test_a_station_stays_down_until_the_last_fault_on_it_ends() -> None:
     world = world_of(Fault(1, "kill", 1, for_s=2), Fault(2, "kill", 1, for_s=3), Fault(4, "pause", 1, for_s=3))
     world.run_until(4.9)
-    assert 1 not in world.seats
+    assert 1 not in world.processes
     world.run_until(6.9)
     assert chatter(world, 1).steps == []
     world.run_until(7.1)

@@ -75,7 +75,7 @@ class Siege:
 
     def run(self, count: int, forge: Callable[[Sequence[bytes]], bytes], from_s: float = -2.5) -> None:
         world = self.room.world
-        shares = dict.fromkeys(world.seats, 0)
+        shares = dict.fromkeys(world.processes, 0)
 
         def attack(me: int, heard: Sequence[bytes]) -> list[bytes]:
             progress = min(1, max(0, world.now_s - from_s) / (SCENARIO.duration_s - 1 - from_s))
@@ -84,7 +84,7 @@ class Siege:
             self.forged += due
             return [forge(heard) for _ in range(due)]
 
-        for me, seat in world.seats.items():
+        for me, seat in world.processes.items():
             seat.station = Besieged(seat.station, partial(attack, me))
         self.room.run()
 

@@ -57,7 +57,7 @@ class Room:
 
     @property
     def announcer(self) -> ListeningAnnouncer:
-        gateway = self.world.seats[GATEWAY_ID].station
+        gateway = self.world.processes[GATEWAY_ID].station
         assert isinstance(gateway, HostedGateway)
         return gateway.core.listening
 
@@ -124,7 +124,7 @@ def test_a_node_that_misses_the_whole_mute_is_named_and_none_of_its_sound_is_pub
             return own_step(now_s, [it for it in inputs if isinstance(it, Capture) or not is_deaf])  # type: ignore[misc]
 
         room.world.run_until(MUTED_S - 0.1)
-        node = room.world.seats[room.frames(0, 99)[-1].reference].station
+        node = room.world.processes[room.frames(0, 99)[-1].reference].station
         own_step, node.step = node.step, step  # type: ignore[method-assign, assignment]
         room.world.at(UNMUTED_S - 1, lambda: unmuted.extend(room.announcer.unmuted_nodes(STARTED_AT + UNMUTED_S - 1)))
 

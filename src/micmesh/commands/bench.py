@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from micmesh.common import InputError
 from micmesh.lab import scenario as scenarios
-from micmesh.lab.bench.benchmark import contest, stages_of
+from micmesh.lab.bench.benchmark import run_benchmark, stages_of
 from micmesh.lab.bench.table import table
 from micmesh.lab.bench.trial import CONTENDERS, Result
 
@@ -55,7 +55,7 @@ def run(arguments: argparse.Namespace) -> int:
         for stage in stages_of(name, replace(scenario, seed=seed), arguments.speech)
     ]
     words, virtual = not arguments.no_words, not arguments.real
-    for result in contest(stages, arguments.only, words=words, virtual=virtual, jobs=arguments.jobs):
+    for result in run_benchmark(stages, arguments.only, words=words, virtual=virtual, jobs=arguments.jobs):
         print(f"Done: {result.contender} in {result.room} of {result.stage}, seed {result.seed}", file=sys.stderr)
         results = _write([*results, result], arguments.out)
     print(table(results))

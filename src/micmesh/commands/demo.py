@@ -18,7 +18,7 @@ from micmesh.lab.realtime.placement import LOOPBACK, is_free, on_one_machine, re
 from micmesh.lab.rooms import render
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.runs import run_folder
-from micmesh.lab.runs.job import Job
+from micmesh.lab.runs.run_folder import Job
 from micmesh.lab.scenario import Scenario
 from micmesh.node.settings import NodeSettings
 

@@ -18,8 +18,7 @@ from micmesh.lab.realtime.launcher import earlier_part, run_real
 from micmesh.lab.realtime.placement import Machine, Placement, on_one_machine, on_several_machines, require_free
 from micmesh.lab.rooms import render
 from micmesh.lab.runs import run_folder
-from micmesh.lab.runs.job import Job
-from micmesh.lab.runs.run_folder import Manifest
+from micmesh.lab.runs.run_folder import Job, Manifest
 from micmesh.lab.scenario import Scenario
 from micmesh.lab.simulator.run import run_virtual
 

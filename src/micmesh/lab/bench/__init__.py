@@ -1,1 +1,1 @@
-"""Puts micmesh and its peers side by side on the same simulated rooms. journal/peers.md has how each peer was tuned."""
+"""Puts micmesh and its baselines side by side on the same simulated rooms. journal/peers.md has their tuning."""

@@ -11,26 +11,26 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from micmesh.common import InputError
-from micmesh.lab.bench.trial import CAUTIONS, PEERS, Result, Stage, try_mesh, try_peer
+from micmesh.lab.bench.trial import BASELINES, CAUTIONS, BenchRoom, Result, try_baseline, try_mesh
 from micmesh.lab.orphans import die_with_parent
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import Scenario
 
 
-def stages_of(name: str, scenario: Scenario, speech: Path | None) -> list[Stage]:
-    """A stage for each room. Peers have no radio and no nodes to lose, so the scenario's faults are left out."""
+def stages_of(name: str, scenario: Scenario, speech: Path | None) -> list[BenchRoom]:
+    """A stage for each room. Baselines have no radio and no nodes to lose, so the scenario's faults are left out."""
     for room in scenario.rooms:
         if room.recording is not None or not 0 < room.talkers <= room.nodes:
             raise InputError(f"room {room.name}: a bench needs a simulated room, with talkers and a node for each")
     scenes = render(scenario, speech)
     return [
-        Stage(name, replace(scenario, room_tables=(room,), faults=()), scenes[room.name].resolve())
+        BenchRoom(name, replace(scenario, room_tables=(room,), faults=()), scenes[room.name].resolve())
         for room in scenario.rooms
     ]
 
 
-def contest(
-    stages: Sequence[Stage], contenders: Collection[str], *, words: bool, virtual: bool, jobs: int
+def run_benchmark(
+    stages: Sequence[BenchRoom], contenders: Collection[str], *, words: bool, virtual: bool, jobs: int
 ) -> Iterator[Result]:
     """Each result as it comes. Real processes keep real time, so they have the machine to themselves, afterwards."""
     meshes = [
@@ -39,9 +39,11 @@ def contest(
         for stage in stages
         if name in contenders
     ]
-    peers = [partial(try_peer, name, stage, words=words) for name in PEERS for stage in stages if name in contenders]
+    baselines = [
+        partial(try_baseline, name, stage, words=words) for name in BASELINES for stage in stages if name in contenders
+    ]
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn"), die_with_parent, (os.getpid(),)) as pool:
-        trials = [pool.submit(trial) for trial in (meshes + peers if virtual else peers)]
+        trials = [pool.submit(trial) for trial in (meshes + baselines if virtual else baselines)]
         try:
             yield from (trial.result() for trial in as_completed(trials))
         except BrokenProcessPool:

@@ -7,7 +7,7 @@ from statistics import mean
 from micmesh.lab.bench.trial import CONTENDERS, Result
 
 _NOTES = """\
-Gain is `gain_db`, over each talker's best microphone. Peers get raw, synchronous audio with no loss, and are told each
+Gain is `gain_db`, over each talker's best microphone. Baselines get lossless, synchronous audio, and are told each
 talker's best microphones; for word errors, the truth also mutes them outside their talker's turns. Their delay is the
 method's alone, and their air is 16-bit audio with no headers. micmesh is told nothing; its delay is the 99th percentile
 from capture to client, and its air and cores are those of the whole room, saving included."""

@@ -26,7 +26,7 @@ def figures(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
         **_quality([outcome for outcome in outcomes if outcome.scored], broken["never_worse"]),
         **_words(outcomes),
         **_delivery(outcomes),
-        **_upkeep(outcomes, duration_s),
+        **_operations(outcomes, duration_s),
     }
 
 
@@ -153,7 +153,7 @@ def _delivery(outcomes: Sequence[Outcome]) -> Figures:
     }
 
 
-def _upkeep(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
+def _operations(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
     airs = [outcome.airtime for outcome in outcomes if len(outcome.airtime.kbps) * AIR_STEP_S >= LEAST_DATA_S]
     second = np.full(round(1 / AIR_STEP_S), AIR_STEP_S)
     errors_ppm = _joined(outcome.clock_errors_ppm for outcome in outcomes)

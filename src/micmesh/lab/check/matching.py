@@ -1,4 +1,8 @@
-"""How far each frame lies from the signal that it should be, judged from that frame alone."""
+"""Time-delay estimation for single frames: how far each lies from the signal that it should be.
+
+A coarse lag is the peak of GCC-PHAT (Knapp and Carter 1976). A fine lag is the weighted slope of the cross-spectrum's
+phase, or one Gauss-Newton step on the waveforms. Audio is (frame, sample), and each result is (frame).
+"""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -20,7 +20,7 @@ from micmesh.lab.check.run import Run
 from micmesh.lab.check.saved import check_content, check_saved, first_saved_s
 from micmesh.lab.check.search import search
 from micmesh.lab.check.signals import Mask
-from micmesh.lab.check.sound import Sound, listen
+from micmesh.lab.check.sound import Sound, measure_stream
 from micmesh.lab.check.talkers import Microphone, Talker, best_microphone, score_talker
 from micmesh.lab.check.truth import Truth
 from micmesh.lab.scenario import Room
@@ -68,12 +68,14 @@ class Outcome:
 def gather(run: Run, room: Room, findings: Findings) -> Evidence:
     truth, history = Truth(run, room), read_history(run, room, findings)
     searched = [(stream, search(stream, truth)) for stream in history.streams]
-    sounds = {stream.id: listen(stream, truth, rough) for stream, rough in searched if not rough.talkers}
+    sounds = {stream.id: measure_stream(stream, truth, rough) for stream, rough in searched if not rough.talkers}
     best_mics = []
     for talker in range(len(truth.turns)):  # talker by talker, because a talker's first image costs most
         best_mics.append(best_microphone(truth, talker))
         sounds |= {
-            stream.id: listen(stream, truth, rough) for stream, rough in searched if rough.talkers[:1] == [talker]
+            stream.id: measure_stream(stream, truth, rough)
+            for stream, rough in searched
+            if rough.talkers[:1] == [talker]
         }
     return Evidence(run, truth, history, [sounds[stream.id] for stream in history.streams], best_mics)
 

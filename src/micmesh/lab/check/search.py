@@ -1,4 +1,8 @@
-"""Finds roughly when each frame of a stream was captured, and whose voice the stream is most like."""
+"""Finds roughly when each frame of a stream was captured, and whose voice the stream is most like.
+
+Both come from cross-correlating pieces of 2 s: partly whitened (GCC-PHAT) with the reference microphone, and plainly
+with each dry voice.
+"""
 
 from dataclasses import dataclass
 

@@ -73,7 +73,7 @@ class Sound:
         return np.asarray(decibels(self.sums["image"], self.sums["error"]))
 
 
-def listen(stream: Stream, truth: Truth, rough: Rough) -> Sound:
+def measure_stream(stream: Stream, truth: Truth, rough: Rough) -> Sound:
     """Measures the stream against the talker whose image it matches best, or against nobody."""
     best, unexplained = None, 1.0
     for talker in rough.talkers:

@@ -1,4 +1,8 @@
-"""How well each talker was served, against the room's best single microphone for that talker."""
+"""How well each talker was served, against the room's best single microphone for that talker.
+
+The measure is the scale-invariant SNR (Le Roux et al. 2019) of a signal y against the image s: e / (|y|^2 - e), where
+e = <y, s>^2 / |s|^2. So three sums for each 16 ms cell of true time give it over any span. Arrays are (cell).
+"""
 
 from dataclasses import dataclass
 from typing import NamedTuple

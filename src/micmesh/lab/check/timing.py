@@ -1,7 +1,7 @@
 """Finds each frame's true time from its audio, to a few thousandths of a sample.
 
 A frame that names one node is matched with that node's recording, and any other with its talker's image. Frames that
-match clearly are anchors. A smooth curve through the anchors of each reference node gives the times of all frames, so a
+match clearly are anchors. A smoothing spline through the anchors of each reference node gives all frames' times, so a
 frame cannot excuse its own errors as a delay. The curve may leave an anchor by no more than that anchor's uncertainty,
 so it cannot invent errors either, even where a clock starts to slew.
 """

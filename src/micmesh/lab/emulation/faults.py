@@ -88,7 +88,7 @@ class ActiveFaults:
     """The faults in force on one stage. A station comes back only when the last fault that holds it has ended."""
 
     def __init__(self, seed: int, room: str | None, size: int, radio: Radio, stage: Stage) -> None:
-        self.witness = RoleObserver()
+        self.observer = RoleObserver()
         self.struck: list[InjectedFault] = []
         self._random = random_for(seed, "faults", room or "")
         self._room = room
@@ -101,7 +101,7 @@ class ActiveFaults:
         if fault.do == "radio":
             return InjectedFault(fault, now_s, self._room, ())
         running = [each for each in range(self._size) if not self._holds("kill", each) | self._holds("pause", each)]
-        victims, stream = self.witness.aim(fault, running, self._random)
+        victims, stream = self.observer.aim(fault, running, self._random)
         return InjectedFault(fault, now_s, self._room, tuple(victims), stream)
 
     def begin(self, strike: InjectedFault) -> None:

@@ -21,10 +21,10 @@ def on_wake_grid(arrives_s: float) -> float:
 
 
 class Inbox:
-    def __init__(self, dial: ClockModel) -> None:
+    def __init__(self, clock_model: ClockModel) -> None:
         self.deliveries: list[Delivery] = []
         self.patience_s = 0.0
-        self._dial = dial
+        self._clock_model = clock_model
         self._taken_at_s = -math.inf
 
     def is_patient_at(self, true_s: float) -> bool:
@@ -44,8 +44,8 @@ class Inbox:
         del self.deliveries[:count]
         # Over the second or so that they span, a clock is straight to nanoseconds.
         first_s = arrived[0][0]
-        first_local_s = self._dial.local_s(first_s)
-        rate = self._dial.local_s(first_s + 1) - first_local_s
+        first_local_s = self._clock_model.local_s(first_s)
+        rate = self._clock_model.local_s(first_s + 1) - first_local_s
         return [Arrival(datagram, first_local_s + rate * (stamp_s - first_s)) for _, stamp_s, _, datagram in arrived]
 
     def rings_at_s(self) -> float:

@@ -44,7 +44,9 @@ class StubbedRoom(ExitStack):
         self.world.run_until(self.world.now_s + for_s)
 
     def strike(self, **fault: Any) -> InjectedFault:
-        return self.world.strike(Fault(**fault), self._room.archive.havoc if fault.get("target") == "archive" else None)
+        return self.world.strike(
+            Fault(**fault), self._room.archive.faults if fault.get("target") == "archive" else None
+        )
 
     def recovery_s(self, since: float) -> float:
         """From a Unix time to the first full second of frames that are all on time and not degraded."""

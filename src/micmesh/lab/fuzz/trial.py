@@ -47,7 +47,7 @@ class Trial:
         scenario = Scenario(seed=schedule.seed, radio=Radio(loss=schedule.loss), room_tables=(room,))
         self.world = world = World(scenario, room, self._make_station, ZigzagMicrophone)
         self.archive = VirtualArchive(world, scenario)
-        self.promises = Promises(self.archive.memory.logs[ROOM], self._surely_recorded, world.havoc.witness.see_event)
+        self.promises = Promises(self.archive.memory.logs[ROOM], self._surely_recorded, world.faults.observer.see_event)
         self._gateways: Gateways | None = None
         self._sound_ends_s = math.inf
         self._waiting: list[ScheduledFault] = []
@@ -130,17 +130,17 @@ class Trial:
 
     def _strike_fault(self, fault: Fault) -> None:
         on_archive = fault.target == "archive" and fault.do != "radio"
-        havoc = self.archive.havoc if on_archive else self.world.havoc
-        strike = havoc.aim(fault, self.world.now_s)
+        faults = self.archive.faults if on_archive else self.world.faults
+        strike = faults.aim(fault, self.world.now_s)
         if fault.do == "kill" and not (self._may_wipe(strike) if on_archive else self._may_lose(strike.victims)):
             strike = replace(strike, fault=replace(fault, do="pause"))
             self.promises.counts.update(softened=1)
         details = {"kill": fault.disk, "partition": "one way" * fault.one_way, "radio": fault.radio_changes}
         what = f"{strike.fault.do} {fault.target} {list(strike.victims)} {details.get(strike.fault.do, '')}"
         self._trace.append(f"{self.world.now_s:7.3f} {what} for {fault.for_s:.2f} s")
-        havoc.begin(strike)
+        faults.begin(strike)
         assert strike.until_s is not None
-        self.world.at(strike.until_s, partial(havoc.end, strike))
+        self.world.at(strike.until_s, partial(faults.end, strike))
         self._calm_from_s = max(self._calm_from_s, strike.until_s)
 
     def _may_lose(self, stations: tuple[int, ...]) -> bool:
@@ -154,7 +154,7 @@ class Trial:
 
     def _may_wipe(self, strike: InjectedFault) -> bool:
         """The whole archive may be lost too, as long as one gateway has seen the whole run."""
-        wipes = [each for each in (*self.archive.havoc.struck, strike) if each.fault.do == "kill"]
+        wipes = [each for each in (*self.archive.faults.struck, strike) if each.fault.do == "kill"]
         if len({server for each in wipes if each.fault.disk != "kept" for server in each.victims}) < ARCHIVE_SERVERS:
             return True
         self._archive_wiped = all(station != GATEWAY_ID for _, station in self._losses)
@@ -172,7 +172,7 @@ class Trial:
         elif kind == "slow disk":
             world.at(until_s, partial(setattr, disk, "mean_sync_s", min(disk.mean_sync_s, 0.002)))
             disk.mean_sync_s = 1.0
-        elif self._gateways and GATEWAY_ID in world.seats and self._may_lose((GATEWAY_ID,)):
+        elif self._gateways and GATEWAY_ID in world.processes and self._may_lose((GATEWAY_ID,)):
             if kind == "rival while frozen":
                 self._gateways.freeze(True)
                 world.at(until_s, partial(self._gateways.freeze, False))
@@ -184,7 +184,7 @@ class Trial:
     def _surely_recorded(self, true_s: float) -> bool:
         """Some node has been neither killed since a little before then, nor frozen at the time."""
         spoiled = set()
-        for strike in self.world.havoc.struck:
+        for strike in self.world.faults.struck:
             over_s = (strike.until_s or math.inf) + 0.2
             if strike.fault.do in ("kill", "pause") and true_s < over_s:
                 spoiled |= {*strike.victims} if strike.fault.do == "kill" or strike.at_s < true_s + 0.3 else set()

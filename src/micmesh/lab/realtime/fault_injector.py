@@ -36,7 +36,7 @@ class FaultInjector:
         self._tasks: set[asyncio.Task[None]] = set()
 
     @asynccontextmanager
-    async def directing(self) -> AsyncIterator[None]:
+    async def injecting(self) -> AsyncIterator[None]:
         placement = self._site.placement
         async with self._group:
             for stage in self._stages.values():
@@ -88,17 +88,17 @@ class FaultInjector:
 
     def _strike(self, stage: ProcessStage, fault: Fault) -> InjectedFault:
         self._read_plans()
-        strike = stage.havoc.aim(fault, self._site.time.now_s())
+        strike = stage.faults.aim(fault, self._site.time.now_s())
         self.struck.append(strike)
         self._carry_out(strike)
         return strike
 
     def _carry_out(self, strike: InjectedFault) -> None:
-        havoc = self._stages[strike.room].havoc
-        havoc.begin(strike)
+        faults = self._stages[strike.room].faults
+        faults.begin(strike)
         self._on_strike(strike)
         if strike.until_s is not None:
-            self.later(strike.until_s - self._site.time.now_s(), partial(havoc.end, strike))
+            self.later(strike.until_s - self._site.time.now_s(), partial(faults.end, strike))
 
     async def _follow(self, home: int) -> None:
         joined_s = self._site.time.now_s()
@@ -124,7 +124,7 @@ class FaultInjector:
                 aclosing(client.events(stage.room)) as events,
             ):
                 async for event in events:
-                    stage.havoc.witness.see_event(event)
+                    stage.faults.observer.see_event(event)
 
     async def _keep_old_disks(self, stage: ProcessStage, strikes_at_s: float) -> None:
         await self.sleep_until(strikes_at_s - OLD_DISK_S)
@@ -140,7 +140,7 @@ class FaultInjector:
         for line in whole_lines.splitlines():
             with suppress(msgspec.DecodeError):
                 entry = msgspec.json.decode(line)
-                self._stages[entry["room"]].havoc.witness.see_plan(entry["node"], entry)
+                self._stages[entry["room"]].faults.observer.see_plan(entry["node"], entry)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         task = self._group.create_task(work)

@@ -47,10 +47,10 @@ class RunTime:
 
 
 class Tangent:
-    """A dial that follows another by straight lines. Over a second they part by nanoseconds, and it costs far less."""
+    """A piecewise linear copy of a clock model. It errs by nanoseconds over a second, and costs far less."""
 
-    def __init__(self, dial: ClockModel) -> None:
-        self._dial = dial
+    def __init__(self, clock_model: ClockModel) -> None:
+        self._clock_model = clock_model
         self._touch(0.0)
 
     def local_s(self, true_s: float) -> float:
@@ -62,14 +62,14 @@ class Tangent:
         return self._true_s + (local_s - self._local_s) / self._rate
 
     def _touch(self, true_s: float) -> None:
-        self._true_s, self._local_s = true_s, self._dial.local_s(true_s)
-        self._rate = self._dial.local_s(true_s + 1) - self._local_s
+        self._true_s, self._local_s = true_s, self._clock_model.local_s(true_s)
+        self._rate = self._clock_model.local_s(true_s + 1) - self._local_s
 
 
 class StationClock:
-    def __init__(self, run_time: RunTime, dial: ClockModel) -> None:
+    def __init__(self, run_time: RunTime, clock_model: ClockModel) -> None:
         self._run_time = run_time
-        self._dial = dial
+        self._clock_model = clock_model
 
     def now_s(self) -> float:
-        return self._dial.local_s(self._run_time.now_s())
+        return self._clock_model.local_s(self._run_time.now_s())

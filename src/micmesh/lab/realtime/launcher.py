@@ -27,8 +27,7 @@ from micmesh.lab.realtime.session import Session
 from micmesh.lab.realtime.stages import ArchiveStage
 from micmesh.lab.realtime.supervisor import Supervisor
 from micmesh.lab.runs import run_folder
-from micmesh.lab.runs.job import Job
-from micmesh.lab.runs.run_folder import Manifest
+from micmesh.lab.runs.run_folder import Job, Manifest
 
 _FORK_S = 0.005  # a generous allowance for starting one node
 _ARCHIVE_PATIENCE_S = 60.0
@@ -38,10 +37,10 @@ _GONE_AFTER_S = 3.0
 def run_real(job: Job, placement: Placement, disks: Path | None = None) -> Manifest:
     """`disks` is where the stations and the archive keep their folders; by default, in the run's."""
     run_folder.create(job.folder)
-    with closing(ForkServer(programs.__name__)) as nursery:
+    with closing(ForkServer(programs.__name__)) as fork_server:
         lab = LabTime.create(job.folder / "lab-time")
-        crew = Supervisor(nursery, job.folder, placement.me)
-        return asyncio.run(_Launcher(job, placement, disks or job.folder / "disks", lab, crew).run())
+        supervisor = Supervisor(fork_server, job.folder, placement.me)
+        return asyncio.run(_Launcher(job, placement, disks or job.folder / "disks", lab, supervisor).run())
 
 
 def earlier_part(folder: Path, placement: Placement) -> Manifest | None:
@@ -54,12 +53,12 @@ def earlier_part(folder: Path, placement: Placement) -> Manifest | None:
 
 
 class _Launcher:
-    def __init__(self, job: Job, placement: Placement, disks: Path, lab: LabTime, crew: Supervisor) -> None:
+    def __init__(self, job: Job, placement: Placement, disks: Path, lab: LabTime, supervisor: Supervisor) -> None:
         self._job = job
         self._placement = placement
         self._disks = disks
         self._lab = lab
-        self._crew = crew
+        self._supervisor = supervisor
         self._urls = [server.url for server in placement.archive]
         self._status = Status(hashlib.sha256(repr((job.scenario, job.settings, placement)).encode()).hexdigest())
 
@@ -73,19 +72,19 @@ class _Launcher:
             await stack.enter_async_context(listening(protocol, access))
             client = await stack.enter_async_context(aiohttp.ClientSession(headers=headers))
             peers = Peers(placement, client, self._status.fingerprint)
-            archive = ArchiveStage(self._crew, job.scenario, placement, self._disks)
+            archive = ArchiveStage(self._supervisor, job.scenario, placement, self._disks)
             archive.restore()
 
             started_at = await (self._choose_start(peers) if placement.me == 0 else self._learn_start(peers))
             manifest = self._manifest(started_at)
             self._status.started_at = started_at
             site = Site(job, placement, RunTime(self._lab, started_at), self._disks)
-            with closing(Session(site, manifest, self._crew, archive, peers)) as session:
+            with closing(Session(site, manifest, self._supervisor, archive, peers)) as session:
                 session.boot()
-                print(f"Live at {placement.door_url}/ for {job.scenario.duration_s:g} s", flush=True)
-                service.director = session.director
+                print(f"Live at {placement.proxy_url}/ for {job.scenario.duration_s:g} s", flush=True)
+                service.injector = session.injector
                 recorded = await session.run()
-            service.director = None
+            service.injector = None
             self._status.closed = True
 
             archive.restore()

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field, replace
 from micmesh.archive.servers import ServerAddress
 from micmesh.common import InputError, is_loopback
 from micmesh.lab.emulation.faults import ARCHIVE_SERVERS
-from micmesh.lab.realtime.room_placement import deal
+from micmesh.lab.realtime.room_placement import place_rooms
 from micmesh.lab.scenario import Room, Scenario
 
 LOOPBACK = "127.0.0.1"
@@ -78,7 +78,7 @@ class Placement:
         return self.machines[machine].url(self.machines[machine].first_port)
 
     @property
-    def door_url(self) -> str:
+    def proxy_url(self) -> str:
         return self.machines[0].url(self.machines[0].door_port)
 
     @property
@@ -147,7 +147,7 @@ def on_several_machines(
     if unknown := splits.keys() - {room.name for room in scenario.rooms}:
         raise InputError(f"--split: no room is called {min(unknown)}")
     archive = tuple(archive_on) or tuple((-1 - server) % count for server in range(ARCHIVE_SERVERS))
-    hosts = deal(scenario.rooms, rooms_on or range(count), splits, archive)
+    hosts = place_rooms(scenario.rooms, rooms_on or range(count), splits, archive)
     placement = Placement(tuple(machines), hosts, archive, me, token)
     if (port := placement.busy_port()) is not None:
         raise InputError(f"port {port} is in use or not allowed; give this machine another port in --machines")

@@ -1,4 +1,4 @@
-"""What each of a run's processes does. The nursery imports this module, and so all that they need, before it forks."""
+"""What each of a run's processes does. The fork server imports this module, and so all that they need, first."""
 
 import os
 from collections.abc import Sequence
@@ -29,9 +29,9 @@ from micmesh.lab.realtime.placement import Placement
 from micmesh.lab.realtime.radio import LabRadio
 from micmesh.lab.realtime.relay import Relay
 from micmesh.lab.realtime.wire import RelayContact
-from micmesh.lab.runs.job import Job
 from micmesh.lab.runs.logs import RoomLogs
 from micmesh.lab.runs.recorder import record
+from micmesh.lab.runs.run_folder import Job
 from micmesh.lab.scenario import Room
 from micmesh.node.node import Node
 from micmesh.protocol.disk_cipher import DiskCipher
@@ -94,32 +94,32 @@ class RoomPrograms:
     def run_relay(self) -> None:
         scenario = self.site.job.scenario
         channel = Channel(scenario.radio, seeded(scenario, self.room.name, "channel"))
-        Relay(channel, self.relay).run(self.site.time, self._logbook())
+        Relay(channel, self.relay).run(self.site.time, self._logs())
 
     def _devices(
         self,
         me: int,
         keys: Keyring,
-        dial: ClockModel,
+        clock_model: ClockModel,
         disk: Path,
         buffer_bytes: int,
         microphone: Microphone | None = None,
     ) -> Devices:
-        time, logbook = self.site.time, self._logbook()
+        time, logs = self.site.time, self._logs()
         cipher = DiskCipher(keys.disk_key)
         return Devices(
-            StationClock(time, dial),
-            LabRadio(me, self.relay, time, dial, buffer_bytes),
-            FolderDisk(disk, lambda data: logbook.synced(me, cipher.open(data), time.now_s())),
-            lambda note: logbook.note(me, note, dial, time.now_s()),
+            StationClock(time, clock_model),
+            LabRadio(me, self.relay, time, clock_model, buffer_bytes),
+            FolderDisk(disk, lambda data: logs.synced(me, cipher.open(data), time.now_s())),
+            lambda note: logs.note(me, note, clock_model, time.now_s()),
             microphone,
         )
 
-    def _logbook(self) -> RoomLogs:
+    def _logs(self) -> RoomLogs:
         return RoomLogs(self.site.job.folder, self.room.name, self.site.time.started_at)
 
 
-def run_door(site: Site) -> None:
+def run_proxy(site: Site) -> None:
     log_as_json()
     placement = site.placement
     uvloop.run(
@@ -136,7 +136,7 @@ def run_recorder(site: Site) -> None:
     log_as_json()
     uvloop.run(
         record(
-            site.placement.door_url,
+            site.placement.proxy_url,
             list(site.placement.hosts),
             site.job.folder,
             token=site.placement.token,

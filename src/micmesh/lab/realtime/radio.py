@@ -13,18 +13,20 @@ from micmesh.protocol.station import Arrival, Send, Tune
 
 
 class LabRadio:
-    def __init__(self, me: int, contact: RelayContact, run_time: RunTime, dial: ClockModel, buffer_bytes: int) -> None:
+    def __init__(
+        self, me: int, contact: RelayContact, run_time: RunTime, clock_model: ClockModel, buffer_bytes: int
+    ) -> None:
         self._me = me
         self._relay = contact.address
         self._run_time = run_time
-        self._dial = dial
+        self._clock_model = clock_model
         self._bell = Port(contact, buffer_bytes)
         self._quiet = Port(contact, buffer_bytes)
         self._quiet_port: int = self._quiet.socket.getsockname()[1]
         self._tune = Tune(frozenset(), frozenset())
         self._told: tuple[float, Tune] | None = None
         self._outgoing: list[Sent | Resting] = []
-        self._inbox = Inbox(dial)
+        self._inbox = Inbox(clock_model)
 
     def fileno(self) -> int:
         return self._bell.socket.fileno()
@@ -46,11 +48,11 @@ class LabRadio:
     def rest(self, until_s: float) -> float:
         if self._told != (until_s, self._tune):
             self._told = (until_s, self._tune)
-            listens_s = self._dial.true_s(until_s)
+            listens_s = self._clock_model.true_s(until_s)
             listens_s += self._tune.patience_s * self._inbox.is_patient_at(listens_s)
             self._outgoing.append(Resting(self._me, listens_s, self._quiet_port, self._tune.lazy, self._tune.urgent))
         if self._outgoing:
             self._bell.send(self._outgoing, self._relay)
             self._outgoing.clear()
         rings_at_s = self._inbox.rings_at_s()
-        return until_s if rings_at_s == math.inf else min(until_s, self._dial.local_s(rings_at_s))
+        return until_s if rings_at_s == math.inf else min(until_s, self._clock_model.local_s(rings_at_s))

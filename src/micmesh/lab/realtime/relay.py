@@ -49,14 +49,14 @@ class Relay:
         self._lazy_due_s: dict[_Listener, float] = {}
         self._urgent_due_s: dict[_Listener, float] = {}
 
-    def run(self, run_time: RunTime, logbook: RoomLogs) -> None:
+    def run(self, run_time: RunTime, logs: RoomLogs) -> None:
         metered_s = -math.inf
         while True:
             now_s = run_time.now_s()
             next_s = self.turn(now_s)
             if now_s > metered_s + _METER_LAG_S:
                 metered_s = now_s
-                logbook.air(self._channel.read_meter(now_s - _METER_LAG_S))
+                logs.air(self._channel.read_meter(now_s - _METER_LAG_S))
             time.sleep(max(0.0, next_s - run_time.now_s()))
 
     def turn(self, now_s: float) -> float:

@@ -1,4 +1,4 @@
-"""Deals rooms to machines by the CPU that each is expected to take, so that no room is starved by its neighbours."""
+"""Assigns rooms to machines by the CPU that each is expected to take, so that no room is starved by its neighbours."""
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -8,27 +8,27 @@ from micmesh.lab.scenario import Room
 # Measured, in journal/scale.md. Only their proportions matter.
 _CORES_A_NODE = 0.02
 _CORES_A_VOICE = 0.4  # a head costs little while its talker is silent
-_MACHINE_0_CORES_A_ROOM = 0.02  # the door, the recorder and the lab's clock
+_MACHINE_0_CORES_A_ROOM = 0.02  # the proxy, the recorder and the lab's clock
 _ARCHIVE_SERVER_CORES_A_ROOM = 0.005
 
 
-def deal(
+def place_rooms(
     rooms: Sequence[Room], machines: Sequence[int], placed: Mapping[str, Sequence[int]], archive_hosts: Sequence[int]
 ) -> dict[str, tuple[int, ...]]:
-    """Dearest room first, each to the machine that it leaves least loaded. One named twice is twice as large."""
+    """Greedy bin packing: the costliest room first, to the least loaded machine. One named twice is twice as large."""
     sizes = Counter(machines)
     cores = dict.fromkeys((0, *sizes, *archive_hosts, *(host for hosts in placed.values() for host in hosts)), 0.0)
     cores[0] += _MACHINE_0_CORES_A_ROOM * len(rooms)
     for host in archive_hosts:
         cores[host] += _ARCHIVE_SERVER_CORES_A_ROOM * len(rooms)
-    dealt: dict[str, tuple[int, ...]] = {}
+    placement: dict[str, tuple[int, ...]] = {}
     for room in sorted(rooms, key=lambda room: (room.name not in placed, -_expected_cores(room))):
         needed = _expected_cores(room)
         _, lightest = min(((cores[machine] + needed) / size, machine) for machine, size in sizes.items())
-        dealt[room.name] = hosts = tuple(placed.get(room.name, [lightest]))
+        placement[room.name] = hosts = tuple(placed.get(room.name, [lightest]))
         for host in hosts:
             cores[host] += needed / len(hosts)
-    return {room.name: dealt[room.name] for room in rooms}
+    return {room.name: placement[room.name] for room in rooms}
 
 
 def _expected_cores(room: Room) -> float:

@@ -17,7 +17,7 @@ from micmesh.lab.scenario import Scenario
 
 class LabService:
     def __init__(self, scenario: Scenario, lab: LabTime, status: Status) -> None:
-        self.director: FaultInjector | None = None  # while the rooms sound
+        self.injector: FaultInjector | None = None  # while the rooms sound
         self._scenario = scenario
         self._lab = lab
         self._status = status
@@ -42,20 +42,20 @@ class LabService:
             since_s = float(request.query.get("since_s", -math.inf))
         except ValueError:
             raise RefusalError(400, "since_s must be a number") from None
-        struck = self.director.struck if self.director else []
+        struck = self.injector.struck if self.injector else []
         return json_response([strike for strike in struck if strike.at_s >= since_s])
 
     async def _get_faults(self, _: web.Request) -> web.Response:
-        struck = self.director.struck if self.director else []
+        struck = self.injector.struck if self.injector else []
         return json_response({"faults": [strike.record(self._status.started_at or 0) for strike in struck]})
 
     async def _post_fault(self, request: web.Request) -> web.Response:
-        if self.director is None or self._status.started_at is None:
+        if self.injector is None or self._status.started_at is None:
             raise RefusalError(409, "the rooms are not sounding")
         try:
             table = msgspec.json.decode(await request.read(), type=dict[str, object])
             scenario = scenarios.parse(msgspec.to_builtins(self._scenario) | {"fault": [table | {"at_s": 0}]})
-            struck = await self.director.strike_now(scenario.faults[0])
+            struck = await self.injector.strike_now(scenario.faults[0])
         except (msgspec.DecodeError, InputError) as error:
             raise RefusalError(400, str(error)) from None
         return json_response({"faults": [strike.record(self._status.started_at) for strike in struck]})

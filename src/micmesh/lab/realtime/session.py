@@ -13,7 +13,7 @@ from micmesh.lab.emulation.equipment import CLOSING_S
 from micmesh.lab.emulation.faults import WATCHDOG_S, InjectedFault
 from micmesh.lab.realtime.fault_injector import FaultInjector
 from micmesh.lab.realtime.peers import Peers
-from micmesh.lab.realtime.programs import Site, run_door, run_recorder
+from micmesh.lab.realtime.programs import Site, run_proxy, run_recorder
 from micmesh.lab.realtime.stages import ArchiveStage, ProcessStage, RoomStage
 from micmesh.lab.realtime.supervisor import Role, Supervisor
 from micmesh.lab.runs.run_folder import Crash, Manifest
@@ -24,10 +24,12 @@ _RECORDER_GRACE_S = 10.0  # to finish its files, after its deadline
 
 
 class Session:
-    def __init__(self, site: Site, manifest: Manifest, crew: Supervisor, archive: ArchiveStage, peers: Peers) -> None:
+    def __init__(
+        self, site: Site, manifest: Manifest, supervisor: Supervisor, archive: ArchiveStage, peers: Peers
+    ) -> None:
         self._site = site
         self._manifest = manifest
-        self._crew = crew
+        self._supervisor = supervisor
         self._peers = peers
         self._duration_s = site.job.scenario.duration_s
         self._recording_ended = asyncio.Event()
@@ -36,9 +38,9 @@ class Session:
         # Several machines must all come to the same room keys, and the token is the one secret that they share.
         secret = (placement.token or "").encode() if len(placement.machines) > 1 else secrets.token_bytes()
         rooms = [room for room in site.job.scenario.rooms if room.name in placement.rooms_here]
-        self._rooms = [RoomStage(crew, site, room, secret) for room in rooms]
+        self._rooms = [RoomStage(supervisor, site, room, secret) for room in rooms]
         self._stages: list[ProcessStage] = [archive, *self._rooms]
-        self.director = FaultInjector(site, self._stages, peers, self._record_strike)
+        self.injector = FaultInjector(site, self._stages, peers, self._record_strike)
 
     def boot(self) -> None:
         for room in self._rooms:
@@ -46,12 +48,12 @@ class Session:
             for station in room.roles:
                 room.start(station)
         if self._site.placement.me == 0:
-            self._start_door()
-            self._crew.start(Role("recorder"), lambda: partial(run_recorder, self._site))
+            self._start_proxy()
+            self._supervisor.start(Role("recorder"), lambda: partial(run_recorder, self._site))
 
     async def run(self) -> bool:
         """Returns when the recording is over, and says whether it is whole."""
-        async with asyncio.TaskGroup() as group, self.director.directing():
+        async with asyncio.TaskGroup() as group, self.injector.injecting():
             chores = [group.create_task(self._tend())]
             if self._site.placement.me != 0:
                 chores += [group.create_task(self._keep_time()), group.create_task(self._await_the_close())]
@@ -62,19 +64,19 @@ class Session:
         return not self._recording_failed
 
     def close(self) -> None:
-        self._crew.dismiss("node", "gateway", "radio", "door", "recorder")
+        self._supervisor.dismiss("node", "gateway", "radio", "door", "recorder")
 
     async def _measure(self) -> None:
         """CPU counts only while the rooms sound, so that idle seconds before and after do not flatter it."""
-        await self.director.sleep_until(0)
+        await self.injector.sleep_until(0)
         from_s = self._site.time.now_s()
-        self._crew.start_metering()
-        await self.director.sleep_until(self._duration_s / 2)
-        await asyncio.to_thread(self._crew.sample_memory)
-        await self.director.sleep_until(self._duration_s)
-        seconds, cpu_s = self._site.time.now_s() - from_s, self._crew.cpu_s()
-        await asyncio.to_thread(self._crew.sample_memory)
-        usage = {"seconds": seconds, "processes": self._crew.usage(cpu_s)}
+        self._supervisor.start_metering()
+        await self.injector.sleep_until(self._duration_s / 2)
+        await asyncio.to_thread(self._supervisor.sample_memory)
+        await self.injector.sleep_until(self._duration_s)
+        seconds, cpu_s = self._site.time.now_s() - from_s, self._supervisor.cpu_s()
+        await asyncio.to_thread(self._supervisor.sample_memory)
+        usage = {"seconds": seconds, "processes": self._supervisor.usage(cpu_s)}
         (self._site.job.folder / "usage.json").write_text(json.dumps(usage))
 
     async def _await_the_recording(self) -> None:
@@ -88,7 +90,7 @@ class Session:
         total_s = round(self._duration_s)
         with tqdm(desc="running", total=total_s, bar_format="{desc} {bar} {n}/{total} s", disable=None) as bar:
             while True:
-                for role, code in self._crew.reap():
+                for role, code in self._supervisor.reap():
                     self._exited(role, code)
                 for room in self._rooms:
                     room.tend_relay()
@@ -97,7 +99,7 @@ class Session:
 
     def _exited(self, role: Role, code: int) -> None:
         if code != 0:
-            crash = Crash(self._site.time.lab.unix_s(), str(role), self._crew.log_of(role))
+            crash = Crash(self._site.time.lab.unix_s(), str(role), self._supervisor.log_of(role))
             if all(earlier.log != crash.log for earlier in self._manifest.crashes):
                 tqdm.write(f"CRASH: {role} exited with {code}; see {self._site.job.folder / crash.log}", sys.stderr)
             self._manifest.crashes.append(crash)
@@ -105,20 +107,20 @@ class Session:
             self._recording_failed = code != 0
             self._recording_ended.set()
         elif (restart := self._restarter(role)) is not None:
-            self.director.later(WATCHDOG_S, restart)
+            self.injector.later(WATCHDOG_S, restart)
 
     def _restarter(self, role: Role) -> Callable[[], None] | None:
         for stage in self._stages:
             for victim in (victim for victim, its_role in stage.roles.items() if its_role == role):
-                return partial(stage.havoc.revive, victim)
-        return self._start_door if role.kind == "door" else None
+                return partial(stage.faults.revive, victim)
+        return self._start_proxy if role.kind == "door" else None
 
-    def _start_door(self) -> None:
-        self._crew.start(Role("door"), lambda: partial(run_door, self._site))
+    def _start_proxy(self) -> None:
+        self._supervisor.start(Role("door"), lambda: partial(run_proxy, self._site))
 
     def _record_strike(self, strike: InjectedFault) -> None:
         self._manifest.faults.append(strike.record(self._site.time.started_at))
-        self.director.later(0, partial(self._manifest.save, self._site.job.folder))
+        self.injector.later(0, partial(self._manifest.save, self._site.job.folder))
         tqdm.write(f"{strike.at_s:6.1f} s  {strike}")
         sys.stdout.flush()  # into a pipe, it would otherwise come only when the run is over
 
@@ -132,7 +134,7 @@ class Session:
             await asyncio.sleep(_SET_CLOCK_EVERY_S)
 
     async def _await_the_close(self) -> None:
-        await self.director.sleep_until(self._duration_s)
+        await self.injector.sleep_until(self._duration_s)
         while (status := await self._peers.status(0)) is None or not status.closed:
             await asyncio.sleep(_TEND_EVERY_S)
         self._recording_ended.set()

@@ -25,25 +25,25 @@ class ProcessStage(ABC):
     """Victims that are on other machines are those machines' to strike, and are passed over here."""
 
     def __init__(
-        self, crew: Supervisor, scenario: Scenario, room: Room | None, roles: dict[int, Role], disks: Path
+        self, supervisor: Supervisor, scenario: Scenario, room: Room | None, roles: dict[int, Role], disks: Path
     ) -> None:
         self.room = room.name if room else None
         self.roles = roles
-        self.havoc = ActiveFaults(
+        self.faults = ActiveFaults(
             scenario.seed, self.room, room.nodes if room else ARCHIVE_SERVERS, scenario.radio, self
         )
-        self._crew = crew
+        self._supervisor = supervisor
         self._disks = disks
         self._copies: list[Path] = []  # for the faults to come, oldest first
 
     def start(self, victim: int) -> None:
         if victim in self.roles:
-            self._crew.start(self.roles[victim], partial(self._program, victim, self._disks / str(victim)))
+            self._supervisor.start(self.roles[victim], partial(self._program, victim, self._disks / str(victim)))
 
     def kill(self, victim: int, disk: DiskFate) -> None:
         if victim not in self.roles:
             return
-        self._crew.kill(self.roles[victim])
+        self._supervisor.kill(self.roles[victim])
         if disk != "kept":
             shutil.rmtree(self._disks / str(victim), ignore_errors=True)
         if disk == "old" and self._copies:
@@ -51,7 +51,7 @@ class ProcessStage(ABC):
 
     def set_paused(self, victim: int, paused: bool) -> None:
         if victim in self.roles:
-            self._crew.set_paused(self.roles[victim], paused)
+            self._supervisor.set_paused(self.roles[victim], paused)
 
     def copy_disks(self, strikes_at_s: float) -> Path:
         """Nobody knows yet whom a fault will strike, so all are copied, `OLD_DISK_S` before it."""
@@ -72,13 +72,13 @@ class ProcessStage(ABC):
 
 
 class RoomStage(ProcessStage):
-    def __init__(self, crew: Supervisor, site: Site, room: Room, secret: bytes) -> None:
+    def __init__(self, supervisor: Supervisor, site: Site, room: Room, secret: bytes) -> None:
         placement = site.placement
         self._is_home = placement.home(room.name) == placement.me
         roles = {node: Role("node", room.name, node) for node in placement.nodes_on(placement.me, room)}
         if self._is_home:
             roles = {GATEWAY_ID: Role("gateway", room.name)} | roles
-        super().__init__(crew, site.job.scenario, room, roles, site.disks / "rooms" / room.name)
+        super().__init__(supervisor, site.job.scenario, room, roles, site.disks / "rooms" / room.name)
 
         def derived(purpose: str) -> bytes:
             return hmac.digest(secret, f"{purpose} {room.name} {site.time.started_at}".encode(), "sha256")
@@ -94,7 +94,7 @@ class RoomStage(ProcessStage):
     def tend_relay(self) -> None:
         """Called often, since a packet can be lost and a relay can crash."""
         if self._is_home:
-            self._crew.start(Role("radio", self.room), lambda: self._programs.run_relay)
+            self._supervisor.start(Role("radio", self.room), lambda: self._programs.run_relay)
             self._port.send([Imposed(self._conditions)], self._programs.relay.address)
 
     def impose(self, conditions: Conditions) -> None:
@@ -109,10 +109,10 @@ class RoomStage(ProcessStage):
 
 
 class ArchiveStage(ProcessStage):
-    def __init__(self, crew: Supervisor, scenario: Scenario, placement: Placement, disks: Path) -> None:
+    def __init__(self, supervisor: Supervisor, scenario: Scenario, placement: Placement, disks: Path) -> None:
         hosts: Sequence[int] = placement.archive_hosts
         roles = {server: Role("archive", number=server) for server, host in enumerate(hosts) if host == placement.me}
-        super().__init__(crew, scenario, None, roles, disks / "archive")
+        super().__init__(supervisor, scenario, None, roles, disks / "archive")
         self._placement = placement
 
     def restore(self) -> None:

@@ -24,12 +24,12 @@ class Role(NamedTuple):
 
 
 class Supervisor:
-    def __init__(self, nursery: ForkServer, folder: Path, machine: int) -> None:
-        self._nursery = nursery
+    def __init__(self, fork_server: ForkServer, folder: Path, machine: int) -> None:
+        self._fork_server = fork_server
         self._folder = folder
         self._machine = machine
         self._pids: dict[Role, int] = {}
-        self._overseers = {Role("lab", number=0): os.getpid(), Role("lab", number=1): nursery.process.pid}
+        self._overseers = {Role("lab", number=0): os.getpid(), Role("lab", number=1): fork_server.process.pid}
         self._cpu_s: defaultdict[Role, float] = defaultdict(float)  # of lives that have ended, less the warm-up
         self._pss_mb: defaultdict[Role, float] = defaultdict(float)
 
@@ -38,11 +38,11 @@ class Supervisor:
 
     def start(self, role: Role, make_program: Callable[[], Callable[[], object]]) -> None:
         if role not in self._pids:
-            self._pids[role] = self._nursery.start(make_program(), self._folder / self.log_of(role))
+            self._pids[role] = self._fork_server.start(make_program(), self._folder / self.log_of(role))
 
     def kill(self, role: Role) -> None:
         if role in self._pids:
-            self._cpu_s[role] += self._nursery.kill(self._pids.pop(role)).cpu_s
+            self._cpu_s[role] += self._fork_server.kill(self._pids.pop(role)).cpu_s
 
     def set_paused(self, role: Role, paused: bool) -> None:
         if role in self._pids:
@@ -58,7 +58,7 @@ class Supervisor:
     def reap(self) -> list[tuple[Role, int]]:
         """Who has exited without being killed by the lab, and with what code."""
         exits = []
-        for ended in self._nursery.reap():
+        for ended in self._fork_server.reap():
             role = next(role for role, pid in self._pids.items() if pid == ended.pid)
             del self._pids[role]
             self._cpu_s[role] += ended.cpu_s

@@ -1,11 +1,12 @@
-"""A run's folder: claiming it, its run.json, and joining the folders of a run's parts into one."""
+"""A run's folder: the job that fills it, its run.json, and joining the folders of a run's parts into one."""
 
 import heapq
 import json
 import os
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,8 @@ import msgspec
 from msgspec import Struct
 
 from micmesh.common import InputError
+from micmesh.lab.scenario import Scenario
+from micmesh.node.settings import NodeSettings
 
 _LOGS = ("events", "plans", "clocks", "syncs", "air", "notes", "offsets", "footprints")
 _TREES = ("streams", "archive", "logs")
@@ -53,6 +56,21 @@ class Manifest(Struct):
             return msgspec.json.decode((folder / "run.json").read_bytes(), type=Manifest)
         except (OSError, msgspec.DecodeError) as error:
             raise InputError(f"{folder} holds no readable run.json: {error}") from error
+
+
+@dataclass(frozen=True)
+class Job:
+    """What a run is asked to do, in either kind of time."""
+
+    scenario: Scenario
+    scenes: Mapping[str, Path]  # of the simulated rooms that this machine needs
+    settings: NodeSettings
+    folder: Path
+
+    def manifest(self, started_at: float, *, virtual: bool) -> Manifest:
+        scenario = msgspec.json.decode(msgspec.json.encode(self.scenario))
+        scenes = {room: str(scene.resolve()) for room, scene in self.scenes.items()}
+        return Manifest(started_at, virtual, scenario, self.settings.caution, scenes)
 
 
 def require_unused(folder: Path, option: str = "--out") -> None:

@@ -17,10 +17,12 @@ def footprints(world: World) -> list[dict[str, object]]:
     return [
         {
             "node": me,
-            "memory_bytes": held_bytes(seat.station.core if isinstance(seat.station, HostedGateway) else seat.station),
+            "memory_bytes": held_bytes(
+                process.station.core if isinstance(process.station, HostedGateway) else process.station
+            ),
             "disk_bytes": sum(map(len, world.disks[me].files.values())),
         }
-        for me, seat in sorted(world.seats.items())
+        for me, process in sorted(world.processes.items())
     ]
 
 

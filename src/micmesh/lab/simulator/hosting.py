@@ -18,16 +18,16 @@ from micmesh.protocol.station import Effect, Input
 
 
 class VirtualArchive:
-    """An archive in memory that suffers the scenario's faults, and any more through `world.strike(fault, havoc)`."""
+    """An archive in memory that suffers the scenario's faults, and any more through `world.strike(fault, faults)`."""
 
     def __init__(self, world: World, scenario: Scenario) -> None:
         self.memory = MemoryArchive(seeded(scenario, "archive"))
-        self.havoc = ActiveFaults(scenario.seed, None, ARCHIVE_SERVERS, scenario.radio, self)
+        self.faults = ActiveFaults(scenario.seed, None, ARCHIVE_SERVERS, scenario.radio, self)
         self._world = world
         self._down: set[int] = set()
         self._wiped: set[int] = set()
         for at_s, fault in timetable(scenario, None):
-            world.at(at_s, partial(world.strike, fault, self.havoc))
+            world.at(at_s, partial(world.strike, fault, self.faults))
 
     def kill(self, victim: int, disk: DiskFate) -> None:
         self.set_paused(victim, True)

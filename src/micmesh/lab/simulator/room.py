@@ -51,6 +51,6 @@ class VirtualRoom:
         return self.gateway
 
     def _deliver(self, event: Event) -> None:
-        self.world.havoc.witness.see_event(event)
+        self.world.faults.observer.see_event(event)
         now = STARTED_AT + self.world.now_s
         self._receive(as_sent(event, now), now + _CLIENT_DELAY_S)

@@ -20,9 +20,8 @@ from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.orphans import die_with_parent
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.runs import run_folder
-from micmesh.lab.runs.job import Job
 from micmesh.lab.runs.logs import RoomLogs
-from micmesh.lab.runs.run_folder import Crash, Manifest
+from micmesh.lab.runs.run_folder import Crash, Job, Manifest
 from micmesh.lab.runs.run_writer import RunWriter
 from micmesh.lab.scenario import Room
 from micmesh.lab.simulator.footprint import footprints
@@ -69,30 +68,30 @@ def _run_room(job: Job, room: Room, progress_line: int) -> Manifest:
     with (
         threadpool_limits(1),  # sums split over threads would round differently on another machine
         RunWriter(job.folder) as writer,
-        closing(RoomLogs(job.folder, room.name, STARTED_AT)) as logbook,
+        closing(RoomLogs(job.folder, room.name, STARTED_AT)) as logs,
         tqdm(desc=room.name, total=seconds, unit="s", position=progress_line, disable=None) as bar,
     ):
         rig = VirtualRoom(scenario, room, make_node, make_microphone, writer.write)
         world = rig.world
         world.on_crash = record_crash
-        world.before_effect.append(partial(_log_note, world, logbook))
-        world.after_sync.append(lambda node, data: logbook.synced(node, data, world.now_s))
+        world.before_effect.append(partial(_log_note, world, logs))
+        world.after_sync.append(lambda node, data: logs.synced(node, data, world.now_s))
         for second in range(1, seconds + 1):
             world.run_until(second)
-            logbook.air(world.channel.read_meter(second))
+            logs.air(world.channel.read_meter(second))
             if second % _FOOTPRINT_EVERY_S == 0:
-                logbook.footprints(footprints(world), second)
+                logs.footprints(footprints(world), second)
             bar.update()
         rig.run()
-        logbook.air(world.channel.read_meter())
+        logs.air(world.channel.read_meter())
     write_copy(job.folder / "archive", room.name, rig.archive.memory.logs[room.name])
-    struck = sorted(world.havoc.struck + rig.archive.havoc.struck, key=lambda strike: strike.at_s)
+    struck = sorted(world.faults.struck + rig.archive.faults.struck, key=lambda strike: strike.at_s)
     manifest.faults = [strike.record(STARTED_AT) for strike in struck]
     manifest.completed = True
     manifest.save(job.folder)
     return manifest
 
 
-def _log_note(world: World, logbook: RoomLogs, station: int, effect: Effect) -> None:
-    if isinstance(effect, Note) and station in world.seats:
-        logbook.note(station, effect, world.seats[station].clock, world.now_s)
+def _log_note(world: World, logs: RoomLogs, station: int, effect: Effect) -> None:
+    if isinstance(effect, Note) and station in world.processes:
+        logs.note(station, effect, world.processes[station].clock, world.now_s)

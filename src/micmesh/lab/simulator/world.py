@@ -53,8 +53,8 @@ class World(Timeline):
         stations = [*range(room.nodes), *([GATEWAY_ID] if gateway else [])]
 
         self.channel = Channel(scenario.radio, self._random("channel"))
-        self.havoc = ActiveFaults(scenario.seed, room.name, room.nodes, scenario.radio, self)
-        self.seats: dict[int, SimulatedProcess] = {}  # of the stations that are alive
+        self.faults = ActiveFaults(scenario.seed, room.name, room.nodes, scenario.radio, self)
+        self.processes: dict[int, SimulatedProcess] = {}  # of the stations that are alive
         self.disks = {me: VirtualDisk(self, self._random("disk", me), partial(self._synced, me)) for me in stations}
         # A hook may strike. If that kills the station, the effect and those after it never happen.
         self.before_effect: list[Callable[[int, Effect], None]] = []
@@ -62,31 +62,31 @@ class World(Timeline):
         self.on_crash: Callable[[int, Exception], None] | None = None  # without it, a station's exception is raised
 
         for me in stations:
-            self.at(-BOOT_S + self._random("boot", me).uniform(0, 0.1), partial(self.havoc.revive, me))
+            self.at(-BOOT_S + self._random("boot", me).uniform(0, 0.1), partial(self.faults.revive, me))
         for at_s, fault in timetable(scenario, room.name):
             self.at(at_s, partial(self.strike, fault))
 
-    def strike(self, fault: Fault, havoc: ActiveFaults | None = None) -> InjectedFault:
-        """Strikes now, whatever the fault's `at_s`, and schedules its end. `havoc` may be another stage's."""
-        havoc = havoc or self.havoc
-        strike = havoc.aim(fault, self.now_s)
-        havoc.begin(strike)
+    def strike(self, fault: Fault, faults: ActiveFaults | None = None) -> InjectedFault:
+        """Strikes now, whatever the fault's `at_s`, and schedules its end. `faults` may be another stage's."""
+        faults = faults or self.faults
+        strike = faults.aim(fault, self.now_s)
+        faults.begin(strike)
         if strike.until_s is not None:
-            self.at(strike.until_s, partial(havoc.end, strike))
+            self.at(strike.until_s, partial(faults.end, strike))
         return strike
 
     def wake(self, me: int) -> None:
         """Steps a station as soon as possible, for news that reaches it by another way than its devices."""
-        if me in self.seats:
-            self.seats[me].wake(self.now_s)
+        if me in self.processes:
+            self.processes[me].wake(self.now_s)
 
     def restart(self, me: int) -> None:
         """What a station's watchdog does when it exits by itself."""
         self.kill(me, "kept")
-        self.at(self.now_s + WATCHDOG_S, partial(self.havoc.revive, me))
+        self.at(self.now_s + WATCHDOG_S, partial(self.faults.revive, me))
 
     def start(self, victim: int) -> None:
-        if victim in self.seats:
+        if victim in self.processes:
             return
         life = self._boots[victim]
         self._boots[victim] += 1
@@ -97,28 +97,28 @@ class World(Timeline):
             microphone = self._make_microphone(victim, clock) if self._make_microphone else None
         files = {name: bytes(data) for name, data in sorted(self.disks[victim].files.items())}
         station = self._make_station(Boot(victim, self.keys.of(victim), self._random("station", victim, life), files))
-        self.seats[victim] = SimulatedProcess(station, clock, microphone, self, partial(self._step, victim))
+        self.processes[victim] = SimulatedProcess(station, clock, microphone, self, partial(self._step, victim))
         self.wake(victim)
 
     def kill(self, victim: int, disk: DiskFate) -> None:
         self.set_paused(victim, True)  # silences its timers
-        self.seats.pop(victim, None)
+        self.processes.pop(victim, None)
         self.channel.tune(victim, _SILENCE)
         self.disks[victim].lose_power(disk)
 
     def set_paused(self, victim: int, paused: bool) -> None:
-        if victim in self.seats:
-            self.seats[victim].set_paused(paused)
+        if victim in self.processes:
+            self.processes[victim].set_paused(paused)
 
     def impose(self, conditions: Conditions) -> None:
         self.channel.impose(conditions)
 
     def _step(self, me: int) -> None:
-        seat = self.seats[me]
-        now_s, inputs = seat.gather()
+        process = self.processes[me]
+        now_s, inputs = process.gather()
         began_s = time.thread_time() if me in self._slow else None
         try:
-            effects = seat.station.step(now_s, inputs)
+            effects = process.station.step(now_s, inputs)
         except Exception as error:
             error.add_note(f"in station {me} of {self._room.name}, {self.now_s:.4f} s into seed {self._scenario.seed}")
             if self.on_crash is None:
@@ -127,45 +127,45 @@ class World(Timeline):
             self.restart(me)
             return
         if began_s is None:
-            self._finish_step(me, seat, now_s, effects)
+            self._finish_step(me, process, now_s, effects)
         else:
-            seat.busy_until_s = self.now_s + SLOWDOWN * (time.thread_time() - began_s)
-            self.at(seat.busy_until_s, partial(self._finish_slow_step, me, seat, now_s, effects))
+            process.busy_until_s = self.now_s + SLOWDOWN * (time.thread_time() - began_s)
+            self.at(process.busy_until_s, partial(self._finish_slow_step, me, process, now_s, effects))
 
-    def _finish_slow_step(self, me: int, seat: SimulatedProcess, stepped_s: float, effects: list[Effect]) -> None:
+    def _finish_slow_step(self, me: int, process: SimulatedProcess, stepped_s: float, effects: list[Effect]) -> None:
         """As in a real driver, a datagram that carries its time of sending gets the time at which it really leaves."""
-        if self.seats.get(me) is seat:
-            now_s = seat.clock.local_s(self.now_s)
+        if self.processes.get(me) is process:
+            now_s = process.clock.local_s(self.now_s)
             restamped = [
                 Send(each.topic, each.restamp(now_s)) if isinstance(each, Send) and each.restamp else each
                 for each in effects
             ]
-            self._finish_step(me, seat, stepped_s, restamped)
+            self._finish_step(me, process, stepped_s, restamped)
 
-    def _finish_step(self, me: int, seat: SimulatedProcess, stepped_s: float, effects: list[Effect]) -> None:
+    def _finish_step(self, me: int, process: SimulatedProcess, stepped_s: float, effects: list[Effect]) -> None:
         for effect in effects:
             for hook in self.before_effect:
                 hook(me, effect)
-            if self.seats.get(me) is not seat:
+            if self.processes.get(me) is not process:
                 return
             self._perform(me, effect)
-        seat.sleep(stepped_s)
+        process.sleep(stepped_s)
 
     def _perform(self, me: int, effect: Effect) -> None:
         match effect:
             case Send(topic, datagram):
                 for receiver, arrives_s, stamp_s, urgent in self.channel.transmit(me, topic, len(datagram), self.now_s):
-                    self.seats[receiver].hear(arrives_s, stamp_s, urgent, datagram)
+                    self.processes[receiver].hear(arrives_s, stamp_s, urgent, datagram)
             case Tune():
                 self.channel.tune(me, effect)
-                self.seats[me].inbox.patience_s = effect.patience_s
+                self.processes[me].inbox.patience_s = effect.patience_s
             case Append() | Remove():
                 self.disks[me].submit(effect)
             case Note("plan", fields) if me != GATEWAY_ID:
-                self.havoc.witness.see_plan(me, fields)
+                self.faults.observer.see_plan(me, fields)
 
     def _synced(self, me: int, append: Append, ok: bool) -> None:
-        self.seats[me].report(Synced(append.token, ok))
+        self.processes[me].report(Synced(append.token, ok))
         for hook in self.after_sync if ok else ():
             hook(me, self.keys.read_disk(me, append.data))
 

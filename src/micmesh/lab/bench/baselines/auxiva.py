@@ -5,13 +5,17 @@ import math
 import numpy as np
 from pyroomacoustics.bss import auxiva as separate
 
-from micmesh.lab.bench.baselines.given import Given, Made, Stft
+from micmesh.lab.bench.baselines.given import BaselineInput, BaselineOutput, Stft
 
 
-def auxiva(given: Given, window: int = 4096, mics_a_talker: int = 1, rounds: int = 50, model: str = "laplace") -> Made:
+def auxiva(
+    given: BaselineInput, window: int = 4096, mics_a_talker: int = 1, rounds: int = 50, model: str = "laplace"
+) -> BaselineOutput:
     nodes, stft = given.best_nodes(mics_a_talker * given.talkers), Stft(window, overlaps=4)
     spectra = stft.analyse(given.mics[nodes] / given.mics[nodes].std()).astype(complex)
     band = (stft.hz > 50) & (stft.hz < 7500)  # beyond it the covariances are singular
     sources = np.zeros_like(spectra)
     sources[:, band] = separate(spectra[:, band].T, n_iter=rounds, model=model).T
-    return Made(stft.synthesise(sources, given.mics.shape[1]), nodes[: given.talkers], len(nodes), math.inf, True)
+    return BaselineOutput(
+        stft.synthesise(sources, given.mics.shape[1]), nodes[: given.talkers], len(nodes), math.inf, True
+    )

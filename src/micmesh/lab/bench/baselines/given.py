@@ -1,4 +1,4 @@
-"""What a peer is given, and what it gives back."""
+"""What a baseline is given, and what it gives back."""
 
 from dataclasses import dataclass
 
@@ -11,7 +11,7 @@ from micmesh.common import RATE_HZ, Floats, Samples
 
 
 @dataclass(frozen=True)
-class Given:
+class BaselineInput:
     mics: Samples  # (node, sample): every node's first microphone
     snr_db: Floats  # (talker, node), from the truth
     nearness_db: Floats  # (talker, node), from the truth too; very low for a faulty microphone
@@ -31,7 +31,7 @@ class Given:
 
 
 @dataclass(frozen=True)
-class Made:
+class BaselineOutput:
     voices: Samples  # (candidate, sample); in the order of talkers, unless `unsorted`
     references: list[int]  # by talker: the node at which its voice is estimated
     mics: int  # how many microphones' raw audio it took

@@ -35,7 +35,7 @@ def observe(scenario: Scenario, scene: Scene) -> list[Stint]:
     def overhear(node: int, effect: Effect) -> None:
         match effect:
             case Note("span", {"slot": slot, "start_s": float(start_s), "stop_s": float(stop_s)}):
-                true_s = world.seats[node].clock.true_s
+                true_s = world.processes[node].clock.true_s
                 spans[node, slot] = true_s(start_s) * RATE_HZ, true_s(stop_s) * RATE_HZ
             case Note("estimate", {"estimate": Estimate(evidence=Evidence()) as estimate} as fields) if (
                 span := spans.get((fields["reference"], fields["slot"]))
