@@ -20,6 +20,7 @@ def made_up_day(folder: Path, gains_db: dict[int, float], conditions: Conditions
     results.create(folder)
     for seed, gain_db in gains_db.items():
         figures: dict[str, object] = {"gain_db": gain_db, "wer": None, "crashes": 0, "talkers": []}
+        figures["ghost_streams"] = None if seed else 2
         figures["broken"] = {"never_worse": seed % 2}
         RoomResult(draw.kind_of(seed), seed, conditions, "", figures, {}).save(folder)
     return folder
@@ -67,10 +68,12 @@ def test_parts_are_joined_and_compared_room_by_room(tmp_path: Path, capsys: pyte
     parts = [made_up_day(tmp_path / "a", {0: 2.0, 1: 8.5}), made_up_day(tmp_path / "b", {5: 7.0, 10: 4.0})]
     whole = tmp_path / "whole"
     assert main(["day-report", str(whole), "--join", *map(str, parts), "--against", str(before)]) == 0
-    assert "never_worse: 2 in 2 of 4 rooms" in capsys.readouterr().out
-    assert tables.by_kind(results.load(whole))[1] == ["keynote", "3", "4.0", "2.0"]
-    assert tables.changes_by_kind(results.load(whole), results.load(before))[1] == ["keynote", "3", "3", "+2.0±0.6"]
-    assert tables.changes_by_room(results.load(whole), results.load(before))[1] == ["1-panel", "9.0 > 8.5"]
+    printed = capsys.readouterr().out
+    assert "never_worse: 2 in 2 of 4 rooms" in printed
+    assert "a ghost or a changed stream: 1;" in printed
+    assert tables.by_kind(results.load(whole))[1][:4] == ["keynote", "3", "4.0", "2.0"]
+    assert tables.changes_by_kind(results.load(whole), results.load(before))[1][:4] == ["keynote", "3", "3", "+2.0±0.6"]
+    assert tables.changes_by_room(results.load(whole), results.load(before))[1][:2] == ["1-panel", "9.0 > 8.5"]
 
 
 @pytest.mark.parametrize("option", ["--share=4/4", "--kinds=wedding", "--rooms=0", "--speech=nowhere", "--against=no"])

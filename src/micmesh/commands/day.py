@@ -11,12 +11,16 @@ import argparse
 import sys
 from pathlib import Path
 
+import psutil
+
 from micmesh.commands import day_report
 from micmesh.commands.stations import add_caution, settings_from
 from micmesh.common import InputError
 from micmesh.lab.day import draw, results
 from micmesh.lab.day.running import Day, DrawnRoom, run_day
 from micmesh.lab.rooms.workers import job_limit
+
+_BYTES_A_ROOM = 2_500_000_000  # of memory, while a real room is rendered
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,16 +33,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--noises", type=Path, metavar="DIR", help="recorded noises (default: made-up ones)")
     add("--words", action=argparse.BooleanOptionalAction, default=True, help="measure word errors")
     add_caution(parser)
-    add("--jobs", type=int, metavar="N", help="rooms at once (default: one for each core)")
+    add("--jobs", type=int, metavar="N", help="rooms at once (default: one for each core, if memory allows)")
     add("--kinds", default=",".join(draw.KINDS), metavar="KIND,...", help="only these (default: %(default)s)")
     add("--share", default="0/1", metavar="K/N", help="only the Kth of N equal shares of the rooms, from 0")
-    add("--keep", action="store_true", help="keep each room's run, with its report, in DIR/runs (about 0.5 GB each)")
+    add("--keep", action="store_true", help="keep each room's run, with its report, in DIR/runs (up to 1 GB each)")
     add("--cache", action="store_true", help="keep rendered rooms in the cache, so that a second day starts sooner")
     day_report.add_comparison(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    jobs = job_limit() if arguments.jobs is None else arguments.jobs
+    jobs = _jobs_that_fit() if arguments.jobs is None else arguments.jobs
     if arguments.rooms < 1 or jobs < 1 or arguments.first_seed < 0:
         raise InputError("--rooms and --jobs must be 1 or more, and --first-seed 0 or more")
     for option, folder in (("--speech", arguments.speech), ("--noises", arguments.noises)):
@@ -61,6 +65,10 @@ def run(arguments: argparse.Namespace) -> int:
     if failures:
         print(f"Not finished: {', '.join(failures)}. The same command tries them again.", file=sys.stderr)
     return 1 if failures else 0
+
+
+def _jobs_that_fit() -> int:
+    return max(1, min(job_limit(), psutil.virtual_memory().available // _BYTES_A_ROOM))
 
 
 def _rooms(arguments: argparse.Namespace) -> list[DrawnRoom]:

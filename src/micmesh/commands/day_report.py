@@ -42,7 +42,8 @@ def run(arguments: argparse.Namespace) -> int:
 
 def report(folder: Path, finished: list[RoomResult], others: list[RoomResult] | None) -> None:
     print(f"{len(finished)} rooms: {finished[0].conditions}")
-    print(tables.as_text(tables.by_kind(finished)), tables.LEGEND, *tables.troubles(finished), sep="\n")
+    print(tables.as_text(tables.by_kind(finished)), tables.LEGEND, sep="\n")
+    print(tables.identities(finished), *tables.troubles(finished), sep="\n")
     if others:
         print(f"\nLess the other day ({others[0].conditions}): the mean change in a room, and its standard error")
         print(tables.as_text(tables.changes_by_kind(finished, others)), end="\n\n")

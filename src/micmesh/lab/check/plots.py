@@ -19,7 +19,8 @@ _COLUMNS = 900
 _INK, _GREY, _FAULT = "#1f2933", "#9aa5b1", "#7b1fa2"
 # A column of a lane shows the last of these that any of its frames was.
 _STATES = {
-    "muted or out of turn": "#e4e7eb",
+    "muted": "#e4e7eb",
+    "open out of turn": "#c9b8a3",
     "one microphone": "#9cc7ee",
     "filtered": "#1f6fb5",
     "degraded or late": "#f0a020",
@@ -108,9 +109,9 @@ def _draw_lanes(axes: Axes, lanes: dict[str, list[Sound]], evidence: Evidence, o
         for sound in sounds:
             stream, speech = sound.stream, speech_frames(sound, evidence.truth) | (sound.talker is None)
             broken = [case.get("seq", -1) for case in outcome.findings.cases if case.get("stream") == stream.id]
-            state = np.where(speech & ~sound.silent, np.where(stream.single, 1, 2), 0)
-            state[stream.frames["degraded"] | (sound.delays_s > DEADLINE_S)] = 3
-            state[np.isin(stream.frames["seq"], np.array(broken))] = 4
+            state = np.where(speech, np.where(stream.single, 2, 3), 1) * ~sound.silent
+            state[stream.frames["degraded"] | (sound.delays_s > DEADLINE_S)] = 4
+            state[np.isin(stream.frames["seq"], np.array(broken))] = 5
             for through in np.linspace(0, 1, 8, endpoint=False):
                 times_s = sound.timing.starts_s + through * stream.frames["samples"] / RATE_HZ
                 np.maximum.at(states, _columns(times_s, duration_s), state)

@@ -22,6 +22,7 @@ def day_page(day: Path, results: Sequence[RoomResult], others: Sequence[RoomResu
         f"<h1>A day of {len(results)} rooms</h1>",
         f'<p class="soft">{escape(str(results[0].conditions))}; {seeds}; on virtual time</p>',
         f'<h2>By kind of event</h2>{_wide(tables.by_kind(results))}<p class="soft">{tables.LEGEND}</p>',
+        f"<p>{tables.identities(results)}</p>",
         *(f'<p class="bad">{escape(line)}</p>' for line in tables.troubles(results)),
     ]
     if others:

@@ -26,6 +26,7 @@ COLUMNS = (
     Column("worst talker", "worst_gain_db", median, ".1f"),
     Column("wer", "wer", median, ".1%"),
     Column("best mic", "wer_best_mic", median, ".1%"),
+    Column("ratio", "wer_ratio", median, ".2f"),
     Column("captions", "caption_wer", median, ".1%"),
     Column("first 5 s", "wer_first_5s", median, ".1%"),
     Column("misses", "snr_violations", sum, ".0f"),
@@ -41,8 +42,9 @@ COLUMNS = (
     Column("kbps", "kbps_mean", median, ".0f"),
 )
 LEGEND = (
-    "Medians over rooms, except: least is the worst room's gain; misses (of the 1 dB promise) and frames are totals; "
-    "found, ghosts, changes (of stream) and mixed (streams, at any level or loudly) are means."
+    "Ratio is word errors over the best microphone's. All are medians over rooms, except: least is the worst room's "
+    "gain; misses (of the 1 dB promise) and frames are totals; found, ghosts, changes (of stream) and mixed (streams, "
+    "at any level or loudly) are means."
 )
 _COMPARED = tuple(column for column in COLUMNS if column.heading not in ("least", "best mic", "of frames"))
 
@@ -54,6 +56,21 @@ def by_kind(results: Sequence[RoomResult], columns: Sequence[Column] = COLUMNS) 
         values = ((column, _known(rooms, column.key)) for column in shown)
         rows.append([kind, str(len(rooms)), *(format(c.over_rooms(v), c.form) if v else "-" for c, v in values)])
     return rows
+
+
+def identities(results: Sequence[RoomResult]) -> str:
+    """In how many rooms each kind of mistake about who is who was made."""
+
+    def rooms_with(*keys: str) -> int:
+        return sum(any(result.figures.get(key) for key in keys) for result in results)
+
+    split = "ghost_streams", "stream_changes"
+    return (
+        f"Rooms with a ghost or a changed stream: {rooms_with(*split)}; "
+        f"with those or a mixed one: {rooms_with(*split, 'mixed_streams')} "
+        f"({rooms_with(*split, 'loudly_mixed_streams')} if only loud mixing counts); "
+        f"with every talker found: {_known(results, 'talkers_found_share').count(1)}."
+    )
 
 
 def troubles(results: Sequence[RoomResult]) -> list[str]:
@@ -98,7 +115,7 @@ def changes_by_room(results: Sequence[RoomResult], others: Sequence[RoomResult])
 
 
 def cell(result: RoomResult, column: Column) -> str:
-    value = result.figures.get(column.key)
+    value = _figure(result, column.key)
     return "-" if value is None else str(value) if isinstance(value, int) else format(value, column.form)
 
 
@@ -113,8 +130,15 @@ def _kinds(results: Sequence[RoomResult]) -> dict[str, list[RoomResult]]:
     return {kind: rooms for kind, rooms in groups.items() if rooms}
 
 
+def _figure(result: RoomResult, key: str) -> float | None:
+    figures = result.figures
+    if key == "wer_ratio":
+        return figures["wer"] / figures["wer_best_mic"] if figures.get("wer_best_mic") else None
+    return figures.get(key)
+
+
 def _known(results: Iterable[RoomResult], key: str) -> list[float]:
-    return [value for result in results if (value := result.figures.get(key)) is not None]
+    return [value for result in results if (value := _figure(result, key)) is not None]
 
 
 def _differences(shared: Iterable[tuple[RoomResult, RoomResult]], key: str) -> list[float]:
