@@ -19,6 +19,7 @@ COMMANDS = {
     "bench": "put micmesh and its baselines side by side on the same rooms",
     "train-filter": "train the Wiener filter's nets again on simulated rooms",
     "train-guard": "train the guard again on simulated rooms",
+    "train-speaker": "train the speaker embedding again",
     "explore": "play random schedules of faults on virtual time, and check the promises",
     "captions": "live text for each talker, and WebVTT",
     "separate": "turn your own recordings, one file a device, into one file a talker",
@@ -35,6 +36,7 @@ _EXTRAS = dict.fromkeys(("gateway", "door", "archive", "archive-server", "listen
     "captions": "captions",
     "train-filter": "train",
     "train-guard": "train",
+    "train-speaker": "train",
 }
 
 

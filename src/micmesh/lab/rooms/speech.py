@@ -1,7 +1,7 @@
 """Readers, and their speech cut at pauses into pieces as long as a turn."""
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, Protocol
@@ -89,7 +89,7 @@ class LibriSpeechReader:
         return [(file, texts.get(file.stem, "")) for file in files]
 
 
-def librispeech_readers(folder: Path) -> list[Reader]:
+def librispeech_readers(folder: Path) -> Sequence[LibriSpeechReader]:
     """`folder` holds READER/CHAPTER/*.flac or *.ogg, or subsets such as dev-clean that do."""
     patterns = [f"{depth}{suffix}" for depth in ("*/*/*", "*/*/*/*") for suffix in _SUFFIXES]
     chapters = {file.parent for pattern in patterns for file in folder.glob(pattern)}
