@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from micmesh.archive.log import AppendRequest, LogHead, NoAnswer
+from micmesh.dsp.speaker.embedding import SpeakerNet
 from micmesh.events import Event
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.failover.takeover import Takeover, adopt
@@ -15,6 +16,7 @@ from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.gateway.replication.archive_writer import groups_event
 from micmesh.gateway.vetting import is_credible
+from micmesh.gateway.voices.monitor import VoiceMonitor
 from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Topic, inbox_topic, signal_topic
@@ -41,16 +43,17 @@ class Gateway:
     published, unchanged. `saved`, `groups` and `end` are published only once they are in the archive.
     """
 
-    def __init__(self, room: str, keys: Keyring, random: Random) -> None:
+    def __init__(self, room: str, keys: Keyring, random: Random, speaker_net: SpeakerNet | None = None) -> None:
         self.wake_at_s = -math.inf
         self.finished = False  # the sound has stopped, and every stream is ended and saved
         self.link = link = Link(GATEWAY_ID, keys, random)
         self._room = room
         self._random = random
-        time = Timekeeper(link, random)
-        self.listening = ListeningAnnouncer(link, time)
+        time, plans = Timekeeper(link, random), PlanFollower(link)
+        self.listening, voices = ListeningAnnouncer(link, time), VoiceMonitor(link, plans, speaker_net)
+        self.listening.meeting_ended.append(voices.forget)
         self._context = context = GatewayContext(
-            link, time, PlanFollower(link), ReceiveBuffer(), RepairBudget(), self.listening
+            link, time, plans, ReceiveBuffer(), RepairBudget(), self.listening, voices
         )
         self.alarms = context.alarms
         self.observers: list[Callable[[Heard], None]] = [

@@ -10,13 +10,14 @@ from micmesh.protocol.messages import (
     Message,
     Outdated,
     RecoverRequest,
+    Relabel,
     ReplicaSet,
     Replicate,
     VersionsRequest,
 )
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 
-GATEWAY_ONLY = (Closed, HighestEpoch, Listening, RecoverRequest, ReplicaSet, Replicate, VersionsRequest)
+GATEWAY_ONLY = (Closed, HighestEpoch, Listening, RecoverRequest, Relabel, ReplicaSet, Replicate, VersionsRequest)
 
 FREE_COUNTER = 2**23  # half of all: over a year of ten plans a minute
 _HEADROOM = 4096

@@ -51,7 +51,9 @@ class Term:
         entries = [entry for playout in self._streams.playouts.values() for entry in playout.publishable(now_s)]
         for entry in entries:
             self.writer.add(entry)
-        return [frame_event(self._room, entry.version) for entry in entries]
+        frames = [frame_event(self._room, entry.version) for entry in entries]
+        self._context.voices.published(frames, now_s)
+        return [*frames]
 
     def step(self, now_s: float, sound_ends_s: float) -> float:
         if now_s >= self._keepers.review_at_s:
@@ -61,7 +63,10 @@ class Term:
         # Live announcements go before fetches can take the air, and fresh versions go in this same step.
         self._replicator.step(now_s)
         wake_at_s = self._streams.step(now_s, sound_ends_s)
-        return min(wake_at_s, self._replicator.step(now_s), self._keepers.review_at_s)
+        wake_at_s = min(wake_at_s, self._replicator.step(now_s), self._context.voices.step(now_s))
+        for stream, earlier in self._context.voices.take_links():
+            self.writer.link(stream, earlier)
+        return min(wake_at_s, self._keepers.review_at_s)
 
     def request(self, now_s: float) -> AppendRequest:
         return self.writer.request(now_s, self._keepers.replica_set, tuple(self._context.received.heard_at_s))

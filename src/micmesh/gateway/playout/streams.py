@@ -5,6 +5,7 @@ import math
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.playout.opening import Opening
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.replication.replicator import Replicator
@@ -29,6 +30,7 @@ class Streams:
         self._replicator = replicator
         self._writer = writer
         self._ended = {stream for stream, position in writer.checkpoint.positions.items() if position.ended}
+        self._openings: dict[int, Opening] = {}
         self._noticed_at_s: dict[int, float] = {}
         self._planned_at_s: dict[int, float] = {}
         self._plan: Plan | None = None
@@ -50,20 +52,22 @@ class Streams:
             plan = self._context.plans.newest
             if plan is not None and (plan is not self._plan or now_s >= self._review_at_s):
                 self._review(plan, now_s, sound_ends_s)
-            wake_at_s = min(
-                (playout.step(now_s, sound_ends_s) for playout in self.playouts.values()), default=wake_at_s
-            )
+            wakes_s = self._step_openings(now_s) if now_s < sound_ends_s else []
+            wakes_s += [playout.step(now_s, sound_ends_s) for playout in self.playouts.values()]
+            wake_at_s = min(wakes_s, default=wake_at_s)
         for stream in [stream for stream, playout in self.playouts.items() if playout.done]:
             self.playouts.pop(stream).close()
             del self._planned_at_s[stream]
             self._ended.add(stream)
             self._writer.end(stream)
+            self._context.voices.ended(stream)
         return wake_at_s
 
     def _review(self, plan: Plan, now_s: float, sound_ends_s: float) -> None:
         self._plan, self._review_at_s = plan, now_s + _REVIEW_EVERY_S
         now_slot = int(self._context.time.room_s(now_s) / SLOT_S)
         needed_from = min((playout.published.slot for playout in self.playouts.values()), default=now_slot)
+        needed_from = min([needed_from, *(opening.slots.start for opening in self._openings.values())])
         self._context.received.keep_only(min(needed_from, now_slot - 40), now_slot + 16)
         self._put_talking_first(now_slot)
         if now_s >= sound_ends_s:
@@ -75,6 +79,7 @@ class Streams:
         planned = {group.stream for group in plan.groups}
         self._noticed_at_s = {stream: self._noticed_at_s.get(stream, now_s) for stream in planned}
         left_out = self._context.listening.state.left_out  # still tracked, so that other streams can cancel them
+        self._openings = {stream: it for stream, it in self._openings.items() if stream in planned - {*left_out}}
         for group in plan.groups:
             if group.stream not in left_out:
                 self._follow(group, plan, now_s, now_slot)
@@ -103,12 +108,24 @@ class Streams:
             self._planned_at_s[group.stream] = now_s
         elif group.stream in self._ended:
             self._context.link.send(inbox_topic(plan.coordinator), Closed(group.stream))
-        elif group.nodes:
+        elif group.nodes and group.stream not in self._openings:
             age_s = (now_slot - group.born_slot) * SLOT_S
-            if age_s < _FRESH_S or now_s - self._noticed_at_s[group.stream] >= _PROBATION_S:
-                slot = group.born_slot if -_FRESH_S < age_s < _BACK_TO_BIRTH_S else now_slot
-                slot = max(slot, self._context.listening.first_slot)
-                epoch = min(plan.epoch, (self._context.plans.at(slot) or plan).epoch)
-                reached_at = self._context.time.local_s(frame_start_s(slot - 1))
-                position = Position(0, slot, epoch, group.reference, reached_at=reached_at)
-                self.open(group.stream, position, [], now_s).regroup(group)
+            if abs(age_s) < _FRESH_S:
+                self._openings[group.stream] = Opening(group, plan.epoch, self._context, now_s)
+            elif age_s < 0 or now_s - self._noticed_at_s[group.stream] >= _PROBATION_S:
+                self._begin(group, plan.epoch, group.born_slot if 0 < age_s < _BACK_TO_BIRTH_S else now_slot, now_s)
+
+    def _step_openings(self, now_s: float) -> list[float]:
+        wakes_s = [opening.step(now_s) for opening in self._openings.values()]
+        for stream, opening in list(self._openings.items()):
+            if opening.first_slot is not None:
+                self._begin(self._openings.pop(stream).group, opening.epoch, opening.first_slot, now_s)
+        return wakes_s
+
+    def _begin(self, group: Group, epoch: int, slot: int, now_s: float) -> None:
+        slot = max(slot, self._context.listening.first_slot)
+        if in_force := self._context.plans.at(slot):
+            epoch = min(epoch, in_force.epoch)
+        reached_at = self._context.time.local_s(frame_start_s(slot - 1))
+        position = Position(0, slot, epoch, group.reference, reached_at=reached_at)
+        self.open(group.stream, position, [], now_s).regroup(group)

@@ -2,7 +2,7 @@
 
 import math
 import shutil
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor, as_completed
 from functools import partial
 from pathlib import Path
@@ -61,7 +61,7 @@ def render(
     return {order.room.name: folder for order, folder in zip(orders, folders, strict=True)}
 
 
-def _order(scenario: Scenario, room: Room, readers: list[Reader], sounds: Sounds) -> Order:
+def _order(scenario: Scenario, room: Room, readers: Sequence[Reader], sounds: Sounds) -> Order:
     check_rt60(room)
     if room.talkers > len(readers):
         raise InputError(f"room {room.name}: talkers: {room.talkers} is more than the {len(readers)} voices there are")

@@ -22,9 +22,11 @@ from micmesh.protocol.messages.groups import (
     Overloaded,
     OverloadLevel,
     Ready,
+    Relabel,
     Sketches,
     SnapshotRequest,
     TrackSnapshot,
+    Verdict,
 )
 from micmesh.protocol.messages.listening import MOST_LEFT_OUT, Listening, ListeningState
 from micmesh.protocol.messages.replication import (
@@ -70,6 +72,7 @@ __all__ = [
     "Ready",
     "RecoverReply",
     "RecoverRequest",
+    "Relabel",
     "ReplicaSet",
     "Replicate",
     "Signal",
@@ -82,6 +85,7 @@ __all__ = [
     "Topic",
     "TrackSnapshot",
     "Unrecorded",
+    "Verdict",
     "VersionsReply",
     "VersionsRequest",
     "inbox_topic",
@@ -103,6 +107,7 @@ Message: TypeAlias = (
     | Ready
     | Overloaded
     | Closed
+    | Relabel
     | Listening
     | Signal
     | BackfillFrame

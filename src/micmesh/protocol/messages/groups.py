@@ -89,6 +89,24 @@ class SnapshotRequest(Wire, frozen=True, tag=17):
     streams: tuple[Serial, ...]
 
 
+class Verdict(IntEnum):
+    """What the gateway has heard in a stream, and so what the coordinator is to do with its track."""
+
+    STRANGER = 1  # another person's voice: the track gets a new stream
+    SWAPPED = 2  # the other stream's voice: their tracks exchange streams
+    DUPLICATE = 3  # the other stream's voice, and never any other: the track takes over that stream
+    NOISE = 4  # no voice: the track loses its stream
+
+
+class Relabel(Wire, frozen=True, tag=18):
+    """The gateway sends each several times, and the coordinator acts once on each `number`."""
+
+    number: Serial
+    verdict: Verdict
+    stream: Serial
+    other: Serial | None = None
+
+
 class OverloadLevel(IntEnum):
     """How far a head has been set back by waiting for a processor."""
 

@@ -5,10 +5,10 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
+from micmesh.dsp.speaker.embedding import FRONT_STRIDES
 from micmesh.dsp.speaker.features import BANDS
 from micmesh.lab.training.speaker.teacher import DIMENSIONS
 
-FRONT_STRIDES = [(1, 1), (2, 2), (2, 1)]
 _FRONT_CHANNELS = [1, 12, 32, 32]
 
 

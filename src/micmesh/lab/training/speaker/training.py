@@ -1,7 +1,7 @@
 """Synchronous data-parallel training, which gives the same weights on every run on the same kind of processor.
 
-The loss has three terms: the cosine distance to the teacher's embedding of the clean voice; a contrastive loss (InfoNCE)
-between two degraded excerpts of one voice; and the cross-entropy of speech against other sounds.
+The loss has three terms: the cosine distance to the teacher's embedding of the clean voice; a contrastive loss
+(InfoNCE) between two degraded excerpts of one voice; and the cross-entropy of speech against other sounds.
 """
 
 import json
@@ -53,7 +53,8 @@ def _worker(
         chosen = random.integers(len(voices.sounds), size=config.voices_per_step)
         sounds = [degrader.speech(voices.sounds[voice], samples) for voice in [*chosen, *chosen]]
         sounds += [degrader.non_speech(samples) for _ in range(config.noises_per_step)]
-        losses = _losses(*parallel(torch.from_numpy(log_mel(np.array(sounds)))), voices, chosen)
+        embeddings, logits = parallel(torch.from_numpy(log_mel(np.array(sounds))))
+        losses = _losses(embeddings, logits, voices, chosen)
         optimiser.zero_grad()
         (losses["teacher"] + config.contrastive_weight * losses["contrastive"] + 0.3 * losses["speech"]).backward()  # type: ignore[no-untyped-call]
         optimiser.step()
@@ -68,7 +69,7 @@ def _worker(
 
 def _losses(embeddings: Tensor, logits: Tensor, voices: Voices, chosen: NDArray[np.int64]) -> dict[str, Tensor]:
     """The cases are the chosen voices, the same again, and then noises."""
-    pairs = embeddings[: 2 * len(chosen)].unflatten(0, (2, -1))
+    pairs = embeddings[: 2 * len(chosen)].view(2, len(chosen), -1)
     is_speech = (torch.arange(len(logits)) < 2 * len(chosen)).float()
 
     # Every process's voices serve as negatives, except those made from the same reader.

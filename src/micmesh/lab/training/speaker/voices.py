@@ -46,7 +46,7 @@ class Voices:
 
 def split_readers(speech: Path, config: Config) -> tuple[dict[str, Reader], dict[str, Reader]]:
     """Those to train on and those held out, by name."""
-    named = {reader.folder.name: reader for reader in librispeech_readers(speech)}
+    named: dict[str, Reader] = {reader.folder.name: reader for reader in librispeech_readers(speech)}
     held_out = {name: reader for name, reader in named.items() if re.fullmatch(config.held_out_readers, name)}
     return {name: reader for name, reader in named.items() if name not in held_out}, held_out
 
@@ -56,7 +56,7 @@ def make_voices(readers: dict[str, Reader], teacher: Path, config: Config, folde
     weights = np.array([config.favoured_weight if re.fullmatch(config.favoured_readers, n) else 1 for n in readers])
     chosen = random.choice(len(readers), config.voices, p=weights / weights.sum())
     sources = [[*readers.values()][index] for index in chosen]
-    for voice in np.flatnonzero(random.random(config.voices) < config.synthetic_share):
+    for voice in np.flatnonzero(random.random(config.voices) < config.synthetic_share).tolist():
         variant = int(random.integers(len(_ESPEAK_VARIANTS)))
         sources[voice] = SyntheticReader(f"en-us+{_ESPEAK_VARIANTS[variant]}", int(random.integers(25, 70)), 158)
         chosen[voice] = len(readers) + variant

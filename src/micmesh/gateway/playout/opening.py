@@ -1,0 +1,66 @@
+"""Opens a new stream with its first words, which were spoken before the tracker was sure of their talker.
+
+The words come from the capture buffer of the stream's reference. They are fetched before anything is published, so
+that a node that does not answer only shortens the backfill, and a noise can be refused before it becomes a stream.
+"""
+
+import contextlib
+import math
+
+import numpy as np
+
+from micmesh.dsp.codec.framing import decode_frame
+from micmesh.dsp.speaker.scoring import SEGMENT_FRAMES
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.playout.backfill import Backfill
+from micmesh.protocol.plan import Group
+
+_LEAD_SLOTS = 24
+_FETCH_S = 0.5
+_REFUSED_S = 2.0  # a coordinator that keeps a refused stream for longer is obeyed
+_POLL_S = 0.01
+
+
+class Opening:
+    def __init__(self, group: Group, epoch: int, context: GatewayContext, now_s: float) -> None:
+        self.group = group
+        self.epoch = epoch
+        self.first_slot: int | None = None  # once the stream may start
+        earliest = max(group.born_slot - _LEAD_SLOTS, context.listening.first_slot)
+        self.slots = range(earliest, group.born_slot - 1)  # the rest come unasked
+        self._context = context
+        self._backfill = Backfill(context.link, context.received, context.budget)
+        self._fetch_until_s = now_s + _FETCH_S
+        self._refused_until_s: float | None = None
+
+    def step(self, now_s: float) -> float:
+        if self._refused_until_s is None:
+            if now_s < self._fetch_until_s and self._fetch(now_s):
+                return now_s + _POLL_S
+            self._refused_until_s = now_s + _REFUSED_S if self._is_noise(now_s) else -math.inf
+        if now_s >= self._refused_until_s:
+            self.first_slot = self.group.born_slot if math.isfinite(self._refused_until_s) else self._fetched().start
+        return max(self._refused_until_s, now_s)
+
+    def _fetch(self, now_s: float) -> bool:
+        """Asks for the latest of the missing slots first. Returns whether any is missing."""
+        node, received = self.group.reference, self._context.received.slots
+        gap = max((slot for slot in self.slots if node in received[slot].unrecorded), default=self.slots.start - 1)
+        wanted = range(self.slots.stop - 1, gap, -1)
+        if is_missing := any(node not in received[slot].signals for slot in wanted):
+            self._backfill.fetch(wanted, [node], frozenset([node]), now_s)
+        return is_missing
+
+    def _fetched(self) -> range:
+        """The slots that lead up to the stream's birth without a hole."""
+        node, received = self.group.reference, self._context.received.slots
+        holes = [slot for slot in self.slots if node not in received[slot].signals]
+        return range(max(holes, default=self.slots.start - 1) + 1, self.slots.stop)
+
+    def _is_noise(self, now_s: float) -> bool:
+        node, received = self.group.reference, self._context.received.slots
+        if len(slots := self._fetched()) >= SEGMENT_FRAMES // 2:
+            with contextlib.suppress(ValueError):  # the playout deals with a frame that cannot be decoded
+                sound = np.concatenate([decode_frame(received[slot].signals[node]) for slot in slots])
+                return self._context.voices.rejects(self.group.stream, sound, now_s)
+        return False
