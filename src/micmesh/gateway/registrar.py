@@ -86,6 +86,8 @@ class Registrar:
         for message in lobby.decoded(arrivals):
             if isinstance(message, Hello) and message.gateway in (None, self._fingerprint):
                 self._greet(message, now_s)
+            elif isinstance(message, Hello):  # another room has taken it
+                self._waiting.pop(fingerprint(message.public_key), None)
             elif isinstance(message, RosterPart) and message.gateway == self._fingerprint:
                 self._catch_up(message, now_s)
         if self._rounds_owed and not self._outbox and now_s >= self._quiet_until_s:

@@ -1,0 +1,170 @@
+"""Nodes are approved, found, moved and revoked over a lossy network."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from micmesh.common import InputError
+from micmesh.gateway.registrar import Registrar
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.node.enrolment import Enrolment
+from micmesh.protocol import lobby
+from micmesh.protocol.identity import Identity, fingerprint
+from micmesh.protocol.keyring import Keyring
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import TimeRequest, Topic
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.roster import Roster, verified
+from micmesh.protocol.station import Arrival, Send
+
+STEP_S = 0.05
+
+
+class Lobby:
+    """Every station hears every other, but for a tenth of the datagrams."""
+
+    def __init__(self) -> None:
+        self.now_s = 1e9
+        self.stations: dict[str, Enrolment | Registrar] = {}
+        self.sent: list[Send] = []
+        self.beeps: list[str] = []
+        self._random = Random(0)
+
+    def gateway(self, room: str, signed: bytes = b"") -> Registrar:
+        identity = Identity(room.encode())
+        roster = verified(signed) or Roster(room, identity.public_key, 0, b"")
+        registrar = self.stations[room] = Registrar(Keyring(identity, roster), self._random)
+        return registrar
+
+    def node(self, name: str, signed: bytes = b"", identity: Identity | None = None) -> Enrolment:
+        identity = identity or Identity(name.encode())
+        node = Enrolment(identity, name, "1.0", signed, self._random, lambda: self.beeps.append(name))
+        self.stations[name] = node
+        return node
+
+    def run(self, for_s: float) -> None:
+        for _ in range(round(for_s / STEP_S)):
+            self.now_s += STEP_S
+            heard, self.sent = self.sent, []
+            for station in self.stations.values():
+                arrivals = [Arrival(send.datagram, 0) for send in heard if self._random.random() > 0.1]
+                self.sent += station.step(self.now_s, arrivals)
+
+    def approve_all(self, registrar: Registrar) -> None:
+        self.run(3)
+        registrar.approve([(it.public_key, it.name) for it in registrar.waiting(self.now_s)], self.now_s)
+        self.run(6)
+
+
+def name_of(node: str) -> str:
+    return fingerprint(Identity(node.encode()).public_key)
+
+
+def room_of(node: Enrolment) -> str | None:
+    return node.seat[1].roster.room if node.seat else None
+
+
+def hears(receiver: Keyring, me: int, sender: Keyring) -> bool:
+    link = Link(me, sender, Random(0))
+    link.send(Topic.TIME, TimeRequest(1))
+    (send,) = link.flush()
+    assert isinstance(send, Send)
+    return Link(GATEWAY_ID, receiver, Random(1)).open(Arrival(send.datagram, 0)) is not None
+
+
+def test_new_nodes_wait_until_they_are_approved_and_report_their_batteries() -> None:
+    venue = Lobby()
+    aspen, birch, nodes = venue.gateway("aspen"), venue.gateway("birch"), [venue.node(f"n{n:02}") for n in range(25)]
+    nodes[0].battery_percent = 40
+    venue.run(3)
+    assert len(birch.waiting(venue.now_s)) == 25 and not any(node.seat for node in nodes)
+    venue.approve_all(aspen)
+    assert [node.seat and node.seat[0] for node in nodes] == list(range(25))
+    assert aspen.reports[name_of("n00")].battery_percent == 40
+    venue.run(6)
+    assert birch.waiting(venue.now_s) == []
+
+
+def test_a_node_is_moved_though_it_is_off_at_the_time_and_no_other_room_can_take_it() -> None:
+    venue = Lobby()
+    aspen, node = venue.gateway("aspen"), venue.node("one")
+    venue.approve_all(aspen)
+    birch, public_key = venue.gateway("birch"), Identity(b"one").public_key
+    birch.approve([(public_key, "one")], venue.now_s)
+    venue.run(6)
+    assert room_of(node) == "aspen"
+    del venue.stations["one"]
+    aspen.remove(name_of("one"), venue.now_s, to=birch.roster.gateway)
+    venue.run(3)
+    node = venue.node("one", node.signed_roster)
+    venue.run(8)
+    assert room_of(node) == "birch"
+
+
+def test_a_revoked_node_is_out_and_stays_out_when_the_gateway_comes_back_with_an_old_roster() -> None:
+    venue = Lobby()
+    aspen, stays, stolen = venue.gateway("aspen"), venue.node("stays"), venue.node("stolen")
+    venue.approve_all(aspen)
+    assert stays.seat and stolen.seat
+    old_roster, old_keys = aspen.signed_roster, Keyring(Identity(b"stolen"), aspen.roster)
+    aspen.remove(name_of("stolen"), venue.now_s)
+    venue.run(10)
+    assert room_of(stolen) is None and [hello.name for hello in aspen.waiting(venue.now_s)] == ["stolen"]
+    assert not hears(old_keys, *stays.seat) and not hears(aspen._keys, stays.seat[0], old_keys)
+    for disk in (old_roster, b""):
+        aspen = venue.gateway("aspen", disk)
+        venue.run(6)
+        assert [member.name for member in aspen.roster.members] == ["stays"]
+        assert hears(aspen._keys, *stays.seat)
+
+
+def test_only_its_own_gateway_can_make_a_member_beep_and_a_recording_cannot() -> None:
+    venue = Lobby()
+    aspen, birch, _ = venue.gateway("aspen"), venue.gateway("birch"), venue.node("one")
+    with pytest.raises(InputError, match="has not been heard"):
+        aspen.identify(name_of("one"))
+    venue.approve_all(aspen)
+    birch.reports = aspen.reports
+    birch.identify(name_of("one"))
+    venue.run(1)
+    assert venue.beeps == []
+    aspen.identify(name_of("one"))
+    venue.run(STEP_S)
+    recording = venue.sent
+    venue.run(1)
+    venue.sent += recording * 5
+    venue.run(1)
+    assert venue.beeps == ["one"]
+
+
+def test_a_roster_that_its_gateway_did_not_sign_is_refused() -> None:
+    venue = Lobby()
+    aspen, node = venue.gateway("aspen"), venue.node("one")
+    venue.approve_all(aspen)
+    forged = replace(aspen.roster, serial=2**52, members=())
+    venue.sent += [lobby.encoded(part) for part in lobby.parts_of(forged, forged.signed(Identity(b"one")))] * 5
+    venue.run(1)
+    assert room_of(node) == "aspen"
+
+
+def test_revoking_a_sender_changes_the_room_key_and_breaks_no_stream() -> None:
+    with StubbedRoom(nodes=8) as room:
+        venue, world = Lobby(), room.world
+        registrar = venue.stations["gateway"] = Registrar(room.gateway.link.keys, Random(0))
+        for me in range(8):
+            keys = world.processes[me].station._link.keys  # type: ignore[attr-defined]
+            venue.node(f"node-{me}", registrar.signed_roster, keys.identity).seat = me, keys
+        room.run(1)
+        since, salt, stolen = room.now, registrar.roster.salt, room.frames[-1][0].nodes[-1]
+        del venue.stations[f"node-{stolen}"]  # it goes on as before, with the old key
+        registrar.remove(fingerprint(registrar.roster.members[stolen].public_key), venue.now_s)
+        for _ in range(round(11 / STEP_S)):
+            venue.run(STEP_S)
+            room.run(STEP_S)
+    frames = [frame for frame, _ in room.frames if frame.captured_at > since]
+    assert registrar.roster.salt != salt and len(room.gateway.link.keys.ciphers) == 1
+    assert len({frame.stream for frame in frames}) == 2 and len(frames) > 2 * 10.5 / 0.064
+    assert not any(frame.lost or frame.late for frame in frames)
+    assert not any(frame.degraded for frame in frames if frame.captured_at > since + 2)
+    assert not any(stolen in frame.nodes for frame in frames[-20:])

@@ -1,0 +1,74 @@
+"""While a fault lasts, the status says so."""
+
+from random import Random
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from micmesh.gateway.alarms import Alarm
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import Sketches, Topic
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.station import Arrival, Send
+from micmesh.proxy.metrics import exposition
+from tests.protocol.bare_link import keys_of
+from tests.trust.watched_room import WatchedRoom
+
+
+def test_nodes_that_die_with_the_coordinator_are_missed_even_by_the_next_gateway() -> None:
+    with WatchedRoom(nodes=9) as room:
+        room.run(2)
+        assert room.status.troubles == []
+        coordinator = room.plan.coordinator
+        for node in range(3):
+            room.strike(do="kill", target=(coordinator + node) % 9)
+        room.run(5)
+        assert "3 of 9 nodes not heard" in room.status.troubles
+        room.strike(do="kill", target="gateway", for_s=0.5)
+        room.run(0.6)
+        room.watch()
+        room.run(3)
+        assert "3 of 9 nodes not heard" in room.status.troubles
+        samples = [
+            it for family in text_string_to_metric_families(exposition([room.status]).decode()) for it in family.samples
+        ]
+        assert [it.value for it in samples if it.labels.get("kind") == "nodes_missing"] == [1]
+        assert [it.value for it in samples if it.name == "micmesh_nodes_silent"] == [3]
+
+
+def test_a_room_that_stalls_says_so_and_an_alarm_lapses_with_its_fault() -> None:
+    with WatchedRoom() as room:
+        room.run(1)
+        room.strike(do="pause", target="any", count=6, for_s=6)
+        room.gateway.alarms.report(Alarm.ARCHIVE_DAMAGED, "a batch is damaged", room.now)
+        assert room.status.troubles == ["a batch is damaged"]
+        room.run(5.5)
+        assert room.status.alarms == ["mesh_silent", "frames_late", "nodes_missing"]
+
+
+def heard_of(receiver: Link, sender: Link, at_s: float) -> bool:
+    sender.send(Topic.SKETCHES, Sketches(0, (), None, 0, 0))
+    (send,) = sender.flush()
+    assert isinstance(send, Send)
+    return receiver.open(Arrival(send.datagram, at_s)) is not None
+
+
+def test_of_two_machines_with_one_key_every_station_hears_the_same_one_and_the_status_says_so() -> None:
+    with WatchedRoom() as room:
+        gateway = room.gateway.link
+        first, second = sorted((Link(3, room.world.keys.of(3), Random(n)) for n in range(2)), key=lambda it: it.boot)
+        room.strike(do="kill", target=3)
+        heard = []
+        for _ in range(8):
+            room.run(0.25)
+            for twin in (second, first):
+                twin.keep_time(gateway._time_base, gateway._tick / 8)
+            heard.append((heard_of(gateway, first, room.now), heard_of(gateway, second, room.now)))
+        assert heard[4:] == [(True, False)] * 4
+        assert "two machines run as node 3" in room.status.troubles
+
+
+def test_a_node_that_reboots_is_no_twin_of_its_last_life() -> None:
+    gateway = Link(GATEWAY_ID, keys_of(GATEWAY_ID), Random(0))
+    old, new = sorted((Link(3, keys_of(3), Random(n)) for n in range(2)), key=lambda it: it.boot)
+    assert all(heard_of(gateway, link, at_s) for link, at_s in ((old, 0), (new, 0.1), (old, 0.2), (new, 0.3), (new, 1)))
+    assert gateway.twins.heard_at_s == {}

@@ -1,0 +1,50 @@
+"""A whole room with stubbed sound, and the status that its gateway would serve."""
+
+from micmesh.archive.log import Tail
+from micmesh.events import Event, Frame
+from micmesh.gateway.api.monitor import Monitor
+from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.api.status import RoomStatus
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.node.node import Node
+from micmesh.protocol.plan import Plan
+
+
+class WatchedRoom(StubbedRoom):
+    def __init__(self, nodes: int = 6, talkers: int = 1) -> None:
+        self._monitor: Monitor | None = None
+        super().__init__(nodes, talkers)
+        self.watch()
+
+    def watch(self) -> None:
+        """Again after each restart of the gateway."""
+        self._recent = Recent()
+        self._recent.open(Tail(), self.now)
+        self._monitor = Monitor("stubbed", self.gateway.link, self._recent, self.gateway.alarms)
+        self.gateway.observers.append(self._monitor.receive)
+
+    @property
+    def status(self) -> RoomStatus:
+        assert self._monitor
+        return self._monitor.status(self.now)
+
+    @property
+    def plan(self) -> Plan:
+        plan = self.node(min(self.world.processes))._plans.newest
+        assert plan
+        return plan
+
+    def node(self, me: int) -> Node:
+        node = self.world.processes[me].station
+        assert isinstance(node, Node)
+        return node
+
+    def frames_since(self, since: float) -> list[Frame]:
+        return [frame for frame, _ in self.frames if frame.captured_at > since]
+
+    def _receive(self, event: Event, at: float) -> None:
+        super()._receive(event, at)
+        if self._monitor and isinstance(event, Frame):
+            self._recent.extend([event], at)
+        if self._monitor:
+            self._monitor.count([event])
