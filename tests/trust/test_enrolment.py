@@ -155,6 +155,7 @@ def test_revoking_a_sender_changes_the_room_key_and_breaks_no_stream() -> None:
         for me in range(8):
             keys = world.processes[me].station._link.keys  # type: ignore[attr-defined]
             venue.node(f"node-{me}", registrar.signed_roster, keys.identity).seat = me, keys
+        room.strike(do="radio", loss=0)  # so that any degraded frame is the revocation's fault
         room.run(1)
         since, salt, stolen = room.now, registrar.roster.salt, room.frames[-1][0].nodes[-1]
         del venue.stations[f"node-{stolen}"]  # it goes on as before, with the old key
@@ -165,6 +166,5 @@ def test_revoking_a_sender_changes_the_room_key_and_breaks_no_stream() -> None:
     frames = [frame for frame, _ in room.frames if frame.captured_at > since]
     assert registrar.roster.salt != salt and len(room.gateway.link.keys.ciphers) == 1
     assert len({frame.stream for frame in frames}) == 2 and len(frames) > 2 * 10.5 / 0.064
-    assert not any(frame.lost or frame.late for frame in frames)
-    assert not any(frame.degraded for frame in frames if frame.captured_at > since + 2)
+    assert not any(frame.degraded or frame.late for frame in frames)
     assert not any(stolen in frame.nodes for frame in frames[-20:])

@@ -22,7 +22,7 @@ MOST_MEMBERS = 250
 _MOST_WAITING = 500
 _MOVES_REMEMBERED = 64  # a node that is off for more moves than this takes itself for revoked
 _GONE_S = 3 * HELLO_EVERY_S
-_REPEAT_AFTER_S = 0.5
+_ROUNDS, _REPEAT_AFTER_S = 5, 0.5  # all before a new room key comes into use
 
 
 class Registrar:
@@ -132,5 +132,5 @@ class Registrar:
 
     def _publish(self, roster: Roster, now_s: float) -> None:
         roster = replace(roster, serial=max(roster.serial + 1, int(now_s)))
-        self.signed_roster, self._rounds_owed = roster.signed(self._keys.identity), 2
+        self.signed_roster, self._rounds_owed = roster.signed(self._keys.identity), _ROUNDS
         self._keys.update(roster, now_s)
