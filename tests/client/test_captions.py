@@ -6,12 +6,14 @@ import json
 import re
 from collections.abc import AsyncIterator
 from importlib.metadata import distribution
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
 import pytest
 import soundfile
 import soxr
+from msgspec.structs import replace
 
 from micmesh.client.asr import PhraseCutter
 from micmesh.client.captions import Caption, Captioner, WebVtt, caption
@@ -71,6 +73,27 @@ def test_a_slow_recogniser_skips_updates_but_no_audio() -> None:
         tasks.append(task)
     assert all(blank.final for blank, _ in tasks)
     assert sum(len(samples) for _, samples in tasks) > 1024 * (len(heard) - 1)
+
+
+def captioned_s(*streams: tuple[Samples, float]) -> list[float]:
+    """How much of each stream's audio is recognised, given that audio and its frames' `active`."""
+    captioner, seconds = Captioner(), [0.0] * len(streams)
+    heard = [[replace(it, active=active) for it in frames(str(n), audio)] for n, (audio, active) in enumerate(streams)]
+    for frame in chain.from_iterable(zip(*heard, strict=True)):
+        captioner.receive(frame)
+    while task := captioner.next_task():
+        seconds[int(task[0].stream)] += task[0].final * len(task[1]) / RATE_HZ
+        captioner.done(task[0].stream)
+    return [round(each) for each in seconds]
+
+
+def test_a_phrase_is_captioned_once_and_under_its_likeliest_talker() -> None:
+    phrase = bursts(4, (0, 2))
+    another = np.roll(phrase, 700)
+    assert captioned_s((phrase, 0.1)) == [0]
+    assert captioned_s((phrase, 0.6), (0.5 * phrase, 0.95)) == [0, 2]
+    assert captioned_s((phrase, 0.5), (0.5 * phrase, 0.5)) == [2, 0]  # degraded frames: the nearer microphone
+    assert captioned_s((phrase, 0.6), (another, 0.95)) == [2, 2]
 
 
 def test_cues_are_written_in_order_of_start_and_escaped() -> None:

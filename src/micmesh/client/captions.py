@@ -9,6 +9,7 @@ from dataclasses import dataclass, field, replace
 from typing import TextIO
 
 from micmesh.client.asr import Phrase, PhraseCutter
+from micmesh.client.attribution import ActivityGate, Spectrograms
 from micmesh.common import Samples
 from micmesh.events import RATE_HZ, End, Event, Frame, SameTalker, Talkers
 
@@ -32,6 +33,7 @@ class Caption:
 class _Stream:
     origin_at: float  # of sample 0, by the newest frame, so that clock drift does not pile up
     cutter: PhraseCutter = field(default_factory=lambda: PhraseCutter(_LONGEST_PHRASE_S))
+    gate: ActivityGate = field(default_factory=ActivityGate)
     received: int = 0
     captioned: int = 0
 
@@ -45,17 +47,16 @@ class Captioner:
     def __init__(self) -> None:
         self.talkers = Talkers()
         self._streams: dict[str, _Stream] = {}
+        self._spectrograms = Spectrograms()
         self._finished: list[tuple[Caption, Samples]] = []
         self._busy: dict[str, float] = {}  # the start of what is being recognised
 
     def receive(self, event: Event) -> None:
         if isinstance(event, Frame):
-            voice = self._streams.setdefault(event.stream, _Stream(event.captured_at))
-            voice.origin_at = event.captured_at - voice.received / RATE_HZ
-            voice.received += event.samples
-            for phrase in voice.cutter.push(event.waveform):
-                self._finished.append(self._task(event.stream, phrase, final=True))
-                voice.captioned = 0  # words after the cut leave the screen with that phrase, so read them again at once
+            if event.stream not in self._streams:
+                self._streams[event.stream] = _Stream(event.captured_at)
+            for frame, samples in self._streams[event.stream].gate.push(event):
+                self._cut(frame, samples)
         elif isinstance(event, End) and event.stream in self._streams:
             self._end(event.stream)
         elif isinstance(event, SameTalker):
@@ -97,14 +98,29 @@ class Captioner:
                 return self._task(stream, phrase, final=False)
         return None
 
+    def _cut(self, frame: Frame, samples: Samples) -> None:
+        voice = self._streams[frame.stream]
+        voice.origin_at = frame.captured_at - voice.received / RATE_HZ
+        voice.received += frame.samples
+        self._spectrograms.add(frame, samples)
+        for phrase in voice.cutter.push(samples):
+            self._finished.append(self._task(frame.stream, phrase, final=True))
+            voice.captioned = 0  # words after the cut leave the screen with that phrase, so read them again at once
+
     def _end(self, stream: str) -> None:
+        for frame, samples in self._streams[stream].gate.flush():
+            self._cut(frame, samples)
         if phrase := self._streams[stream].cutter.unfinished():
             self._finished.append(self._task(stream, phrase, final=True))
         del self._streams[stream]
+        self._spectrograms.remove(stream)
 
     def _task(self, stream: str, phrase: Phrase, *, final: bool) -> tuple[Caption, Samples]:
+        """Another stream's phrase comes with no audio, so that its empty caption clears any earlier one."""
         start = self._streams[stream].time_of(phrase.start)
-        return Caption(start, start + len(phrase.samples) / RATE_HZ, stream, "", final, stream), phrase.samples
+        end = start + len(phrase.samples) / RATE_HZ
+        samples = phrase.samples[:0] if self._spectrograms.is_copy(stream, start, end) else phrase.samples
+        return Caption(start, end, stream, "", final, stream), samples
 
 
 class WebVtt:
@@ -166,7 +182,7 @@ async def caption(
                 await changed.wait()
                 continue
             blank, samples = task
-            text = await asyncio.to_thread(transcribe, samples)
+            text = await asyncio.to_thread(transcribe, samples) if len(samples) else ""
             show(line := replace(blank, text=text, talker=captioner.talkers.of(blank.stream)))
             captioner.done(line.stream)
             if subtitles:
