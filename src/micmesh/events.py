@@ -13,7 +13,6 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 RATE_HZ = 16_000
-DEADLINE_S = 0.25  # from the capture of a frame's first sample to its client
 _FULL_SCALE = 32768
 
 
@@ -125,12 +124,6 @@ def labels(event: Event) -> bytes:
         # Cutting `audio` out is cheaper than building a dict without it.
         return _encode(msgspec.structs.replace(event, audio=b"")).replace(b',"audio":""', b"")
     return _encode(event)
-
-
-def as_sent(event: Event, now: float) -> Event:
-    """The event as it leaves for a client at that Unix time."""
-    is_late = isinstance(event, Frame) and now - event.captured_at > DEADLINE_S
-    return msgspec.structs.replace(event, late=True) if is_late else event
 
 
 def to_message(event: Event) -> bytes | str:

@@ -53,6 +53,7 @@ class ScriptedRoom:
         self.now += 0.001
         first = max(len(self.archive) - tail_batches, 0)
         self.recent.open(Tail(self.archive[first:], self.archive[first - 1] if first else None), self.now)
+        self.recent.mark_whole(self.now)
         stored_groups = [event for batch in self.archive for event in batch.events if isinstance(event, Groups)]
         self.recent.extend(stored_groups[-1:], self.now)
         self._publish([event for event in self._unstored if isinstance(event, Frame)])

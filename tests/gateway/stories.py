@@ -7,6 +7,7 @@ from micmesh.lab.fuzz.schedule import Moment, Schedule, ScheduledFault
 from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
 from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.protocol.plan import GATEWAY_ID
 
 
 def fault_at(at_s: float, do: Any, target: Any, for_s: float, moment: Moment = "now", **details: Any) -> ScheduledFault:
@@ -29,7 +30,9 @@ def frames_of(played: Trial, start_s: float = -9, stop_s: float = 99) -> list[Fr
 
 def keepers(played: Trial) -> list[int]:
     """The four nodes that have written the most."""
-    sizes = {node: sum(map(len, disk.files.values())) for node, disk in played.world.disks.items()}
+    sizes = {
+        node: sum(map(len, disk.files.values())) for node, disk in played.world.disks.items() if node != GATEWAY_ID
+    }
     return sorted(sizes, key=lambda node: -sizes[node])[:4]
 
 

@@ -10,6 +10,7 @@ from micmesh.lab.fuzz.schedule import ScheduledFault
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.keeper import wal
 from micmesh.protocol import wal_records
+from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.stories import delay_s, fault_at, frames_of, trial
 
 
@@ -49,6 +50,7 @@ def test_full_keepers_hold_on_to_their_frames_while_others_take_over(monkeypatch
         len(list(wal_records.parse(played.world.keys.read_disk(node, bytes(data)))))
         for node, disk in played.world.disks.items()
         for data in disk.files.values()
+        if node != GATEWAY_ID
     ]
     assert len(stored) > KEEPERS and sum(stored) < 1.15 * KEEPERS * len(frames)
 

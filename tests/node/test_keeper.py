@@ -172,4 +172,4 @@ def test_a_full_wal_refuses_rather_than_forgets() -> None:
     wal = WriteAheadLog(Link(5, keys_of(5), Random(1)), {})
     taken = sum(wal.put(version(seq, coded=bytes(60_000))) for seq in range(CAPACITY_BYTES // 50_000))
     assert taken * 60_000 < CAPACITY_BYTES + 60_000 and not wal.is_healthy(0)
-    assert [each.seq for each in wal.beyond({})] == list(range(taken))
+    assert [each.seq for each in wal.recover(RecoverRequest(9, {}))] == list(range(taken))

@@ -1,8 +1,9 @@
 """Runs a room's gateway: it hears the nodes by UDP multicast, serves the live API, and saves to the archive.
 
-It keeps only its key and the room's roster on disk, and makes both when it first starts. If a second one is started
-with the same key, that takes over and the first exits. The archive's token goes in MICMESH_ARCHIVE_TOKEN, and the
-clients' in MICMESH_TOKEN. docs/operating.md is the guide.
+It keeps its key, the room's roster and a journal of the last seconds on disk, and makes them when it first starts.
+For failover, copy the key to a second machine and start both gateways with --standby. Without that, a second one takes
+over at once. A gateway that has been replaced exits, to be restarted. The archive's token goes in
+MICMESH_ARCHIVE_TOKEN, and the clients' in MICMESH_TOKEN. docs/operating.md is the guide.
 
 example:
   micmesh gateway aspen --interface wlan0 --host 0.0.0.0 \\
@@ -10,10 +11,10 @@ example:
 """
 
 import argparse
+import asyncio
 import logging
 import os
 import re
-import tempfile
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -34,6 +35,7 @@ from micmesh.protocol.lobby import TO_GATEWAYS, TO_NODES
 from micmesh.protocol.roster import Roster, verified
 from micmesh.protocol.station import Tune
 
+_REFUSAL_WITHIN_S = 0.5
 _log = logging.getLogger(__name__)
 
 
@@ -55,6 +57,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room", metavar="ROOM", help="its name, in the API and in the archive")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
     parser.add_argument("--key", type=Path, metavar="FILE", help="its key, made if missing (default: ROOM.key)")
+    parser.add_argument("--standby", action="store_true", help="lead only when no other gateway is heard to")
     stations.add_radio_arguments(parser)
     add_server_arguments(parser)
 
@@ -69,14 +72,18 @@ def run(arguments: argparse.Namespace) -> int:
     access.tls()  # so that a bad certificate is refused before anything starts
     lobby_radio = stations.open_radio(arguments, stations.LOBBY, clock.local_s)
     lobby_radio.tune(Tune(frozenset({TO_GATEWAYS, TO_NODES}), frozenset()))
-    keys, roster_file = _read_keys(arguments.key or Path(f"{room}.key"), room)
+    key = arguments.key or Path(f"{room}.key")
+    keys, roster_file = _read_keys(key, room)
     radio = stations.open_radio(arguments, keys.roster.gateway, clock.local_s)
     log_as_json(stations.log_level(arguments))
     uvloop.run(_try_archive(urls, token))
-    with tempfile.TemporaryDirectory() as unused:
-        devices = Devices(clock, radio, FolderDisk(Path(unused)), stations.log_note)
+    devices = Devices(clock, radio, FolderDisk(key.with_suffix(".journal")), stations.log_note)
     lobby = Lobby(lobby_radio, roster_file)
-    uvloop.run(serve(room, keys, devices, access, lobby=lobby, archive_urls=urls, archive_token=token))
+    uvloop.run(
+        serve(
+            room, keys, devices, access, lobby=lobby, archive_urls=urls, archive_token=token, standby=arguments.standby
+        )
+    )
     return 0
 
 
@@ -94,8 +101,8 @@ def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
 async def _try_archive(urls: Sequence[str], token: str | None) -> None:
     """A refusal will not mend itself. Silence may: after a power cut, the servers start when the gateways do."""
     try:
-        await Servers(urls, token).rooms()
-    except InputError as error:
+        await asyncio.wait_for(Servers(urls, token).rooms(), _REFUSAL_WITHIN_S)
+    except (InputError, TimeoutError) as error:
         if "authorization" in str(error).lower():
             raise InputError("the archive refuses the token; set MICMESH_ARCHIVE_TOKEN to the servers' own") from None
-        _log.warning("waiting for the archive", extra={"problem": str(error)})
+        _log.warning("starting without the archive", extra={"problem": str(error)})

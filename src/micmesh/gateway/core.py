@@ -1,7 +1,7 @@
-"""All that a room's gateway decides, with no I/O. Its clock is Unix time, and it needs no disk."""
+"""All that a room's gateway decides, with no I/O. Its clock is Unix time. It stands by, takes over, and then leads."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
@@ -9,23 +9,27 @@ from micmesh.archive.log import AppendRequest, LogHead, NoAnswer
 from micmesh.dsp.speaker.embedding import SpeakerNet
 from micmesh.events import Event
 from micmesh.gateway.context import GatewayContext
-from micmesh.gateway.failover.takeover import Takeover, adopt
+from micmesh.gateway.failover.claim import Claim
+from micmesh.gateway.failover.journal import Journal
+from micmesh.gateway.failover.standby import LeaderWatch
+from micmesh.gateway.failover.takeover import Succession, Takeover
 from micmesh.gateway.failover.term import Term
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
-from micmesh.gateway.replication.archive_writer import groups_event
 from micmesh.gateway.vetting import is_credible
 from micmesh.gateway.voices.monitor import VoiceMonitor
+from micmesh.protocol.disk_cipher import DiskCipher
 from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Topic, inbox_topic, signal_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan
 from micmesh.protocol.plan_follower import PlanFollower
-from micmesh.protocol.station import Arrival, Effect, Input, Note
+from micmesh.protocol.station import Arrival, Effect, Input, Note, Synced
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _RESUBSCRIBE_EVERY_S = 0.25
+_WATCH_EVERY_S = 0.05
 _WAITING_SLOTS = 2000  # of what is heard before the gateway leads
 
 
@@ -37,13 +41,22 @@ class Outbox:
 
 class Gateway:
     """A `Station` with two more devices. After each step its host calls `collect`, publishes the events in order,
-    takes the offer to the archive, and hands the answer to `answered` before stepping it again.
+    takes the request to the archive, and hands the answer to `answered` before stepping it again.
 
-    All that it publishes follows what the archive held when it took over. It may repeat frames that its predecessor
-    published, unchanged. `saved`, `groups` and `end` are published only once they are in the archive.
+    It may repeat frames that its predecessor published, unchanged. `saved`, `groups` and `end` are published only once
+    they are in the archive.
     """
 
-    def __init__(self, room: str, keys: Keyring, random: Random, speaker_net: SpeakerNet | None = None) -> None:
+    def __init__(
+        self,
+        room: str,
+        keys: Keyring,
+        random: Random,
+        files: Mapping[str, bytes],
+        standby: bool = False,
+        speaker_net: SpeakerNet | None = None,
+    ) -> None:
+        """A `standby` takes over only when it hears no leader. Any other takes over at once."""
         self.wake_at_s = -math.inf
         self.finished = False  # the sound has stopped, and every stream is ended and saved
         self.link = link = Link(GATEWAY_ID, keys, random)
@@ -62,9 +75,12 @@ class Gateway:
             context.plans.receive,
             self.listening.receive,
         ]
-        self._takeover = Takeover(context)
+        self._journal = Journal(context, DiskCipher(keys.disk_key, link.boot), files)
+        self._watch = LeaderWatch(context, random) if standby else None
+        self._takeover: Takeover | None = None
         self._term: Term | None = None
-        self._outbox = Outbox()
+        self._request: AppendRequest | None = None
+        self._asker: Term | Claim | None = None  # whoever awaits the archive's answer
         self._answer: LogHead | NoAnswer | None = None
         self._sound_ends_s = math.inf
         self._plan: Plan | None = None
@@ -80,7 +96,23 @@ class Gateway:
     @property
     def deposed(self) -> bool:
         """Another gateway has taken over. This one will do nothing more."""
-        return self._term.writer.deposed if self._term else self._takeover.deposed
+        role = self._term or self._takeover
+        return role is not None and role.deposed
+
+    @property
+    def term(self) -> int:
+        """0 unless it leads."""
+        return self._term.number if self._term else 0
+
+    @property
+    def is_saving(self) -> bool:
+        """Whether it has claimed the archive's log, and knows all that its predecessors published."""
+        return self._term is not None and self._term.is_saving
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether the archive and this gateway's own events together may still lack some of the room's history."""
+        return self._term is None or self._term.has_backlog
 
     def close(self, at_s: float) -> None:
         """Says when the sound stops, best in advance. Each stream then ends with its last whole frame."""
@@ -88,13 +120,11 @@ class Gateway:
 
     def collect(self, now_s: float) -> Outbox:
         """Takes the time afresh, since the host may have been frozen during the step."""
-        outbox, self._outbox = self._outbox, Outbox()
-        if self._term is not None and not self.deposed:
-            outbox.events += self._term.publish(now_s)
-        return outbox
+        request, self._request = self._request, None
+        return Outbox(self._term.publish(now_s) if self._term and not self.deposed else [], request)
 
     def wins_term_by(self, log_head: LogHead) -> bool:
-        return self._term is None and self._takeover.is_won_by(log_head)
+        return self._takeover is not None and self._takeover.claim.is_won_by(log_head)
 
     def answered(self, answer: LogHead | NoAnswer) -> None:
         self._answer, self.wake_at_s = answer, -math.inf
@@ -109,39 +139,61 @@ class Gateway:
             heard = self.link.open(arrival) if isinstance(arrival, Arrival) else None
             if heard and is_credible(heard, plans) and self.listening.admits(heard):
                 self._receive(heard)
+            elif isinstance(arrival, Synced):
+                self._journal.synced(arrival, now_s)
         if self._context.plans.newest is not self._plan or now_s >= self._resubscribe_at_s:
             self._resubscribe(now_s)
         wake_at_s = min(self._context.time.step(now_s), self.listening.step(now_s), self._resubscribe_at_s)
         if not self._context.time.locked or self._context.time.generation != self._generation:
             self._generation = self._context.time.generation
             self._context.received.clear_audio()
-        if self._term is None and self._takeover.is_complete:
-            self._lead(now_s)
         if self._term is None:
-            wake_at_s = min(wake_at_s, self._takeover.step(now_s))
-        else:
+            wake_at_s = min(wake_at_s, self._seek_the_lead(now_s))
+        if self._term is not None:
             wake_at_s = min(wake_at_s, self._term.step(now_s, min(self._sound_ends_s, self.listening.stopped_at_s)))
             self.finished = now_s >= self._sound_ends_s and self._term.idle
-        writer = self._term.writer if self._term else self._takeover
-        if now_s >= writer.due_at_s():
-            self._outbox.request = (self._term or self._takeover).request(now_s)
-        self.wake_at_s = min(wake_at_s, writer.due_at_s())
+        self.wake_at_s = min(wake_at_s, self._ask_the_archive(now_s))
         return self.link.flush()
 
+    def _seek_the_lead(self, now_s: float) -> float:
+        watch = self._watch
+        is_committed = self._takeover and (self._takeover.has_fenced or self._takeover.claim.head or self._asker)
+        if watch and not is_committed and not watch.is_leader_gone(now_s):
+            self._takeover = None
+            if watch.replica_set:
+                self._journal.expire(now_s)
+            return now_s + _WATCH_EVERY_S
+        if self._takeover is None:
+            known = watch.replica_set if watch else None
+            self._takeover = Takeover(self._context, self._journal.recovered, known, watch is not None, now_s)
+        wake_at_s = self._takeover.step(now_s)
+        if succession := self._takeover.succession(now_s):
+            self._lead(self._takeover, succession, now_s)
+        return wake_at_s
+
+    def _ask_the_archive(self, now_s: float) -> float:
+        """One request at a time. Returns when the next is due."""
+        asker = self._term or (self._takeover.claim if self._takeover else None)
+        if asker is None or self._asker is not None:
+            return math.inf
+        if now_s >= asker.due_at_s():
+            self._asker, self._request = asker, asker.request(now_s)
+        return asker.due_at_s()
+
     def _take_answer(self, now_s: float) -> None:
-        answer, self._answer = self._answer, None
-        if answer is not None and self._term is not None:
-            self._outbox.events += self._term.writer.answered(answer, now_s)
-        elif answer is not None:
-            self._takeover.answered(answer, now_s)
+        if self._answer is not None and self._asker is not None:
+            self._asker.answered(self._answer, now_s)
+            self._answer = self._asker = None
 
     def _receive(self, heard: Heard) -> None:
         for observer in self.observers:
             observer(heard)
         if self._term is not None:
             self._term.receive(heard)
-        else:
-            self._takeover.receive(heard)
+            return
+        for role in (self._watch, self._takeover):
+            if role:
+                role.receive(heard)
 
     def _resubscribe(self, now_s: float) -> None:
         """Hears every sender, and for a while those of the last plans, which may still be in force."""
@@ -153,17 +205,12 @@ class Gateway:
         received = self._context.received
         self._context.budget.measure(received.nodes_kbps(now_s), self.link.sent_bytes, now_s)
         if self._term is None and len(received.slots) > _WAITING_SLOTS:
-            received.keep_only(sorted(received.slots)[-_WAITING_SLOTS], max(received.slots))
+            received.keep_only(range(sorted(received.slots)[-_WAITING_SLOTS], max(received.slots) + 1))
 
-    def _lead(self, now_s: float) -> None:
-        log_head, checkpoint = self._takeover.log_head, self._takeover.checkpoint
-        assert log_head is not None
-        self._context.received.know_of(checkpoint.nodes)
-        if checkpoint.plan is not None:
-            self._context.plans.adopt(checkpoint.plan)
-            self._outbox.events.append(groups_event(self._room, checkpoint.plan))
-        adoptions = adopt(checkpoint, self._takeover.recovery.versions())
-        self._term = Term(self._room, self._context, self._random, log_head)
-        self._term.adopt(adoptions, self._takeover.recovery.keepers(), now_s)
-        adopted = sum(len(entries) for _, entries in adoptions.values())
-        self.link.emit(Note("takeover", {"term": checkpoint.term, "streams": len(adoptions), "adopted": adopted}))
+    def _lead(self, takeover: Takeover, succession: Succession, now_s: float) -> None:
+        if self._watch:
+            self._watch.stop()
+        self._term = Term(self._room, self._context, self._random, self._journal, takeover, succession, now_s)
+        adopted = sum(len(entries) for _, entries in succession.adoptions.values())
+        fields = {"streams": len(succession.adoptions), "adopted": adopted, "backlog": self._term.has_backlog}
+        self.link.emit(Note("takeover", {"term": self._term.number, **fields}))

@@ -8,6 +8,8 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from random import SystemRandom
 
+from aiohttp import web
+
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, LogHead, NoAnswer, Tail
 from micmesh.devices.driver import Driver
@@ -18,7 +20,7 @@ from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent
-from micmesh.gateway.api.web import http_protocol, listening
+from micmesh.gateway.api.web import http_protocol, json_response, listening
 from micmesh.gateway.core import Gateway
 from micmesh.gateway.registrar import Registrar
 from micmesh.protocol.keyring import Keyring
@@ -36,6 +38,7 @@ async def serve(
     archive_token: str | None = None,
     closing_at: float | None = None,
     lobby: Lobby | None = None,
+    standby: bool = False,
 ) -> None:
     """Runs until it is cancelled, or another gateway takes the room over. `devices.clock` must tell Unix time."""
 
@@ -47,7 +50,7 @@ async def serve(
         finally:
             await asyncio.shield(archive.close())  # a client that hangs up cancels its feed
 
-    core = Gateway(room, keys, SystemRandom())
+    core = Gateway(room, keys, SystemRandom(), devices.disk.load(), standby)
     if closing_at is not None:
         core.close(closing_at)
     recent = Recent()
@@ -55,7 +58,17 @@ async def serve(
     core.observers.append(monitor.receive)
     api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s)
     fleet = FleetApi(Registrar(keys, SystemRandom()), lobby, monitor, devices.clock.now_s)
-    routes = [*api.routes(), *fleet.routes(), *listening_routes(room, core.listening, devices.clock.now_s)]
+
+    async def tell_term(_: web.Request) -> web.StreamResponse:
+        """For the proxy, which follows the gateway with the highest. A standby's is 0."""
+        return json_response(core.term)
+
+    routes = [
+        web.get(f"/v1/rooms/{room}/term", tell_term),
+        *api.routes(),
+        *fleet.routes(),
+        *listening_routes(room, core.listening, devices.clock.now_s),
+    ]
     async with (
         fleet.enrolling(),
         http_protocol(routes, access) as protocol,
@@ -86,7 +99,7 @@ class _Host:
         self._monitor = monitor
         self._loop = asyncio.get_running_loop()
         self._requests = asyncio.Queue[AppendRequest]()
-        self._tail = Tail()
+        self._tail: Tail | None = None
         self._stopped = self._loop.create_future()
         self._timer: asyncio.Handle = self._loop.call_soon(self._step)
 
@@ -134,8 +147,13 @@ class _Host:
             self._stopped.set_result(None)
             return
         if core.caught_up and recent.opened_at is None:
-            recent.open(self._tail, self._unix_s())
-            self._tail = Tail()
+            recent.open(self._tail or Tail(), self._unix_s())
+            self._tail = None
+        if core.caught_up and self._tail is not None:
+            recent.catch_up(self._tail, self._unix_s())
+            self._tail = None
+        if recent.whole_at is None and not core.has_backlog:
+            recent.mark_whole(self._unix_s())
         outbox = core.collect(now := self._unix_s())
         if outbox.events:
             recent.extend(outbox.events, now)

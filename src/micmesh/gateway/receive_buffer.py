@@ -2,14 +2,14 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from micmesh.dsp.codec import MAX_BYTES
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.fallback import Fallbacks
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import BackfillFrame, Frame, Signal, Sketches, Unrecorded
+from micmesh.protocol.messages import BackfillFrame, Frame, Rankings, Signal, Sketches, Unrecorded
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.retransmit import ChannelSensor
 
@@ -17,6 +17,8 @@ _REACHABLE_S = 1.0
 _SENDING_S = 0.15
 _SENDER_REACHABLE_S = 0.3  # four signals; or its next sketches, if it has only stopped sending
 _PRESUMED_ALIVE_S = 15.0
+_PRESUMED_DEAD_S = 120.0
+_ROLL_CALL_S = 5.0  # of hearing, in which every node within reach has shown itself
 
 
 @dataclass(slots=True)
@@ -31,15 +33,18 @@ class ReceiveBuffer:
         self.slots: defaultdict[int, ReceivedSlot] = defaultdict(ReceivedSlot)
         self.heard_at_s: dict[int, float] = {}  # every node that is known to exist
         self.backfill_bytes = 400.0  # lately: nodes code more coarsely while the gateway catches up
+        self.rankings: Mapping[int, Sequence[int]] = {}  # by stream: nodes, best first
         self.channel = ChannelSensor()
         self._fallbacks = Fallbacks()
         self._signalled_at_s: dict[int, float] = {}
         self._sent_kbps: dict[int, int] = {}
+        self._first_heard_at_s = math.inf
 
     def receive(self, heard: Heard) -> None:
         if heard.sender == GATEWAY_ID:
             return
         self.channel.observe(heard.at_s)
+        self._first_heard_at_s = min(self._first_heard_at_s, heard.at_s)
         self.heard_at_s[heard.sender] = self.channel.heard_at_s
         message = heard.message
         if isinstance(message, Signal | BackfillFrame):
@@ -49,6 +54,8 @@ class ReceiveBuffer:
                 self.slots[message.slot].frames.setdefault(message.stream, []).append((message, heard.at_s))
         elif isinstance(message, Sketches):
             self._sent_kbps[heard.sender] = message.sent_kbps
+        elif isinstance(message, Rankings):
+            self.rankings = message.nodes
         elif isinstance(message, Unrecorded):
             for slot in range(message.first, message.first + message.count):
                 self.slots[slot].unrecorded.add(heard.sender)
@@ -59,6 +66,16 @@ class ReceiveBuffer:
 
     def reaches(self, node: int, now_s: float, within_s: float = _REACHABLE_S) -> bool:
         return now_s - self.heard_at_s.get(node, -math.inf) < within_s
+
+    def may_be_alive(self, now_s: float) -> set[int]:
+        """A node that does not answer may only be paused or cut off, until it has been silent for minutes."""
+        if self.channel.hearing_for_s(now_s) < _ROLL_CALL_S:
+            return set(self.heard_at_s)
+        return {
+            node
+            for node, at_s in self.heard_at_s.items()
+            if now_s - max(at_s, self._first_heard_at_s) < _PRESUMED_DEAD_S
+        }
 
     def is_sending(self, node: int, now_s: float) -> bool:
         return self.reaches(node, now_s, _SENDING_S)
@@ -76,8 +93,8 @@ class ReceiveBuffer:
         self.slots.clear()
         self._fallbacks = Fallbacks()
 
-    def keep_only(self, first_slot: int, last_slot: int) -> None:
-        for slot in [slot for slot in self.slots if not first_slot <= slot <= last_slot]:
+    def keep_only(self, *spans: range) -> None:
+        for slot in [slot for slot in self.slots if not any(slot in span for span in spans)]:
             del self.slots[slot]
 
     def _receive_audio(self, node: int, sound: Signal | BackfillFrame) -> None:

@@ -1,5 +1,6 @@
 """From a choice, as the mesh holds it, to the frame that clients and the archive get; and where a stream stands."""
 
+import math
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -10,6 +11,7 @@ from micmesh import events
 from micmesh.dsp.codec.framing import decode_frame
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.protocol.messages import Frame, FrameVersion
+from micmesh.protocol.timing import DEADLINE_S
 
 QUORUM = 2
 COPIES = 2
@@ -62,6 +64,7 @@ class Entry:
     missed_by: set[int] = field(default_factory=set)  # keepers known to lack its latest announcement
     lsn: int = 0  # of that announcement
     transmissions: int = 0
+    journal_by_s: float = -math.inf  # until then, it waits for the gateway's own disk
 
     @property
     def has_quorum(self) -> bool:
@@ -112,3 +115,9 @@ def frame_event(room: str, version: FrameVersion) -> events.Frame:
 @lru_cache(maxsize=256)
 def _audio(coded: bytes) -> bytes:
     return events.to_audio(decode_frame(coded)) if coded else b""
+
+
+def as_sent(event: events.Event, now: float) -> events.Event:
+    """The event as it leaves for a client at that Unix time."""
+    is_late = isinstance(event, events.Frame) and now - event.captured_at > DEADLINE_S
+    return replace(event, late=True) if is_late else event

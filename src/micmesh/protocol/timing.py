@@ -11,12 +11,12 @@ An age counts from the capture of a frame's first sample. With a round trip (RTT
 from itertools import pairwise
 
 from micmesh.dsp.primitives.units import FRAME_OFFSET, RATE_HZ, SLOT_S
-from micmesh.events import DEADLINE_S
 
 REPLICA_SET_EVERY_S = 0.5  # the gateway names its keepers this often
 REPORT_EVERY_S = 0.2  # and a keeper reports what it has synced this often
 
 # What the budget is made of.
+DEADLINE_S = 0.25  # the age at which the client must have the frame
 RTT_S = 0.012  # over a clear channel of 4 Mbps; stations measure the real one, and move within the bounds below
 TIMEOUT_RTTS = 1.4  # an answer comes within this, unless it is lost or queues behind a slot's signals
 FILTER_S = 0.018  # a head's usual work on a slot

@@ -31,6 +31,7 @@ class Feed:
         self._past = past
         self._asked = cursor
         self._unix_s = unix_s
+        self._awaits_the_past = False  # it asked for everything, from a gateway that had no archive yet
 
     async def runs(self) -> AsyncGenerator[list[Event], None]:
         since, needs_archive = await self._place()
@@ -59,22 +60,24 @@ class Feed:
         recent = self._recent
         while recent.opened_at is None:
             await recent.changed()
-        self._opened_at = recent.opened_at
         if self._asked is None:
             self._cursor = Cursor.joining(recent.extents, recent.groups, recent.links, self._unix_s())
             return self._unix_s() - YOUNG_S - _OVERLAP_S, False
         self._cursor = self._asked
+        self._awaits_the_past = recent.whole_at is None and not self._cursor.named
         since = self._cursor.look_back(recent)
         return since, since < recent.trimmed_until
 
     async def _from_archive(self, since: float) -> AsyncGenerator[list[Event], None]:
         # A batch's notices were published, if ever, before the next batch was made. So each waits for the next.
         held: Batch | None = None
+        while (whole_at := self._recent.whole_at) is None:
+            await self._recent.changed()
         async for batch in self._past.batches(since if math.isfinite(since) else None):
             if held is not None:
                 yield self._show_batch(held, batch.at)
             held = batch
-            if batch.at >= max(self._opened_at, self._recent.trimmed_until + _OVERLAP_S):
+            if batch.at >= max(whole_at, self._recent.trimmed_until + _OVERLAP_S):
                 return
         if held is not None:
             yield self._show_batch(held, math.inf)
@@ -91,6 +94,10 @@ class Feed:
             if not entries:
                 self._cursor.reach_present()
             yield self._take()
+            if self._awaits_the_past and self._recent.whole_at is not None:
+                self._awaits_the_past = False
+                if since < self._recent.trimmed_until:
+                    raise GapError("", 0, since)
 
     def _take(self) -> list[Event]:
         run, self._cursor.ready = self._cursor.ready, []

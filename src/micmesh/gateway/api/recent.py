@@ -43,6 +43,7 @@ def _at_earliest(extent: Extent) -> Extent:
 class Recent:
     def __init__(self) -> None:
         self.opened_at: float | None = None  # when the gateway had caught up
+        self.whole_at: float | None = None  # since when the archive and these entries together lack nothing
         self.trimmed_until = -math.inf  # what was published before is only in the archive
         self.extents: dict[str, Extent] = {}
         self.groups: Groups | None = None
@@ -50,6 +51,7 @@ class Recent:
         self.closed = False  # the room will say no more
         self._entries: list[Entry] = []
         self._trimmed = 0
+        self._lacks_the_past = False
         self._saves_trimmed: dict[str, int] = {}
         self._changed = asyncio.Event()
 
@@ -64,6 +66,21 @@ class Recent:
         for batch, published_by in zip(tail.batches, made_at[1:], strict=True):
             self.extend(batch.events, published_by)
         self.opened_at = now
+        self._wake()
+
+    def catch_up(self, tail: Tail, now: float) -> None:
+        """For a gateway that opened before it could read the archive: tells what its predecessor may not have told."""
+        batches = [*filter(None, [tail.before]), *tail.batches]
+        self._lacks_the_past = any(batch.streams for batch in batches)
+        if batches:
+            self.extents = {stream: _at_earliest(it) for stream, it in batches[-1].streams.items()} | self.extents
+            self.links = list(batches[-1].links)
+        self.extend((event for batch in tail.batches for event in batch.events if not isinstance(event, Frame)), now)
+
+    def mark_whole(self, now: float) -> None:
+        if self._lacks_the_past and self.opened_at is not None:
+            self.trimmed_until = max(self.trimmed_until, self.opened_at)
+        self.whole_at = now
         self._wake()
 
     def extend(self, events: Iterable[Event], now: float) -> None:

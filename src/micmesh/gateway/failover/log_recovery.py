@@ -1,11 +1,12 @@
-"""Collects from the nodes the standing version of every version that the archive lacks.
+"""Log recovery, the first phase of Paxos: fences the nodes, and collects the standing version of each frame asked for.
 
-Each node first lists what it holds, and only then is each version fetched, from one of them: the audio crosses once.
+Each node first lists what it holds. Each version is then fetched from one node, so its audio crosses the radio once.
 """
 
 import contextlib
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -26,7 +27,8 @@ from micmesh.protocol.messages import (
     inbox_topic,
 )
 
-GIVE_UP_ON_KEEPERS_S = 20.0
+_TAIL_FRAMES = 16
+_NEVER = 1e10
 _ROUND_S = 0.06
 _LEAST_S = 0.2  # of hearing answers: a node that knows of newer keepers gets a few chances to say so
 _STREAMS_NAMED = 48
@@ -48,26 +50,62 @@ class _Holdings:
     unanswered: int = 0
 
 
+def unarchived(term: int, checkpoint: Checkpoint) -> RecoverRequest:
+    """Asks for all that the archive lacks."""
+    latest_last = sorted(checkpoint.positions.items(), key=lambda item: (not item[1].ended, item[1].reached_at))
+    return RecoverRequest(term, {stream: it.seq for stream, it in latest_last[-_STREAMS_NAMED:]})
+
+
+def tails(term: int, replica_set: ReplicaSet | None) -> RecoverRequest:
+    """Asks only for the last frames of each stream: enough to go on, and for a client to resume."""
+    if replica_set is None:
+        return RecoverRequest(term, {}, since=_NEVER)
+    first_seqs = {stream: max(seq - _TAIL_FRAMES, 0) for stream, seq in replica_set.progress.published.items()}
+    return RecoverRequest(term, first_seqs, since=replica_set.progress.at)
+
+
 class LogRecovery:
-    def __init__(self, context: GatewayContext, checkpoint: Checkpoint) -> None:
-        self.is_complete = False
+    def __init__(
+        self, context: GatewayContext, journal: Sequence[FrameVersion], replica_set: ReplicaSet | None
+    ) -> None:
+        self.replica_set = replica_set  # the newest that a predecessor sent
+        self.has_quorum = False  # every published version that was asked for has been fetched
         self._context = context
-        latest_last = sorted(checkpoint.positions.items(), key=lambda item: (not item[1].ended, item[1].reached_at))
-        self._request = RecoverRequest(
-            checkpoint.term, {stream: it.seq for stream, it in latest_last[-_STREAMS_NAMED:]}
-        )
-        self._replica_set = checkpoint.replica_set
+        self._journal = journal
+        self._request = RecoverRequest(0, {})
         self._holdings: dict[int, _Holdings] = {}
         self._retrieved: dict[_Frame, FrameVersion] = {}
+        self._witnesses: set[int] = set()  # the nodes that remember a predecessor
         self._unvouched = frozenset[int]()
+        self._is_fetched = False
         self._round_at_s = -math.inf
         self._answering_since_s = math.inf
 
+    @property
+    def has_majority(self) -> bool:
+        """Most of the room remembers a predecessor, so `replica_set` is its newest unless it led only the others."""
+        return self.replica_set is not None and 2 * len(self._witnesses) > self.replica_set.progress.nodes
+
+    def begin(self, request: RecoverRequest) -> None:
+        """Starts with this request, in place of any earlier one."""
+        self._request = replace(request, query=self._request.query + 1)
+        self._holdings, self._round_at_s, self._answering_since_s = {}, -math.inf, math.inf
+        self._is_fetched = self.has_quorum = False
+        own = sorted(filter(request.asks_for, self._journal), key=lambda it: it.rank)
+        self._retrieved = {(version.stream, version.seq): version for version in own}
+
+    def has_waited(self, for_s: float, now_s: float) -> bool:
+        """All that can be had is here, and nodes have been answering for that long."""
+        return self._is_fetched and now_s - self._answering_since_s > for_s
+
     def receive(self, heard: Heard) -> None:
-        message = heard.message
-        if isinstance(message, RecoverReply) and message.term == self._request.term:
+        message, request = heard.message, self._request
+        if isinstance(message, RecoverReply) and (message.term, message.query) == (request.term, request.query):
+            self._is_fetched = self.has_quorum = False
             self._answering_since_s = min(self._answering_since_s, heard.at_s)
-            self._replica_set = max(self._replica_set, message.replica_set, key=_recency)
+            if message.replica_set and message.replica_set.term < request.term:
+                self.replica_set = newest(self.replica_set, message.replica_set)
+                self._witnesses.add(heard.sender)
             holdings = self._holdings.get(heard.sender, _Holdings())
             if message.after != holdings.after:  # out of turn, so it might hide a page that never came
                 return
@@ -92,36 +130,36 @@ class LogRecovery:
         # A node that has stopped answering may have died, so it counts as unheard, and must start its list again.
         self._holdings = {node: it for node, it in self._holdings.items() if it.unanswered < _ASKS_UNANSWERED}
         wanted = self._wanted()
-        self.is_complete = not wanted and self._has_read_quorum(now_s)
-        if not self.is_complete:
-            excused = tuple(self._holdings)[:_MOST_EXCUSED] if self._answering_since_s <= now_s else ()
-            self._context.link.send(Topic.NEWS, replace(self._request, excused=excused))
-            self._ask(wanted, now_s)
-        return now_s if self.is_complete else self._round_at_s
+        self._is_fetched = not wanted and all(it.listed for it in self._holdings.values())
+        self.has_quorum = self._has_read_quorum() and self.has_waited(_LEAST_S, now_s)
+        excused = tuple(self._holdings)[:_MOST_EXCUSED] if self._answering_since_s <= now_s else ()
+        self._context.link.send(Topic.NEWS, replace(self._request, excused=excused))
+        self._ask(wanted, now_s)
+        return self._round_at_s
+
+    def holders(self) -> frozenset[int]:
+        """The nodes that may hold what a predecessor published and did not archive."""
+        return frozenset((*self.replica_set.keepers, *self.replica_set.former) if self.replica_set else ())
 
     def keepers(self) -> list[int]:
         """The predecessor's keepers that have answered, and have not rebooted."""
-        return [node for node in self._replica_set.keepers if node not in self._unvouched] if self._replica_set else []
+        return [node for node in self.replica_set.keepers if node not in self._unvouched] if self.replica_set else []
 
     def versions(self) -> list[Entry]:
         holding = {node: it.ranks for node, it in self._holdings.items() if it.ranks}
         entries = []
         for frame, version in sorted(self._retrieved.items()):
-            # A doubtful node may have been its second witness, and the next gateway must allow for that too.
+            # An unvouched node may have held its second copy, and the next gateway must allow for that too.
             holders = self._unvouched.union(node for node, ranks in holding.items() if frame in ranks)
             with contextlib.suppress(ValueError):  # what cannot be decoded was never published
                 whole = version if version.digest else with_digest(version)
-                entries.append(Entry(whole, overheard=True, adopted=True, recalled_from=holders))
+                entries.append(Entry(whole, overheard=bool(holders), adopted=True, recalled_from=holders))
         return entries
 
-    def _has_read_quorum(self, now_s: float) -> bool:
-        """Each published version has `WITNESSES` among the last keepers, so fewer may be unheard or rebooted."""
-        waited_s = now_s - self._answering_since_s
-        if waited_s < _LEAST_S or not all(it.listed for it in self._holdings.values()):
-            return False
-        named = frozenset((*self._replica_set.keepers, *self._replica_set.former) if self._replica_set else ())
-        self._unvouched = named - {node for node, it in self._holdings.items() if it.was_keeper}
-        return named <= self._holdings.keys() or len(self._unvouched) < QUORUM or waited_s > GIVE_UP_ON_KEEPERS_S
+    def _has_read_quorum(self) -> bool:
+        """Each published version is with `QUORUM` of the holders, so fewer than that may be unheard or rebooted."""
+        self._unvouched = self.holders() - {node for node, it in self._holdings.items() if it.was_keeper}
+        return self.holders() <= self._holdings.keys() or len(self._unvouched) < QUORUM
 
     def _wanted(self) -> dict[int, list[_Frame]]:
         """By node, the frames of which it has a higher version than any that has come."""
@@ -150,5 +188,5 @@ class LogRecovery:
             holdings.unanswered += not holdings.listed or node in wanted
 
 
-def _recency(replica_set: ReplicaSet | None) -> tuple[int, int]:
-    return (replica_set.term, replica_set.number) if replica_set else (0, 0)
+def newest(*replica_sets: ReplicaSet | None) -> ReplicaSet | None:
+    return max(filter(None, replica_sets), key=lambda it: (it.term, it.number), default=None)

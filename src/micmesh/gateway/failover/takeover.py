@@ -1,115 +1,107 @@
-"""How a gateway comes to lead.
+"""How a gateway comes to lead: it fences the nodes with a higher term, and adopts what may have been published.
 
-It writes a higher term to the archive, which shuts out every other writer; has the nodes shut out lower terms too; and
-adopts the versions that may have been published but not archived.
+Usually it first claims the archive's log, and then recovers the few frames that the log lacks. If the archive is away
+or far behind, it recovers only the tail of each stream and leaves the rest to a `Backlog`. If it cannot be sure of even
+the tails, it leads all the same, and the talkers get new streams.
 """
 
-import math
-from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Sequence
+from dataclasses import dataclass
 
-from msgspec.structs import replace
-
-from micmesh.archive.log import AppendRequest, LogHead, NoAnswer
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.context import GatewayContext
-from micmesh.gateway.failover.log_recovery import LogRecovery
-from micmesh.gateway.playout.stream import WINDOW
+from micmesh.gateway.failover import adoption
+from micmesh.gateway.failover.claim import Claim, next_term
+from micmesh.gateway.failover.log_recovery import LogRecovery, newest, tails, unarchived
 from micmesh.gateway.replication.checkpoint import Checkpoint
-from micmesh.gateway.versions import Entry, Position
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Superseded
+from micmesh.protocol.messages import FrameVersion, ReplicaSet, Superseded
 
-_RETRY_ARCHIVE_S = 0.2
+_ARCHIVE_WAIT_S = 0.3
+_NO_PREDECESSOR_S = 2.0  # of answers, none of which knows of one
+_UNSURE_S = 6.0  # for keepers that do not answer, and for a majority
+_LONG_BACKLOG_FRAMES = 400  # a second's fetching
+
+
+@dataclass(frozen=True)
+class Succession:
+    adoptions: adoption.Adoptions
+    # With a backlog, the streams that were born before this slot and are not adopted have an unknown past.
+    unknown_before_slot: float | None = None
 
 
 class Takeover:
-    def __init__(self, context: GatewayContext) -> None:
-        self.log_head: LogHead | None = None  # the archive's, once it ends with this gateway's term
-        self.checkpoint = Checkpoint()
-        self.recovery = LogRecovery(context, self.checkpoint)
+    def __init__(
+        self,
+        context: GatewayContext,
+        journal: Sequence[FrameVersion],
+        known: ReplicaSet | None,
+        yields: bool,
+        now_s: float,
+    ) -> None:
+        self.claim = Claim(next_term(known.term if known else 0, context.link.boot, now_s), context.link.boot, yields)
+        self.recovery = LogRecovery(context, journal, known)
         self.deposed = False
         self._context = context
-        self._seen: LogHead | None = None
-        self._above_term = 0
-        self._request_at_s = -math.inf
+        self._began_s = now_s
+        self._won_term = 0
+        self._asked: tuple[int, bool, bool] | None = None  # the term; whether for all; whether it knew a predecessor
 
-    def due_at_s(self) -> float:
-        return self._request_at_s if self.log_head is None else math.inf
-
-    def request(self, now_s: float) -> AppendRequest:
-        self._request_at_s = math.inf
-        if self._seen is None:
-            return AppendRequest()
-        last = Checkpoint.at(self._seen)
-        # With the time in it, a term is not used twice even if the archive has lost the last.
-        term = max(last.term + 1, self._above_term + 1, int(now_s))
-        return AppendRequest(
-            replace(last, term=term, writer=self._context.link.boot, number=0).batch(now_s), self._seen.position
-        )
-
-    def is_won_by(self, log_head: LogHead) -> bool:
-        last = Checkpoint.at(log_head)
-        return last.writer == self._context.link.boot and last.term > self._above_term
-
-    def answered(self, answer: LogHead | NoAnswer, now_s: float) -> None:
-        if isinstance(answer, NoAnswer):
-            self._seen, self._request_at_s = None, now_s + _RETRY_ARCHIVE_S
-            return
-        self._seen, self._request_at_s, last = answer, now_s, Checkpoint.at(answer)
-        if self.is_won_by(answer):
-            self.log_head, self.checkpoint = answer, last
-            self.recovery = LogRecovery(self._context, last)
-        elif 0 < self.checkpoint.term < last.term:
-            self.deposed = True
+    @property
+    def has_fenced(self) -> bool:
+        return self._asked is not None
 
     def receive(self, heard: Heard) -> None:
-        if self.log_head is None:
-            return
-        if isinstance(refusal := heard.message, Superseded) and refusal.term > self.checkpoint.term:
+        if isinstance(refusal := heard.message, Superseded) and refusal.term > self.claim.term:
             # The archive will show whether that gateway came after this one, or before and has been forgotten.
-            self.log_head, self._seen, self._above_term = None, None, refusal.term
+            self.claim.raise_to(next_term(refusal.term, self._context.link.boot, heard.at_s))
         else:
             self.recovery.receive(heard)
 
     def step(self, now_s: float) -> float:
-        return self.recovery.step(now_s) if self.log_head else math.inf
+        claim, recovery = self.claim, self.recovery
+        self.deposed = 0 < self._won_term < claim.rival_term
+        if claim.is_outbid:
+            claim.raise_to(next_term(claim.rival_term, self._context.link.boot, now_s))
+        checkpoint = Checkpoint.at(claim.head) if claim.head else None
+        if checkpoint:
+            self._won_term = claim.term
+            recovery.replica_set = newest(recovery.replica_set, checkpoint.replica_set)
+        elif not self.has_fenced and now_s < (until_s := max(self._began_s, claim.answered_at_s) + _ARCHIVE_WAIT_S):
+            return until_s
+        elif self._won_term and now_s < claim.answered_at_s + _ARCHIVE_WAIT_S:
+            return now_s + _ARCHIVE_WAIT_S
+        for_all = checkpoint is not None and self._backlog_frames(checkpoint) < _LONG_BACKLOG_FRAMES
+        if self._asked != (asked := (claim.term, for_all, for_all or recovery.replica_set is not None)):
+            self._asked = asked
+            claim.insist()
+            recovery.begin(
+                unarchived(claim.term, checkpoint)
+                if checkpoint and for_all
+                else tails(claim.term, recovery.replica_set)
+            )
+        return recovery.step(now_s)
 
-    @property
-    def is_complete(self) -> bool:
-        return self.log_head is not None and self.recovery.is_complete
+    def succession(self, now_s: float) -> Succession | None:
+        """None until the gateway may lead."""
+        recovery, head, time = self.recovery, self.claim.head, self._context.time
+        if self._asked is None or self._asked[0] != self.claim.term or self.deposed:
+            return None
+        if head and self._asked[1] and recovery.has_quorum:
+            return Succession(adoption.after_the_archive(Checkpoint.at(head), recovery.versions()))
+        if not time.locked:
+            return None
+        known, plan, now_slot = recovery.replica_set, self._context.plans.newest, time.room_s(now_s) / SLOT_S
+        if known and plan and recovery.has_quorum and (head or recovery.has_majority):
+            planned = {group.stream for group in plan.groups}
+            adoptions = adoption.from_the_tails(known.progress, recovery.versions())
+            before_slot = min(known.progress.slot, now_slot)
+            return Succession({stream: it for stream, it in adoptions.items() if stream in planned}, before_slot)
+        return (
+            Succession({}, now_slot) if recovery.has_waited(_UNSURE_S if known else _NO_PREDECESSOR_S, now_s) else None
+        )
 
-
-def adopt(checkpoint: Checkpoint, recalled: Iterable[Entry]) -> dict[int, tuple[Position, list[Entry]]]:
-    """For each open stream, where the archive leaves it and the versions that follow on. `recalled` is in order."""
-    released_before = checkpoint.replica_set.release_before if checkpoint.replica_set else 0.0
-    found = defaultdict(list)
-    for entry in recalled:
-        if entry.version.emitted_at >= released_before:  # or it is from the disk of a node that was long switched off
-            found[entry.version.stream].append(entry)
-    adoptions = {}
-    for stream in sorted(checkpoint.positions.keys() | found.keys()):
-        position = checkpoint.positions.get(stream)
-        if not (position and position.ended):
-            position, run = _following_on(position, found[stream])
-            if position is not None:
-                adoptions[stream] = position, run
-    return adoptions
-
-
-def _following_on(position: Position | None, entries: list[Entry]) -> tuple[Position | None, list[Entry]]:
-    """Frames are published in order, so nothing was published after a gap, or after a step back in epoch."""
-    run: list[Entry] = []
-    reached = position
-    for entry in entries:
-        version = entry.version
-        begins = reached is None and version.seq == 0
-        # Only what was published can be that far ahead: the archive has lost more than the nodes still hold.
-        after_a_hole = not run and version.seq >= (reached.seq if reached else 0) + WINDOW
-        if begins or after_a_hole:
-            reached_at = version.captured_at - SLOT_S
-            reached = position = Position(version.seq, version.slot, version.epoch, version.reference, 0.0, reached_at)
-        if reached and (version.seq, version.slot) == (reached.seq, reached.slot) and version.epoch >= reached.epoch:
-            run.append(entry)
-            reached = reached.after(version)
-    return position, run
+    def _backlog_frames(self, checkpoint: Checkpoint) -> int:
+        published = known.progress.published if (known := self.recovery.replica_set) else {}
+        archived = {stream: position.seq for stream, position in checkpoint.positions.items()}
+        return sum(max(seq - archived.get(stream, 0), 0) for stream, seq in published.items())

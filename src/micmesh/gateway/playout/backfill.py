@@ -35,9 +35,7 @@ class Backfill:
     def best_to_be_had(self, slot: int, preferred: Sequence[int], now_s: float) -> int | None:
         """The best node heard for a slot that is late anyway, or None while a better one is worth waiting for."""
         heard = self._received.slots[slot]
-        if (
-            self._budget.rtt.is_congested and heard.signals
-        ):  # asking for a better one would only put all of them further behind
+        if self._budget.rtt.is_congested and heard.signals:  # a request for a better one would only add to the queue
             return self.best_heard(slot, preferred)
         settling = self._received.channel.hearing_for_s(now_s) < _SETTLE_S
         for node in preferred:
@@ -54,10 +52,16 @@ class Backfill:
     def was_fetched(self, slot: int, node: int) -> bool:
         return self._nacks.attempts(slot, node) > 0
 
-    def nobody_recorded(self, slot: int) -> bool:
-        """A node that does not answer may only be paused or cut off, so it counts as having the slot."""
+    def nobody_recorded(self, slot: int, now_s: float) -> bool:
         unrecorded = self._received.slots[slot].unrecorded
-        return bool(unrecorded) and unrecorded.issuperset(self._received.heard_at_s)
+        return bool(unrecorded) and unrecorded >= self._received.may_be_alive(now_s)
+
+    def is_out_of_reach(self, slot: int, now_s: float) -> bool:
+        """Every node that answers lacks the slot, so only one that does not can have it."""
+        received, unrecorded = self._received, self._received.slots[slot].unrecorded
+        return bool(unrecorded) and not any(
+            received.reaches(node, now_s) for node in received.heard_at_s.keys() - unrecorded
+        )
 
     def ask_unless_heard(self, slot: int, nodes: Sequence[int], now_s: float) -> None:
         """For a live slot: asks the best node that still sends. One with several microphones sends only blends."""
@@ -68,9 +72,8 @@ class Backfill:
 
     def fetch(self, slots: range, preferred: Sequence[int], senders: frozenset[int], now_s: float) -> float:
         """Asks for as many of the slots as the air allows, and returns when to call again."""
-        if self._received.channel.hearing_for_s(now_s) < _SETTLE_S or not self._received.channel.has_heard(
-            now_s - _SETTLE_S
-        ):
+        channel = self._received.channel
+        if channel.hearing_for_s(now_s) < _SETTLE_S or not channel.has_heard(now_s - _SETTLE_S):
             return now_s + _SETTLE_S / 3  # an ask made while deaf would only use up the best node's tries
         if now_s < self._budget.free_at_s:
             return self._budget.free_at_s

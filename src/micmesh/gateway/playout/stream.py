@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -20,21 +20,31 @@ from micmesh.protocol.messages import Frame, FrameVersion
 from micmesh.protocol.plan import Group
 
 WINDOW = 32  # at most this many of a stream's versions are announced and not yet published
-NODES_FORGET_S = 125.0
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S, _MOST_SHIFT_S = 0.25, 0.0005
+_MOST_DRIFT = 200e-6  # of room time against Unix time
 _SOUND_NEEDED_SLOTS = 1.75  # from a frame's start: the frame, its half slot of look-ahead, and a margin
 
 
 class StreamPlayout:
-    def __init__(self, stream: int, position: Position, context: GatewayContext, replicator: Replicator) -> None:
+    def __init__(
+        self,
+        stream: int,
+        position: Position,
+        context: GatewayContext,
+        replicator: Replicator,
+        log: Callable[[Entry, float], None],
+    ) -> None:
+        """`log` is shown each version as it is chosen, with the time."""
         self.stream = stream
         self.published = position
         self.stop_slot: float = math.inf
+        self.is_detached = False  # its talker goes on in a new stream, and it is finished with the air that is spare
         self.group: Group | None = None  # the newest that had any nodes
         self._context = context
         self._replicator = replicator
+        self._log = log
         self._backfill = Backfill(context.link, context.received, context.budget)
         self._splices = SplicePoints(context, self._backfill)
         self._speculative = SpeculativeVersion(replicator)
@@ -49,10 +59,15 @@ class StreamPlayout:
     def done(self) -> bool:
         return not self._pending and self._next.slot >= self.stop_slot
 
+    def is_stuck(self, now_s: float) -> bool:
+        """It waits for a node that does not answer."""
+        return self._backfill.is_out_of_reach(self._next.slot, now_s)
+
     def adopt(self, entry: Entry, now_s: float) -> None:
         self._speculative.settle(entry)
         self._pending.append(entry)
         self._next = self._next.after(entry.version)
+        self._log(entry, now_s)
         self._replicator.replicate(entry, now_s)
 
     def stop_by(self, slot: int) -> None:
@@ -60,7 +75,8 @@ class StreamPlayout:
         self.stop_slot = min(self.stop_slot, max(slot, self._next.slot + 1) if self._next.fragile_end else slot)
 
     def close(self) -> None:
-        self._speculative.settle(None)
+        """Drops whatever it has not published."""
+        self._withdraw_pending()
 
     def regroup(self, group: Group) -> None:
         if group.nodes:
@@ -71,7 +87,7 @@ class StreamPlayout:
         """Choices that enough keepers have acknowledged in time."""
         ready = []
         while self._pending and (entry := self._pending[0]).has_quorum and now_s <= _deadline_s(entry):
-            if self._splices.holds(entry, now_s):
+            if self._splices.holds(entry, now_s) or now_s < entry.journal_by_s:
                 break
             if not entry.adopted:
                 entry.version = replace(entry.version, emitted_at=now_s)
@@ -86,6 +102,7 @@ class StreamPlayout:
         if not self._pending:
             return wake_at_s
         looks_at_s = [self._splices.request(entry, now_s) for entry in self._pending if entry.version.fragile_end]
+        looks_at_s += [entry.journal_by_s for entry in self._pending if entry.journal_by_s > now_s]
         return min(wake_at_s, _deadline_s(self._pending[0]) + 1e-4, *looks_at_s)
 
     def _choose_all(self, now_s: float, sound_ends_s: float) -> float:
@@ -96,18 +113,28 @@ class StreamPlayout:
         while wake_at_s <= now_s:
             if len(self._pending) >= WINDOW or self._next.slot >= self.stop_slot:
                 return math.inf
-            captured_at = self._context.time.local_s(frame_start_s(self._next.slot))
-            # A slot is finished only with the next, and room time breaks only if every node has started afresh.
-            shift_s = captured_at - self._next.reached_at - SLOT_S
-            if now_s - captured_at > 1:  # a clock that was just set is a poor guide to the past
-                captured_at += min(max(shift_s, -_MOST_SHIFT_S), _MOST_SHIFT_S) - shift_s
-            if abs(shift_s) > _BREAK_S or captured_at + _SOUND_NEEDED_SLOTS * SLOT_S > sound_ends_s:
+            captured_at = self._captured_at(now_s)
+            # A slot is finished only with the next.
+            if captured_at is None or captured_at + _SOUND_NEEDED_SLOTS * SLOT_S > sound_ends_s:
                 self.stop_slot = self._next.slot
             else:
                 if captured_at + (_SOUND_NEEDED_SLOTS + 1) * SLOT_S > sound_ends_s:
                     self.stop_slot = self._next.slot + 1
                 wake_at_s = self._choose(captured_at, now_s)
         return wake_at_s
+
+    def _captured_at(self, now_s: float) -> float | None:
+        """Of the next frame. None if room time has broken, as it does when every node has started afresh."""
+        time, slot, reached_at = self._context.time, self._next.slot, self._next.reached_at
+        # A clock that was just set is a poor guide to the past, so an old frame's time is interpolated.
+        anchor_slot = max(slot, int(time.room_s(now_s - 1) / SLOT_S))
+        slots = anchor_slot + 1 - slot
+        shift_s = time.local_s(frame_start_s(anchor_slot)) - reached_at - slots * SLOT_S
+        if abs(shift_s) > _BREAK_S + _MOST_DRIFT * slots * SLOT_S:
+            return None
+        if slots == 1:
+            return time.local_s(frame_start_s(slot))
+        return reached_at + SLOT_S + min(max(shift_s / slots, -_MOST_SHIFT_S), _MOST_SHIFT_S)
 
     def _withdraw_pending(self) -> None:
         while self._pending:
@@ -121,9 +148,7 @@ class StreamPlayout:
         fall_back_at_s = captured_at + self._requester.fall_back_age_s(slot, age_s, self._fallback_nodes())
         last_chance = now_s >= fall_back_at_s
         speculating = self._speculative.is_pending and age_s < timing.EMIT_BY_S
-        for frame, arrived_at_s in (
-            self._versions(last_chance) if speculating or age_s < timing.LATEST_FRAME_AGE_S else ()
-        ):
+        for frame, arrived_at_s in self._versions() if speculating or age_s < timing.LATEST_FRAME_AGE_S else ():
             if cuts_short(frame, self._next):
                 return self._fall_back(captured_at, now_s)
             if self._take_frame(frame, arrived_at_s, captured_at, now_s):
@@ -139,14 +164,9 @@ class StreamPlayout:
             return now_s
         return self._fall_back(captured_at, now_s)
 
-    def _versions(self, last_chance: bool) -> list[tuple[Frame, float]]:
-        """Taking a rival plan's frame would shut out the head of the plan that most nodes follow."""
-        newest = self._context.plans.newest
-        known_epoch = max(newest.epoch, self._next.epoch) if newest else -1
+    def _versions(self) -> list[tuple[Frame, float]]:
         versions = self._context.received.slots[self._next.slot].frames.get(self.stream, [])
-        return [
-            (it, at_s) for it, at_s in versions if self._follows_on(it) and (it.epoch <= known_epoch or last_chance)
-        ]
+        return [(frame, at_s) for frame, at_s in versions if self._follows_on(frame)]
 
     def _take_frame(self, frame: Frame, arrived_at_s: float, captured_at: float, now_s: float) -> bool:
         version = of_frame(self._blank(captured_at, now_s), frame)
@@ -175,7 +195,9 @@ class StreamPlayout:
     def _fall_back(self, captured_at: float, now_s: float) -> float:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
         owed = [self._next.reference] if self._next.fragile_end else []  # the microphone that must go on
-        preferred = list(dict.fromkeys([*owed, *(group.nodes if group else ()), *self._past_nodes]))
+        members, ranking = group.nodes if group else (), self._context.received.rankings.get(self.stream, ())
+        # The reference comes before the ranking, since a change of microphone is a splice.
+        preferred = list(dict.fromkeys([*owed, *members[:1], *ranking, *members, *self._past_nodes]))
         if age_s < timing.LIVE_AGE_S and not owed:
             node = self._backfill.best_heard(slot, preferred)
         else:
@@ -189,7 +211,7 @@ class StreamPlayout:
             else:
                 del heard.signals[node]
             return now_s
-        if self._backfill.nobody_recorded(slot) or (age_s > NODES_FORGET_S and heard.unrecorded):
+        if self._backfill.nobody_recorded(slot, now_s):
             lost = replace(self._blank(captured_at, now_s), reference=self._next.reference, degraded=True)
             self._push(lost, False, now_s)
             return now_s

@@ -1,18 +1,26 @@
-"""Starts and ends streams as the plans say, and runs a playout for each open one."""
+"""Starts and ends streams as the plans say, and runs a playout for each open one.
+
+A stream's frames go out in order, so one that is far behind, or waits for a silent node, would keep its talker from
+being live. The gateway then detaches it: the talker goes on in a new stream, and the old one is finished behind.
+"""
 
 import math
+from collections.abc import Callable, Mapping, Set
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.opening import Opening
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.gateway.replication.checkpoint import Checkpoint
 from micmesh.gateway.replication.replicator import Replicator
 from micmesh.gateway.versions import Entry, Position
-from micmesh.protocol.messages import Closed, Outdated, inbox_topic
+from micmesh.protocol.messages import Closed, Outdated, Progress, inbox_topic
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import SILENCE_S
+from micmesh.protocol.station import Note
 
 _REVIEW_EVERY_S = 0.25
 _FRESH_S = 1.0
@@ -21,14 +29,33 @@ _BACK_TO_BIRTH_S = 30.0
 _ABSENCE_S = 8.0
 _CLOSING_S = 6.0
 _TALKING_SLOTS = 16
+_RECENT_SLOTS = 40
+_BEHIND_S = 0.35
+_STUCK_S = 3.0
+_MOST_FRAMES_BEHIND = 8000  # over all streams: about as many as the whole channel brings in 15 s
+_DETACHED_SLOTS = 2048  # that are kept in the receive buffer, ahead of a detached stream
+_NODES_HEARD_S = 600.0
 
 
 class Streams:
-    def __init__(self, context: GatewayContext, replicator: Replicator, writer: ArchiveWriter) -> None:
+    def __init__(
+        self,
+        context: GatewayContext,
+        replicator: Replicator,
+        writer: ArchiveWriter,
+        log: Callable[[Entry, float], None],
+    ) -> None:
         self.playouts: dict[int, StreamPlayout] = {}
         self._context = context
         self._replicator = replicator
         self._writer = writer
+        self._log = log
+        self._now_slot = 0
+        self._unattended_from_slot: float = math.inf  # no gateway has led since then; the nodes have kept their audio
+        self._unknown_before_slot: float | None = None  # see `Succession`
+        self._closed_at_slot: dict[int, int] = {}  # streams of unknown past, which wait for the backlog
+        self._first_slot: int | None = None  # of this term
+        self._stuck_since_s: dict[int, float] = {}
         self._ended = {stream for stream, position in writer.checkpoint.positions.items() if position.ended}
         self._openings: dict[int, Opening] = {}
         self._noticed_at_s: dict[int, float] = {}
@@ -36,8 +63,49 @@ class Streams:
         self._plan: Plan | None = None
         self._review_at_s = -math.inf
 
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether a stream that should be live is not."""
+        return any(
+            not it.is_detached and self._lag_s(it) > _BEHIND_S
+            for it in self.playouts.values()
+            if it.stream not in self._stuck_since_s
+        )
+
+    def succeed(self, predecessor: Progress, unknown_before_slot: float | None) -> None:
+        self._unattended_from_slot, self._unknown_before_slot = predecessor.slot or math.inf, unknown_before_slot
+
+    def attach(
+        self,
+        checkpoint: Checkpoint,
+        adoptions: Mapping[int, tuple[Position, list[Entry]]],
+        diverged: Set[int],
+        now_s: float,
+    ) -> None:
+        """The backlog has come. The streams that this gateway could not go on with are finished now."""
+        for stream in diverged & self.playouts.keys():
+            self.playouts.pop(stream).close()
+        for stream in diverged:
+            self._ended.add(stream)
+            if not (stream in checkpoint.positions and checkpoint.positions[stream].ended):
+                self._writer.end(stream)
+        for stream in sorted(adoptions.keys() - self.playouts.keys() - self._ended):
+            playout = self.open(stream, *adoptions[stream], now_s)
+            playout.is_detached = True
+            playout.stop_by(self._closed_at_slot.get(stream, self._first_slot or 0))
+        self._ended |= {stream for stream, position in checkpoint.positions.items() if position.ended}
+        self._ended |= self._closed_at_slot.keys()
+        self._unknown_before_slot = None
+
+    def progress(self, now_s: float) -> Progress:
+        playouts, received = self.playouts.values(), self._context.received
+        published = {it.stream: it.published.seq for it in playouts if it.stop_slot == math.inf and not it.is_detached}
+        needed_from_slot = min([self._now_slot, *(it.published.slot for it in playouts)])
+        nodes = sum(received.reaches(node, now_s, _NODES_HEARD_S) for node in received.heard_at_s)
+        return Progress(now_s, self._now_slot, published, needed_from_slot, nodes)
+
     def open(self, stream: int, position: Position, adopted: list[Entry], now_s: float) -> StreamPlayout:
-        playout = self.playouts[stream] = StreamPlayout(stream, position, self._context, self._replicator)
+        playout = self.playouts[stream] = StreamPlayout(stream, position, self._context, self._replicator, self._log)
         self._planned_at_s[stream] = now_s
         for entry in adopted:
             playout.adopt(entry, now_s)
@@ -49,7 +117,8 @@ class Streams:
                 playout.stop_slot = 0
         wake_at_s = now_s + _REVIEW_EVERY_S
         if self._context.time.locked:
-            plan = self._context.plans.newest
+            plan, self._now_slot = self._context.plans.newest, int(self._context.time.room_s(now_s) / SLOT_S)
+            self._first_slot = self._first_slot or self._now_slot
             if plan is not None and (plan is not self._plan or now_s >= self._review_at_s):
                 self._review(plan, now_s, sound_ends_s)
             wakes_s = self._step_openings(now_s) if now_s < sound_ends_s else []
@@ -65,10 +134,9 @@ class Streams:
 
     def _review(self, plan: Plan, now_s: float, sound_ends_s: float) -> None:
         self._plan, self._review_at_s = plan, now_s + _REVIEW_EVERY_S
-        now_slot = int(self._context.time.room_s(now_s) / SLOT_S)
-        needed_from = min((playout.published.slot for playout in self.playouts.values()), default=now_slot)
-        needed_from = min([needed_from, *(opening.slots.start for opening in self._openings.values())])
-        self._context.received.keep_only(min(needed_from, now_slot - 40), now_slot + 16)
+        now_slot = self._now_slot
+        self._detach_laggards(now_s)
+        self._trim_the_buffer()
         self._put_talking_first(now_slot)
         if now_s >= sound_ends_s:
             return
@@ -95,25 +163,71 @@ class Streams:
             # A stream has gone on under a plan that this coordinator never heard of, so its heads are being refused.
             self._context.link.send(inbox_topic(plan.coordinator), Outdated(Plan(epoch, 0, plan.coordinator)))
 
+    def _lag_s(self, playout: StreamPlayout) -> float:
+        return (min(self._now_slot, playout.stop_slot) - playout.published.slot) * SLOT_S
+
+    def _detach_laggards(self, now_s: float) -> None:
+        behind = [it for it in self.playouts.values() if not it.is_detached and self._lag_s(it) > _BEHIND_S]
+        self._stuck_since_s = {
+            it.stream: self._stuck_since_s.get(it.stream, now_s) for it in behind if it.is_stuck(now_s)
+        }
+        too_far = sum(map(self._lag_s, behind)) > _MOST_FRAMES_BEHIND * SLOT_S
+        for playout in behind:
+            is_stuck = now_s - self._stuck_since_s.get(playout.stream, now_s) > _STUCK_S
+            if is_stuck or (too_far and self._lag_s(playout) > _ABSENCE_S):
+                playout.is_detached = True
+                self._context.link.emit(
+                    Note("detached", {"stream": str(playout.stream), "lag_s": self._lag_s(playout)})
+                )
+        if lag_s := max((self._lag_s(it) for it in self.playouts.values() if it.is_detached), default=0):
+            self._context.alarms.report(
+                Alarm.SAVING_BEHIND, f"{lag_s:.0f} s of earlier audio are still to be fetched from the nodes", now_s
+            )
+
+    def _trim_the_buffer(self) -> None:
+        live = [it.published.slot for it in self.playouts.values() if not it.is_detached]
+        live += [opening.slots.start for opening in self._openings.values()]
+        detached = {it.published.slot for it in self.playouts.values() if it.is_detached}
+        recent = range(min([*live, self._now_slot - _RECENT_SLOTS]), self._now_slot + 17)
+        self._context.received.keep_only(recent, *(range(slot, slot + _DETACHED_SLOTS) for slot in detached))
+
     def _put_talking_first(self, now_slot: int) -> None:
-        """The first tracks get the spare air, so after an outage whoever is talking is live again first."""
+        """The first playouts get the spare air, so after an outage whoever is talking is live again first."""
         slots = self._context.received.slots
         lately = [slots[slot].frames for slot in range(now_slot - _TALKING_SLOTS, now_slot)]
         talking = {stream for frames in lately for stream, versions in frames.items() if versions[0][0].coded}
-        self.playouts = dict(sorted(self.playouts.items(), key=lambda item: item[0] not in talking))
+        self.playouts = dict(
+            sorted(self.playouts.items(), key=lambda item: (item[1].is_detached, item[0] not in talking))
+        )
+
+    def _has_unknown_past(self, group: Group, now_s: float) -> bool:
+        """Whether another gateway may have published this stream. One that was born out of range may have, too."""
+        if self._unknown_before_slot is None or group.stream in self._ended or group.stream in self._openings:
+            return False
+        if (
+            group.stream in self._closed_at_slot
+            or not self._unknown_before_slot <= group.born_slot < self._now_slot + 16
+        ):
+            return True
+        noticed_slot = self._now_slot - (now_s - self._noticed_at_s[group.stream]) / SLOT_S
+        return (self._first_slot or 0) < group.born_slot < noticed_slot - 2 * _FRESH_S / SLOT_S
 
     def _follow(self, group: Group, plan: Plan, now_s: float, now_slot: int) -> None:
         if playout := self.playouts.get(group.stream):
             playout.regroup(group)
             self._planned_at_s[group.stream] = now_s
-        elif group.stream in self._ended:
+        elif self._has_unknown_past(group, now_s):
+            self._closed_at_slot[group.stream] = now_slot
+        if playout.is_detached if playout else group.stream in self._ended or group.stream in self._closed_at_slot:
             self._context.link.send(inbox_topic(plan.coordinator), Closed(group.stream))
-        elif group.nodes and group.stream not in self._openings:
+        elif group.nodes and not playout and group.stream not in self._openings:
             age_s = (now_slot - group.born_slot) * SLOT_S
             if abs(age_s) < _FRESH_S:
                 self._openings[group.stream] = Opening(group, plan.epoch, self._context, now_s)
             elif age_s < 0 or now_s - self._noticed_at_s[group.stream] >= _PROBATION_S:
-                self._begin(group, plan.epoch, group.born_slot if 0 < age_s < _BACK_TO_BIRTH_S else now_slot, now_s)
+                was_unattended = self._unattended_from_slot <= group.born_slot <= (self._first_slot or 0)
+                goes_back = was_unattended or 0 < age_s < _BACK_TO_BIRTH_S
+                self._begin(group, plan.epoch, group.born_slot if goes_back else now_slot, now_s)
 
     def _step_openings(self, now_s: float) -> list[float]:
         wakes_s = [opening.step(now_s) for opening in self._openings.values()]

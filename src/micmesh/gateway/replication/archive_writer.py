@@ -5,7 +5,7 @@
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -75,6 +75,26 @@ class ArchiveWriter:
 
     def add(self, entry: Entry) -> None:
         self._waiting[entry.version.stream].append(entry)
+
+    def attach(self, head: LogHead, backlog: Mapping[int, Sequence[Entry]]) -> set[int]:
+        """For a writer that began without the log. `backlog` holds the frames that come before those that wait here.
+
+        Returns the streams in which the log contradicts what this gateway has published. They are saved no further.
+        """
+        self.checkpoint, self._position = Checkpoint.at(head), head.position
+        self._archived_number = self.checkpoint.number
+        last_epoch = self.checkpoint.plan.epoch if self.checkpoint.plan else -1
+        self._plans = [plan for plan in self._plans if plan.epoch > last_epoch]
+        diverged = set()
+        for stream in self._waiting.keys() | backlog.keys():
+            waiting, archived = self._waiting[stream], self.checkpoint.positions.get(stream, Position(0, 0, 0, 0))
+            waiting.extendleft(reversed(backlog.get(stream, ())))
+            while waiting and waiting[0].version.seq < archived.seq and waiting[0].adopted:
+                waiting.popleft()
+            if waiting and (archived.ended or waiting[0].version.seq < archived.seq):
+                diverged.add(stream)
+                waiting.clear()
+        return diverged
 
     def end(self, stream: int) -> None:
         self._ending.append(stream)

@@ -10,7 +10,7 @@ from random import Random
 
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.versions import QUORUM
-from micmesh.protocol.messages import DurableAck, ReplicaSet, Topic
+from micmesh.protocol.messages import DurableAck, Progress, ReplicaSet, Topic
 from micmesh.protocol.timing import REPLICA_SET_EVERY_S, REPORT_EVERY_S
 
 KEEPERS = 4  # two make a quorum, so the death of any two delays nothing
@@ -67,11 +67,12 @@ class ReplicaSetManager:
             self._recruit(unfit, busy, now_s)
         return silent
 
-    def broadcast(self, now_s: float, release_before: float) -> None:
+    def broadcast(self, now_s: float, release_before: float, progress: Progress, is_behind: bool) -> None:
         """Sends the replica set if due. Only a change, or a keeper that may have missed one, wakes the room."""
         overdue = now_s - min(self._reported_at_s.values(), default=now_s) > _OVERDUE_S
-        wants_air = self._context.budget.is_short
+        wants_air = self._context.budget.is_short and is_behind  # other repairs make do with the spare air
         changed = now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S or wants_air != self.replica_set.wants_air
+        changed |= progress.published.keys() != self.replica_set.progress.published.keys()
         if overdue or changed or now_s - self._sent_at_s >= REPLICA_SET_EVERY_S:
             self._sent_at_s = now_s
             plan = self._context.plans.newest
@@ -83,6 +84,7 @@ class ReplicaSetManager:
                 references=tuple(group.reference for group in plan.groups if group.nodes) if plan else (),
                 release_before=release_before,
                 wants_air=wants_air,
+                progress=progress,
             )
             self._context.link.send(Topic.NEWS if overdue or changed else Topic.HEARTBEATS, self.replica_set)
 

@@ -61,6 +61,10 @@ class Replicator:
             times_s = (version.captured_at + age_s for age_s in timing.SILENCE_AGES_S)
             self._unacked[entry] = next((at_s for at_s in times_s if at_s > now_s), now_s)
 
+    @property
+    def last_lsn(self) -> int:
+        return self._last_lsn
+
     def withdraw(self, entry: Entry) -> None:
         self._unacked.pop(entry, None)
         self._unsynced.pop(entry, None)
@@ -108,6 +112,10 @@ class Replicator:
             if not entry.is_durable:
                 entry.overheard = False
                 self._to_copy.append(entry)
+
+    def copy(self, entries: Iterable[Entry]) -> None:
+        """For versions that were published long ago, and need only be made durable."""
+        self._to_copy.extend(entries)
 
     def step(self, now_s: float) -> float:
         while self._to_copy and len(self._unsynced) < _COPIED_AT_ONCE:

@@ -13,10 +13,12 @@ from micmesh.lab.recording import Recording
 from micmesh.lab.scenario import Room, Scenario, random_for
 from micmesh.lab.scene import Scene
 from micmesh.protocol.keyring import Keyring
+from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Capture
 
 BOOT_S = 3.0  # stations boot this long before the room's sample 0 sounds
 CLOSING_S = 10.0  # after the last sample, a run waits this long at most for its streams to end and be saved
+STANDBY_SEAT = GATEWAY_ID + 1  # the lab's name for a second gateway; on the radio it too is `GATEWAY_ID`
 _SOUND_BUFFER = 2 * RATE_HZ
 
 

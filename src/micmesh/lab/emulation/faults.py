@@ -52,7 +52,7 @@ class InjectedFault(Struct, frozen=True):
             "room": self.room,
             "do": fault.do,
             "target": "radio" if fault.do == "radio" else fault.target,
-            "nodes": [victim for victim in self.victims if self.room is not None and victim != GATEWAY_ID],
+            "nodes": [victim for victim in self.victims if self.room is not None and victim < GATEWAY_ID],
             "stream": self.stream,
             **({"servers": list(self.victims)} if self.room is None else {}),
             **details.get(fault.do, {}),

@@ -18,7 +18,7 @@ class LabKeys:
         self._disk_ciphers: dict[int, DiskCipher] = {}
 
     def of(self, station: int) -> Keyring:
-        return Keyring(self._identities[station], self._roster)
+        return Keyring(self._identities[min(station, GATEWAY_ID)], self._roster)
 
     def read_disk(self, station: int, stored: bytes) -> bytes:
         """So that the lab can see what a disk has synced."""

@@ -25,6 +25,7 @@ class RoleObserver:
     """Follows one room closely enough to aim at its roles."""
 
     def __init__(self) -> None:
+        self.gateway = GATEWAY_ID  # the seat of the one that leads
         self._plans: dict[int, Mapping[str, Any]] = {}
         self._frames: defaultdict[str, deque[Frame]] = defaultdict(lambda: deque(maxlen=_FRAMES_WEIGHED))
         self._audible_at: dict[str, float] = {}
@@ -50,7 +51,7 @@ class RoleObserver:
             case int(node):
                 return [node], None
             case "gateway":
-                return [GATEWAY_ID], None
+                return [self.gateway], None
             case "any" | "archive" | "half":
                 count = len(running) // 2 if fault.target == "half" else fault.count
                 return sorted(running[index] for index in random.permutation(len(running))[:count]), None

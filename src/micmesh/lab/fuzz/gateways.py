@@ -1,7 +1,7 @@
 """The gateway's place in an explored room. It can hold several at once, each with a client of its own."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
@@ -13,7 +13,7 @@ from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.lab.fuzz.promises import Reader
 from micmesh.lab.simulator.world import World
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.station import Effect, Input, Note, Tune
+from micmesh.protocol.station import Append, Effect, Input, Note, Remove, Synced, Tune
 
 ROOM = "explored"
 APPENDING = Note("offer", {})  # marks the moment at which a batch is on its way to the archive
@@ -39,7 +39,8 @@ class Gateways:
         self._archive = archive
         self._new_reader = new_reader
         self._hosted: list[_Hosted] = []
-        self.start_another()
+        self.start_another(boot.files)
+        self._first = self._hosted[0]  # rivals run on other machines, whose disks keep nothing
 
     @property
     def finished(self) -> bool:
@@ -49,8 +50,8 @@ class Gateways:
     def leading(self) -> bool:
         return all(hosted.core.caught_up for hosted in self._hosted)
 
-    def start_another(self) -> None:
-        core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)))
+    def start_another(self, files: Mapping[str, bytes] = {}) -> None:
+        core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)), files)
         core.close(self.sound_ends_s)
         self._hosted.append(_Hosted(core, self._new_reader()))
         self._world.wake(GATEWAY_ID)
@@ -69,7 +70,8 @@ class Gateways:
         effects: list[Effect] = []
         for hosted in self._hosted:
             if len(hosted.inputs) < _BUFFERED:
-                hosted.inputs += inputs
+                hosted.inputs += [each for each in inputs if not isinstance(each, Synced)]
+            hosted.inputs += [each for each in inputs if isinstance(each, Synced) and hosted is self._first]
             if not hosted.frozen:
                 effects += self._step_one(hosted, now_s)
         self._hosted = [hosted for hosted in self._hosted if not hosted.core.deposed]
@@ -83,6 +85,9 @@ class Gateways:
             hosted.core.answered(hosted.answer)
         effects = hosted.core.step(now_s, hosted.inputs)
         hosted.inputs, hosted.answer = [], None
+        if hosted is not self._first:
+            hosted.inputs = [Synced(effect.token, True) for effect in effects if isinstance(effect, Append)]
+            effects = [effect for effect in effects if not isinstance(effect, Append | Remove)]
         for index, effect in enumerate(effects):
             if isinstance(effect, Tune):
                 hosted.tune = effect

@@ -26,7 +26,7 @@ class StubbedRoom(ExitStack):
         room = Room(name="stubbed", nodes=nodes, standby_gateway=standby_gateway)
         scenario = Scenario(seed=seed, duration_s=10**6, room_tables=(room,))
         self._room = VirtualRoom(scenario, room, _make_node, ZigzagMicrophone, self._receive)
-        self.world, self.log = self._room.world, self._room.archive.memory.logs[room.name]
+        self.world, self._name = self._room.world, room.name
         cast = [ScriptedTalker(-math.inf, math.inf, math.inf)] * talkers
         self.enter_context(stubbed_sound(cast, lambda: self.world.now_s))
         self.world.run_until(0)
@@ -39,6 +39,9 @@ class StubbedRoom(ExitStack):
     def gateway(self) -> Gateway:
         assert self._room.gateway
         return self._room.gateway.core
+
+    def archived(self) -> list[Event]:
+        return [event for batch in self._room.archive.memory.logs[self._name] for event in batch.events]
 
     def run(self, for_s: float) -> None:
         self.world.run_until(self.world.now_s + for_s)

@@ -98,7 +98,7 @@ class Trial:
             case Note("takeover", fields):
                 self.promises.counts.update(takeovers=1, adopted=cast(int, fields["adopted"]))
                 self._trace.append(f"{self.world.now_s:7.3f} a gateway leads, and adopts {fields['adopted']} versions")
-            case Append():
+            case Append() if station != GATEWAY_ID:
                 moment = "sync"
             case Send(Topic.REPLICATION):
                 moment = "announcement"

@@ -30,12 +30,14 @@ class RoomLogs:
             assert isinstance(reading, float)
             read_s = clock.true_s(reading)
             self._write("clocks", read_s, [{"node": node, "true_s": read_s, **note.fields}])
-        elif note.kind == "plan" and node != GATEWAY_ID:
+        elif note.kind == "plan" and node < GATEWAY_ID:
             self._write("plans", true_s, [{"node": node, **note.fields}])
         else:
             self._write("notes", true_s, [{"node": node, "kind": note.kind, **note.fields}])
 
     def synced(self, node: int, data: bytes, true_s: float) -> None:
+        if node >= GATEWAY_ID:
+            return
         entries = [
             {"node": node, "stream": str(record.stream), "seq": record.seq, "digest": record.digest.hex()}
             for record in wal_records.parse(data)

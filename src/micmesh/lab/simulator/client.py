@@ -8,9 +8,11 @@ from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
 
 class VirtualClient:
     def __init__(self, receive: Callable[[Event], None]) -> None:
+        self.term = 0  # of the gateway that it follows, which is the newest to have led, as the proxy would have it
         self._receive = receive
+        self._digests: dict[tuple[str, int], str] = {}
         self._next_seq: Counter[str] = Counter()
-        self._unsaved: defaultdict[str, dict[int, str]] = defaultdict(dict)
+        self._unsaved: defaultdict[str, set[int]] = defaultdict(set)
         self._ended: set[str] = set()
         self._epoch = -1
         self._links: set[SameTalker] = set()
@@ -23,13 +25,14 @@ class VirtualClient:
     def hear(self, event: Event) -> None:
         """Drops only the exact repeat of a frame. Any other mistake of the gateway's is left for the checker."""
         match event:
-            case Frame() if self._unsaved[event.stream].get(event.seq) == event.digest:
+            case Frame() if self._digests.get((event.stream, event.seq)) == event.digest:
                 return
             case Frame():
                 self._next_seq[event.stream] = event.seq + 1
-                self._unsaved[event.stream][event.seq] = event.digest
+                self._digests[event.stream, event.seq] = event.digest
+                self._unsaved[event.stream].add(event.seq)
             case Saved():
-                self._unsaved[event.stream].pop(event.seq, None)
+                self._unsaved[event.stream].discard(event.seq)
             case Groups():
                 self._epoch = event.epoch
             case End():

@@ -13,7 +13,6 @@ from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.lab.scenario import Scenario
 from micmesh.lab.simulator.client import VirtualClient
 from micmesh.lab.simulator.world import World
-from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Effect, Input
 
 
@@ -53,15 +52,17 @@ class VirtualArchive:
 class HostedGateway:
     """A gateway as a plain station: it carries offers to the archive and events to a client."""
 
-    def __init__(self, core: Gateway, room: str, world: World, archive: MemoryArchive, client: VirtualClient) -> None:
+    def __init__(
+        self, core: Gateway, process: int, room: str, world: World, archive: MemoryArchive, client: VirtualClient
+    ) -> None:
         self.core = core
         self.wake_at_s = core.wake_at_s
+        self._process = process
         self._room = room
         self._world = world
         self._archive = archive
         self._client = client
-        self._held: list[Event] = []  # until the client may connect
-        self._connected = False
+        self._has_read_archive = False
         self._answer: LogHead | NoAnswer | None = None
 
     def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
@@ -71,24 +72,23 @@ class HostedGateway:
         effects = self.core.step(now_s, inputs)
         self.wake_at_s = self.core.wake_at_s
         outbox = self.core.collect(now_s)
-        self._held += outbox.events
-        if self.core.caught_up:
-            self._serve()
+        if self.core.caught_up and self.core.term >= self._client.term:
+            self._serve(outbox.events)
         if self.core.deposed:
-            self._world.restart(GATEWAY_ID)
+            self._world.restart(self._process)
         if outbox.request is not None:
             delay_s, answer = self._archive.exchange(self._room, outbox.request, self._world.now_s)
             self._world.at(self._world.now_s + delay_s, partial(self._hear, answer))
         return effects
 
-    def _serve(self) -> None:
-        if not self._connected:
-            self._connected = True
+    def _serve(self, events: list[Event]) -> None:
+        self._client.term = self.core.term
+        if self.core.is_saving and not self._has_read_archive:
+            self._has_read_archive = True
             self._client.resume(event for batch in self._archive.logs[self._room] for event in batch.events)
-        for event in self._held:
+        for event in events:
             self._client.hear(event)
-        self._held.clear()
 
     def _hear(self, answer: LogHead | NoAnswer) -> None:
         self._answer = answer
-        self._world.wake(GATEWAY_ID)
+        self._world.wake(self._process)

@@ -3,8 +3,9 @@
 from collections.abc import Callable
 
 from micmesh.devices.protocols import Microphone
-from micmesh.events import Event, as_sent
+from micmesh.events import Event
 from micmesh.gateway.core import Gateway
+from micmesh.gateway.versions import as_sent
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import CLOSING_S, Boot
 from micmesh.lab.scenario import Room, Scenario
@@ -29,12 +30,18 @@ class VirtualRoom:
         """`receive` gets what the client does, with the Unix time of receipt."""
         self.world = World(scenario, room, self._make_station, make_microphone)
         self.archive = VirtualArchive(self.world, scenario)
-        self.gateway: HostedGateway | None = None
+        self._gateways: dict[int, HostedGateway] = {}  # by process
+        self._has_standby = room.standby_gateway
         self._name = room.name
         self._duration_s = scenario.duration_s
         self._make_node = make_node
         self._receive = receive
         self._client = VirtualClient(self._deliver)
+
+    @property
+    def gateway(self) -> HostedGateway | None:
+        """The one that leads, or led last."""
+        return self._gateways.get(self.world.faults.observer.gateway)
 
     def run(self) -> None:
         """To the end of the sound, and on until every stream has ended and is saved, or that has taken too long."""
@@ -43,12 +50,14 @@ class VirtualRoom:
             self.world.run_until(self.world.now_s + 0.1)
 
     def _make_station(self, boot: Boot) -> Station:
-        if boot.me != GATEWAY_ID:
+        if boot.me < GATEWAY_ID:
             return self._make_node(boot)
-        core = Gateway(self._name, boot.key, boot.random)
+        core = Gateway(self._name, boot.key, boot.random, boot.files, self._has_standby)
         core.close(STARTED_AT + self._duration_s)
-        self.gateway = HostedGateway(core, self._name, self.world, self.archive.memory, self._client)
-        return self.gateway
+        hosted = self._gateways[boot.me] = HostedGateway(
+            core, boot.me, self._name, self.world, self.archive.memory, self._client
+        )
+        return hosted
 
     def _deliver(self, event: Event) -> None:
         self.world.faults.observer.see_event(event)

@@ -17,7 +17,7 @@ from random import Random
 from micmesh.devices.protocols import Microphone
 from micmesh.lab.emulation.channel import Channel, Conditions
 from micmesh.lab.emulation.clocks import Clock
-from micmesh.lab.emulation.equipment import BOOT_S, Boot, ClockModel, UnixClockModel, seeded
+from micmesh.lab.emulation.equipment import BOOT_S, STANDBY_SEAT, Boot, ClockModel, UnixClockModel, seeded
 from micmesh.lab.emulation.faults import WATCHDOG_S, ActiveFaults, DiskFate, InjectedFault, timetable
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.lab.emulation.slow_nodes import SLOWDOWN, slow_nodes
@@ -41,7 +41,7 @@ class World(Timeline):
         make_microphone: Callable[[int, Clock], Microphone] | None = None,
         gateway: bool = True,
     ) -> None:
-        """`make_station` is asked at every boot of a node or of the gateway, whose `boot.me` is `GATEWAY_ID`."""
+        """`make_station` is asked at every boot of a node or of a gateway, whose `boot.me` is `GATEWAY_ID` or above."""
         super().__init__(-BOOT_S)
         self._scenario = scenario
         self._room = room
@@ -50,7 +50,7 @@ class World(Timeline):
         self._slow = slow_nodes(scenario, room)
         self.keys = LabKeys(self._random("key").randbytes(32), room.name, room.nodes)
         self._boots: Counter[int] = Counter()
-        stations = [*range(room.nodes), *([GATEWAY_ID] if gateway else [])]
+        stations = [*range(room.nodes), *[GATEWAY_ID] * gateway, *[STANDBY_SEAT] * room.standby_gateway]
 
         self.channel = Channel(scenario.radio, self._random("channel"))
         self.faults = ActiveFaults(scenario.seed, room.name, room.nodes, scenario.radio, self)
@@ -92,7 +92,7 @@ class World(Timeline):
         self._boots[victim] += 1
         clock: ClockModel = UnixClockModel(STARTED_AT)
         microphone = None
-        if victim != GATEWAY_ID:
+        if victim < GATEWAY_ID:
             clock = Clock(self._scenario, self._room, victim, life)
             microphone = self._make_microphone(victim, clock) if self._make_microphone else None
         files = {name: bytes(data) for name, data in sorted(self.disks[victim].files.items())}
@@ -161,8 +161,10 @@ class World(Timeline):
                 self.processes[me].inbox.patience_s = effect.patience_s
             case Append() | Remove():
                 self.disks[me].submit(effect)
-            case Note("plan", fields) if me != GATEWAY_ID:
+            case Note("plan", fields) if me < GATEWAY_ID:
                 self.faults.observer.see_plan(me, fields)
+            case Note("takeover"):
+                self.faults.observer.gateway = me
 
     def _synced(self, me: int, append: Append, ok: bool) -> None:
         self.processes[me].report(Synced(append.token, ok))

@@ -40,7 +40,8 @@ from micmesh.protocol.timing import REPLICA_SET_EVERY_S, REPORT_EVERY_S
 _QUARANTINE_S = 2.4 * REPLICA_SET_EVERY_S  # after a boot: its disk may have forgotten a term, so it listens first
 _LAPSE_S = 20.0  # long enough to be at work still when a gateway comes back
 _OVERHEARD = 1500  # slots of one reference: ten seconds or more
-_PAGE = 32
+_PAGE = 28
+_RECOVERY_LASTS_S = 10.0  # a gateway that already leads may still be fetching its backlog
 _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 
 
@@ -75,7 +76,8 @@ class Keeper:
         self._booted_at_s = math.inf
         self._named_until_s = self._reports_until_s = -math.inf
         self._report_at_s = -math.inf
-        self._ack_owed = self._was_keeper = False
+        self._ack_owed = False
+        self._first_term_kept = math.inf  # since it booted
         self._subscription: tuple[bool, bool, tuple[int, ...]] | None = None
         self._listen(named=False)
 
@@ -93,8 +95,10 @@ class Keeper:
             elif isinstance(message, ReplicaSet) and self._follows(message.term):
                 self._on_replica_set(message, heard.at_s)
             elif isinstance(message, RecoverRequest):
+                self._recovery_asked_at_s = heard.at_s
                 self._list_versions(message)
             elif isinstance(message, VersionsRequest) and self._follows(message.term):
+                self._recovery_asked_at_s = heard.at_s
                 self._retrieve(message)
 
     def synced(self, result: Synced) -> None:
@@ -130,6 +134,7 @@ class Keeper:
         self._term = term
         self._held, self._on_disk = _AckWindow(32), _AckWindow(128)
         self._recovered: list[FrameVersion] | None = None
+        self._query, self._recovery_asked_at_s = 0, -math.inf
         self._recovered_audio: dict[int, bytes] = {}  # so that what is adopted need not cross the air again
 
     def _on_replica_set(self, replica_set: ReplicaSet, at_s: float) -> None:
@@ -138,10 +143,12 @@ class Keeper:
             self._replica_set.number,
         ):
             return
-        self._replica_set, self._recovered = replica_set, None
+        self._replica_set = replica_set
+        if at_s > self._recovery_asked_at_s + _RECOVERY_LASTS_S:
+            self._recovered = None
         named = self._link.me in replica_set.keepers and at_s - self._booted_at_s > _QUARANTINE_S
         self._named_until_s = at_s + _LAPSE_S if named else -math.inf
-        self._was_keeper |= named
+        self._first_term_kept = min(self._first_term_kept, replica_set.term if named else math.inf)
         # A former keeper vouches for its copies only while it has never stopped: after a reboot its disk may be any.
         vouches = self._link.me in replica_set.former and at_s < self._reports_until_s
         self._reports_until_s = at_s + _LAPSE_S if named or vouches else -math.inf
@@ -190,19 +197,19 @@ class Keeper:
         if not self._follows(request.term):
             self._link.send(_TO_GATEWAY, Superseded(self._term))
             return
-        if self._link.me in request.excused:
+        if self._link.me in request.excused or request.query < self._query:
             return
-        if self._recovered is None:
-            self._recovered = self._wal.beyond(request.archived)
+        if self._recovered is None or request.query > self._query:
+            self._recovered, self._query = self._wal.recover(request), request.query
             self._recovered_audio = {
                 wal_records.audio_hash(version.coded): version.coded for version in self._recovered
             }
         start = bisect.bisect(self._recovered, request.after, key=_frame) if request.after else 0
         versions = tuple((*_frame(version), *version.rank) for version in self._recovered[start : start + _PAGE])
         more = start + _PAGE < len(self._recovered)
-        self._link.send(
-            _TO_GATEWAY, RecoverReply(self._term, request.after, self._replica_set, versions, more, self._was_keeper)
-        )
+        was_keeper = self._first_term_kept < self._term
+        reply = RecoverReply(self._term, request.after, self._replica_set, versions, more, was_keeper, request.query)
+        self._link.send(_TO_GATEWAY, reply)
 
     def _retrieve(self, wanted: VersionsRequest) -> None:
         held = self._recovered or []

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from micmesh.protocol import wal_records
 from micmesh.protocol.link import Link
-from micmesh.protocol.messages import FrameVersion
+from micmesh.protocol.messages import FrameVersion, RecoverRequest
 from micmesh.protocol.station import Append, Remove, Synced
 
 CAPACITY_BYTES = 24 << 20  # about ten minutes of a lively room
@@ -100,16 +100,16 @@ class WriteAheadLog:
                 self._bytes -= len(self._segments.pop(number).data)
                 self._link.emit(Remove(_name(number)))
 
-    def beyond(self, archived: Mapping[int, int]) -> list[FrameVersion]:
-        """The standing version of each frame that is not among the first `archived[stream]`, in order."""
+    def recover(self, request: RecoverRequest) -> list[FrameVersion]:
+        """The standing version of each frame that a new gateway asks for, in order."""
         standing: dict[tuple[int, int], FrameVersion] = {}
         for segment in self._segments.values():
-            if any(seq >= archived.get(stream, 0) for stream, seq in segment.last_seqs.items()):
-                for version in wal_records.parse(bytes(segment.data)):
-                    if version.seq >= archived.get(version.stream, 0):
-                        known = standing.setdefault((version.stream, version.seq), version)
-                        if version.rank > known.rank:
-                            standing[version.stream, version.seq] = version
+            unnamed_from = 0 if segment.last_emitted_at >= request.since else math.inf
+            if any(seq >= request.archived.get(stream, unnamed_from) for stream, seq in segment.last_seqs.items()):
+                for version in filter(request.asks_for, wal_records.parse(bytes(segment.data))):
+                    known = standing.setdefault((version.stream, version.seq), version)
+                    if version.rank > known.rank:
+                        standing[version.stream, version.seq] = version
         return [standing[key] for key in sorted(standing)]
 
 

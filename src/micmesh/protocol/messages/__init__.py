@@ -7,6 +7,7 @@ from micmesh.protocol.messages.audio import (
     BackfillFrame,
     Frame,
     FrameRequest,
+    Rankings,
     Signal,
     SignalsRequest,
     Unrecorded,
@@ -33,6 +34,7 @@ from micmesh.protocol.messages.replication import (
     DurableAck,
     FrameVersion,
     MemoryAck,
+    Progress,
     RecoverReply,
     RecoverRequest,
     ReplicaSet,
@@ -68,6 +70,8 @@ __all__ = [
     "Outdated",
     "OverloadLevel",
     "Overloaded",
+    "Progress",
+    "Rankings",
     "RateCorrection",
     "Ready",
     "RecoverReply",
@@ -115,6 +119,7 @@ Message: TypeAlias = (
     | SignalsRequest
     | Unrecorded
     | FrameRequest
+    | Rankings
     | ReplicaSet
     | Replicate
     | MemoryAck

@@ -64,3 +64,9 @@ class FrameRequest(Wire, frozen=True, tag=24):
 
     stream: Serial
     slot: Slot
+
+
+class Rankings(Wire, frozen=True, tag=29):
+    """From the coordinator: for each stream, the nodes that hear its talker best, in any group or none, best first."""
+
+    nodes: dict[Serial, tuple[NodeId, ...]]

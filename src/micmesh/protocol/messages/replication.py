@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from micmesh.protocol.messages.audio import Percent
 from micmesh.protocol.messages.wire import Wire
-from micmesh.protocol.plan import NodeId, Serial, Slot
+from micmesh.protocol.plan import GATEWAY_ID, NodeId, Serial, Slot
 
 UnixSeconds: TypeAlias = Annotated[float, Meta(ge=-1e10, le=1e10)]
 
@@ -36,6 +36,16 @@ class FrameVersion(Struct, array_like=True, frozen=True, gc=False):
         return self.term, self.lsn
 
 
+class Progress(Struct, array_like=True, frozen=True):
+    """How far a gateway has got. With it, a successor can go on without the archive."""
+
+    at: UnixSeconds = 0.0
+    slot: Slot = 0  # the present one
+    published: dict[Serial, Slot] = {}  # how many frames of each stream that has no end in sight
+    needed_from_slot: Slot = 0  # it will ask no node for older audio
+    nodes: Annotated[int, Meta(ge=0, le=GATEWAY_ID)] = 0  # how many it has heard in the last minutes
+
+
 class ReplicaSet(Wire, frozen=True, tag=30):
     """Names the keepers. Every node remembers the newest, to tell the next gateway whom it must hear from."""
 
@@ -46,6 +56,7 @@ class ReplicaSet(Wire, frozen=True, tag=30):
     references: tuple[NodeId, ...]  # whose signals the keepers overhear, since they are the likeliest fallbacks
     release_before: UnixSeconds  # versions emitted before this Unix time have long been on every archive server
     wants_air: bool = False  # it has more to fetch than the spare air will carry
+    progress: Progress = Progress()
 
 
 class Replicate(Wire, frozen=True, tag=31):
@@ -84,6 +95,14 @@ class RecoverRequest(Wire, frozen=True, tag=34):
     archived: dict[Serial, Slot]  # how many frames of each stream
     after: tuple[Serial, Slot] | None = None  # the (stream, seq) that this node's last page ended with
     excused: tuple[NodeId, ...] = ()  # have answered already
+    since: UnixSeconds = 0.0  # of a stream that `archived` does not name, only what was emitted from then on
+    query: Serial = 0  # rises within a term whenever `archived` or `since` changes
+
+    def asks_for(self, version: FrameVersion) -> bool:
+        if version.term >= self.term:
+            return False
+        first_seq = self.archived.get(version.stream)
+        return version.emitted_at >= self.since if first_seq is None else version.seq >= first_seq
 
 
 class RecoverReply(Wire, frozen=True, tag=35):
@@ -94,7 +113,8 @@ class RecoverReply(Wire, frozen=True, tag=35):
     replica_set: ReplicaSet | None
     versions: tuple[tuple[Serial, Slot, Serial, Serial], ...]  # stream, seq, term, LSN
     more: bool
-    was_keeper: bool  # it has been a keeper since it booted; if not, it may have lost what it once held
+    was_keeper: bool  # for an earlier term, since it booted; if not, it may have lost what it once held
+    query: Serial = 0  # as it was asked
 
 
 class VersionsRequest(Wire, frozen=True, tag=36):

@@ -1,0 +1,112 @@
+"""Live audio needs only nodes and one gateway: not the archive, a particular gateway, or its keepers' memory."""
+
+from typing import Any
+
+import pytest
+
+from micmesh.events import Frame, Saved
+from micmesh.gateway.alarms import Alarm
+from micmesh.gateway.failover import takeover
+from micmesh.gateway.failover.log_recovery import LogRecovery
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.plan import GATEWAY_ID
+
+
+def streams(room: StubbedRoom) -> set[str]:
+    return {frame.stream for frame, _ in room.frames}
+
+
+def assert_all_is_saved(room: StubbedRoom, within_s: float = 12) -> None:
+    """What the client has now came in order, and is soon acknowledged and in the archive, unchanged."""
+    live = {(frame.stream, frame.seq): frame.digest for frame, _ in room.frames}
+    for stream in streams(room):
+        seqs = [frame.seq for frame, _ in room.frames if frame.stream == stream]
+        assert seqs == [*range(len(seqs))]
+    until = room.now + within_s
+    while not live.keys() <= {(it.stream, it.seq) for it, _ in room.notices if isinstance(it, Saved)}:
+        assert room.now < until
+        room.run(0.5)
+    stored = [((it.stream, it.seq), it.digest) for it in room.archived() if isinstance(it, Frame)]
+    assert len(stored) == len(dict(stored)) and live.items() <= dict(stored).items()
+
+
+def test_a_gateway_restarts_while_the_archive_is_stalled_and_goes_on_with_the_same_streams() -> None:
+    with StubbedRoom() as room:
+        room.run(1)
+        room.strike(do="pause", target="archive", count=2, for_s=8)
+        room.run(3)
+        room.strike(do="kill", target="gateway", for_s=0.5, disk="empty")
+        back = room.now + 0.5
+        room.run(4.5)
+        assert room.recovery_s(back) < 3 and len(streams(room)) == 2
+        assert Alarm.ARCHIVE_DOWN in room.gateway.alarms.current(room.now)
+        assert_all_is_saved(room)
+
+
+def test_a_gateway_does_not_fetch_a_long_backlog_before_it_goes_live(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(takeover, "_LONG_BACKLOG_FRAMES", 40)
+    with StubbedRoom() as room:
+        room.run(1)
+        saving = room.gateway._term
+        monkeypatch.setattr(saving, "due_at_s", lambda: float("inf"))
+        room.run(3)
+        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
+        room.run(0.2)
+        while not room.gateway.caught_up:
+            room.run(0.01)
+        assert room.gateway.has_backlog
+        assert_all_is_saved(room)
+        assert len(streams(room)) == 2 and not room.gateway.has_backlog
+
+
+def test_a_gateway_that_cannot_learn_the_past_goes_live_with_new_streams_and_finishes_the_old_later(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(LogRecovery, "has_majority", False)
+    monkeypatch.setattr(takeover, "_UNSURE_S", 1)
+    with StubbedRoom() as room:
+        room.run(1)
+        old = streams(room)
+        room.strike(do="pause", target="archive", count=2, for_s=7)
+        room.run(1)
+        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
+        killed = room.now
+        room.run(5.5)
+        assert room.recovery_s(killed) < 4.5 and len(streams(room) - old) == 2
+        assert_all_is_saved(room)
+        room.run(2)
+        assert_all_is_saved(room)
+        assert all(max(it.captured_at for it, _ in room.frames if it.stream == each) > killed + 1 for each in old)
+
+
+@pytest.mark.parametrize("fault", [{"do": "kill", "disk": "empty"}, {"do": "pause"}, {"do": "partition"}])
+def test_a_standby_takes_over_within_three_seconds_and_the_old_leader_then_stands_by(fault: dict[str, Any]) -> None:
+    with StubbedRoom(standby_gateway=True) as room:
+        room.run(2)
+        struck, (leader,) = room.now, room.strike(target="gateway", for_s=2.5, **fault).victims
+        room.run(3.5)
+        successor = room.gateway
+        room.run(2.5)
+        assert room.recovery_s(struck) < 3 and len(streams(room)) == 2
+        assert room.gateway is successor and leader != room.world.faults.observer.gateway
+        assert room.strike(do="kill", target="gateway").victims != (leader,)
+        struck = room.now
+        room.run(4)
+        assert room.recovery_s(struck) < 3 and len(streams(room)) == 2
+        assert_all_is_saved(room)
+
+
+def test_a_power_cut_of_the_gateway_and_every_node_loses_no_frame_that_was_heard() -> None:
+    with StubbedRoom() as room:
+        room.run(1)
+        room.strike(do="kill", target="gateway", for_s=0.2)
+        room.strike(do="kill", target="any", count=6, for_s=0.2)
+        assert_all_is_saved(room)
+
+
+def test_a_gateway_whose_disk_is_stuck_stays_live_and_says_so() -> None:
+    with StubbedRoom() as room:
+        room.world.disks[GATEWAY_ID].mean_sync_s = 1
+        room.run(7)
+        assert room.recovery_s(room.now - 5) < 0.5
+        assert Alarm.GATEWAY_DISK in room.gateway.alarms.current(room.now)
