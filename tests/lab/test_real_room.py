@@ -14,7 +14,7 @@ from scipy import fft, signal
 from micmesh.common import RATE_HZ, Floats, InputError, Samples
 from micmesh.lab.rooms import render
 from micmesh.lab.rooms.cache import evict
-from micmesh.lab.rooms.conversation import converse
+from micmesh.lab.rooms.conversation import plan_turns
 from micmesh.lab.rooms.devices import draw_devices
 from micmesh.lab.rooms.layouts import lay_out
 from micmesh.lab.rooms.routes import plan_route
@@ -63,7 +63,7 @@ def noises_re_talker(scene: Scene) -> Floats:
 
 
 def test_short_readers_fill_long_turns_without_their_silences(speech: Path) -> None:
-    turns, voices = converse(
+    turns, voices = plan_turns(
         Room(talkers=1, at_once=0.9), librispeech_readers(speech)[:1], 60 * RATE_HZ, default_rng(0)
     )
     assert max(turn.stop - turn.start for turn in turns) > 5 * RATE_HZ
@@ -73,7 +73,7 @@ def test_short_readers_fill_long_turns_without_their_silences(speech: Path) -> N
 
 def test_interjections_are_short_and_uneven(speech: Path) -> None:
     room = Room(talkers=3, at_once=1.5, interjections=1)
-    turns, voices = converse(room, librispeech_readers(speech), 60 * RATE_HZ, default_rng(0))
+    turns, voices = plan_turns(room, librispeech_readers(speech), 60 * RATE_HZ, default_rng(0))
     lengths = np.array([turn.stop - turn.start for turn in turns if turn.stop < 60 * RATE_HZ])
     levels_db = [db(voices[turn.talker][turn.speech_start :][: turn.stop - turn.start]) for turn in turns]
     assert 0.3 <= lengths.min() / RATE_HZ < 1 < 2 < lengths.max() / RATE_HZ <= 3
@@ -84,7 +84,7 @@ def test_interjections_are_short_and_uneven(speech: Path) -> None:
 def test_people_leave_arrive_and_swap_seats_in_silence(speech: Path) -> None:
     changes = Change(1, 30, "swap", 0), Change(0, 60, "leave"), Change(2, 70, "arrive", 0)
     room = Room(talkers=3, at_once=1.5, sway_cm=0, changes=changes)
-    turns, _ = converse(room, librispeech_readers(speech), 120 * RATE_HZ, default_rng(0))
+    turns, _ = plan_turns(room, librispeech_readers(speech), 120 * RATE_HZ, default_rng(0))
     layout = lay_out(room, default_rng(0))
     seats: list[list[int]] = [[], [], []]
     for turn in turns:

@@ -12,7 +12,7 @@ from scipy import signal
 
 from micmesh.common import RATE_HZ, Floats, InputError, Point, Samples
 from micmesh.lab.rooms import render
-from micmesh.lab.rooms.acoustics import find_mirrors
+from micmesh.lab.rooms.acoustics import find_image_sources
 from micmesh.lab.rooms.cache import fill_once
 from micmesh.lab.scenario import Scenario, parse, random_for
 from micmesh.lab.scene import Scene
@@ -87,10 +87,10 @@ def test_each_nodes_snr_for_each_talker_is_on_record() -> None:
 def through_a_fixed_response(scene: Scene, time_s: float, echoes_from_m: Point | None = None) -> Floats:
     """Talker 0 at node 0, had the mouth stayed where it was at that moment."""
     x, y, z = scene.mouth_m(0, time_s)[0]
-    mirrors = find_mirrors(scene.room, random_for(1, "aspen", "mirrors"))
+    image_sources = find_image_sources(scene.room, random_for(1, "aspen", "mirrors"))
     path = scene.layout.nodes_m[0], scene.truth.absorption
-    direct = mirrors.response((x, y, z), *path) - mirrors.reflections((x, y, z), *path).sum(axis=0)
-    response = direct + mirrors.reflections(echoes_from_m or (x, y, z), *path).sum(axis=0)
+    direct = image_sources.response((x, y, z), *path) - image_sources.reflections((x, y, z), *path).sum(axis=0)
+    response = direct + image_sources.reflections(echoes_from_m or (x, y, z), *path).sum(axis=0)
     heard = signal.fftconvolve(scene.dry(0, 0, scene.samples), response * scene.truth.gains[0][0])
     return np.asarray(heard[: scene.samples], np.float64)
 

@@ -12,8 +12,8 @@ from numpy.random import Generator, default_rng
 from scipy import signal
 
 from micmesh.common import RATE_HZ, InputError, Point
-from micmesh.lab.rooms.acoustics import find_absorption, find_mirrors
-from micmesh.lab.rooms.conversation import converse
+from micmesh.lab.rooms.acoustics import find_absorption, find_image_sources
+from micmesh.lab.rooms.conversation import plan_turns
 from micmesh.lab.rooms.layouts import lay_out
 from micmesh.lab.rooms.routes import plan_route
 from micmesh.lab.rooms.speech import Utterance, pieces
@@ -97,7 +97,7 @@ def test_turns_are_cut_at_pauses_and_keep_their_words() -> None:
 @pytest.mark.parametrize(("at_once", "skew"), [(0.5, 0), (1.3, 0.7), (2, 1), (3, 0), (6.5, 0), (8, 0)])
 def test_as_many_talk_at_once_as_asked_in_the_shares_asked(at_once: float, skew: float) -> None:
     samples = 1200 * RATE_HZ
-    turns, speech = converse(Room(at_once=at_once, skew=skew), [CountingReader()] * 8, samples, default_rng(2))
+    turns, speech = plan_turns(Room(at_once=at_once, skew=skew), [CountingReader()] * 8, samples, default_rng(2))
     by_talker = [[turn for turn in turns if turn.talker == talker] for talker in range(8)]
     shares = np.array([sum(turn.stop - turn.start for turn in own) for own in by_talker]) / samples
     weights = np.arange(1.0, 9) ** -skew
@@ -117,8 +117,8 @@ def test_the_voices_that_need_no_download_are_distinct_and_repeatable() -> None:
 @pytest.mark.parametrize(("size_m", "rt60_s"), [((15, 11, 3.4), 0.5), ((6, 5, 3), 0.25)])
 def test_responses_match_the_full_image_method_and_ring_as_long_as_asked(size_m: Point, rt60_s: float) -> None:
     room = Room(size_m=size_m, rt60_s=rt60_s, nodes=6, talkers=1, layout="classroom")
-    placed, mirrors = lay_out(room, default_rng(0)), find_mirrors(room, default_rng(0))
-    absorption, _ = find_absorption(room, mirrors, [(placed.seats_m[0], node_m) for node_m in placed.nodes_m])
+    placed, image_sources = lay_out(room, default_rng(0)), find_image_sources(room, default_rng(0))
+    absorption, _ = find_absorption(room, image_sources, [(placed.seats_m[0], node_m) for node_m in placed.nodes_m])
     shoebox = pyroomacoustics.ShoeBox(size_m, fs=RATE_HZ, materials=pyroomacoustics.Material(absorption), max_order=40)
     shoebox.add_source(placed.seats_m[0])
     shoebox.add_microphone_array(np.transpose(placed.nodes_m))
@@ -126,7 +126,7 @@ def test_responses_match_the_full_image_method_and_ring_as_long_as_asked(size_m:
     band = signal.butter(4, (500, 6000), "bandpass", fs=RATE_HZ, output="sos")
     rt60s_s, tails_db = [], []
     for node_m, (full,) in zip(placed.nodes_m, shoebox.rir, strict=True):
-        ours = signal.sosfilt(band, mirrors.response(placed.seats_m[0], node_m, absorption))
+        ours = signal.sosfilt(band, image_sources.response(placed.seats_m[0], node_m, absorption))
         theirs = signal.sosfilt(band, full[40:])  # it starts half an interpolation filter late
         assert 20 * np.log10((ours[:640] - theirs[:640]).std() / theirs[:640].std()) < -20
         tails_db.append(10 * np.log10(np.square(ours[1600:]).sum() / np.square(theirs[1600:]).sum()))

@@ -1,7 +1,7 @@
 """Impulse responses of a shoebox room, by pyroomacoustics' image-source method (Allen and Berkley, 1979).
 
-The mirror rooms are found once and serve every source. Late echoes come far faster than samples do, so beyond
-`_ECHOES_PER_S` a random few stand for the rest, with their energy: a response then costs the same in any room.
+The image rooms are found once and serve every source. Late reflections are far denser than samples, so beyond
+`_ECHOES_PER_S` a random subset carries the energy of all. A response then costs the same in any room.
 """
 
 import math
@@ -21,21 +21,21 @@ _ECHOES_PER_S = 24_000
 _SINC_TAPS = 41
 _SINC_PHASES = 20
 _ABSORPTIONS = (0.07, 0.99)  # from bare tiles to open windows
-_MOST_BOUNCES = 130  # three million mirror rooms
+_MAX_ORDER = 130  # of reflection: three million image sources
 _RT60_TOLERANCE = 0.15
-# Mirror images all have the same sign, and would add up to a swell of pressure that no real room holds.
-_LEAK = signal.butter(2, 20, "highpass", fs=RATE_HZ, output="sos").astype(np.float32)
+# Image sources all have the same sign, and would add up to a DC offset that no real room holds.
+_DC_BLOCKER = signal.butter(2, 20, "highpass", fs=RATE_HZ, output="sos").astype(np.float32)
 
 
 @dataclass(frozen=True)
-class Mirrors:
-    """The mirror images of a room, one a row, without the room itself."""
+class ImageSources:
+    """The images of a room in its walls, one a row, without the room itself."""
 
     size_m: Point
     taps: int
     centres_m: Floats
     flips: Floats  # -1 along each axis in which the image is reversed
-    bounces: Floats
+    orders: Floats  # the number of reflections on the path
     weights: Floats
 
     def reflections(self, source_m: Point, mic_m: Point, absorption: float, by_direction: bool = True) -> Samples:
@@ -44,12 +44,12 @@ class Mirrors:
         lengths_m = np.sqrt(np.einsum("pa,pa->p", paths_m, paths_m))
         directions = np.argmax((self.flips * paths_m) @ DIRECTIONS.T, axis=1) if by_direction else 0
         rows = len(DIRECTIONS) if by_direction else 1
-        amplitudes = self.weights * np.exp(self.bounces * (math.log1p(-absorption) / 2)) / lengths_m
+        amplitudes = self.weights * np.exp(self.orders * (math.log1p(-absorption) / 2)) / lengths_m
         delays = np.maximum(lengths_m * (RATE_HZ / SPEED_M_S), _SINC_TAPS // 2 + 1)
         heard = delays < self.taps - _SINC_TAPS
         # The responses are built end to end, in one call.
         responses = _impulses((delays + self.taps * directions)[heard], amplitudes[heard], rows * self.taps)
-        return np.asarray(signal.sosfilt(_LEAK, responses.reshape(-1, self.taps)), np.float32)
+        return np.asarray(signal.sosfilt(_DC_BLOCKER, responses.reshape(-1, self.taps)), np.float32)
 
     def direct(self, source_m: Point, mic_m: Point) -> Samples:
         """The direct path, which has an amplitude of 1 at 1 m."""
@@ -76,33 +76,37 @@ def check_rt60(room: Room) -> None:
         raise InputError(f"room {room.name}: rt60_s: a room of this size_m can have {span}, not {room.rt60_s:g}")
 
 
-def find_mirrors(room: Room, random: Generator) -> Mirrors:
+def find_image_sources(room: Room, random: Generator) -> ImageSources:
     size_m = np.array(room.size_m)
     heard_for_s = room.rt60_s + float(np.linalg.norm(size_m)) / SPEED_M_S
-    # Sabine's absorption is no more than the walls will turn out to need, so paths with more bounces are 70 dB down.
-    bounces = min(math.ceil(7 * math.log(10) * room.rt60_s / _sabine_s(room)), _MOST_BOUNCES)
-    shoebox = pyroomacoustics.ShoeBox(size_m, fs=RATE_HZ, max_order=bounces)
+    # Sabine's absorption is no more than the walls will turn out to need, so paths of a higher order are 70 dB down.
+    orders = min(math.ceil(7 * math.log(10) * room.rt60_s / _sabine_s(room)), _MAX_ORDER)
+    shoebox = pyroomacoustics.ShoeBox(size_m, fs=RATE_HZ, max_order=orders)
     shoebox.add_source(size_m / 2)
     shoebox.add_microphone(size_m / 3)
     shoebox.image_source_model()
     cells = np.rint(shoebox.sources[0].images.T / size_m - 0.5)
     distances_m = np.linalg.norm(cells * size_m, axis=1)
     echoes_per_s = 4 * math.pi * distances_m**2 * SPEED_M_S / size_m.prod()
-    stands_for = np.maximum(echoes_per_s / _ECHOES_PER_S, 1)
-    kept = (distances_m > 0) & (distances_m < SPEED_M_S * heard_for_s) & (random.random(len(cells)) * stands_for < 1)
-    cells, stands_for = cells[kept], stands_for[kept]
-    signs = np.where(stands_for > 1, random.choice([-1, 1], len(cells)), 1)
+    represented = np.maximum(echoes_per_s / _ECHOES_PER_S, 1)
+    kept = (distances_m > 0) & (distances_m < SPEED_M_S * heard_for_s) & (random.random(len(cells)) * represented < 1)
+    cells, represented = cells[kept], represented[kept]
+    signs = np.where(represented > 1, random.choice([-1, 1], len(cells)), 1)
     taps = 64 * math.ceil((heard_for_s * RATE_HZ + _SINC_TAPS) / 64)
     flips = 1 - 2 * (cells % 2)
-    return Mirrors(room.size_m, taps, (cells + 0.5) * size_m, flips, np.abs(cells).sum(axis=1), signs * stands_for**0.5)
+    return ImageSources(
+        room.size_m, taps, (cells + 0.5) * size_m, flips, np.abs(cells).sum(axis=1), signs * represented**0.5
+    )
 
 
-def find_absorption(room: Room, mirrors: Mirrors, pairs_m: Sequence[tuple[Point, Point]]) -> tuple[float, float]:
+def find_absorption(
+    room: Room, image_sources: ImageSources, pairs_m: Sequence[tuple[Point, Point]]
+) -> tuple[float, float]:
     """The absorption that gives the room its RT60, and that RT60 as measured. Sabine's can be 60% too long."""
     absorption = _sabine_s(room) / room.rt60_s
     tried = []
     for _ in range(8):
-        rt60_s = mirrors.rt60_s(pairs_m, absorption)
+        rt60_s = image_sources.rt60_s(pairs_m, absorption)
         tried.append((abs(rt60_s / room.rt60_s - 1), absorption, rt60_s))
         if tried[-1][0] < 0.02:
             break

@@ -15,9 +15,9 @@ from numpy.random import Generator
 from scipy import signal
 
 from micmesh.common import RATE_HZ, Samples
-from micmesh.lab.rooms.acoustics import Mirrors
-from micmesh.lab.rooms.order import Order
+from micmesh.lab.rooms.acoustics import ImageSources
 from micmesh.lab.rooms.responses import Responses
+from micmesh.lab.rooms.spec import RoomSpec
 from micmesh.lab.rooms.speech import pieces
 from micmesh.lab.scenario import Room
 from micmesh.lab.scene.propagation import CHUNK, Spectra, chunk_of, summed, transform
@@ -36,12 +36,14 @@ def background_levels_db(room: Room) -> dict[Kind, float]:
     return {kind: level_db for kind, level_db in levels_db.items() if level_db is not None}
 
 
-def write_background(order: Order, folder: Path, scratch: Path, truth: Truth, mirrors: Mirrors, kind: Kind) -> None:
-    random, room = order.random(kind), Responses(folder, truth, mirrors)
+def write_background(
+    spec: RoomSpec, folder: Path, scratch: Path, truth: Truth, image_sources: ImageSources, kind: Kind
+) -> None:
+    random, room = spec.random(kind), Responses(folder, truth, image_sources)
     if kind == "crowd":
-        loops, responses = _murmurs(order, len(truth.layout.crowd_m), random), room.to_all(truth.layout.crowd_m)
+        loops, responses = _murmurs(spec, len(truth.layout.crowd_m), random), room.to_all(truth.layout.crowd_m)
     else:
-        loops = order.sounds.draw("music", _MUSIC_LOOP_S, random)[None].astype(np.float32)
+        loops = spec.sounds.draw("music", _MUSIC_LOOP_S, random)[None].astype(np.float32)
         responses = room.from_ceiling(random)[:, :, None]
     sampled = random.permutation(truth.room.nodes)[:7]
     heard = [
@@ -52,13 +54,13 @@ def write_background(order: Order, folder: Path, scratch: Path, truth: Truth, mi
     np.save(scratch / f"{kind}-responses.npy", responses)
 
 
-def _murmurs(order: Order, people: int, random: Generator) -> Samples:
+def _murmurs(spec: RoomSpec, people: int, random: Generator) -> Samples:
     """A few readers make many people, each at another speed and from another point of the text."""
     texts = [
         np.concatenate(
             [piece.samples for piece in islice(pieces(reader.utterances(random), random), _PIECES_PER_READER)]
         )
-        for reader in order.crowd_readers
+        for reader in spec.crowd_readers
     ]
     loops = np.zeros((people, _CROWD_LOOP_S * RATE_HZ), np.float32)
     for person, loop in enumerate(loops):

@@ -18,12 +18,12 @@ import msgspec
 from msgspec.structs import replace
 
 from micmesh.common import InputError
-from micmesh.lab.rooms.order import Order
+from micmesh.lab.rooms.spec import RoomSpec
 from micmesh.lab.rooms.speech import Reader
 from micmesh.lab.scenario import Room
 from micmesh.lab.scene.scene import TRUTH_FILE
 
-_EDITION = 2  # raise this with any change that makes the same order sound different
+_VERSION = 2  # raise this with any change that makes the same `RoomSpec` sound different
 _DEFAULT_LIMIT_GB = 30.0
 _JUST_USED_S = 120  # a room that was asked for this recently may be about to be opened
 
@@ -33,23 +33,23 @@ def cache_folder() -> Path:
     return Path(os.environ.get("MICMESH_CACHE") or default).resolve() / "rooms"
 
 
-def folders_for(orders: list[Order]) -> list[Path]:
+def folders_for(specs: list[RoomSpec]) -> list[Path]:
     @cache
     def fingerprint(reader: Reader) -> str:
         return reader.fingerprint()
 
-    def folder_for(order: Order) -> Path:
-        room = msgspec.convert(msgspec.to_builtins(order.room), Room)  # a default of 25 and a written 25.0 are alike
+    def folder_for(spec: RoomSpec) -> Path:
+        room = msgspec.convert(msgspec.to_builtins(spec.room), Room)  # a default of 25 and a written 25.0 are alike
         measured = [
             file and hashlib.sha256(Path(file).read_bytes()).hexdigest()
             for file in (room.responses, room.mic_responses)
         ]
         room = replace(room, responses=None, mic_responses=None, slow_nodes=0.0, standby_gateway=False)
-        voices = [fingerprint(reader) for reader in order.readers + order.crowd_readers]
-        content = _EDITION, order.seed, room, order.samples, voices, measured, order.sounds.fingerprint()
-        return cache_folder() / f"{order.room.name}-{hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]}"
+        voices = [fingerprint(reader) for reader in spec.readers + spec.crowd_readers]
+        content = _VERSION, spec.seed, room, spec.samples, voices, measured, spec.sounds.fingerprint()
+        return cache_folder() / f"{spec.room.name}-{hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]}"
 
-    return [folder_for(order) for order in orders]
+    return [folder_for(spec) for spec in specs]
 
 
 def mark_used(folders: Iterable[Path]) -> None:

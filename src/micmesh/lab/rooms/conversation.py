@@ -48,7 +48,7 @@ class _Talker:
             raise InputError(f"--speech: reader {reader.name} has no speech")
 
 
-def converse(
+def plan_turns(
     room: Room, readers: Sequence[Reader], samples: int, random: Generator
 ) -> tuple[list[Turn], list[Samples]]:
     """The turns in order of start, and each talker's speech. The end of the run may cut a turn short."""
@@ -90,7 +90,7 @@ def converse(
 
 
 def talk_shares(room: Room) -> Floats:
-    """The share of the time that each talker is in a turn. What the keenest cannot fit in goes to the others."""
+    """The share of the time that each talker is in a turn. What one talker has no time for goes to the others."""
     most = max(_BUSIEST, room.at_once / room.talkers)
     shares = np.arange(1.0, room.talkers + 1) ** -room.skew
     for talker in range(room.talkers):

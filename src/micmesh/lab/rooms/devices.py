@@ -69,11 +69,11 @@ def _magnitudes_db(spread: float, random: Generator) -> Floats:
 
 def _ripple(random: Generator) -> Floats:
     """A smooth curve between -1 and 1, with a few bumps in every two octaves."""
-    orders = np.arange(1, random.integers(4, 14))[:, None]
+    specs = np.arange(1, random.integers(4, 14))[:, None]
     octaves = np.log(_HERTZ.clip(100) / 100) / math.log(_HERTZ[-1] / 100)
-    curve = (
-        random.normal(size=orders.shape) * np.cos(np.pi * orders * octaves + random.uniform(0, 7, orders.shape))
-    ).sum(0)
+    curve = (random.normal(size=specs.shape) * np.cos(np.pi * specs * octaves + random.uniform(0, 7, specs.shape))).sum(
+        0
+    )
     return np.asarray(curve / np.abs(curve).max())
 
 

@@ -10,8 +10,8 @@ from scipy import fft
 from micmesh.common import RATE_HZ, Floats, Point, Samples
 from micmesh.lab.rooms.layouts import WALL_GAP_M, clear_of_walls, points, scattered_m
 from micmesh.lab.rooms.made_up_sounds import handling
-from micmesh.lab.rooms.order import Order
 from micmesh.lab.rooms.responses import Responses, speech_gains
+from micmesh.lab.rooms.spec import RoomSpec
 from micmesh.lab.scenario import Room
 from micmesh.lab.scene.truth import Disturbance, Layout, Move, Route, Site, Truth, Turn
 
@@ -109,14 +109,14 @@ class _Burst(NamedTuple):
 class Disturbances:
     """The sound of the short events in samples [start, stop). Each has its own draws, so stretches join up."""
 
-    def __init__(self, order: Order, truth: Truth, responses: Responses, start: int, stop: int) -> None:
-        self._order = order
+    def __init__(self, spec: RoomSpec, truth: Truth, responses: Responses, start: int, stop: int) -> None:
+        self._spec = spec
         self._truth = truth
         self._responses = responses
         self._start, self._stop = start, stop
         earliest = start - _LONGEST_S * RATE_HZ - responses.taps
         heard = [(number, each) for number, each in enumerate(truth.disturbances) if earliest < each.start < stop]
-        bursts = [self._burst(each, order.random("disturbance", number)) for number, each in heard]
+        bursts = [self._burst(each, spec.random("disturbance", number)) for number, each in heard]
         self._bursts = [burst for burst in bursts if burst.start + burst.length > start]
 
     def heard(self, node: int, mic: int) -> Samples:
@@ -131,7 +131,7 @@ class Disturbances:
         for number, move in enumerate(self._truth.moves):
             start = round(move.start_s * RATE_HZ)
             if move.to.node == node and self._start - _LONGEST_S * RATE_HZ < start < self._stop:
-                noise = handling(move.stop_s - move.start_s, self._order.random("handling", number))
+                noise = handling(move.stop_s - move.start_s, self._spec.random("handling", number))
                 self._add(sound, start, noise * (amplitude(_HANDLING_DB_SPL) / noise.std()))
         return sound
 
@@ -147,7 +147,7 @@ class Disturbances:
 
     def _clatter(self, event: Disturbance, random: Generator) -> tuple[list[Point], Floats]:
         clatter = _CLATTER[event.kind]
-        sound = self._order.sounds.draw(event.kind, clatter.longest_s, random)
+        sound = self._spec.sounds.draw(event.kind, clatter.longest_s, random)
         place_m, distance_m = self._place(event, random)
         level = amplitude(clatter.db_spl + random.uniform(-_LEVEL_SPREAD_DB, _LEVEL_SPREAD_DB)) * distance_m
         return points(place_m[None]), sound[None] * (level / (np.abs(sound).max() if clatter.is_peak else sound.std()))
@@ -169,7 +169,7 @@ class Disturbances:
     def _applause(self, random: Generator) -> tuple[list[Point], Floats]:
         room, length = self._truth.room, _LONGEST_S * RATE_HZ
         places_m = points(scattered_m(room, self._truth.layout, _APPLAUSE_SOURCES, 1.0, random))
-        clips = [self._order.sounds.draw("applause", _LONGEST_S, random) for _ in places_m]
+        clips = [self._spec.sounds.draw("applause", _LONGEST_S, random) for _ in places_m]
         sounds = np.array([np.roll(np.resize(clip / clip.std(), length), random.integers(length)) for clip in clips])
         sounds *= np.interp(np.arange(length) / RATE_HZ, [0, 0.4, _LONGEST_S - 1, _LONGEST_S], [0, 1, 1, 0])
         sampled = random.permutation(room.nodes)[:8].tolist()

@@ -1,4 +1,4 @@
-"""Mixes a stretch of every microphone's recording, and measures how well each node hears each talker in it."""
+"""Mixes a stretch (a few chunks) of every recording, and measures how well each node hears each talker in it."""
 
 import struct
 from pathlib import Path
@@ -7,9 +7,9 @@ import numpy as np
 from scipy import signal
 
 from micmesh.common import RATE_HZ, Floats, to_pcm16
-from micmesh.lab.rooms.acoustics import Mirrors
+from micmesh.lab.rooms.acoustics import ImageSources
 from micmesh.lab.rooms.noise import Levels, Noise
-from micmesh.lab.rooms.order import Order
+from micmesh.lab.rooms.spec import RoomSpec
 from micmesh.lab.scene.propagation import CHUNK
 from micmesh.lab.scene.truth import Truth
 from micmesh.lab.scene.voices import Voices
@@ -18,7 +18,7 @@ _BAND = signal.butter(4, (100, 7000), "bandpass", fs=RATE_HZ, output="sos").asty
 _TINY = 1e-20
 # Workers write their stretches straight into the files, in any order, which no WAV library allows.
 _WAV_HEADER = struct.Struct("<4sI8sIHHIIHH4sI")
-MOST_WAV_BYTES = 2**32 - _WAV_HEADER.size
+MAX_WAV_BYTES = 2**32 - _WAV_HEADER.size
 
 
 def start_recording(folder: Path, truth: Truth) -> None:
@@ -30,11 +30,13 @@ def start_recording(folder: Path, truth: Truth) -> None:
         (folder / f"{node}.wav").write_bytes(header)
 
 
-def mix(order: Order, folder: Path, truth: Truth, mirrors: Mirrors, levels: Levels, chunks: range) -> Floats:
+def mix(
+    spec: RoomSpec, folder: Path, truth: Truth, image_sources: ImageSources, levels: Levels, chunks: range
+) -> Floats:
     """Returns (talker, node, 3): image . image, image . recording and recording . recording, in band and in turn."""
     room = truth.room
     start, stop = chunks.start * CHUNK, chunks.stop * CHUNK
-    voices, noise = Voices(folder, truth), Noise(order, folder, truth, mirrors, levels, chunks)
+    voices, noise = Voices(folder, truth), Noise(spec, folder, truth, image_sources, levels, chunks)
     turns = [turn for turn in truth.turns if turn.start < stop and turn.stop > start]
     products = np.zeros((room.talkers, room.nodes, 3))
     for node in range(room.nodes):

@@ -10,11 +10,11 @@ import numpy as np
 from scipy import signal
 
 from micmesh.common import RATE_HZ, Samples
-from micmesh.lab.rooms.acoustics import Mirrors
+from micmesh.lab.rooms.acoustics import ImageSources
 from micmesh.lab.rooms.backgrounds import Background, background_levels_db
 from micmesh.lab.rooms.disturbances import Disturbances, amplitude
-from micmesh.lab.rooms.order import Order
 from micmesh.lab.rooms.responses import Responses, speech_gains
+from micmesh.lab.rooms.spec import RoomSpec
 from micmesh.lab.rooms.staging import SPEECH_RMS
 from micmesh.lab.scene.propagation import CHUNK, Spectra, chunk_of, summed, transform
 from micmesh.lab.scene.truth import Truth
@@ -25,7 +25,7 @@ _VENTS_FILE = (
     f"{SCRATCH}/vents.npy"  # (site, microphone, vent, tap), scaled so that white noise comes out at a mean power of 1
 )
 _VENT_SHARE = 0.7  # of the noise's power; the rest is each microphone's own
-_RUMBLE = signal.butter(1, (80, 500), "bandpass", fs=RATE_HZ, output="sos")
+_VENT_SPECTRUM = signal.butter(1, (80, 500), "bandpass", fs=RATE_HZ, output="sos")
 _LEVEL_TURNS = 3  # a talker's level at its nearest nodes is measured on this many turns
 _LEVEL_NODES = 2
 _SELF_NOISE_DB_SPL = (24, 36)  # at `mic_spread = 1`
@@ -46,9 +46,9 @@ class Levels:
     noise: float
 
 
-def write_vents(folder: Path, truth: Truth, mirrors: Mirrors) -> None:
-    responses = Responses(folder, truth, mirrors).to_all(truth.layout.vents_m, by_direction=True)
-    vents = signal.sosfilt(_RUMBLE, responses)
+def write_vents(folder: Path, truth: Truth, image_sources: ImageSources) -> None:
+    responses = Responses(folder, truth, image_sources).to_all(truth.layout.vents_m, by_direction=True)
+    vents = signal.sosfilt(_VENT_SPECTRUM, responses)
     np.save(folder / _VENTS_FILE, (vents / np.sqrt(np.square(vents).sum(axis=(2, 3)).mean())).astype(np.float32))
 
 
@@ -80,9 +80,9 @@ class Noise:
     """The noise of some chunks. Each chunk has its own draws, so chunks can be made in any order and still join up."""
 
     def __init__(
-        self, order: Order, folder: Path, truth: Truth, mirrors: Mirrors, levels: Levels, chunks: range
+        self, spec: RoomSpec, folder: Path, truth: Truth, image_sources: ImageSources, levels: Levels, chunks: range
     ) -> None:
-        self._order = order
+        self._spec = spec
         self._truth = truth
         self._levels = levels
         self._chunks = chunks
@@ -92,7 +92,7 @@ class Noise:
         self._vent_responses = lru_cache(2)(lambda site, mic: transform(self._responses[site, mic], self._taps))
         span = chunks.start * CHUNK, chunks.stop * CHUNK
         self._others: list[Background | Disturbances] = [
-            Disturbances(order, truth, Responses(folder, truth, mirrors), *span),
+            Disturbances(spec, truth, Responses(folder, truth, image_sources), *span),
             *(Background(folder / SCRATCH, truth, kind, chunks) for kind in background_levels_db(truth.room)),
         ]
 
@@ -105,7 +105,7 @@ class Noise:
         )
         hiss = np.concatenate([self._white("hiss", node, mic, chunk) for chunk in self._chunks])
         self_noise = self._truth.room.mic_spread * amplitude(
-            self._order.random("self-noise", node, mic).uniform(*_SELF_NOISE_DB_SPL)
+            self._spec.random("self-noise", node, mic).uniform(*_SELF_NOISE_DB_SPL)
         )
         hiss *= math.hypot(noise * math.sqrt(1 - _VENT_SHARE), speech * self_noise) + speech * _HISS_WHEN_NOISY * (
             "noisy" in faults
@@ -129,13 +129,13 @@ class Noise:
         return transform(white[:, -CHUNK - self._taps :], self._taps)
 
     def _white(self, *purpose: str | int) -> Samples:
-        return self._order.random(*purpose).standard_normal(CHUNK, np.float32)
+        return self._spec.random(*purpose).standard_normal(CHUNK, np.float32)
 
     def _hum(self, node: int) -> Samples:
         """Mains and its harmonics, at an rms of 1."""
         period = RATE_HZ // _MAINS_HZ
         harmonics = np.arange(1, _HUM_HARMONICS + 1)[:, None]
-        phases = self._order.random("hum", node).random(harmonics.shape)
+        phases = self._spec.random("hum", node).random(harmonics.shape)
         cycle = (np.sin(math.tau * (harmonics * np.arange(period) / period + phases)) / harmonics).sum(axis=0)
         samples = np.arange(self._chunks.start * CHUNK, self._chunks.stop * CHUNK)
         return np.asarray(cycle[samples % period] / cycle.std(), np.float32)

@@ -9,7 +9,7 @@ from scipy import signal
 
 from micmesh.common import RATE_HZ, Point, Samples
 from micmesh.lab.recording import read_responses
-from micmesh.lab.rooms.acoustics import Mirrors
+from micmesh.lab.rooms.acoustics import ImageSources
 from micmesh.lab.scenario import Room
 from micmesh.lab.scene.devices import DIFFUSE, load_devices, row_towards
 from micmesh.lab.scene.propagation import DEVICE_TAPS, RESPONSE_SCALE
@@ -26,18 +26,18 @@ _MEASURED_BEST_GAIN = 1.5  # what a simulated talker has at its nearest node
 class Responses:
     """From any point of the room to a microphone at any site, including the microphone's own response."""
 
-    def __init__(self, folder: Path, truth: Truth, mirrors: Mirrors) -> None:
+    def __init__(self, folder: Path, truth: Truth, image_sources: ImageSources) -> None:
         self._truth = truth
-        self._mirrors = mirrors
+        self._image_sources = image_sources
         self._devices = load_devices(folder)
-        self.taps = mirrors.taps
+        self.taps = image_sources.taps
 
     def between(self, source_m: Point, site: int, mic: int, by_direction: bool = False) -> Samples:
         """`by_direction` is slower, and differs only in rounding."""
         at = self._truth.sites[site]
         path = source_m, at.mics_m[mic]
-        direct = self._mirrors.direct(*path)
-        echoes = self._mirrors.reflections(*path, self._truth.absorption, by_direction).sum(axis=0)
+        direct = self._image_sources.direct(*path)
+        echoes = self._image_sources.reflections(*path, self._truth.absorption, by_direction).sum(axis=0)
         if self._devices is None:
             return np.asarray(direct + echoes)
         device = self._devices[at.node, mic, [row_towards(source_m, at), DIFFUSE]]
@@ -68,11 +68,11 @@ def speech_gains(responses: Samples) -> Samples:
     )
 
 
-def write_reflections(folder: Path, truth: Truth, mirrors: Mirrors, talker: int, place: int) -> None:
+def write_reflections(folder: Path, truth: Truth, image_sources: ImageSources, talker: int, place: int) -> None:
     place_m = truth.routes[talker].places_m[place]
     responses = [
         [
-            (mirrors.reflections(place_m, mic_m, truth.absorption) * RESPONSE_SCALE).astype(np.float16)
+            (image_sources.reflections(place_m, mic_m, truth.absorption) * RESPONSE_SCALE).astype(np.float16)
             for mic_m in site.mics_m
         ]
         for site in truth.sites
@@ -80,9 +80,9 @@ def write_reflections(folder: Path, truth: Truth, mirrors: Mirrors, talker: int,
     np.save(reflections_file(folder, talker, place), responses)
 
 
-def write_loudspeakers(folder: Path, truth: Truth, mirrors: Mirrors, random: Generator) -> None:
+def write_loudspeakers(folder: Path, truth: Truth, image_sources: ImageSources, random: Generator) -> None:
     """The public address system's gain is set against talker 0's own sound at the median node."""
-    responses = Responses(folder, truth, mirrors)
+    responses = Responses(folder, truth, image_sources)
     amplified, unamplified = responses.from_ceiling(random), responses.to_all(truth.layout.seats_m[:1])
     gain = np.median(speech_gains(unamplified)) / np.median(speech_gains(amplified)) * 10 ** (_PA_OVER_TALKER_DB / 10)
     delay = round(random.uniform(*_PA_DELAY_S) * RATE_HZ)

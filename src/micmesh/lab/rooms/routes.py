@@ -27,8 +27,8 @@ def plan_route(room: Room, layout: Layout, talker: int, duration_s: float, rando
     from_nodes_m = room.lectern_m if talker == 0 and room.lectern_m else sum(NEAREST_NODE_M) / 2
     for start_s, stop_s, trip in _trips(room, talker):
         if isinstance(trip, Walk):
-            ways = [_way(room, places_m[-1], trip.metres, random) for _ in range(_WAYS_TRIED)]
-            way_m = min(ways, key=lambda way_m: _awkwardness(way_m[-1], layout, from_nodes_m))
+            ways = [_walk_path(room, places_m[-1], trip.metres, random) for _ in range(_WAYS_TRIED)]
+            way_m = min(ways, key=lambda way_m: _walk_penalty(way_m[-1], layout, from_nodes_m))
         else:
             way_m = np.array([layout.seats_m[trip.seat]])
         start_s, stop_s = start_s + max(passes_s[-1] - start_s, 0), stop_s + max(passes_s[-1] - start_s, 0)
@@ -73,7 +73,7 @@ def _held(values: Floats, every_s: tuple[float, float], takes_s: tuple[float, fl
     return Glide(np.column_stack([arrives_s, leaves_s]).ravel().tolist(), np.repeat(values, 2, axis=0).tolist())
 
 
-def _way(room: Room, start_m: Point, metres: float, random: Generator) -> Floats:
+def _walk_path(room: Room, start_m: Point, metres: float, random: Generator) -> Floats:
     """(place, xyz): even steps in a straight line, turning back from any wall that is in the way."""
     steps = math.ceil(metres / _PLACE_SPACING_M)
     heading = random.uniform(0, math.tau)
@@ -86,7 +86,7 @@ def _way(room: Room, start_m: Point, metres: float, random: Generator) -> Floats
     return np.array(way_m[1:])
 
 
-def _awkwardness(end_m: Floats, layout: Layout, from_nodes_m: float) -> float:
+def _walk_penalty(end_m: Floats, layout: Layout, from_nodes_m: float) -> float:
     """A walk should end as it began: about as far from the nearest node, and in nobody's lap."""
     nearest_node_m = min(math.dist(end_m, node_m) for node_m in layout.nodes_m)
     nearest_seat_m = min(math.dist(end_m, seat_m) for seat_m in layout.seats_m)

@@ -19,7 +19,7 @@ _SHORTEST, _LONGEST = (round(100 * seconds) for seconds in TURN_S)
 _INTERJECTION_FRAMES = (30, 300)
 _INTERJECTION_DB = 8  # louder or quieter than a turn, at most
 _VOWEL_DB = -10  # an interjection holds a frame this loud, so it is never just a breath
-_PAUSE_FRAMES = 15  # longer than the hush before a p, t or k
+_PAUSE_FRAMES = 15  # longer than the closure before a p, t or k
 _SPEECH_RANGE_DB = 30  # a frame this far below an utterance's loud ones is silence
 _BREATH_FRAMES = 6  # silence left at each end of a piece
 _DB_PER_SECOND = 4  # a cut goes one second further from its drawn place for a pause that is this much quieter
@@ -187,9 +187,9 @@ def _next_cut(levels_db: Floats, interjections: float, random: Generator) -> tup
         shortest = int(np.clip(np.argmax(levels_db[start:] > _VOWEL_DB) + _PAUSE_FRAMES, shortest, longest - 1))
         gain = 10 ** (random.uniform(-_INTERJECTION_DB, _INTERJECTION_DB) / 20)
     lengths = np.arange(shortest, longest)
-    hush_db = 10 * np.log10(uniform_filter1d(10 ** (levels_db / 10), _PAUSE_FRAMES).clip(1e-4))
+    pause_db = 10 * np.log10(uniform_filter1d(10 ** (levels_db / 10), _PAUSE_FRAMES).clip(1e-4))
     detours_s = np.abs(lengths - random.uniform(shortest, longest)) / 100 * (_LONGEST / longest) ** 2
-    cut = start + int(lengths[np.argmin(hush_db[start + lengths] + _DB_PER_SECOND * detours_s)])
+    cut = start + int(lengths[np.argmin(pause_db[start + lengths] + _DB_PER_SECOND * detours_s)])
     last_spoken = int(spoken[spoken < cut][-1])
     return start, max(min(last_spoken + 1 + _BREATH_FRAMES, cut), start + shortest), gain
 

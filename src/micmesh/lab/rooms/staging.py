@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from numpy.random import Generator
 
 from micmesh.common import RATE_HZ, Floats
-from micmesh.lab.rooms.acoustics import Mirrors, find_absorption, find_mirrors
-from micmesh.lab.rooms.conversation import converse
+from micmesh.lab.rooms.acoustics import ImageSources, find_absorption, find_image_sources
+from micmesh.lab.rooms.conversation import plan_turns
 from micmesh.lab.rooms.devices import draw_devices
 from micmesh.lab.rooms.disturbances import plan_disturbances, plan_moves
 from micmesh.lab.rooms.layouts import lay_out
-from micmesh.lab.rooms.order import Order
 from micmesh.lab.rooms.routes import plan_route
+from micmesh.lab.rooms.spec import RoomSpec
 from micmesh.lab.scenario import Room
 from micmesh.lab.scene.devices import DEVICES_FILE
 from micmesh.lab.scene.truth import Truth, Turn
@@ -26,29 +26,29 @@ _UNLIKE_SPREAD_DB = 6  # more of the same, at `mic_spread = 1`
 _RT60_PAIRS = 24
 
 
-def stage(order: Order, folder: Path) -> tuple[Truth, Mirrors]:
+def stage(spec: RoomSpec, folder: Path) -> tuple[Truth, ImageSources]:
     """Makes every draw but those of the noise, and writes the talkers' speech and the microphones' responses."""
-    room, duration_s = order.room, order.samples / RATE_HZ
-    layout = lay_out(room, order.random("layout"))
-    mirrors = find_mirrors(room, order.random("mirrors"))
+    room, duration_s = spec.room, spec.samples / RATE_HZ
+    layout = lay_out(room, spec.random("layout"))
+    image_sources = find_image_sources(room, spec.random("mirrors"))
     pairs_m = [(source_m, node_m) for source_m in layout.seats_m or layout.vents_m for node_m in layout.nodes_m]
-    measured = order.random("rt60").permutation(len(pairs_m))[:_RT60_PAIRS]
-    absorption, rt60_s = find_absorption(room, mirrors, [pairs_m[pair] for pair in measured])
+    measured = spec.random("rt60").permutation(len(pairs_m))[:_RT60_PAIRS]
+    absorption, rt60_s = find_absorption(room, image_sources, [pairs_m[pair] for pair in measured])
 
-    turns, speech = converse(room, order.readers, order.samples, order.random("conversation"))
-    for talker, level in enumerate(_spread(_SPREAD_DB, order.random("levels"), room.talkers)):
+    turns, speech = plan_turns(room, spec.readers, spec.samples, spec.random("conversation"))
+    for talker, level in enumerate(_spread(_SPREAD_DB, spec.random("levels"), room.talkers)):
         np.save(speech_file(folder, talker), speech[talker] * np.float32(SPEECH_RMS * level))
     routes = [
-        plan_route(room, layout, talker, duration_s, order.random("route", talker)) for talker in range(room.talkers)
+        plan_route(room, layout, talker, duration_s, spec.random("route", talker)) for talker in range(room.talkers)
     ]
     if room.mic_spread or room.mic_responses:
-        np.save(folder / DEVICES_FILE, draw_devices(room, order.random("devices")))
-    moves = plan_moves(room, layout, routes, turns, duration_s, order.random("moves"))
-    disturbances = plan_disturbances(room, duration_s, order.random("disturbances"))
-    turns, gains = _with_pa(room, turns), _gains(order).tolist()
-    readers = [reader.name for reader in order.readers]
-    truth = Truth(room, order.samples, layout, routes, turns, gains, absorption, rt60_s, moves, disturbances, readers)
-    return truth, mirrors
+        np.save(folder / DEVICES_FILE, draw_devices(room, spec.random("devices")))
+    moves = plan_moves(room, layout, routes, turns, duration_s, spec.random("moves"))
+    disturbances = plan_disturbances(room, duration_s, spec.random("disturbances"))
+    turns, gains = _with_pa(room, turns), _gains(spec).tolist()
+    readers = [reader.name for reader in spec.readers]
+    truth = Truth(room, spec.samples, layout, routes, turns, gains, absorption, rt60_s, moves, disturbances, readers)
+    return truth, image_sources
 
 
 def _with_pa(room: Room, turns: list[Turn]) -> list[Turn]:
@@ -61,11 +61,11 @@ def _with_pa(room: Room, turns: list[Turn]) -> list[Turn]:
     return marked
 
 
-def _gains(order: Order) -> Floats:
-    room = order.room
-    gains = np.tile(_spread(_SPREAD_DB, order.random("gains"), room.nodes, 1), room.mics_per_node)
-    gains[:, 1:] *= _spread(_MIC_SPREAD_DB, order.random("mic gains"), room.nodes, room.mics_per_node - 1)
-    gains *= _spread(_UNLIKE_SPREAD_DB * room.mic_spread, order.random("unlike gains"), *gains.shape)
+def _gains(spec: RoomSpec) -> Floats:
+    room = spec.room
+    gains = np.tile(_spread(_SPREAD_DB, spec.random("gains"), room.nodes, 1), room.mics_per_node)
+    gains[:, 1:] *= _spread(_MIC_SPREAD_DB, spec.random("mic gains"), room.nodes, room.mics_per_node - 1)
+    gains *= _spread(_UNLIKE_SPREAD_DB * room.mic_spread, spec.random("unlike gains"), *gains.shape)
     gains[[bad.node for bad in room.bad_mics if bad.kind == "dead"]] = 0
     return gains
 

@@ -10,7 +10,7 @@ from micmesh.lab.scenario import Room, random_for
 
 
 @dataclass(frozen=True)
-class Order:
+class RoomSpec:
     """Everything that decides how a room sounds."""
 
     seed: int
