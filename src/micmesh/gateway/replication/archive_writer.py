@@ -100,7 +100,8 @@ class ArchiveWriter:
         self._ending.append(stream)
 
     def link(self, stream: int, earlier: int) -> None:
-        self._links.append(SameTalker(self._room, str(stream), str(earlier)))
+        if all(link.stream != str(stream) for link in (*self.checkpoint.links, *self._links)):
+            self._links.append(SameTalker(self._room, str(stream), str(earlier)))
 
     def regroup(self, plan: Plan) -> None:
         last = self._plans[-1] if self._plans else self.checkpoint.plan

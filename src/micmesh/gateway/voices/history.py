@@ -27,7 +27,7 @@ class Segment(NamedTuple):
 class VoiceHistory:
     def __init__(self, began_at: float) -> None:
         self.began_at = began_at
-        self.first_segment_at = math.inf  # when the first segment of speech ended
+        self.first_segment_at = math.inf  # the middle of the first segment of speech
         self.voiceprint = Voiceprint.of([])
         self.recent = deque[Segment](maxlen=RECENT_SEGMENTS)
         self.noise_segments = 0
@@ -54,14 +54,14 @@ class VoiceHistory:
             times = frozenset(round(10 * each.captured_at) for each in frames)
             self.recent.append(Segment(vector, times, self._starts_turn))
             self.voiceprint += Voiceprint.of([vector])
-            self.first_segment_at = min(self.first_segment_at, frame.captured_at)
+            self.first_segment_at = min(self.first_segment_at, frames[SEGMENT_FRAMES // 2].captured_at)
             self._starts_turn = False
         return True
 
     @property
     def last_segment_at(self) -> float:
-        """When the last segment of speech began."""
-        return min(self.recent[-1].times) / 10 if self.recent else -math.inf
+        """When the last segment of speech ended."""
+        return max(self.recent[-1].times) / 10 if self.recent else -math.inf
 
     def splits(self) -> Iterator[tuple[int, float]]:
         """Each number of last segments, and the log-likelihood ratio that they are the voice of those before."""

@@ -5,7 +5,7 @@ follows that point is the same voice, a leak from whoever else was speaking, ano
 Thresholds are the prior odds against each finding and the cost of being wrong, as natural logarithms.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from micmesh.dsp.speaker.embedding import SpeakerNet
@@ -20,6 +20,7 @@ _AGAINST_NAMING = 3.0  # more, for saying whose the new voice is
 _AGAINST_MERGING = 8.0
 _AGAINST_RETURNING = 4.0  # less: an ended stream's talker is expected back, and a wrong link costs no sound
 _NOISE_SEGMENTS = 4  # for each segment of speech, and one more
+_ECHO_SEGMENTS = 5
 _SETTLING_S = 0.5  # from a finding until the plan that acts on it
 _ENDED_REMEMBERED = 64
 
@@ -47,6 +48,7 @@ class Identities:
 
     def judge(self, stream: int, now_s: float) -> Finding | None:
         finding = self._find_noise(stream) or self._find_change(stream) or self._find_link(stream)
+        finding = finding or self._find_echo(stream)
         if finding and finding.verdict:
             for each in (stream, finding.other):
                 if each in self._live:
@@ -95,10 +97,23 @@ class Identities:
 
     def _find_link(self, stream: int) -> Finding | None:
         log_odds, other = max(self.links(stream), default=(0, 0))
-        if log_odds <= 0 or stream in self._linked:
+        if log_odds <= 0 or stream in self._linked or self._live[stream].voiceprint.segments < 2:
             return None
         self._linked.add(stream)
         return Finding(Verdict.DUPLICATE if other in self._live else None, stream, other)
+
+    def _find_echo(self, stream: int) -> Finding | None:
+        """A stream that has only ever said what an older one was saying follows a loudspeaker or a reflection."""
+        history = self._live[stream]
+        if not _ECHO_SEGMENTS <= history.voiceprint.segments <= len(history.recent):
+            return None
+        for each, other in self._live.items():
+            shared = _meanwhile(history, other.recent) if other.began_at < history.began_at else None
+            if shared and shared.segments >= history.voiceprint.segments - 1:  # the last may be unmatched as yet
+                alike = _meanwhile(other, history.recent).log_likelihood_ratio(shared)
+                if alike > _AGAINST_MERGING:
+                    return Finding(Verdict.NOISE, stream, each)
+        return None
 
     def links(self, stream: int) -> Iterator[tuple[float, int]]:
         """The log odds that a stream goes on from each of those that have not spoken since it did."""
@@ -109,7 +124,7 @@ class Identities:
                     yield other.voiceprint.log_likelihood_ratio(history.voiceprint) - against, each
 
 
-def _meanwhile(other: VoiceHistory, segments: Sequence[Segment]) -> Voiceprint:
+def _meanwhile(other: VoiceHistory, segments: Iterable[Segment]) -> Voiceprint:
     """The other stream's segments that were mostly spoken during these."""
     times = frozenset().union(*(segment.times for segment in segments))
     return Voiceprint.of([it.vector for it in other.recent if 3 * len(it.times & times) > len(it.times)])
