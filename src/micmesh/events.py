@@ -5,7 +5,7 @@ A frame is one binary message: a line of JSON, a newline, then its audio. Any ot
 
 import hashlib
 from collections.abc import Iterable, Mapping, Sequence
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 import msgspec
 import numpy as np
@@ -99,7 +99,21 @@ class Talkers:
         return names.get(stream) or next((name for it, name in names.items() if self.of(it) == talker), talker)
 
 
-Event: TypeAlias = Frame | Saved | Groups | End | SameTalker
+class Gap(_Tagged, frozen=True, tag="gap"):
+    """In history, stands for frames that can no longer be had, and for their `saved`."""
+
+    stream: str
+    first: int
+    last: int
+    why: Literal["deleted", "expired", "damaged"]
+
+    def followed_by(self, other: "Gap") -> "list[Gap]":
+        """The two as one, if they can be."""
+        joins = (other.stream, other.first, other.why) == (self.stream, self.last + 1, self.why)
+        return [msgspec.structs.replace(self, last=other.last)] if joins else [self, other]
+
+
+Event: TypeAlias = Frame | Saved | Groups | End | SameTalker | Gap
 
 _encode = msgspec.json.Encoder().encode
 _decode = msgspec.json.Decoder(Event).decode

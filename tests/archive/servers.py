@@ -1,15 +1,11 @@
 """Three real JetStream servers, for tests to kill, freeze and wipe."""
 
 import asyncio
-import json
 import shutil
 import socket
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
-
-import nats
 
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, LogHead
@@ -21,14 +17,14 @@ TOKEN = "let-me-in"
 class Servers:
     def __init__(self, folder: Path) -> None:
         with ExitStack() as stack:
-            ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(6)]
-        self._addresses = [ServerAddress("127.0.0.1", ports[index], ports[index + 3]) for index in range(3)]
-        self._folder = folder
+            ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(3)]
+        self._addresses = [ServerAddress("127.0.0.1", port) for port in sorted(ports)]
+        self.folder = folder
         self.urls = [address.url for address in self._addresses]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def start(self, index: int) -> None:
-        command = server_command(index, self._addresses, self._folder / str(index), TOKEN)
+        command = server_command(self._addresses[index], self.folder / str(index), TOKEN)
         self.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
     def kill(self, index: int, *, wipe: bool = False) -> None:
@@ -36,30 +32,28 @@ class Servers:
         process.kill()
         process.wait()
         if wipe:
-            shutil.rmtree(self._folder / str(index))
+            shutil.rmtree(self.folder / str(index))
 
-    async def leader(self) -> int:
-        return int((await self._cluster())["leader"].removeprefix("archive-"))
+    async def restart(self, *indices: int) -> None:
+        for index in indices:
+            self.start(index)
+        await self.listening()
 
-    async def first_leader(self) -> int:
-        """For before any fault. The first question about a new stream is now and then never answered."""
-        async with asyncio.timeout(30):
+    async def listening(self) -> None:
+        for index in self.processes:
             while True:
-                with suppress(TimeoutError):
-                    return await asyncio.wait_for(self.leader(), 2)
+                try:
+                    socket.create_connection(("127.0.0.1", self._addresses[index].port)).close()
+                    break
+                except OSError:
+                    await asyncio.sleep(0.02)
 
-    async def are_level(self) -> bool:
-        return all(it["current"] and not it.get("lag") for it in (await self._cluster())["replicas"])
-
-    async def _cluster(self) -> Any:
-        client = await nats.connect(self.urls[min(self.processes)], token=TOKEN)
-        info = json.loads((await client.request("$JS.API.STREAM.INFO.micmesh-fir", timeout=30)).data)
-        await client.close()
-        return info["cluster"]
+    def files_with(self, needle: bytes) -> list[Path]:
+        return [path for path in self.folder.rglob("*") if path.is_file() and needle in path.read_bytes()]
 
 
 async def settle(archive: RoomArchive, request: AppendRequest) -> LogHead:
-    """Offers until there is an answer, as a gateway does."""
+    """Asks until there is an answer, as a gateway does."""
     while not isinstance(answer := await archive.exchange(request), LogHead):
         await asyncio.sleep(0.2)
     return answer

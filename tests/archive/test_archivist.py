@@ -20,20 +20,7 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, Batch, LogHead
 from micmesh.commands.cli import main
 from micmesh.events import Event, Frame, SameTalker
-from tests.gateway.scripted_room import ScriptedRoom, free_access, tone
-
-
-def meeting(name: str = "aspen", now: float = 1_700_000_000.0) -> list[Batch]:
-    """Stream 1 lasts 12.8 s. Stream 2 begins 3.2 s later, and lasts 6.4 s."""
-    room = ScriptedRoom(name, now)
-    room.begin("1")
-    room.advance(50)
-    room.begin("2")
-    room.advance(100)
-    room.end("2")
-    room.advance(50)
-    room.close()
-    return room.archive
+from tests.gateway.scripted_room import free_access, meeting, tone
 
 
 def archive(*words: object) -> int:
@@ -176,7 +163,7 @@ def test_a_deleted_span_is_gone_and_the_rest_still_reads(
 
     before = exported("before")
     assert archive("delete", server, room, "--start", "+4", "--stop", "+6") == 0
-    assert archive("delete", server, room, "--start", "+4", "--stop", "+60", "--yes") == 2
+    assert archive("delete", server, room, "--yes") == 2
     assert exported("asked") == before
     assert archive("delete", server, room, "--start", "+4", "--stop", "+6", "--yes") == 0
     after, second = exported("after"), 32_000
@@ -186,6 +173,8 @@ def test_a_deleted_span_is_gone_and_the_rest_still_reads(
     assert archive("export", server, room, "--start", "+4.5", "--stop", "+5", "--out", tmp_path / "hole") == 2
     assert archive("verify", server, room) == 0
     assert "0 damaged, 2 holes" in capsys.readouterr().out
+    assert archive("delete", server, room, "--all", "--yes") == 0
+    assert archive("list", server) == 0 and f"{room}\tno audio" in capsys.readouterr().out
 
 
 def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(server: str) -> None:

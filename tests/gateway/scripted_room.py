@@ -137,6 +137,19 @@ class ScriptedRoom:
         self.monitor.count(events)
 
 
+def meeting(name: str = "aspen", now: float = 1_700_000_000.0) -> list[Batch]:
+    """Stream 1 lasts 12.8 s. Stream 2 begins 3.2 s later, and lasts 6.4 s."""
+    room = ScriptedRoom(name, now)
+    room.begin("1")
+    room.advance(50)
+    room.begin("2")
+    room.advance(100)
+    room.end("2")
+    room.advance(50)
+    room.close()
+    return room.archive
+
+
 def free_access(token: str | None = None) -> Access:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         return Access(port=probe.getsockname()[1], token=token)

@@ -6,13 +6,14 @@ from contextlib import asynccontextmanager
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.client.progress import Progress
-from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api import feed
-from micmesh.gateway.api.access import GONE, DropError
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
+from micmesh.tombstones import Tombstone, redact
 from tests.gateway.scripted_room import ScriptedRoom
 
 
@@ -217,18 +218,51 @@ def test_a_client_can_rewind_a_stream_that_ended_under_an_earlier_gateway() -> N
     asyncio.run(story())
 
 
-def test_resuming_at_a_deleted_frame_is_refused_rather_than_skipped() -> None:
+def test_frames_that_the_log_skips_are_a_gap_and_history_goes_on() -> None:
     async def story() -> None:
         room = ScriptedRoom()
         room.begin("1")
         room.advance(300)
         room.restart()
         room.advance()
+        resumes = room.archive[9].streams["1"].frames
         del room.archive[:10]
-        with pytest.raises(DropError) as drop:
-            async with connected(room, {"from": "1:3"}):
-                pass
-        assert drop.value.code == GONE
+        async with connected(room, {"from": "1:3"}) as received:
+            pass
+        assert of_kind(received, Gap) == [Gap("aspen", "1", 3, resumes - 1, "damaged")]
+        assert seqs(received, "1") == list(range(resumes, 301))
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("slots_later", [0, 1200])
+@pytest.mark.parametrize(("resumes", "last_deleted"), [(0, 149), (120, 149), (0, 299)])
+def test_a_deleted_span_is_one_gap_whether_memory_or_the_archive_serves_it(
+    restart: bool, slots_later: int, resumes: int, last_deleted: int
+) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.begin("2")
+        room.advance(300)
+        frames = [event for event in room.history if isinstance(event, Frame) and event.stream == "1"]
+        tombstones = [Tombstone(frames[100].captured_at + 0.01, frames[last_deleted].captured_at + 0.01, stream=1)]
+        room.recent.erase(tombstones)
+        room.store()
+        room.advance(slots_later)
+        room.archive = [replace(batch, events=redact(batch.events, tombstones)) for batch in room.archive]
+        if restart:
+            room.restart()
+        async with connected(room, {"from": f"1:{resumes},2:{resumes}"}) as received:
+            room.advance(10)
+            room.close()
+        kept = [*range(resumes, 100), *range(last_deleted + 1, 310 + slots_later)]
+        told = [event for event in received if isinstance(event, Frame | Gap) and event.stream == "1"]
+        assert told.pop(max(100 - resumes, 0)) == Gap("aspen", "1", max(resumes, 100), last_deleted, "deleted")
+        assert seqs(received, "1") == kept and len(told) == len(kept)
+        assert [it.seq for it in received if isinstance(it, Saved) and it.stream == "1" and it.seq >= resumes] == kept
+        assert seqs(received, "2") == list(range(resumes, 310 + slots_later))
 
     asyncio.run(story())
 

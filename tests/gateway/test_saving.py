@@ -1,10 +1,12 @@
 """Each story also passes all of the explorer's checks: live, synced and archived frames are the same."""
 
 import math
+from functools import partial
 
 import pytest
 
 from micmesh.events import Groups, Saved
+from micmesh.gateway.replication import archive_writer
 from micmesh.gateway.replication.replica_set import KEEPERS
 from micmesh.lab.fuzz.schedule import ScheduledFault
 from micmesh.lab.simulator.world import STARTED_AT
@@ -55,13 +57,22 @@ def test_full_keepers_hold_on_to_their_frames_while_others_take_over(monkeypatch
     assert len(stored) > KEEPERS and sum(stored) < 1.15 * KEEPERS * len(frames)
 
 
+def test_keepers_release_what_two_servers_have_while_the_third_is_dead(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(archive_writer, "_KEEPERS_HOLD_S", 1.0)
+    monkeypatch.setattr(wal, "_SEGMENT_BYTES", 4000)
+    monkeypatch.setattr(wal, "CAPACITY_BYTES", 45_000)  # all six nodes together hold 6 s
+    frames = frames_of(trial(fault_at(0, "kill", "archive", 15), loss=0), 0.5)
+    assert max(map(delay_s, frames)) < 0.25
+
+
 def test_an_archive_that_loses_everything_is_refilled_by_the_gateway() -> None:
     frames_of(trial(fault_at(1, "kill", "archive", 0.1, count=3, disk="empty")))
 
 
 def test_or_by_the_keepers_if_the_gateway_is_lost_with_it() -> None:
     played = trial(fault_at(1, "kill", "gateway", 0.5, disk="empty"))
-    played.world.at(1.2, played.promises.archive.clear)
+    for server in played.archive.memory.servers:
+        played.world.at(1.2, partial(server.lose_power, "empty"))
     frames_of(played)
 
 

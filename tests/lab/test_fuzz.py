@@ -6,17 +6,15 @@ from unittest.mock import patch
 
 import pytest
 
-from micmesh.archive.log import AppendRequest, LogHead, NoAnswer
+from micmesh.archive.quorum import QuorumLog
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.versions import Entry
-from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.lab.fuzz.schedule import draw
 from micmesh.lab.fuzz.trial import play
 from micmesh.node.coordinator import coordinator
 from micmesh.node.keeper.keeper import Keeper
 
 SCHEDULES = 24
-_exchange = MemoryArchive.exchange
 
 
 def _follow_every_gateway(keeper: Keeper, term: int) -> bool:
@@ -30,16 +28,10 @@ def _follow_every_gateway(keeper: Keeper, term: int) -> bool:
     return True
 
 
-def _append_regardless(
-    archive: MemoryArchive, room: str, request: AppendRequest, now_s: float
-) -> tuple[float, LogHead | NoAnswer]:
-    return _exchange(archive, room, AppendRequest(request.batch, after=len(archive.logs[room])), now_s)
-
-
 # Each safeguard, how to take it out, and what then goes wrong.
 SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = {
     "fencing": (lambda: patch.object(Keeper, "_follows", _follow_every_gateway), "two versions"),
-    "compare-and-set": (lambda: patch.object(MemoryArchive, "exchange", _append_regardless), "out of turn"),
+    "compare-and-set": (lambda: patch.object(QuorumLog, "_ends_at", lambda *_: True), "out of turn"),
     "second copy": (lambda: patch.object(Entry, "is_durable", property(lambda it: it.synced_by)), "is on the disks of"),
     "epoch rule": (lambda: patch.object(StreamPlayout, "_follows_on", lambda *_: True), "goes back in epoch"),
     "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda old, *_: old + 1), "two groups"),

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from micmesh.events import Event, SameTalker
+from micmesh.tombstones import Tombstone
 
 LINKS_REMEMBERED = 256
 
@@ -34,6 +35,8 @@ class AppendRequest:
 
     batch: Batch | None = None
     after: int = 0
+    # If the writer knows it: the log reached this position, and the writer can append again whatever came after.
+    confirmed: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,7 +45,7 @@ class LogHead:
 
     position: int  # counts from 1; 0 is an empty log
     batch: Batch | None
-    fully_replicated: bool = False  # every replica was up to date a few seconds ago
+    tombstones: tuple[Tombstone, ...] = ()  # all that has been deleted from the room, or has expired
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,12 +1,10 @@
-"""How to start the archive's NATS servers. Whoever starts them also kills, pauses and wipes them."""
+"""How to start one of the archive's NATS servers. Each stands alone: it is the gateways that write to all three."""
 
 import json
 import shutil
 import sys
-from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from urllib.parse import quote
 
 from micmesh.common import InputError, is_loopback
 
@@ -14,47 +12,34 @@ from micmesh.common import InputError, is_loopback
 @dataclass(frozen=True, slots=True)
 class ServerAddress:
     host: str
-    client_port: int
-    route_port: int
+    port: int
 
     @property
     def url(self) -> str:
-        return f"nats://{self.host}:{self.client_port}"
+        return f"nats://{self.host}:{self.port}"
 
 
 def server_command(
-    index: int,
-    addresses: Sequence[ServerAddress],
+    me: ServerAddress,
     folder: Path,
     token: str | None = None,
     tls: tuple[Path, Path] | None = None,
 ) -> list[str]:
     """Writes one server's settings and returns its command line. `folder` is its whole disk: empty it to wipe it.
 
-    `tls` is a certificate and its key, for clients and for the other servers alike.
+    `tls` is a certificate and its key.
     """
-    me = addresses[index]
     if token is None and not is_loopback(me.host):
         raise InputError(f"an archive server on {me.host} needs a token; set MICMESH_ARCHIVE_TOKEN")
-    login = f"route:{quote(token, safe='')}@" if token else ""
     interface = me.host if is_loopback(me.host) else "0.0.0.0"  # a machine's own name may resolve to its loopback
-    cluster: dict[str, object] = {
-        "name": "micmesh",
-        "listen": f"{interface}:{me.route_port}",
-        "advertise": f"{me.host}:{me.route_port}",
-        "routes": [f"nats-route://{login}{peer.host}:{peer.route_port}" for peer in addresses if peer != me],
-    }
     settings: dict[str, object] = {
-        "server_name": f"archive-{index}",
-        "listen": f"{interface}:{me.client_port}",
+        "listen": f"{interface}:{me.port}",
         "jetstream": {"store_dir": str(folder.resolve()), "sync_interval": "always"},
-        "cluster": cluster,
     }
     if token:
         settings["authorization"] = {"token": token}
-        cluster["authorization"] = {"user": "route", "password": token}
     if tls:
-        settings["tls"] = cluster["tls"] = {"cert_file": str(tls[0].resolve()), "key_file": str(tls[1].resolve())}
+        settings["tls"] = {"cert_file": str(tls[0].resolve()), "key_file": str(tls[1].resolve())}
     folder.mkdir(parents=True, exist_ok=True)
     path = folder / "server.conf"
     path.touch(mode=0o600)

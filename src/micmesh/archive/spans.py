@@ -2,17 +2,24 @@
 
 import math
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import aclosing
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from typing import Protocol
 
 from micmesh.archive.log import Batch
-from micmesh.archive.stores import Store
 from micmesh.common import InputError
-from micmesh.events import RATE_HZ, Frame, Saved
+from micmesh.events import RATE_HZ, Frame, Gap, Saved
 
 _LATEST_FRAME_S = 600.0  # a stream born where the gateway could not hear it reaches the log within this long
+
+
+class Store(Protocol):
+    async def rooms(self) -> list[str]: ...
+
+    def batches(self, room: str, since: float = -math.inf) -> AsyncGenerator[Batch, None]:
+        """All from that time on, and perhaps some from before."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,7 +46,7 @@ class Span:
 class Verdict:
     frames: int = 0
     damaged: list[str] = field(default_factory=list)  # as STREAM:SEQ
-    holes: list[str] = field(default_factory=list)  # as STREAM:FIRST-LAST
+    gaps: list[Gap] = field(default_factory=list)
 
 
 def end_of(frame: Frame) -> float:
@@ -72,15 +79,24 @@ async def held(store: Store, room: str) -> Span | None:
 
 
 async def frames_of(store: Store, room: str, span: Span) -> AsyncIterator[tuple[Frame, Saved | None]]:
+    async for batch in _batches_of(store, room, span):
+        for frame, saved in _saved_frames(batch):
+            if span.holds(frame):
+                yield frame, saved
+
+
+async def _batches_of(store: Store, room: str, span: Span) -> AsyncIterator[Batch]:
     reached: dict[str, float] = {}
     async with aclosing(store.batches(room, span.start)) as batches:
         async for batch in batches:
-            saves = {(event.stream, event.seq): event for event in batch.events if isinstance(event, Saved)}
-            for event in batch.events:
-                if isinstance(event, Frame) and span.holds(event):
-                    yield event, saves.get((event.stream, event.seq))
+            yield batch
             if span.is_behind(batch, reached):
                 return
+
+
+def _saved_frames(batch: Batch) -> list[tuple[Frame, Saved | None]]:
+    saves = {(event.stream, event.seq): event for event in batch.events if isinstance(event, Saved)}
+    return [(event, saves.get((event.stream, event.seq))) for event in batch.events if isinstance(event, Frame)]
 
 
 def is_as_saved(frame: Frame, saved: Saved | None) -> bool:
@@ -88,13 +104,25 @@ def is_as_saved(frame: Frame, saved: Saved | None) -> bool:
 
 
 async def verify(store: Store, room: str, span: Span) -> Verdict:
-    verdict, next_seq = Verdict(), dict[str, int]()
-    async for frame, saved in frames_of(store, room, span):
-        verdict.frames += 1
-        expected = next_seq.get(frame.stream, frame.seq)
-        if frame.seq < expected or not is_as_saved(frame, saved):
-            verdict.damaged.append(f"{frame.stream}:{frame.seq}")
-        if frame.seq > expected:
-            verdict.holes.append(f"{frame.stream}:{expected}-{frame.seq - 1}")
-        next_seq[frame.stream] = max(expected, frame.seq + 1)
+    """A hole that no tombstone accounts for is damage."""
+    verdict, next_seq, gaps = Verdict(), dict[str, int](), dict[str, list[Gap]]()
+    async for batch in _batches_of(store, room, span):
+        saves = {(frame.stream, frame.seq): saved for frame, saved in _saved_frames(batch)}
+        for event in batch.events:
+            if not isinstance(event, Frame | Gap):
+                continue
+            first, last = (event.seq, event.seq) if isinstance(event, Frame) else (event.first, event.last)
+            expected = next_seq.get(event.stream, first)
+            next_seq[event.stream] = max(expected, last + 1)
+            holes = [Gap(room, event.stream, expected, first - 1, "damaged")] * (first > expected)
+            if isinstance(event, Gap):
+                holes.append(event)
+            elif span.holds(event):
+                verdict.frames += 1
+                if first < expected or not is_as_saved(event, saves[event.stream, first]):
+                    verdict.damaged.append(f"{event.stream}:{first}")
+            for hole in holes if span.start <= batch.at else ():
+                run = gaps.setdefault(event.stream, [])
+                run[-1:] = run[-1].followed_by(hole) if run else [hole]
+    verdict.gaps = [gap for run in gaps.values() for gap in run]
     return verdict

@@ -20,7 +20,6 @@ _FIRST_CONTACT_S = 5.0
 _RETRY_S = 0.1
 _HANDSHAKE_S = 5.0
 _QUIET_S = 2.0  # then a ping, and half as long again for its answer: this is how a frozen gateway is noticed
-_GONE = 4410
 
 _log = logging.getLogger(__name__)
 
@@ -37,14 +36,14 @@ class Client:
         self._patience_s = patience_s
 
     async def frames(self, room: str, *, from_start: bool = False) -> AsyncGenerator[Frame, None]:
-        """Every stream of a room, each in order and with no gap, until the room closes."""
+        """Every stream of a room, in order, until the room closes. Only frames that a `Gap` stands for are missing."""
         async with aclosing(self.events(room, from_start=from_start)) as events:
             async for event in events:
                 if isinstance(event, Frame):
                     yield event
 
     async def events(self, room: str, *, from_start: bool = False) -> AsyncGenerator[Event, None]:
-        """As `frames`, with the `saved`, `groups` and `end` events too."""
+        """As `frames`, with the `saved`, `groups`, `end` and `gap` events too."""
         progress = Progress(from_start)
         clock = asyncio.get_running_loop().time
         give_up_at = clock() + _FIRST_CONTACT_S
@@ -60,10 +59,6 @@ class Client:
                                 yield event
                         if socket.close_code == aiohttp.WSCloseCode.OK:
                             return
-                        if socket.close_code == _GONE:
-                            raise InputError(
-                                f"room {room!r} cannot be resumed: the archive no longer has the next frame"
-                            )
                         _log.warning("connection lost", extra={"room": room, "code": socket.close_code})
                         give_up_at = clock() + self._patience_s
                 except (aiohttp.ClientError, OSError) as error:

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 
 _FINISHED_STREAMS_NAMED = 32  # older ones lie too far back for a resume to meet, and would only lengthen the URL
 
@@ -24,6 +24,8 @@ class Progress:
                 self._unsaved[event.stream].add(event.seq)
             case Saved():
                 self._unsaved[event.stream].discard(event.seq)
+            case Gap():
+                self._next_seq[event.stream] = event.last + 1
             case Groups():
                 self._epoch = event.epoch
             case End() if event.stream in self._ended:

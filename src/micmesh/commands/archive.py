@@ -1,4 +1,4 @@
-"""Lists, exports, verifies and deletes what has been saved.
+"""Lists, exports, verifies, repairs and deletes what has been saved.
 
 SOURCE is a run's folder, or the archive's servers: nats://HOST:PORT,nats://HOST:PORT,... (their token, if they have
 one, goes in MICMESH_ARCHIVE_TOKEN). A TIME is a date and time, in your own zone unless it names one, or +SECONDS
@@ -9,8 +9,10 @@ examples:
   micmesh archive list runs/demo aspen
   micmesh archive export runs/demo aspen --start +10 --stop +40 --out keynote
   micmesh archive verify nats://127.0.0.1:4222 aspen --start 2027-01-04T09:00
+  micmesh archive scrub nats://alder:4222,nats://birch:4222,nats://cedar:4222 aspen
   micmesh archive retain nats://127.0.0.1:4222 aspen --days 30
   micmesh archive delete nats://127.0.0.1:4222 aspen --start 2027-01-04T09:00 --stop 2027-01-04T09:05 --yes
+  micmesh archive delete nats://127.0.0.1:4222 aspen --stream 4711 --yes
 """
 
 import argparse
@@ -18,17 +20,19 @@ import asyncio
 import math
 import os
 import time
+from collections import Counter
 from datetime import datetime
 from pathlib import Path
 
 from micmesh.archive import spans
 from micmesh.archive.export import export
-from micmesh.archive.spans import Span, stamp
-from micmesh.archive.stores import RunCopy, Servers, Store
+from micmesh.archive.spans import Span, Store, stamp
+from micmesh.archive.stores import RunCopy, Servers
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import Frame, Talkers
+from micmesh.events import Talkers
 from micmesh.proxy.names import read_names
+from micmesh.tombstones import Tombstone
 
 _DAY_S = 86_400
 
@@ -36,16 +40,18 @@ _DAY_S = 86_400
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_subparsers(metavar="ACTION", required=True)
     parsers = {}
-    for action in (_list, _export, _verify, _retain, _delete):
+    for action in (_list, _export, _verify, _scrub, _retain, _delete):
         parsers[action] = sub = actions.add_parser(action.__name__[1:], help=action.__doc__, description=action.__doc__)
         sub.set_defaults(action=action)
         sub.add_argument("source", metavar="SOURCE")
         sub.add_argument("room", metavar="ROOM", nargs="?" if action is _list else None)
     for action in (_export, _verify, _delete):
-        parsers[action].add_argument("--start", metavar="TIME", required=action is _delete)
-        parsers[action].add_argument("--stop", metavar="TIME", required=action is _delete)
+        parsers[action].add_argument("--start", metavar="TIME")
+        parsers[action].add_argument("--stop", metavar="TIME")
     parsers[_export].add_argument("--out", type=Path, required=True, metavar="FOLDER", help="a new folder")
     parsers[_export].add_argument("--names", type=Path, metavar="JSON", help="the proxy's file of talkers' names")
+    parsers[_delete].add_argument("--stream", type=int, action="append", metavar="ID", help="only this; may repeat")
+    parsers[_delete].add_argument("--all", action="store_true", help="the whole room, up to now")
     parsers[_retain].add_argument("--days", type=float, required=True, help="'inf' keeps everything, as at first")
     for action in (_retain, _delete):
         parsers[action].add_argument("--yes", action="store_true", help="do it; without this, only say what would go")
@@ -69,9 +75,9 @@ async def _list(store: Store, arguments: argparse.Namespace) -> int:
             state = "ended" if extent.ended else "open"
             print(f"{stream}\t{stamp(extent.began_at)}\t{extent.frames * SLOT_S:.1f} s\t{state}")
         return 0
-    retention_s = {h.room: h.retention_s for h in await store.holdings()} if isinstance(store, Servers) else {}
     for room in await store.rooms():
-        kept = f"\tkept for {kept_s / _DAY_S:g} days" if (kept_s := retention_s.get(room)) else ""
+        kept_s = await store.retention_s(room) if isinstance(store, Servers) else math.inf
+        kept = f"\tkept for {kept_s / _DAY_S:g} days" if math.isfinite(kept_s) else ""
         print(f"{room}\t{await spans.held(store, room) or 'no audio'}{kept}")
     return 0
 
@@ -88,14 +94,29 @@ async def _export(store: Store, arguments: argparse.Namespace) -> int:
 
 
 async def _verify(store: Store, arguments: argparse.Namespace) -> int:
-    """compute every frame's digest again and hold it against the one that was saved; exit 1 if any differs"""
+    """compute every frame's digest again, and compare the servers' copies; exit 1 if anything is damaged"""
     verdict = await spans.verify(store, arguments.room, await _span(store, arguments))
-    for hole in verdict.holes:
-        print(f"absent, as after a deletion: {hole}")
+    for gap in verdict.gaps:
+        print(f"{'DAMAGED' if gap.why == 'damaged' else gap.why}: {gap.stream}:{gap.first}-{gap.last}")
     for frame in verdict.damaged:
         print(f"DAMAGED: {frame}")
-    print(f"{verdict.frames} frames checked, {len(verdict.damaged)} damaged, {len(verdict.holes)} holes")
-    return int(bool(verdict.damaged))
+    flawed = Counter[str]()
+    if isinstance(store, Servers) and arguments.start is None and arguments.stop is None:
+        flawed = +(await store.scrub(arguments.room, repair=False)).flawed
+    for server, batches in flawed.items():
+        print(f"DAMAGED: {server} has no good copy of {batches} batches; `micmesh archive scrub` repairs them")
+    damaged = len(verdict.damaged) + sum(gap.last + 1 - gap.first for gap in verdict.gaps if gap.why == "damaged")
+    print(f"{verdict.frames} frames checked, {damaged} damaged, {len(verdict.gaps)} holes")
+    return int(bool(damaged or flawed))
+
+
+async def _scrub(store: Store, arguments: argparse.Namespace) -> int:
+    """read every server's copy of every batch, and repair it from a good one; exit 1 if there is none"""
+    findings = await _servers(store).scrub(arguments.room, repair=True)
+    for server, batches in (+findings.flawed).items():
+        print(f"repaired {batches} batches on {server}")
+    print(f"{findings.batches} batches checked, {len(findings.lost)} lost")
+    return int(bool(findings.lost))
 
 
 async def _retain(store: Store, arguments: argparse.Namespace) -> int:
@@ -106,36 +127,27 @@ async def _retain(store: Store, arguments: argparse.Namespace) -> int:
     held = await spans.held(store, room)
     if held and held.start < time.time() - seconds and not arguments.yes:
         raise InputError(f"this would delete all of {room} before {stamp(time.time() - seconds)}; add --yes to do so")
-    await servers.ask(room, lambda admin: admin.retain(seconds if math.isfinite(seconds) else None))
+    await servers.retain(room, seconds)
     print(f"{room} is kept for {arguments.days:g} days")
     return 0
 
 
 async def _delete(store: Store, arguments: argparse.Namespace) -> int:
-    """erase a span, of all of a room's talkers, from the servers"""
-    servers, room, span = _servers(store), arguments.room, await _span(store, arguments)
-    newest = next(holding.last_position for holding in await servers.holdings() if holding.room == room)
-    positions, frames, start, stop, reached = [], 0, math.inf, -math.inf, dict[str, float]()
-    async for position, batch in servers.numbered_batches(room, span.start):
-        inside = [event for event in batch.events if isinstance(event, Frame)]
-        if any(map(span.holds, inside)):
-            if position >= newest:
-                raise InputError(
-                    f"the room's gateway carries on from its newest batch, so stop the span before "
-                    f"{stamp(min(frame.captured_at for frame in inside))}, or wait until more has been saved"
-                )
-            positions.append(position)
-            frames += len(inside)
-            start = min(start, *(frame.captured_at for frame in inside))
-            stop = max(stop, *map(spans.end_of, inside))
-        if span.is_behind(batch, reached):
-            break
-    if not positions:
-        raise InputError(f"the archive has no audio of {room} from {span}")
+    """erase a span, some streams or the whole room, from the servers, the gateway and the nodes"""
+    servers, room = _servers(store), arguments.room
+    if not (arguments.all or arguments.stream or (arguments.start and arguments.stop)):
+        raise InputError("say what to delete: --start and --stop, or --stream, or --all")
+    span = await _span(store, arguments)
+    start, stop = span.start if arguments.start else 0.0, span.stop if arguments.stop else math.inf
+    tombstones = [Tombstone(start, stop, stream) for stream in arguments.stream or [None]]
+    frames = 0
+    async for frame, _ in spans.frames_of(store, room, span):
+        frames += any(tombstone.covers(frame) for tombstone in tombstones)
+    if not frames:
+        raise InputError(f"the archive has no such audio of {room} from {span}")
     if arguments.yes:
-        await servers.ask(room, lambda admin: admin.erase(positions))
-    done = "deleted" if arguments.yes else "with --yes this deletes"
-    print(f"{done} {frames} frames of {room}, {Span(start, stop)} (the span, widened to whole batches)")
+        await servers.delete(room, tombstones)
+    print(f"{'deleted' if arguments.yes else 'with --yes this deletes'} {frames} frames of {room}, {span}")
     return 0
 
 

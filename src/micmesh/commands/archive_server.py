@@ -1,7 +1,7 @@
 """Runs one of the archive's three servers: NATS JetStream, set to sync every write.
 
 Start it on three machines, changing only N. Off loopback they need a token, in MICMESH_ARCHIVE_TOKEN. Each listens
-for clients on its PORT (default 4222), and for the other two on PORT + 2000.
+on its PORT (default 4222), and never talks to the other two: the gateways write to all three.
 
 examples:
   MICMESH_ARCHIVE_TOKEN=... micmesh archive-server 0 --servers alder,birch,cedar --disk /var/lib/micmesh
@@ -18,7 +18,6 @@ from micmesh.common import InputError
 from micmesh.gateway.api.access import Access
 
 _DEFAULT_PORT = 4222
-_TO_ROUTE_PORT = 2000
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -37,13 +36,13 @@ def run(arguments: argparse.Namespace) -> int:
     cert, key = arguments.tls_cert, arguments.tls_key
     Access(tls_cert=cert, tls_key=key).tls()  # refuses a bad certificate in our own words
     folder, token = arguments.disk / f"archive-{arguments.index}", os.environ.get("MICMESH_ARCHIVE_TOKEN") or None
-    words = server_command(arguments.index, addresses, folder, token, (cert, key or cert) if cert else None)
+    words = server_command(addresses[arguments.index], folder, token, (cert, key or cert) if cert else None)
     os.execv(words[0], words)
 
 
 def _address(server: str) -> ServerAddress:
     host, _, written = server.partition(":")
     port = written or str(_DEFAULT_PORT)
-    if not (host and port.isdecimal() and 0 < int(port) < 2**16 - _TO_ROUTE_PORT):
+    if not (host and port.isdecimal() and 0 < int(port) < 2**16):
         raise InputError(f"write each of --servers as HOST or HOST:PORT, not {server!r}")
-    return ServerAddress(host, int(port), int(port) + _TO_ROUTE_PORT)
+    return ServerAddress(host, int(port))

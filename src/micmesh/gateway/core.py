@@ -17,6 +17,7 @@ from micmesh.gateway.failover.term import Term
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
+from micmesh.gateway.replication.erasure import ErasureBroadcast
 from micmesh.gateway.vetting import is_credible
 from micmesh.gateway.voices.monitor import VoiceMonitor
 from micmesh.protocol.disk_cipher import DiskCipher
@@ -79,6 +80,7 @@ class Gateway:
         self._watch = LeaderWatch(context, random) if standby else None
         self._takeover: Takeover | None = None
         self._term: Term | None = None
+        self._erasure = ErasureBroadcast(link)
         self._request: AppendRequest | None = None
         self._asker: Term | Claim | None = None  # whoever awaits the archive's answer
         self._answer: LogHead | NoAnswer | None = None
@@ -151,6 +153,7 @@ class Gateway:
             wake_at_s = min(wake_at_s, self._seek_the_lead(now_s))
         if self._term is not None:
             wake_at_s = min(wake_at_s, self._term.step(now_s, min(self._sound_ends_s, self.listening.stopped_at_s)))
+            self._erasure.step(now_s)
             self.finished = now_s >= self._sound_ends_s and self._term.idle
         self.wake_at_s = min(wake_at_s, self._ask_the_archive(now_s))
         return self.link.flush()
@@ -181,6 +184,8 @@ class Gateway:
         return asker.due_at_s()
 
     def _take_answer(self, now_s: float) -> None:
+        if isinstance(self._answer, LogHead):
+            self._erasure.update(self._answer.tombstones)
         if self._answer is not None and self._asker is not None:
             self._asker.answered(self._answer, now_s)
             self._answer = self._asker = None

@@ -14,6 +14,7 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, LogHead, NoAnswer, Tail
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
+from micmesh.gateway import archive_care
 from micmesh.gateway.api.access import Access
 from micmesh.gateway.api.fleet import FleetApi, Lobby
 from micmesh.gateway.api.listening import listening_routes
@@ -44,7 +45,7 @@ async def serve(
 
     @asynccontextmanager
     async def open_archive() -> AsyncIterator[RoomArchive]:
-        archive = RoomArchive(archive_urls, room, archive_token)
+        archive = RoomArchive(archive_urls, room, archive_token, devices.clock.now_s)
         try:
             yield archive
         finally:
@@ -74,6 +75,8 @@ async def serve(
         http_protocol(routes, access) as protocol,
         listening(protocol, access),
         open_archive() as archive,
+        open_archive() as scrubbed,
+        archive_care.scrubbing(scrubbed, core.alarms),
     ):
         gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
         await _Host(core, devices, archive, recent, monitor).run()
@@ -124,6 +127,9 @@ class _Host:
     async def _exchange(self, request: AppendRequest) -> LogHead | NoAnswer:
         """The core hears that it has won its term only once the tail, for its first clients, has been read."""
         answer = await self._archive.exchange(request)
+        archive_care.report_exchange(self._archive.log, self._core.alarms)
+        if isinstance(answer, LogHead):
+            self._recent.erase(answer.tombstones)
         if isinstance(answer, LogHead) and self._core.wins_term_by(answer):
             self._tail = await self._archive.tail(answer, TAIL_BATCHES)
         return answer

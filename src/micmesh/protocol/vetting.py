@@ -4,6 +4,7 @@ import math
 
 from micmesh.protocol.messages import (
     Closed,
+    Erase,
     Heartbeat,
     HighestEpoch,
     Listening,
@@ -17,7 +18,7 @@ from micmesh.protocol.messages import (
 )
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 
-GATEWAY_ONLY = (Closed, HighestEpoch, Listening, RecoverRequest, Relabel, ReplicaSet, Replicate, VersionsRequest)
+GATEWAY_ONLY = (Closed, Erase, HighestEpoch, Listening, RecoverRequest, Relabel, ReplicaSet, Replicate, VersionsRequest)
 
 FREE_COUNTER = 2**23  # half of all: over a year of ten plans a minute
 _HEADROOM = 4096

@@ -10,8 +10,7 @@ from yarl import URL
 
 from micmesh.common import InputError, is_loopback
 
-TOO_SLOW = 4408  # WebSocket close codes
-GONE = 4410
+TOO_SLOW = 4408  # a WebSocket close code
 
 
 class RefusalError(Exception):

@@ -9,9 +9,11 @@ import re
 from collections.abc import Collection, Mapping
 from typing import Self
 
+from msgspec.structs import replace
+
 from micmesh.archive.log import Extent
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api.access import RefusalError
 from micmesh.gateway.api.recent import Recent, extent_up_to, time_of
 
@@ -25,8 +27,9 @@ _POSITION = re.compile(r"([^:,]{1,64}):([0-9]{1,15})")
 class GapError(Exception):
     """The events shown skip a frame that the client lacks, which was published after `since`."""
 
-    def __init__(self, stream: str, seq: int, since: float) -> None:
+    def __init__(self, room: str, stream: str, seq: int, resumes: int, since: float) -> None:
         super().__init__(f"{stream}:{seq}")
+        self.gap = Gap(room, stream, seq, resumes - 1, "damaged")
         self.since = since - _SLACK_S
 
 
@@ -47,6 +50,8 @@ class Cursor:
         # Until a frame that it lacks, it may have seen any `groups`: only the last cannot take it back an epoch.
         self._holds_groups = epoch is None
         self._held_groups: list[Event] = []
+        self._held_gaps: dict[str, Gap] = {}  # by stream: a long gap comes in many pieces, and goes out as one
+        self._is_at_present = False
 
     @classmethod
     def resuming(cls, query: Mapping[str, str]) -> Self:
@@ -92,7 +97,9 @@ class Cursor:
     def show(self, event: Event, published_at: float) -> None:
         """Raises GapError."""
         if self._undecided is None:
-            if self._lacks(event, published_at):
+            if isinstance(event, Gap):
+                self._show_gap(event, published_at)
+            elif self._lacks(event, published_at):
                 self._send(event)
             return
         named_frame = event if isinstance(event, Frame) and event.stream in self.named else None
@@ -107,8 +114,31 @@ class Cursor:
         """Says that all that has happened so far has been shown. Raises GapError."""
         self._settle()
         self._release_groups()
+        self.ready += self._held_gaps.values()
+        self._held_gaps, self._is_at_present = {}, True
+
+    def skip(self, gap: Gap) -> None:
+        """Gives the client a gap that begins at the frame which it lacks."""
+        self._next_seq[gap.stream] = gap.last + 1
+        held = self._held_gaps.pop(gap.stream, None)
+        *whole, growing = held.followed_by(gap) if held else [gap]
+        self.ready += whole
+        if self._is_at_present:
+            self.ready.append(growing)
+        else:
+            self._held_gaps[gap.stream] = growing
+
+    def _show_gap(self, gap: Gap, published_at: float) -> None:
+        born_at = published_at - gap.last * SLOT_S
+        next_seq = self._next_of(gap.stream, gap.first, born_at)
+        if next_seq is not None and gap.first > next_seq:
+            raise GapError(gap.room, gap.stream, next_seq, gap.first, born_at + next_seq * SLOT_S)
+        if next_seq is not None and gap.last >= next_seq:
+            self.skip(replace(gap, first=next_seq))
 
     def _send(self, event: Event) -> None:
+        if isinstance(event, Frame | End) and event.stream in self._held_gaps:
+            self.ready.append(self._held_gaps.pop(event.stream))
         if isinstance(event, Groups) and self._holds_groups:
             self._held_groups = [event]
             return
@@ -129,7 +159,7 @@ class Cursor:
         for event, published_at in undecided:
             self.show(event, published_at)
 
-    def _lacks(self, event: Event, published_at: float) -> bool:
+    def _lacks(self, event: Frame | Saved | Groups | End | SameTalker, published_at: float) -> bool:
         if isinstance(event, Groups):
             is_news = event.epoch > self._epoch and (self._told_epoch or published_at >= self._left_at)
             self._epoch = max(self._epoch, event.epoch)
@@ -144,7 +174,9 @@ class Cursor:
         if next_seq is None:
             return False
         if event.seq >= next_seq:
-            raise GapError(event.stream, next_seq, published_at - (event.seq - next_seq) * SLOT_S)
+            raise GapError(
+                event.room, event.stream, next_seq, event.seq + 1, published_at - (event.seq - next_seq) * SLOT_S
+            )
         maybe_unseen = self._told_saved or published_at >= self._left_at
         if isinstance(event, Saved):
             is_news = maybe_unseen and event.seq >= self._next_saved.get(event.stream, 0)
@@ -155,16 +187,19 @@ class Cursor:
         self._ended.add(event.stream)
         return is_news
 
+    def _next_of(self, stream: str, met_at_seq: int, born_at: float) -> int | None:
+        """The next frame that the client lacks. A stream that is new to it is given whole, or from where it is met."""
+        if stream not in self._next_seq and stream not in self._ended:
+            whole = born_at >= self._whole_if_born_after
+            self._next_seq[stream] = self._next_saved[stream] = 0 if whole else met_at_seq
+        return self._next_seq.get(stream)
+
     def _lacks_frame(self, frame: Frame) -> bool:
-        next_seq = self._next_seq.get(frame.stream)
-        if next_seq is None:
-            if frame.stream in self._ended:
-                return False
-            born_at = extent_up_to(frame).began_at
-            next_seq = 0 if born_at >= self._whole_if_born_after else frame.seq
-            self._next_seq[frame.stream] = self._next_saved[frame.stream] = next_seq
+        extent = extent_up_to(frame)
+        if (next_seq := self._next_of(frame.stream, frame.seq, extent.began_at)) is None:
+            return False
         if frame.seq > next_seq:
-            raise GapError(frame.stream, next_seq, time_of(next_seq, extent_up_to(frame)))
+            raise GapError(frame.room, frame.stream, next_seq, frame.seq, time_of(next_seq, extent))
         if frame.seq == next_seq:
             self._next_seq[frame.stream] += 1
         return frame.seq == next_seq

@@ -11,7 +11,6 @@ from typing import Protocol
 from micmesh.archive.jetstream import ArchiveUnreachableError
 from micmesh.archive.log import Batch
 from micmesh.events import Event
-from micmesh.gateway.api.access import GONE, DropError
 from micmesh.gateway.api.cursor import YOUNG_S, Cursor, GapError
 from micmesh.gateway.api.recent import Recent
 
@@ -21,6 +20,10 @@ _OVERLAP_S = 2.0
 
 class Past(Protocol):
     def batches(self, since: float | None = None) -> AsyncIterator[Batch]: ...
+
+
+class _PastIsReadyError(Exception):
+    """The archive can now be read, so the client is shown history again from where it asked."""
 
 
 class Feed:
@@ -47,11 +50,13 @@ class Feed:
                 return
             except ArchiveUnreachableError:
                 await asyncio.sleep(_RETRY_S)
+            except _PastIsReadyError:
+                needs_archive = True
             except GapError as gap:
                 yield self._take()
                 if str(gap) == missing:
-                    if needs_archive:
-                        raise DropError(GONE, f"frame {gap} has been deleted from the archive") from None
+                    if needs_archive:  # the log itself skips these frames
+                        self._cursor.skip(gap.gap)
                     await asyncio.sleep(_RETRY_S)
                 missing, since, needs_archive = str(gap), min(since, gap.since - _OVERLAP_S), True
 
@@ -97,7 +102,7 @@ class Feed:
             if self._awaits_the_past and self._recent.whole_at is not None:
                 self._awaits_the_past = False
                 if since < self._recent.trimmed_until:
-                    raise GapError("", 0, since)
+                    raise _PastIsReadyError
 
     def _take(self) -> list[Event]:
         run, self._cursor.ready = self._cursor.ready, []

@@ -12,8 +12,9 @@ from typing import TypeAlias
 
 from micmesh.archive.log import LINKS_REMEMBERED, Extent, Tail
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api.access import TOO_SLOW, DropError
+from micmesh.tombstones import Tombstone, gaps_for
 
 KEPT_S = 60.0
 TAIL_BATCHES = 48  # 12 s or more
@@ -54,6 +55,9 @@ class Recent:
         self._lacks_the_past = False
         self._saves_trimmed: dict[str, int] = {}
         self._changed = asyncio.Event()
+        self._deleted: list[Tombstone] = []
+        self._deleted_until = -math.inf
+        self._gaps: dict[tuple[str, int], Gap] = {}  # in place of deleted frames, until their `saved` has come
 
     def open(self, tail: Tail, now: float) -> None:
         made_at = [*(batch.at for batch in tail.batches), now]
@@ -65,6 +69,9 @@ class Recent:
         # A batch's notices were published, if ever, before the next batch was made.
         for batch, published_by in zip(tail.batches, made_at[1:], strict=True):
             self.extend(batch.events, published_by)
+        for stream, extent in tail.batches[-1].streams.items() if tail.batches else ():
+            if stream not in self.extents or self.extents[stream].frames < extent.frames:  # it ends in a gap
+                self.extents[stream] = _at_earliest(extent)
         self.opened_at = now
         self._wake()
 
@@ -75,7 +82,9 @@ class Recent:
         if batches:
             self.extents = {stream: _at_earliest(it) for stream, it in batches[-1].streams.items()} | self.extents
             self.links = list(batches[-1].links)
-        self.extend((event for batch in tail.batches for event in batch.events if not isinstance(event, Frame)), now)
+        self.extend(
+            (event for batch in tail.batches for event in batch.events if not isinstance(event, Frame | Gap)), now
+        )
 
     def mark_whole(self, now: float) -> None:
         if self._lacks_the_past and self.opened_at is not None:
@@ -86,7 +95,7 @@ class Recent:
     def extend(self, events: Iterable[Event], now: float) -> None:
         now = max(now, self._entries[-1][0]) if self._entries else now  # the host's clock may be set back
         for event in events:
-            self._entries.append((now, event))
+            self._entries.append((now, self._redacted(event)))
             match event:
                 case Frame():
                     self.extents[event.stream] = extent_up_to(event)
@@ -99,6 +108,19 @@ class Recent:
         if self._entries and self._entries[0][0] < now - KEPT_S - _TRIM_EVERY_S:
             self._trim(now - KEPT_S)
         self._wake()
+
+    def erase(self, tombstones: Iterable[Tombstone]) -> None:
+        """From now on, what has been deleted is a gap. What has expired leaves within the minute anyway."""
+        if (deleted := [it for it in tombstones if it.why == "deleted"]) != self._deleted:
+            self._deleted, self._deleted_until = deleted, max((it.stop for it in deleted), default=-math.inf)
+            self._entries = [(at, self._redacted(event)) for at, event in self._entries]
+
+    def _redacted(self, event: Event) -> Event:
+        """A `saved` becomes its frame's gap once more, so that positions stay as they are."""
+        if isinstance(event, Frame) and event.captured_at < self._deleted_until:
+            self._gaps |= gaps_for([event], self._deleted)
+            return self._gaps.get((event.stream, event.seq), event)
+        return self._gaps.pop((event.stream, event.seq), event) if isinstance(event, Saved) else event
 
     def close(self) -> None:
         self.closed = True

@@ -22,7 +22,7 @@ BATCH_EVERY_S = 0.25
 _LOOK_EVERY_S = 2.0
 _FRAMES_A_BATCH = 256  # half of the megabyte that a NATS message may hold
 _ENDED_REMEMBERED = 256
-_KEEPERS_HOLD_S = 180.0  # after every replica has a frame
+_KEEPERS_HOLD_S = 180.0  # after the archive has a frame, in case its servers lose their disks
 _GATEWAY_HOLDS_S = 300.0
 
 
@@ -58,6 +58,7 @@ class ArchiveWriter:
         self._untold: _Draft | None = None
         self._position = head.position
         self._archived_number = self.checkpoint.number
+        self._confirmed = head.position  # the batches after this position are all in `_drafts`
         self._requested_at_s = -math.inf
         self._told_groups_at_s = head.batch.at if head.batch else -math.inf  # a predecessor may just have told some
         self._awaits_answer = self._lost_touch = False
@@ -82,6 +83,7 @@ class ArchiveWriter:
         Returns the streams in which the log contradicts what this gateway has published. They are saved no further.
         """
         self.checkpoint, self._position = Checkpoint.at(head), head.position
+        self._confirmed = head.position
         self._archived_number = self.checkpoint.number
         last_epoch = self.checkpoint.plan.epoch if self.checkpoint.plan else -1
         self._plans = [plan for plan in self._plans if plan.epoch > last_epoch]
@@ -116,14 +118,14 @@ class ArchiveWriter:
     def request(self, now_s: float, replica_set: ReplicaSet, nodes: tuple[int, ...]) -> AppendRequest:
         self._awaits_answer, self._requested_at_s = True, now_s
         if self._lost_touch:
-            return AppendRequest()
+            return AppendRequest(confirmed=self._confirmed)
         if self._archived_number == self.checkpoint.number:
             self._draft(now_s, replica_set, nodes)
         behind = min(self.checkpoint.number - self._archived_number, len(self._drafts))
         if not behind:
-            return AppendRequest()
+            return AppendRequest(confirmed=self._confirmed)
         draft = msgspec.msgpack.decode(self._drafts[-behind][1], type=_Draft)
-        return AppendRequest(draft.batch(self._room), self._position)
+        return AppendRequest(draft.batch(self._room), self._position, self._confirmed)
 
     def answered(self, answer: LogHead | NoAnswer, now_s: float) -> list[Event]:
         """The events that may now be published."""
@@ -139,10 +141,10 @@ class ArchiveWriter:
         if self._archived_number < self.checkpoint.number:
             self._requested_at_s = now_s - 0.9 * BATCH_EVERY_S  # refilling, so hardly wait
             return []
-        if answer.fully_replicated:
-            self.release_before = self.unsaved_since(now_s) - _KEEPERS_HOLD_S
+        self.release_before = self.unsaved_since(now_s) - _KEEPERS_HOLD_S
         while self._drafts and self._drafts[0][0] < now_s - _GATEWAY_HOLDS_S:
             self._drafts.popleft()
+        self._confirmed = self._position - len(self._drafts)
         told, self._untold = self._untold, None
         if told and isinstance(told.notices[0], Groups):
             self._told_groups_at_s = now_s

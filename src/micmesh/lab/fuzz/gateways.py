@@ -9,7 +9,7 @@ from random import Random
 from micmesh.archive.log import LogHead, NoAnswer
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.equipment import Boot
-from micmesh.lab.emulation.memory_archive import MemoryArchive
+from micmesh.lab.emulation.memory_archive import MemoryArchive, MemoryClient
 from micmesh.lab.fuzz.promises import Reader
 from micmesh.lab.simulator.world import World
 from micmesh.protocol.plan import GATEWAY_ID
@@ -24,6 +24,7 @@ _BUFFERED = 600  # datagrams, for a gateway that is frozen
 class _Hosted:
     core: Gateway
     reader: Reader
+    connection: MemoryClient
     frozen: bool = False
     inputs: list[Input] = field(default_factory=list)
     answer: LogHead | NoAnswer | None = None
@@ -53,7 +54,7 @@ class Gateways:
     def start_another(self, files: Mapping[str, bytes] = {}) -> None:
         core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)), files)
         core.close(self.sound_ends_s)
-        self._hosted.append(_Hosted(core, self._new_reader()))
+        self._hosted.append(_Hosted(core, self._new_reader(), self._archive.connect(ROOM)))
         self._world.wake(GATEWAY_ID)
 
     def freeze(self, frozen: bool) -> None:
@@ -98,7 +99,7 @@ class Gateways:
         for event in outbox.events:
             hosted.reader.read(event, now_s)
         if outbox.request is not None:
-            delay_s, answer = self._archive.exchange(ROOM, outbox.request, self._world.now_s)
+            delay_s, answer = hosted.connection.exchange(outbox.request)
             self._world.at(self._world.now_s + delay_s, partial(self._hear, hosted, answer))
             effects += [APPENDING] * (outbox.request.batch is not None)
         return effects

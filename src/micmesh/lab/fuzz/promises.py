@@ -20,9 +20,9 @@ _Key = tuple[str, int]
 
 @dataclass
 class Promises:
-    archive: list[Batch]
     surely_recorded: Callable[[float], bool]  # whether a node that is still alive recorded that true time
     on_event: Callable[[Event], None]
+    archive: list[Batch] = field(default_factory=list)  # as it was read back after the run
     broken: list[str] = field(default_factory=list)
     counts: Counter[str] = field(default_factory=Counter)
     live: dict[_Key, Frame] = field(default_factory=dict)
@@ -91,8 +91,9 @@ class Promises:
     def see_end(self, end: End) -> None:
         self.require(self._ends.setdefault(end.stream, end.seq) == end.seq, "order_repeat", f"{end.stream} ends twice")
 
-    def settle(self) -> None:
+    def settle(self, archive: list[Batch]) -> None:
         """After the run: the archive reads as one unbroken session, and holds exactly what clients got."""
+        self.archive = archive
         reader, stored = Reader(self), [event for batch in self.archive for event in batch.events]
         for event in stored:
             reader.follow(event)
@@ -115,12 +116,8 @@ class Promises:
             )
 
     def exposed_since_s(self) -> float:
-        """The true time of capture of the oldest frame that a client has and the archive lacks."""
-        stored = self.archive[-1].streams if self.archive else {}
-        exposed = (
-            it for (stream, seq), it in self.unsaved.items() if stream not in stored or seq >= stored[stream].frames
-        )
-        return min((frame.captured_at for frame in exposed), default=math.inf) - STARTED_AT
+        """The true time of capture of the oldest frame that a client has and that is not yet saved."""
+        return min((frame.captured_at for frame in self.unsaved.values()), default=math.inf) - STARTED_AT
 
 
 class Reader:

@@ -41,7 +41,7 @@ class StubbedRoom(ExitStack):
         return self._room.gateway.core
 
     def archived(self) -> list[Event]:
-        return [event for batch in self._room.archive.memory.logs[self._name] for event in batch.events]
+        return [event for batch in self._room.archive.memory.batches(self._name) for event in batch.events]
 
     def run(self, for_s: float) -> None:
         self.world.run_until(self.world.now_s + for_s)

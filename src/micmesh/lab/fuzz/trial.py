@@ -47,7 +47,7 @@ class Trial:
         scenario = Scenario(seed=schedule.seed, radio=Radio(loss=schedule.loss), room_tables=(room,))
         self.world = world = World(scenario, room, self._make_station, ZigzagMicrophone)
         self.archive = VirtualArchive(world, scenario)
-        self.promises = Promises(self.archive.memory.logs[ROOM], self._surely_recorded, world.faults.observer.see_event)
+        self.promises = Promises(self._surely_recorded, world.faults.observer.see_event)
         self._gateways: Gateways | None = None
         self._sound_ends_s = math.inf
         self._waiting: list[ScheduledFault] = []
@@ -72,9 +72,14 @@ class Trial:
                 self._gateways.close(self._sound_ends_s)
             self._wait("closing", _CLOSING_S, lambda: self._gateways and self._gateways.finished)
         if not promises.broken:
-            promises.settle()
+            promises.settle(self.archive.memory.read_back(ROOM))
         promises.counts.update(seconds=round(world.now_s))
         return Verdict(self._schedule.seed, promises.broken, promises.counts, self._trace)
+
+    def files(self, node: int) -> dict[str, bytes]:
+        """What a node would find on its disk."""
+        files = self.world.disks[node].files
+        return {name: self.world.keys.read_disk(node, bytes(data)) for name, data in files.items()}
 
     def _wait(self, what: str, limit_s: float, done: Callable[[], object]) -> None:
         give_up_at_s = self.world.now_s + limit_s

@@ -1,6 +1,6 @@
 """Which machine runs what, and on which port. Every machine works out the same answer from the same command line.
 
-A machine's port P is the front door (on machine 0 only). After it come the lab's own service, six ports for archive
+A machine's port P is the front door (on machine 0 only). After it come the lab's own service, three ports for archive
 servers, and one for each room: its gateway over TCP and its relay over UDP.
 """
 
@@ -17,7 +17,7 @@ from micmesh.lab.scenario import Room, Scenario
 
 LOOPBACK = "127.0.0.1"
 _FREE_PORTS = range(10_000, 16_000)  # below those that a system may hand to a node's socket: some start at 16,384
-_FIRST_ROOM = 1 + 2 * ARCHIVE_SERVERS
+_FIRST_ROOM = 1 + ARCHIVE_SERVERS
 
 
 @dataclass(frozen=True)
@@ -84,10 +84,7 @@ class Placement:
     @property
     def archive(self) -> list[ServerAddress]:
         hosts = [self.machines[machine] for machine in self.archive_hosts]
-        return [
-            ServerAddress(host.host, host.first_port + 1 + 2 * index, host.first_port + 2 + 2 * index)
-            for index, host in enumerate(hosts)
-        ]
+        return [ServerAddress(host.host, host.first_port + 1 + index) for index, host in enumerate(hosts)]
 
     def busy_port(self) -> int | None:
         here = self.here

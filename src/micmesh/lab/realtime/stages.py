@@ -125,7 +125,7 @@ class ArchiveStage(ProcessStage):
         """The archive does not use the radio."""
 
     def _program(self, victim: int, disk: Path) -> Callable[[], object]:
-        return partial(run_command, server_command(victim, self._placement.archive, disk, self._placement.token))
+        return partial(run_command, server_command(self._placement.archive[victim], disk, self._placement.token))
 
 
 def _copy_live(source: Path, target: Path) -> None:

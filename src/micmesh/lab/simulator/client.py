@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
-from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 
 
 class VirtualClient:
@@ -31,6 +31,8 @@ class VirtualClient:
                 self._next_seq[event.stream] = event.seq + 1
                 self._digests[event.stream, event.seq] = event.digest
                 self._unsaved[event.stream].add(event.seq)
+            case Gap():
+                self._next_seq[event.stream] = event.last + 1
             case Saved():
                 self._unsaved[event.stream].discard(event.seq)
             case Groups():
@@ -45,6 +47,8 @@ class VirtualClient:
         match event:
             case Frame():
                 return event.seq >= self._next_seq[event.stream]
+            case Gap():
+                return event.last >= self._next_seq[event.stream]
             case Saved():
                 return event.seq in self._unsaved[event.stream]
             case Groups():

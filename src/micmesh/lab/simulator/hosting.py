@@ -1,9 +1,11 @@
 """What a gateway's process and the archive's servers would do, on virtual time."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 
 from micmesh.archive.log import LogHead, NoAnswer
+from micmesh.archive.quorum import ArchiveUnreachableError
 from micmesh.events import Event
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.channel import Conditions
@@ -12,7 +14,7 @@ from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, ActiveFaults, DiskFate
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.lab.scenario import Scenario
 from micmesh.lab.simulator.client import VirtualClient
-from micmesh.lab.simulator.world import World
+from micmesh.lab.simulator.world import STARTED_AT, World
 from micmesh.protocol.station import Effect, Input
 
 
@@ -20,37 +22,33 @@ class VirtualArchive:
     """An archive in memory that suffers the scenario's faults, and any more through `world.strike(fault, faults)`."""
 
     def __init__(self, world: World, scenario: Scenario) -> None:
-        self.memory = MemoryArchive(seeded(scenario, "archive"))
+        self.memory = MemoryArchive(seeded(scenario, "archive"), lambda: STARTED_AT + world.now_s)
         self.faults = ActiveFaults(scenario.seed, None, ARCHIVE_SERVERS, scenario.radio, self)
-        self._world = world
         self._down: set[int] = set()
-        self._wiped: set[int] = set()
         for at_s, fault in timetable(scenario, None):
             world.at(at_s, partial(world.strike, fault, self.faults))
 
     def kill(self, victim: int, disk: DiskFate) -> None:
         self.set_paused(victim, True)
-        if disk != "kept":
-            self._wiped.add(victim)
+        self.memory.servers[victim].lose_power(disk)
 
     def start(self, victim: int) -> None:
-        """Dead and paused are alike here, so `set_paused` does it all."""
+        """Its disk and its boot were dealt with at the kill, so `set_paused` does the rest."""
 
     def set_paused(self, victim: int, paused: bool) -> None:
         if paused and victim not in self._down:
             self._down.add(victim)
-            self.memory.stop(victim, self._world.now_s)
+            self.memory.stop(victim)
         elif not paused and victim in self._down:
             self._down.remove(victim)
-            self.memory.start(victim, self._world.now_s, wiped=victim in self._wiped)
-            self._wiped.discard(victim)
+            self.memory.start(victim)
 
     def impose(self, conditions: Conditions) -> None:
         """The archive does not use the radio."""
 
 
 class HostedGateway:
-    """A gateway as a plain station: it carries offers to the archive and events to a client."""
+    """A gateway as a plain station: it carries requests to the archive and events to a client."""
 
     def __init__(
         self, core: Gateway, process: int, room: str, world: World, archive: MemoryArchive, client: VirtualClient
@@ -61,6 +59,7 @@ class HostedGateway:
         self._room = room
         self._world = world
         self._archive = archive
+        self._connection = archive.connect(room)
         self._client = client
         self._has_read_archive = False
         self._answer: LogHead | NoAnswer | None = None
@@ -77,15 +76,16 @@ class HostedGateway:
         if self.core.deposed:
             self._world.restart(self._process)
         if outbox.request is not None:
-            delay_s, answer = self._archive.exchange(self._room, outbox.request, self._world.now_s)
+            delay_s, answer = self._connection.exchange(outbox.request)
             self._world.at(self._world.now_s + delay_s, partial(self._hear, answer))
         return effects
 
     def _serve(self, events: list[Event]) -> None:
         self._client.term = self.core.term
         if self.core.is_saving and not self._has_read_archive:
-            self._has_read_archive = True
-            self._client.resume(event for batch in self._archive.logs[self._room] for event in batch.events)
+            with suppress(ArchiveUnreachableError):
+                self._client.resume(event for batch in self._archive.batches(self._room) for event in batch.events)
+                self._has_read_archive = True
         for event in events:
             self._client.hear(event)
 

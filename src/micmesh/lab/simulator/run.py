@@ -84,7 +84,7 @@ def _run_room(job: Job, room: Room, progress_line: int) -> Manifest:
             bar.update()
         rig.run()
         logs.air(world.channel.read_meter())
-    write_copy(job.folder / "archive", room.name, rig.archive.memory.logs[room.name])
+    write_copy(job.folder / "archive", room.name, rig.archive.memory.read_back(room.name))
     struck = sorted(world.faults.struck + rig.archive.faults.struck, key=lambda strike: strike.at_s)
     manifest.faults = [strike.record(STARTED_AT) for strike in struck]
     manifest.completed = True

@@ -18,6 +18,7 @@ from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     BackfillFrame,
     DurableAck,
+    Erase,
     Frame,
     FrameVersion,
     MemoryAck,
@@ -94,6 +95,8 @@ class Keeper:
                 self._store(message, heard.at_s)
             elif isinstance(message, ReplicaSet) and self._follows(message.term):
                 self._on_replica_set(message, heard.at_s)
+            elif isinstance(message, Erase):
+                self._wal.erase(message.tombstones)
             elif isinstance(message, RecoverRequest):
                 self._recovery_asked_at_s = heard.at_s
                 self._list_versions(message)

@@ -5,13 +5,17 @@ A station reads its disk only at boot, so the segments are also held in memory.
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol import wal_records
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import FrameVersion, RecoverRequest
 from micmesh.protocol.station import Append, Remove, Synced
+from micmesh.tombstones import Tombstone
 
 CAPACITY_BYTES = 24 << 20  # about ten minutes of a lively room
 _SEGMENT_BYTES = 256 << 10
@@ -19,7 +23,9 @@ _SYNC_EVERY_S = 0.15
 _SYNC_SLACK_S = 0.04  # by then the next versions have usually woken the node anyway
 _STUCK_AFTER_S = 2.0
 _RETRY_AFTER_S = 10.0
-_FILE = re.compile(r"choices-(\d+)")
+_ERASE_EVERY_S = 0.02  # a segment at a time, so that the node's other work goes on
+_UNAWAITED = 0  # a token
+_FILE = re.compile(r"versions-(\d+)")
 
 
 @dataclass(slots=True)
@@ -27,10 +33,13 @@ class _Segment:
     data: bytearray = field(default_factory=bytearray)
     last_seqs: dict[int, int] = field(default_factory=dict)
     last_emitted_at: float = -math.inf
+    first_captured_at: float = math.inf
+    to_erase: list[Tombstone] = field(default_factory=list)
 
     def index(self, version: FrameVersion) -> None:
         self.last_seqs[version.stream] = max(version.seq, self.last_seqs.get(version.stream, 0))
         self.last_emitted_at = max(self.last_emitted_at, version.emitted_at)
+        self.first_captured_at = min(self.first_captured_at, version.captured_at)
 
 
 class WriteAheadLog:
@@ -52,6 +61,9 @@ class WriteAheadLog:
         self._token = 0
         self._appended_at_s = -math.inf
         self._failed_at_s = -math.inf
+        self._deleted: set[Tombstone] = set()
+        self._deleted_until = -math.inf
+        self._has_to_erase = False
 
     def is_healthy(self, now_s: float) -> bool:
         """Whether what is put here can be expected to reach the disk."""
@@ -62,7 +74,8 @@ class WriteAheadLog:
         """False if the log is full. Nothing is ever pushed out to make room."""
         if self._bytes >= CAPACITY_BYTES:
             return False
-        record = wal_records.pack(version)
+        is_near = version.captured_at < self._deleted_until
+        record = wal_records.pack(_redacted(version, self._deleted) if is_near else version)
         segment = self._segments.setdefault(self._open, _Segment())
         segment.data += record
         segment.index(version)
@@ -71,7 +84,44 @@ class WriteAheadLog:
         self._waiting_bytes += len(record)
         return True
 
+    def erase(self, tombstones: Iterable[Tombstone]) -> None:
+        for tombstone in set(tombstones) - self._deleted:
+            if tombstone.why == "deleted":  # what has expired is a new tombstone every time
+                self._deleted.add(tombstone)
+                self._deleted_until = max(self._deleted_until, tombstone.stop)
+            for segment in self._segments.values():
+                if tombstone.overlaps(segment.first_captured_at, segment.last_emitted_at):
+                    segment.to_erase.append(tombstone)
+                    self._has_to_erase = True
+
     def step(self, now_s: float) -> float:
+        wake_at_s = self._sync(now_s)
+        if not self._has_to_erase:
+            return wake_at_s
+        due = [number for number, segment in self._segments.items() if segment.to_erase]
+        self._has_to_erase = bool(due)
+        if due and not self._is_being_filled(due[0]):
+            self._rewrite(due[0])
+        return min(wake_at_s, now_s + _ERASE_EVERY_S)
+
+    def _is_being_filled(self, number: int) -> bool:
+        return number == self._open and bool(self._waiting)
+
+    def _rewrite(self, number: int) -> None:
+        """A disk does its jobs in order, so the new file is synced before the old one goes."""
+        segment = self._segments[number]
+        tombstones, segment.to_erase = segment.to_erase, []
+        versions = list(wal_records.parse(bytes(segment.data)))
+        if (redacted := [_redacted(version, tombstones) for version in versions]) == versions:
+            return
+        data, new_number = b"".join(map(wal_records.pack, redacted)), max(self._open, *self._segments) + 1
+        self._bytes += len(data) - len(segment.data)
+        segment.data = bytearray(data)
+        self._segments[new_number] = self._segments.pop(number)
+        self._link.emit(Append(_name(new_number), data, _UNAWAITED))
+        self._link.emit(Remove(_name(number)))
+
+    def _sync(self, now_s: float) -> float:
         if not self._waiting or self._syncing:
             return math.inf
         if now_s < (due_s := self._appended_at_s + _SYNC_EVERY_S):
@@ -82,7 +132,7 @@ class WriteAheadLog:
         self._syncing, self._waiting, self._waiting_bytes = self._waiting, [], 0
         self._appended_at_s = now_s
         if len(data) >= _SEGMENT_BYTES:
-            self._open += 1
+            self._open = max(self._segments) + 1
         return math.inf
 
     def synced(self, result: Synced) -> list[FrameVersion]:
@@ -96,7 +146,7 @@ class WriteAheadLog:
 
     def release(self, before: float) -> None:
         for number, segment in list(self._segments.items()):
-            if segment.last_emitted_at < before and not (self._waiting or self._syncing):
+            if segment.last_emitted_at < before and not self._is_being_filled(number):
                 self._bytes -= len(self._segments.pop(number).data)
                 self._link.emit(Remove(_name(number)))
 
@@ -113,5 +163,13 @@ class WriteAheadLog:
         return [standing[key] for key in sorted(standing)]
 
 
+def _redacted(version: FrameVersion, tombstones: Iterable[Tombstone]) -> FrameVersion:
+    """A deleted frame keeps its place, as a lost one, so that a gateway can still recover those that follow it."""
+    span = version.captured_at, version.captured_at + SLOT_S
+    if not any(it.stream in (None, version.stream) and it.overlaps(*span) for it in tombstones):
+        return version
+    return replace(version, nodes=(), borrowed=(), degraded=True, digest=b"", coded=b"", fragile_end=False)
+
+
 def _name(number: int) -> str:
-    return f"choices-{number:08d}"
+    return f"versions-{number:08d}"

@@ -32,6 +32,7 @@ from micmesh.protocol.messages.groups import (
 from micmesh.protocol.messages.listening import MOST_LEFT_OUT, Listening, ListeningState
 from micmesh.protocol.messages.replication import (
     DurableAck,
+    Erase,
     FrameVersion,
     MemoryAck,
     Progress,
@@ -56,6 +57,7 @@ __all__ = [
     "Closed",
     "DurableAck",
     "Echo",
+    "Erase",
     "Frame",
     "FrameRequest",
     "FrameVersion",
@@ -129,4 +131,5 @@ Message: TypeAlias = (
     | VersionsRequest
     | VersionsReply
     | Superseded
+    | Erase
 )

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from micmesh.protocol.messages.audio import Percent
 from micmesh.protocol.messages.wire import Wire
 from micmesh.protocol.plan import GATEWAY_ID, NodeId, Serial, Slot
+from micmesh.tombstones import Tombstone
 
 UnixSeconds: TypeAlias = Annotated[float, Meta(ge=-1e10, le=1e10)]
 
@@ -54,7 +55,7 @@ class ReplicaSet(Wire, frozen=True, tag=30):
     keepers: tuple[NodeId, ...]
     former: tuple[NodeId, ...]  # no longer keepers, but they hold versions that the keepers may not have yet
     references: tuple[NodeId, ...]  # whose signals the keepers overhear, since they are the likeliest fallbacks
-    release_before: UnixSeconds  # versions emitted before this Unix time have long been on every archive server
+    release_before: UnixSeconds  # versions emitted before this Unix time have long been in the archive
     wants_air: bool = False  # it has more to fetch than the spare air will carry
     progress: Progress = Progress()
 
@@ -132,3 +133,10 @@ class Superseded(Wire, frozen=True, tag=38):
     """Refuses a `RecoverRequest`: the node follows this higher term."""
 
     term: Serial
+
+
+class Erase(Wire, frozen=True, tag=49):
+    """Some of what has been deleted from the room. Every node erases what it holds of that."""
+
+    tombstones: tuple[Tombstone, ...]
+    unix_now: UnixSeconds  # lets a node place the tombstones on its own clock

@@ -1,0 +1,32 @@
+"""Tells the nodes what has been deleted. It repeats the tombstones for ever, so a node that was off hears them too."""
+
+import math
+
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import Erase, Topic
+from micmesh.tombstones import Tombstone
+
+_REPEAT_S = 2.0
+_A_DATAGRAM = 30
+
+
+class ErasureBroadcast:
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._tombstones: tuple[Tombstone, ...] = ()
+        self._queue: list[Tombstone] = []
+        self._due_at_s = -math.inf
+
+    def update(self, tombstones: tuple[Tombstone, ...]) -> None:
+        if tombstones == self._tombstones:
+            return
+        known, self._tombstones = set(self._tombstones), tombstones
+        if new := [it for it in tombstones if it.why == "deleted" and it not in known]:
+            self._queue, self._due_at_s = self._queue + new, -math.inf
+
+    def step(self, now_s: float) -> None:
+        """The latest go first, since those are what a node may still hold."""
+        if now_s >= self._due_at_s and self._tombstones:
+            self._queue = self._queue or list(self._tombstones)
+            self._link.send(Topic.HEARTBEATS, Erase(tuple(self._queue[-_A_DATAGRAM:]), now_s))
+            self._queue, self._due_at_s = self._queue[:-_A_DATAGRAM], now_s + _REPEAT_S
