@@ -24,7 +24,7 @@ import uvloop
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.api.access import Access
 from micmesh.lab.runs.recorder import record
-from micmesh.proxy.server import serve_proxy
+from micmesh.proxy.server import Venue, serve_proxy
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, free_access
 
@@ -66,8 +66,9 @@ def main() -> None:
     gateways, outer = [(f"room-{n}", free_access()) for n in range(arguments.rooms)], free_access()
     for first in range(0, len(gateways), _ROOMS_A_PROCESS):
         _start(partial(_sound, dict(gateways[first : first + _ROOMS_A_PROCESS])))
-    door = _start(partial(serve_proxy, {room: access.url for room, access in gateways}, outer))
     with tempfile.TemporaryDirectory() as folder:
+        venue = Venue({room: access.url for room, access in gateways}, Path(folder), [], lab_opens_at=time.time())
+        door = _start(partial(serve_proxy, venue, outer))
         rooms, began = [room for room, _ in gateways], time.time() + _SETTLE_S
         deadline_at = began + arguments.seconds + 1
         recorder = _start(

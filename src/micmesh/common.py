@@ -3,6 +3,7 @@
 The checker shares these with the nodes, so nothing here processes sound.
 """
 
+import hmac
 import ipaddress
 import json
 import logging
@@ -45,6 +46,11 @@ def log_as_json(level: int = logging.INFO) -> None:
 def to_pcm16(samples: Samples) -> NDArray[np.int16]:
     """What a 16-bit converter makes of the samples."""
     return np.rint(samples * 32768).clip(-32768, 32767).astype(np.int16)
+
+
+def room_secret(secret: str, room: str) -> str:
+    """What one room's gateway is given in place of a secret of the whole venue."""
+    return hmac.digest(secret.encode(), b"room " + room.encode(errors="replace"), "sha256").hex()
 
 
 def is_loopback(host: str) -> bool:

@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 import soundfile
@@ -20,11 +21,17 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, Batch, LogHead
 from micmesh.commands.cli import main
 from micmesh.events import Event, Frame, SameTalker
+from micmesh.proxy.meetings import Meeting, Talker
 from tests.gateway.scripted_room import free_access, meeting, tone
 
 
 def archive(*words: object) -> int:
     return main(["archive", *map(str, words)])
+
+
+def meeting_file(folder: Path, talkers: dict[int, Talker]) -> Path:
+    (path := folder / "meeting.json").write_bytes(msgspec.json.encode(Meeting("m", "aspen", "", 0, 1, talkers=talkers)))
+    return path
 
 
 @pytest.fixture
@@ -64,12 +71,9 @@ def test_rooms_and_streams_are_listed(run: Path, capsys: pytest.CaptureFixture[s
 
 
 def test_an_export_is_aligned_and_says_where_each_frame_came_from(run: Path) -> None:
-    (run / "names.json").write_text('{"aspen": {"2": "Ada Byron"}}')
+    names = meeting_file(run, {1: Talker(["1"], "1"), 2: Talker(["2"], "Ada Byron")})
     out = run / "out"
-    assert (
-        archive("export", run, "aspen", "--start", "+1", "--stop", "+9", "--out", out, "--names", run / "names.json")
-        == 0
-    )
+    assert archive("export", run, "aspen", "--start", "+1", "--stop", "+9", "--out", out, "--meeting", names) == 0
     one, two, mixdown = (soundfile.read(out / f"{name}.flac", dtype="int16")[0] for name in ("1", "2", "mixdown"))
     assert len(one) == len(two) == 8 * 16_000
     assert np.array_equal(mixdown, one + two)
@@ -87,8 +91,8 @@ def test_an_export_is_aligned_and_says_where_each_frame_came_from(run: Path) -> 
 
 def test_an_export_joins_the_streams_of_one_talker_under_one_name(run: Path) -> None:
     write_copy(run / "archive", "aspen", [replace(it, links=(SameTalker("aspen", "2", "1"),)) for it in meeting()])
-    (run / "names.json").write_text('{"aspen": {"1": "Ada"}}')
-    assert archive("export", run, "aspen", "--out", run / "out", "--names", run / "names.json") == 0
+    names = meeting_file(run, {1: Talker(["1"], "Ada")})
+    assert archive("export", run, "aspen", "--out", run / "out", "--meeting", names) == 0
     assert json.loads((run / "out/export.json").read_text())["speakers"] == {"1": "Ada", "2": "Ada"}
     assert np.array_equal(*(soundfile.read(run / f"out/{name}.flac")[0] for name in ("talker-1", "mixdown")))
 

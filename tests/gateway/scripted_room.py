@@ -2,9 +2,13 @@
 
 import asyncio
 import socket
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
+from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
+from typing import Any
 
 import numpy as np
 
@@ -14,14 +18,17 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, to_audio
 from micmesh.gateway.alarms import Alarms
 from micmesh.gateway.api.access import Access
+from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent, extent_up_to
 from micmesh.gateway.api.web import http_protocol, listening
+from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Link
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.proxy.server import serve_proxy
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+from micmesh.proxy.server import Venue, serve_proxy
 
 
 def tone(stream: str, seq: int) -> bytes:
@@ -50,6 +57,8 @@ class ScriptedRoom:
         """A new gateway knows only the archive, and the frames that the nodes still hold."""
         self.recent = Recent()
         self.monitor = Monitor(self.name, Link(GATEWAY_ID, self.keys, Random(0)), self.recent, Alarms())
+        link = Link(GATEWAY_ID, self.keys, Random(0))
+        self.listening = ListeningAnnouncer(link, Timekeeper(link, Random(0)))
         self.now += 0.001
         first = max(len(self.archive) - tail_batches, 0)
         self.recent.open(Tail(self.archive[first:], self.archive[first - 1] if first else None), self.now)
@@ -114,7 +123,8 @@ class ScriptedRoom:
     @asynccontextmanager
     async def serving(self, access: Access) -> AsyncIterator[None]:
         api = LiveApi(self.name, self.recent, self.monitor, lambda: nullcontext(self), lambda: self.now)
-        async with http_protocol(api.routes(), access) as protocol, listening(protocol, access):
+        routes = [*api.routes(), *listening_routes(self.name, self.listening, self.recent, time.time)]
+        async with http_protocol(routes, access) as protocol, listening(protocol, access):
             yield
 
     def _next_frame(self, stream: str, degraded: bool) -> Frame:
@@ -156,8 +166,11 @@ def free_access(token: str | None = None) -> Access:
 
 
 @asynccontextmanager
-async def proxy(gateways: dict[str, str], access: Access, lab_url: str | None = None) -> AsyncIterator[None]:
-    task = asyncio.create_task(serve_proxy(gateways, access, lab_url=lab_url))
+async def proxy(gateways: dict[str, str], access: Access, **settings: Any) -> AsyncIterator[None]:
+    """Unless `settings` for the `Venue` say otherwise, each room has a meeting open, as in the lab."""
+    state = TemporaryDirectory()
+    defaults: dict[str, Any] = {"state": Path(state.name), "archive_urls": ["nats://127.0.0.1:1"], "lab_opens_at": 1.0}
+    task = asyncio.create_task(serve_proxy(Venue(gateways, **defaults | settings), access))
     while not task.done():
         try:
             _, writer = await asyncio.open_connection(access.host, access.port)
@@ -170,13 +183,16 @@ async def proxy(gateways: dict[str, str], access: Access, lab_url: str | None = 
     finally:
         task.cancel()
         await asyncio.wait([task])
+        state.cleanup()
+        if not task.cancelled():
+            task.result()
 
 
 @asynccontextmanager
-async def venue(room: ScriptedRoom, token: str | None = None) -> AsyncIterator[Access]:
+async def venue(room: ScriptedRoom, token: str | None = None, **settings: Any) -> AsyncIterator[Access]:
     """The room behind a proxy, whose address this gives."""
     inner, outer = free_access(token), free_access(token)
-    async with room.serving(inner), proxy({room.name: inner.url}, outer):
+    async with room.serving(inner), proxy({room.name: inner.url}, outer, **settings):
         yield outer
 
 

@@ -212,7 +212,8 @@ REQUESTS = [
     b"GET /v1/rooms/aspen/streams/1/pcm?token=x HTTP/1.1\r\n" + UPGRADE,
     b"GET /v1/rooms/aspen/nodes/1/pcm HTTP/1.1\r\n" + UPGRADE,
     b"GET /v1/rooms/aspen/status HTTP/1.1\r\nHost: localhost\r\nOrigin: http://[::1]:1\r\n\r\n",
-    b'PUT /v1/rooms/aspen/names/1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 14\r\n\r\n{"name":"Ada"}',
+    b"PATCH /v1/rooms/aspen/meetings/current/talkers/1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 14\r\n\r\n"
+    b'{"name":"Ada"}',
     b"POST /v1/lab/faults HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n",
     b"GET /v1/rooms/oak/captions HTTP/1.1\r\n" + UPGRADE,
     b"GET /page/index.html HTTP/1.1\r\nHost: localhost\r\nRange: bytes=0-5\r\n\r\n",

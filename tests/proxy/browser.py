@@ -7,6 +7,7 @@ import shutil
 import signal
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from importlib.metadata import distribution
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,7 @@ _FLAGS = [
     "--window-size=1440,1000",
 ]
 _PATIENCE_S = 90
+_AXE = "axe_core_python/axe.min.js"
 
 
 class Browser:
@@ -51,6 +53,18 @@ class Browser:
                 return value
             await asyncio.sleep(0.1)
         raise AssertionError(f"never true: {script}; errors: {self.errors}")
+
+    async def resize(self, width: int, height: int) -> None:
+        metrics = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": width < 600}
+        await self.call("Emulation.setDeviceMetricsOverride", **metrics)
+
+    async def accessibility_faults(self) -> Any:
+        """What axe finds, by rule."""
+        await self.evaluate(Path(str(distribution("axe-core-python").locate_file(_AXE))).read_text())
+        found = await self.evaluate(
+            "axe.run().then((it) => it.violations.map((rule) => [rule.id, rule.nodes[0].html]))"
+        )
+        return dict(found)
 
     async def texts(self, selector: str) -> Any:
         return await self.evaluate(f"[...document.querySelectorAll({json.dumps(selector)})].map((e) => e.textContent)")

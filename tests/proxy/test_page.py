@@ -1,7 +1,6 @@
 """The live page in real Chromium."""
 
 import asyncio
-import sys
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -15,15 +14,11 @@ from micmesh.gateway.api.web import http_protocol, json_response, listening
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat, NodeHealth, NodeStatusReport, Signal, Sketches
 from micmesh.protocol.plan import Group, Plan
-from micmesh.proxy import captioning
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
 from tests.proxy.browser import CHROMIUM, Browser, browser
+from tests.proxy.recognisers import script_captions
 
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
-
-RECOGNISER = """import time
-print('{"stream": "1", "text": "good <b>morning</b>", "final": true}', flush=True)
-time.sleep(60)"""
 
 # Each buffer's peak, as it is handed to the sound card.
 EAVESDROP = """window.played = []; const start = AudioBufferSourceNode.prototype.start;
@@ -92,14 +87,22 @@ async def visit(page: Browser, url: str, struck: list[object]) -> None:
     ]
 
     await page.type(".who input", "Ada")
-    await page.until("fetch('/v1/rooms/aspen/names?token=sesame').then((r) => r.json()).then((n) => n[1] === 'Ada')")
+    await page.until("fetch('/v1/meetings?q=ada&token=sesame').then((r) => r.json()).then((it) => it.meetings.length)")
     await page.open(f"{url}/?again#/room/aspen")
     await page.until("location.search && document.querySelector('.who input')?.value === 'Ada'")
+
+    await page.click("[data-do=mute]")
+    await page.until("document.querySelector('.meeting .state').textContent === 'Muted'")
+    await page.click("[data-do=invite]")
+    await page.until("document.querySelector('dialog[open] img')?.complete")
+    await page.open(await page.evaluate("document.querySelector('dialog a').href"))
+    await page.until("document.querySelector('#state')?.textContent === 'The room is muted.'")
+    assert await page.texts("#lines span") == ["Ada"]
     assert page.errors == []
 
 
 def test_a_technician_can_watch_listen_name_and_strike(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(captioning, "_PROGRAM", [sys.executable, "-c", RECOGNISER])
+    script_captions(monkeypatch, [("1", "good <b>morning</b>", True)])
 
     async def story() -> None:
         room, inner, outer, struck = ScriptedRoom(), free_access("sesame"), free_access("sesame"), list[object]()
@@ -107,7 +110,7 @@ def test_a_technician_can_watch_listen_name_and_strike(tmp_path: Path, monkeypat
         async with (
             room.serving(inner),
             lab(struck) as lab_url,
-            proxy({"aspen": inner.url, "birch": "http://127.0.0.1:1"}, outer, lab_url),
+            proxy({"aspen": inner.url, "birch": "http://127.0.0.1:1"}, outer, lab_url=lab_url),
             browser(tmp_path) as page,
         ):
             await visit(page, outer.url, struck)

@@ -10,6 +10,7 @@ import tempfile
 from collections.abc import AsyncIterator, Iterator, Mapping
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Protocol
 
 import numpy as np
 import soundfile
@@ -25,6 +26,12 @@ _HOP = RATE_HZ // 50
 _SPEECH_BELOW_LOUD_DB = 22.0
 _PAUSE_S = 0.5
 _SHORTEST_TURN_S = 0.2
+
+
+class Transcriber(Protocol):
+    def receive(self, frame: Frame) -> None: ...
+
+    def write(self, folder: Path) -> None: ...
 
 
 class _Track:
@@ -62,6 +69,7 @@ async def export(
     out: Path,
     names: Mapping[str, str],
     talkers: Talkers,
+    transcript: Transcriber | None = None,
 ) -> list[str]:
     """Returns the streams written. `out` appears whole or not at all."""
     if out.exists():
@@ -72,7 +80,7 @@ async def export(
     except OSError as error:
         raise InputError(f"cannot write {out} ({error.strerror}); choose another folder") from None
     try:
-        streams, length = await _write_tracks(span, frames, draft)
+        streams, length = await _write_tracks(span, frames, draft, transcript)
         if streams:
             _write_mix(streams, length, draft / "mixdown.flac")
             for talker in {talkers.of(stream) for stream in streams}:
@@ -82,6 +90,8 @@ async def export(
             _write_rttm(room, speakers, draft)
             summary = {"room": room, "start": stamp(span.start), "samples": length, "speakers": speakers}
             (draft / "export.json").write_text(json.dumps(summary, indent=2) + "\n")
+            if transcript:
+                transcript.write(draft)
             draft.rename(out)
         return streams
     finally:
@@ -89,7 +99,7 @@ async def export(
 
 
 async def _write_tracks(
-    span: Span, frames: AsyncIterator[tuple[Frame, Saved | None]], folder: Path
+    span: Span, frames: AsyncIterator[tuple[Frame, Saved | None]], folder: Path, transcript: Transcriber | None
 ) -> tuple[list[str], int]:
     limit = round((span.stop - span.start) * RATE_HZ)
     tracks: dict[str, _Track] = {}
@@ -99,6 +109,8 @@ async def _write_tracks(
                 raise InputError(
                     f"frame {frame.stream}:{frame.seq} is not as it was saved; run `micmesh archive verify`"
                 )
+            if transcript:
+                transcript.receive(frame)
             if frame.stream not in tracks:
                 tracks[frame.stream] = _Track(folder / f"{frame.stream}.flac")
                 files.callback(tracks[frame.stream].close)

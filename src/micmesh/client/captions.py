@@ -150,8 +150,12 @@ class WebVtt:
         self._file.flush()
 
     def _stamp(self, at: float) -> str:
-        seconds, milliseconds = divmod(max(0, round(1000 * (at - (self._origin_at or 0)))), 1000)
-        return f"{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}.{milliseconds:03}"
+        return timestamp(at - (self._origin_at or 0))
+
+
+def timestamp(elapsed_s: float) -> str:
+    seconds, milliseconds = divmod(max(0, round(1000 * elapsed_s)), 1000)
+    return f"{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}.{milliseconds:03}"
 
 
 async def caption(

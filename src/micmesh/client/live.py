@@ -3,9 +3,9 @@
 import asyncio
 import logging
 import math
-from collections.abc import AsyncGenerator
-from contextlib import aclosing
-from typing import Any
+from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
+from contextlib import aclosing, asynccontextmanager
+from typing import Any, BinaryIO
 
 import aiohttp
 from yarl import URL
@@ -71,11 +71,21 @@ class Client:
                 await asyncio.sleep(_RETRY_S)
 
     async def rooms(self) -> list[str]:
-        return [room["room"] for room in (await self._get("v1", "rooms"))["rooms"]]
+        return [room["room"] for room in (await self.request("GET", "rooms"))["rooms"]]
 
     async def status(self, room: str) -> dict[str, Any]:
         """The room's streams, nodes, delay and troubles, as docs/api.md describes them."""
-        return await self._get("v1", "rooms", room, "status")
+        return await self.request("GET", "rooms", room, "status")
+
+    async def request(self, method: str, *path: str, body: object = None, **query: str) -> dict[str, Any]:
+        """Any endpoint under /v1/ that answers in JSON."""
+        async with self._response(method, path, body, query) as response:
+            return dict(await response.json())
+
+    async def download(self, file: BinaryIO, *path: str) -> None:
+        async with self._response("GET", path, None, {}) as response:
+            async for chunk in response.content.iter_any():
+                file.write(chunk)
 
     async def _connect(
         self, session: aiohttp.ClientSession, room: str, progress: Progress
@@ -91,17 +101,22 @@ class Client:
             async with session.get(url) as response:
                 raise InputError(await _explanation(response)) from None
 
-    async def _get(self, *path: str) -> dict[str, Any]:
+    @asynccontextmanager
+    async def _response(
+        self, method: str, path: Sequence[str], body: object, query: Mapping[str, str]
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        is_long = method == "DELETE" or path[-1] == "export"  # both read a whole meeting
+        timeout = aiohttp.ClientTimeout(None if is_long else _HANDSHAKE_S, sock_connect=_HANDSHAKE_S)
+        url = self._url.joinpath("v1", *path).with_query(query)
         try:
             async with (
-                asyncio.timeout(_HANDSHAKE_S),
                 self._session() as session,
-                session.get(self._url.joinpath(*path)) as response,
+                session.request(method, url, json=body, timeout=timeout) as response,
             ):
                 if not response.ok:
                     raise InputError(await _explanation(response))
-                return dict(await response.json())
-        except (aiohttp.ClientError, OSError) as error:
+                yield response
+        except (aiohttp.ClientError, TimeoutError) as error:
             raise self._unreachable(error) from error
 
     def _session(self) -> aiohttp.ClientSession:

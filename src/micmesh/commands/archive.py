@@ -31,7 +31,7 @@ from micmesh.archive.stores import RunCopy, Servers
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Talkers
-from micmesh.proxy.names import read_names
+from micmesh.proxy.meetings import read_meeting
 from micmesh.tombstones import Tombstone
 
 _DAY_S = 86_400
@@ -49,7 +49,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         parsers[action].add_argument("--start", metavar="TIME")
         parsers[action].add_argument("--stop", metavar="TIME")
     parsers[_export].add_argument("--out", type=Path, required=True, metavar="FOLDER", help="a new folder")
-    parsers[_export].add_argument("--names", type=Path, metavar="JSON", help="the proxy's file of talkers' names")
+    parsers[_export].add_argument("--meeting", type=Path, metavar="JSON", help="the proxy's file: its span and names")
+    parsers[_export].add_argument("--transcript", action="store_true", help="add one, as WebVTT and as text")
+    parsers[_export].add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
     parsers[_delete].add_argument("--stream", type=int, action="append", metavar="ID", help="only this; may repeat")
     parsers[_delete].add_argument("--all", action="store_true", help="the whole room, up to now")
     parsers[_retain].add_argument("--days", type=float, required=True, help="'inf' keeps everything, as at first")
@@ -85,9 +87,19 @@ async def _list(store: Store, arguments: argparse.Namespace) -> int:
 async def _export(store: Store, arguments: argparse.Namespace) -> int:
     """write a span as aligned FLAC for each talker, with a mixdown, RTTM and each frame's provenance"""
     room, span = arguments.room, await _span(store, arguments)
-    names = read_names(arguments.names).get(room, {}) if arguments.names else {}
+    names: dict[str, str] = {}
+    if arguments.meeting:
+        if (meeting := read_meeting(arguments.meeting)).room != room:
+            raise InputError(f"{arguments.meeting} is a meeting in room {meeting.room!r}")
+        span = Span(max(span.start, meeting.opened_at), min(span.stop, meeting.closed_at or math.inf))
+        names = meeting.names
     talkers = Talkers((await spans.newest_batch(store, room)).links)
-    if not (streams := await export(room, span, spans.frames_of(store, room, span), arguments.out, names, talkers)):
+    frames, transcript = spans.frames_of(store, room, span), None
+    if arguments.transcript:
+        from micmesh.client.transcript import Transcript  # only this needs the extra `captions`
+
+        transcript = Transcript(arguments.recogniser, span.start, lambda stream: talkers.name_of(stream, names))
+    if not (streams := await export(room, span, frames, arguments.out, names, talkers, transcript)):
         raise InputError(f"the archive has no audio of {room} from {span}; nobody had a stream, or it was deleted")
     print(f"{arguments.out}: {len(streams)} streams from {stamp(span.start)}")
     return 0

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import msgspec
 
-from micmesh.client.asr import Recogniser
+from micmesh.client.asr import load_recogniser
 from micmesh.client.captions import Caption, WebVtt, caption
 from micmesh.commands.connecting import add_client_arguments, client_from
 from micmesh.common import InputError
@@ -28,11 +28,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--vtt", type=Path, metavar="FILE", help="also write WebVTT to this new file")
     parser.add_argument("--json", action="store_true", help="print lines of JSON, unfinished phrases too")
     parser.add_argument("--threads", type=int, default=3, help="talkers to recognise at once (default: %(default)s)")
+    parser.add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
     add_client_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    client = client_from(arguments)
+    client, transcribe = client_from(arguments), load_recogniser(arguments.recogniser)
     asyncio.run(client.status(arguments.room))  # so that a wrong room or token leaves no file behind
     with ExitStack() as stack:
         try:
@@ -41,7 +42,7 @@ def run(arguments: argparse.Namespace) -> int:
             raise InputError(f"cannot create {arguments.vtt}: {error.strerror}; give --vtt a new file") from error
         show = _print_json if arguments.json else _Screen().show
         events = client.events(arguments.room)
-        asyncio.run(caption(events, Recogniser().transcribe, show, subtitles, max(1, arguments.threads)))
+        asyncio.run(caption(events, transcribe, show, subtitles, max(1, arguments.threads)))
     return 0
 
 

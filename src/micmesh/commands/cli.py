@@ -28,16 +28,19 @@ COMMANDS = {
     "gateway": "run a room's gateway",
     "archive-server": "run one of the archive's three servers",
     "door": "run the reverse proxy: a venue's rooms and pages at one address",
+    "token": "make a signed, expiring token for a role and a room",
+    "meeting": "open, mute, close, find, export and erase meetings",
     "archive": "list, export, verify and delete what has been saved",
     "listen": "write one talker's stream to standard output as PCM",
 }
 # The extra that brings each command's libraries. A command that is not listed needs the lab.
-_EXTRAS = dict.fromkeys(("gateway", "door", "archive", "archive-server", "listen"), "gateway") | {
+_EXTRAS = dict.fromkeys(("gateway", "door", "archive", "archive-server", "listen", "meeting", "token"), "gateway") | {
     "captions": "captions",
     "train-filter": "train",
     "train-guard": "train",
     "train-speaker": "train",
 }
+_MODULE_EXTRAS = {"onnxruntime": "captions"}
 
 
 def main(argv: Sequence[str] | None = None) -> int:
@@ -50,7 +53,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     except ModuleNotFoundError as error:
         if (error.name or "micmesh").startswith("micmesh"):
             raise
-        extra = _EXTRAS.get(words[0], "lab")
+        extra = _MODULE_EXTRAS.get(str(error.name)) or _EXTRAS.get(words[0], "lab")
         problem = f"`{words[0]}` needs the module {error.name}; run `pip install 'micmesh[{extra}]'`"
     except OSError as error:
         if error.filename is None:

@@ -2,10 +2,14 @@
 
 import argparse
 import os
+import re
 from pathlib import Path
 
 from micmesh.client.live import DEFAULT_URL, Client
+from micmesh.common import InputError
 from micmesh.gateway.api.access import Access
+
+_SHORTEST_SECRET = 20
 
 
 def add_client_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,6 +32,20 @@ def add_server_arguments(parser: argparse.ArgumentParser) -> None:
 
 def access_from(arguments: argparse.Namespace) -> Access:
     return Access(arguments.host, arguments.port, arguments.token, arguments.tls_cert, arguments.tls_key)
+
+
+def require_strong(secret: str | None) -> None:
+    """Every attendee's token is signed with it, so anyone could try guesses at leisure."""
+    if secret and len(secret) < _SHORTEST_SECRET:
+        raise InputError(
+            f"the venue's secret needs {_SHORTEST_SECRET} characters; make one with `openssl rand -hex 24`"
+        )
+
+
+def archive_urls(written: str) -> list[str]:
+    if not all(re.fullmatch(r"(nats|tls)://[^/]+", url) for url in written.split(",")):
+        raise InputError("write --archive as nats://HOST:PORT,nats://HOST:PORT,nats://HOST:PORT")
+    return written.split(",")
 
 
 def _add_token(parser: argparse.ArgumentParser) -> None:

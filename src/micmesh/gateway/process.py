@@ -65,10 +65,10 @@ async def serve(
         return json_response(core.term)
 
     routes = [
-        web.get(f"/v1/rooms/{room}/term", tell_term),
+        web.get("/v1/rooms/{room}/term", tell_term),
         *api.routes(),
         *fleet.routes(),
-        *listening_routes(room, core.listening, devices.clock.now_s),
+        *listening_routes(room, core.listening, recent, devices.clock.now_s),
     ]
     async with (
         fleet.enrolling(),

@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from http import HTTPStatus
 from typing import cast
 
@@ -10,19 +10,21 @@ import msgspec
 from multidict import CIMultiDict
 from yarl import URL
 
-from micmesh.gateway.api.access import Access, RefusalError
+from micmesh.gateway.api.access import HISTORY_FROM, RefusalError
 from micmesh.gateway.api.web import MAX_LINE_BYTES, limit_buffers
+from micmesh.proxy.admission import Admission, Attempt
+from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.tokens import Grant
 
-_FOR_A_ROOM = re.compile(rb"GET (/v1/rooms/[^/?\s]+/(?:live|status|streams/|nodes/)\S*) HTTP/")
+_FOR_A_GATEWAY = re.compile(
+    rb"GET (?P<target>/v1/rooms/[^/?\s]+/(?P<resource>live|status|(?:streams|nodes)/\w+/pcm)(?:\?\S*)?) HTTP/"
+)
+_ROUTES = {b"streams": "streams/{stream}/pcm", b"nodes": "nodes/{node}/pcm"}
+_PASSED_ON = re.compile(r"connection|upgrade|sec-websocket-[a-z]+", re.IGNORECASE)
 _HEAD_WITHIN_S = 10.0
 _HOLD_S = 3.0  # a client that comes while its gateway restarts is held, and served as soon as the gateway is up
 _RETRY_S = 0.05
-
-
-def gateway_of(room: str, gateways: Mapping[str, str]) -> URL:
-    if room not in gateways:
-        raise RefusalError(404, f"there is no room {room!r}; the rooms are {', '.join(gateways)}")
-    return URL(gateways[room])
+_RECHECK_S = 0.5
 
 
 class Router(asyncio.Protocol):
@@ -30,9 +32,9 @@ class Router(asyncio.Protocol):
 
     _transport: asyncio.Transport
 
-    def __init__(self, gateways: Mapping[str, str], access: Access, own: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(self, gateways: Gateways, admission: Admission, own: Callable[[], asyncio.Protocol]) -> None:
         self._gateways = gateways
-        self._access = access
+        self._admission = admission
         self._own = own
         self._received = b""
         self._joining: asyncio.Task[None] | None = None
@@ -52,36 +54,57 @@ class Router(asyncio.Protocol):
         if self._joining or (not complete and len(head) < 2 * MAX_LINE_BYTES):
             return
         self._timeout.cancel()
-        if request := _FOR_A_ROOM.match(head):
+        if request := _FOR_A_GATEWAY.match(head):
             self._transport.pause_reading()
-            self._joining = asyncio.create_task(self._join(request[1], head))
+            self._joining = asyncio.create_task(self._join(request, head))
         else:
             own = self._own()
             self._transport.set_protocol(own)
             own.connection_made(self._transport)
             own.data_received(self._received)
 
-    async def _join(self, target: bytes, head: bytes) -> None:
+    async def _join(self, request: re.Match[bytes], head: bytes) -> None:
+        url = URL(request["target"].decode("latin-1"), encoded=True)
+        fields = (line.partition(":") for line in re.split(r"[\r\n]+", head.decode("latin-1"))[1:])
+        headers = CIMultiDict((name, value.strip()) for name, _, value in fields)
+        room, resource = url.parts[3], request["resource"]
+        route = "GET /v1/rooms/{room}/" + _ROUTES.get(resource.partition(b"/")[0], resource.decode())
+        address = (self._transport.get_extra_info("peername") or [""])[0]
         try:
-            url = URL(target.decode("latin-1"), encoded=True)
-            fields = (line.partition(":") for line in head.decode("latin-1").split("\r\n")[1:])
-            self._access.admit(CIMultiDict((name, value.strip()) for name, _, value in fields), url.query)
-            upstream = await self._connect(url.parts[3])
+            grant = self._admission.admit(Attempt(route, url.path, room, address, headers, url.query))
+            upstream = await self._connect(room)
         except RefusalError as refusal:
             self._refuse(refusal)
             return
         limit_buffers(self._transport)
         limit_buffers(upstream)
         self._transport.set_protocol(_Copier(upstream))
-        upstream.write(self._received)
+        # The head is made afresh, so the gateway sees neither the client's token nor a limit that the client wrote.
+        passed = {name: value for name, value in headers.items() if _PASSED_ON.fullmatch(name)}
+        passed |= self._gateways.headers(room)
+        passed |= {"Host": "localhost", HISTORY_FROM: str(self._admission.history_from(grant, room))}
+        target = re.sub(rb"(?<=[?&])token=[^&]*", b"", request["target"]).decode("latin-1")
+        lines = [f"GET {target} HTTP/1.1", *map(": ".join, passed.items()), "", ""]
+        upstream.write("\r\n".join(lines).encode("latin-1") + self._received[len(head) + 4 :])
         self._transport.resume_reading()
+        if grant:
+            self._close_when_lapsed(grant, upstream)
+
+    def _close_when_lapsed(self, grant: Grant, upstream: asyncio.Transport) -> None:
+        """The client then reconnects, and is told why it is refused."""
+        try:
+            self._admission.require_current(grant)
+        except RefusalError:
+            upstream.abort()
+        if not upstream.is_closing():
+            asyncio.get_running_loop().call_later(_RECHECK_S, self._close_when_lapsed, grant, upstream)
 
     async def _connect(self, room: str) -> asyncio.Transport:
-        gateway = gateway_of(room, self._gateways)
-        assert gateway.host and gateway.port
         try:
             async with asyncio.timeout(_HOLD_S):
                 while True:
+                    gateway = self._gateways.url(room)
+                    assert gateway.host and gateway.port
                     try:
                         upstream, copier = await asyncio.get_running_loop().create_connection(
                             _Copier, gateway.host, gateway.port, ssl=gateway.scheme == "https"

@@ -1,87 +1,125 @@
-"""The reverse proxy's web server. It serves the pages, and connects each client to its room's gateway."""
+"""The reverse proxy's web server. It serves the pages and the meetings, and connects each client to its gateway."""
 
 import asyncio
 import gc
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
-from typing import Annotated
 
 import aiohttp
-import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from micmesh.archive.stores import Servers
 from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.api.access import Access, RefusalError
 from micmesh.gateway.api.status import RoomStatus
-from micmesh.gateway.api.web import accept_websocket, http_protocol, json_response, listening
+from micmesh.gateway.api.web import http_protocol, json_response, listening
+from micmesh.proxy import tokens
+from micmesh.proxy.admission import GRANT, AccessLog, Admission
 from micmesh.proxy.captioning import Captioning
+from micmesh.proxy.exporting import Exporter
+from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meeting_api import MeetingApi
+from micmesh.proxy.meetings import Meetings
 from micmesh.proxy.metrics import exposition
-from micmesh.proxy.names import Names
-from micmesh.proxy.router import Router, gateway_of
+from micmesh.proxy.programs import child
+from micmesh.proxy.reconciler import Reconciler
+from micmesh.proxy.router import Router
 
 _PAGE = Path(__file__).with_name("page")
-_STATUS_WITHIN = aiohttp.ClientTimeout(total=0.8)
+_PAGES = {"/": "index.html", "/captions": "captions.html", "/meetings": "meetings.html"}
+_PAGE_HEADERS = {"Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'"}
 _LAB_WITHIN = aiohttp.ClientTimeout(total=5)
 _STATUS_FRESH_S = 0.5
-_decode_status = msgspec.json.Decoder(RoomStatus).decode
+_CHILD_TOKEN_S = 366 * 86_400
+_RECOGNISER_NICENESS = 15  # the rooms' own processes come first
 
 
-class _Naming(msgspec.Struct):
-    name: Annotated[str, msgspec.Meta(max_length=80)]
+@dataclass(frozen=True)
+class Venue:
+    gateways: Mapping[str, str]  # each room's gateway's URL
+    state: Path  # a folder for the meetings and the access log
+    archive_urls: Sequence[str]
+    archive_token: str | None = None
+    recogniser: str | None = None  # as `micmesh captions --recogniser`
+    lab_url: str | None = None
+    lab_opens_at: float | None = None  # the lab has a meeting open in each room from this time
 
 
-async def serve_proxy(
-    gateways: Mapping[str, str], access: Access, *, lab_url: str | None = None, names_path: Path | None = None
-) -> None:
-    """Runs until it is cancelled. `gateways` maps each room to its gateway's URL; all share the proxy's token."""
-    headers = {"Authorization": f"Bearer {access.token}"} if access.token else {}
-    async with aiohttp.ClientSession(headers=headers, connector=aiohttp.TCPConnector(limit=0)) as session:
-        endpoints = _Endpoints(gateways, session, access.token, lab_url, Names(names_path))
+async def serve_proxy(venue: Venue, access: Access) -> None:
+    """Runs until it is cancelled. `access.token` is the venue's secret."""
+    meetings, access_log = Meetings(venue.state / "meetings"), AccessLog(venue.state / "access.jsonl")
+    for room in venue.gateways:
+        if venue.lab_opens_at is not None and not meetings.latest(room):
+            meetings.open(room, "Simulated meeting", venue.lab_opens_at, None, None)
+    admission = Admission(access, meetings, access_log)
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        gateways = Gateways(venue.gateways, access.token, session)
+        reconciler = Reconciler(meetings, gateways, Servers(venue.archive_urls, venue.archive_token).delete, access_log)
+        meeting_api = MeetingApi(meetings, reconciler, gateways, access.token)
+        endpoints = _Endpoints(venue, access.token, session, gateways, admission, meetings, meeting_api)
+
+        def router() -> Router:
+            return Router(gateways, admission, own)
+
         async with (
-            http_protocol(endpoints.routes(), access) as own,
-            listening(lambda: Router(gateways, access, own), access),
+            http_protocol([*endpoints.routes(), *meeting_api.routes()], access, admission.admit_request) as own,
+            listening(router, access),
+            listening(router, Access(port=0)) as endpoints.local_url,
+            asyncio.TaskGroup() as tasks,
         ):
             gc.freeze()
-            await asyncio.Future()
+            tasks.create_task(reconciler.run())
+            for captioning in endpoints.captioning.values():
+                tasks.create_task(captioning.run())
 
 
 class _Endpoints:
+    local_url: str  # where the proxy's own child processes reach it, as clients like any other
+
     def __init__(
         self,
-        gateways: Mapping[str, str],
+        venue: Venue,
+        secret: str | None,
         session: aiohttp.ClientSession,
-        token: str | None,
-        lab_url: str | None,
-        names: Names,
+        gateways: Gateways,
+        admission: Admission,
+        meetings: Meetings,
+        meeting_api: MeetingApi,
     ) -> None:
-        self._gateways = gateways
+        self.captioning = {
+            room: Captioning(partial(meetings.current, room), partial(self._recogniser, room)) for room in gateways
+        }
+        self._venue = venue
+        self._secret = secret
         self._session = session
-        self._lab_url = lab_url
-        self._names = names
-        self._captioning = {room: Captioning(room, url, token) for room, url in gateways.items()}
+        self._gateways = gateways
+        self._admission = admission
+        self._meetings = meetings
+        self._meeting_api = meeting_api
+        self._exporter = Exporter(venue.state / "exports", venue.archive_urls, venue.archive_token, venue.recogniser)
         self._poll: asyncio.Future[list[RoomStatus]] | None = None
         self._polled_at_s = 0.0
 
     def routes(self) -> list[web.AbstractRouteDef]:
         return [
-            web.get("/", self._page),
+            *(web.get(path, self._page) for path in _PAGES),
             web.static("/page", _PAGE),
             web.get("/health", self._health),
             web.get("/metrics", self._metrics),
             web.get("/v1/rooms", self._rooms),
-            web.get("/v1/rooms/{room}/names", self._get_names),
-            web.put("/v1/rooms/{room}/names/{stream:[0-9]{1,20}}", self._put_name),
             web.get("/v1/rooms/{room}/captions", self._captions),
+            web.get("/v1/rooms/{room}/meetings/{meeting}/export", self._export),
             web.get("/v1/lab/faults", self._lab),
             web.post("/v1/lab/faults", self._lab),
         ]
 
-    async def _page(self, _: web.Request) -> web.StreamResponse:
-        return web.FileResponse(
-            _PAGE / "index.html", headers={"Content-Security-Policy": "default-src 'self'; img-src data:"}
-        )
+    async def _page(self, request: web.Request) -> web.StreamResponse:
+        return web.FileResponse(_PAGE / _PAGES[request.path], headers=_PAGE_HEADERS)
 
     async def _health(self, _: web.Request) -> web.StreamResponse:
         rooms = await self._statuses()
@@ -94,40 +132,43 @@ class _Endpoints:
     async def _metrics(self, _: web.Request) -> web.StreamResponse:
         return web.Response(body=exposition(await self._statuses()), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
-    async def _rooms(self, _: web.Request) -> web.StreamResponse:
-        rooms = sorted(await self._statuses(), key=lambda r: (r.reachable, -len(r.troubles), -(r.degraded_share or 0)))
-        return json_response({"rooms": rooms, "lab": self._lab_url is not None})
-
-    async def _get_names(self, request: web.Request) -> web.StreamResponse:
-        return json_response(self._names.of(self._room(request)))
-
-    async def _put_name(self, request: web.Request) -> web.StreamResponse:
-        room = self._room(request)
-        try:
-            naming = msgspec.json.decode(await request.read(), type=_Naming)
-        except (msgspec.DecodeError, ValueError) as error:
-            raise RefusalError(400, f'send {{"name": "..."}}: {error}') from None
-        await self._names.set(room, request.match_info["stream"], naming.name.strip())
-        return json_response(self._names.of(room))
+    async def _rooms(self, request: web.Request) -> web.StreamResponse:
+        grant = request[GRANT]
+        rooms = [room for room in await self._statuses() if grant is None or grant.covers(room.room)]
+        rooms.sort(key=lambda room: (room.reachable, -len(room.troubles), -(room.degraded_share or 0)))
+        current = (self._meetings.current(room.room) for room in rooms)
+        meetings = {meeting.room: self._meeting_api.describe(meeting) for meeting in current if meeting}
+        return json_response({"rooms": rooms, "meetings": meetings, "lab": self._venue.lab_url is not None})
 
     async def _captions(self, request: web.Request) -> web.StreamResponse:
-        captioning = self._captioning[self._room(request)]
-        await captioning.serve(socket := await accept_websocket(request))
-        return socket
+        self._gateways.url(room := request.match_info["room"])
+        return await self.captioning[room].serve(request, partial(self._admission.require_current, request[GRANT]))
+
+    async def _export(self, request: web.Request) -> web.StreamResponse:
+        meeting = self._meeting_api.find(request)
+        await self._meeting_api.settle(meeting)
+        return await self._exporter.send(request, meeting, self._meetings.path_of(meeting))
+
+    def _recogniser(self, room: str) -> AbstractAsyncContextManager[asyncio.subprocess.Process]:
+        chosen = ["--recogniser", self._venue.recogniser] if self._venue.recogniser else []
+        words = ["captions", "--url", self.local_url, "--json", *chosen, "--", room]
+        return child(words, self._child_token("recogniser", room), _RECOGNISER_NICENESS)
+
+    def _child_token(self, who: str, room: str) -> dict[str, str]:
+        return {"MICMESH_TOKEN": tokens.issue(self._secret, who, "audio", room, _CHILD_TOKEN_S)} if self._secret else {}
 
     async def _lab(self, request: web.Request) -> web.StreamResponse:
-        if self._lab_url is None:
+        if self._venue.lab_url is None:
             raise RefusalError(404, "this is not a lab; faults can be injected only under `micmesh run` or `demo`")
-        url, body = self._lab_url.rstrip("/") + request.path, await request.read()
+        url, body = self._venue.lab_url.rstrip("/") + request.path, await request.read() or None
+        headers = {"Authorization": f"Bearer {self._secret}"} if self._secret else {}
         try:
-            async with self._session.request(request.method, url, data=body or None, timeout=_LAB_WITHIN) as answer:
-                return web.Response(status=answer.status, body=await answer.read(), content_type=answer.content_type)
+            async with self._session.request(
+                request.method, url, data=body, headers=headers, timeout=_LAB_WITHIN
+            ) as it:
+                return web.Response(status=it.status, body=await it.read(), content_type=it.content_type)
         except (aiohttp.ClientError, TimeoutError):
             raise RefusalError(503, "the lab does not answer") from None
-
-    def _room(self, request: web.Request) -> str:
-        gateway_of(request.match_info["room"], self._gateways)
-        return request.match_info["room"]
 
     async def _statuses(self) -> list[RoomStatus]:
         """Polls each gateway at most twice a second, however many clients ask."""
@@ -137,11 +178,7 @@ class _Endpoints:
         return await asyncio.shield(self._poll)
 
     async def _status(self, room: str) -> RoomStatus:
-        url = gateway_of(room, self._gateways).joinpath("v1", "rooms", room, "status")
-        try:
-            async with self._session.get(url, timeout=_STATUS_WITHIN, raise_for_status=True) as answer:
-                return _decode_status(await answer.read())
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
-            return RoomStatus(
-                room=room, reachable=False, troubles=["the gateway does not answer"], alarms=[Alarm.GATEWAY_DOWN]
-            )
+        status = await self._gateways.ask("GET", room, "status", RoomStatus)
+        return status or RoomStatus(
+            room=room, reachable=False, troubles=["the gateway does not answer"], alarms=[Alarm.GATEWAY_DOWN]
+        )

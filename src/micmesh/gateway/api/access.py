@@ -8,9 +8,10 @@ from pathlib import Path
 
 from yarl import URL
 
-from micmesh.common import InputError, is_loopback
+from micmesh.common import InputError, is_loopback, room_secret
 
 TOO_SLOW = 4408  # a WebSocket close code
+HISTORY_FROM = "Micmesh-History-From"  # a header from the proxy: the Unix time of the oldest frame to send
 
 
 class RefusalError(Exception):
@@ -27,6 +28,10 @@ class DropError(Exception):
     def __init__(self, code: int, reason: str) -> None:
         super().__init__(reason)
         self.code = code
+
+
+def offered_token(headers: Mapping[str, str], query: Mapping[str, str]) -> str:
+    return query.get("token") or headers.get("Authorization", "").removeprefix("Bearer ")
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,11 +64,11 @@ class Access:
             raise InputError(f"cannot use {self.tls_cert} for TLS ({error}); give a PEM certificate and key") from None
         return context
 
-    def admit(self, headers: Mapping[str, str], query: Mapping[str, str]) -> None:
+    def admit(self, headers: Mapping[str, str], query: Mapping[str, str], room: str = "") -> None:
         """Raises RefusalError unless the request may be served. `headers` must ignore case."""
         if self.token:
-            offered = query.get("token") or headers.get("Authorization", "").removeprefix("Bearer ")
-            if not hmac.compare_digest(offered.encode(errors="replace"), self.token.encode()):
+            offered = offered_token(headers, query).encode(errors="replace")
+            if not any(hmac.compare_digest(offered, it.encode()) for it in (self.token, room_secret(self.token, room))):
                 raise RefusalError(401, "the token is missing or wrong; give the one that the server was started with")
         elif not _is_own_page(headers):
             # Otherwise any web site that a technician opens, or any other local server's page,

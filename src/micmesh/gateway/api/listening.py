@@ -5,6 +5,7 @@ from collections.abc import Callable
 from aiohttp import web
 from msgspec import Struct
 
+from micmesh.gateway.api.recent import Recent, time_of
 from micmesh.gateway.api.web import json_response, read_json, require_room
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.protocol.messages import ListeningState
@@ -13,12 +14,19 @@ from micmesh.protocol.messages import ListeningState
 class ListeningReport(Struct, frozen=True):
     revision: int  # that the gateway now holds
     unmuted_nodes: list[int]
+    streams: list[str]  # of the latest span of listening, oldest first
+    same_talker: dict[str, str]  # those of them that go on from an earlier stream
 
 
-def listening_routes(room: str, announcer: ListeningAnnouncer, unix_s: Callable[[], float]) -> list[web.RouteDef]:
+def listening_routes(
+    room: str, announcer: ListeningAnnouncer, recent: Recent, unix_s: Callable[[], float]
+) -> list[web.RouteDef]:
     async def put(request: web.Request) -> web.StreamResponse:
         require_room(request, room)
         announcer.set(await read_json(request, ListeningState), unix_s())
-        return json_response(ListeningReport(announcer.state.revision, announcer.unmuted_nodes(unix_s())))
+        state = announcer.state
+        streams = [stream for stream, extent in recent.extents.items() if time_of(extent.frames, extent) > state.start]
+        links = {link.stream: link.earlier for link in recent.links if link.stream in streams}
+        return json_response(ListeningReport(state.revision, announcer.unmuted_nodes(unix_s()), streams, links))
 
     return [web.put("/v1/rooms/{room}/listening", put)]

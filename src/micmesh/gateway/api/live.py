@@ -12,7 +12,7 @@ from aiohttp import WSCloseCode, web
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Frame, to_audio, to_message
-from micmesh.gateway.api.access import TOO_SLOW, DropError, RefusalError
+from micmesh.gateway.api.access import HISTORY_FROM, TOO_SLOW, DropError, RefusalError
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed, Past
 from micmesh.gateway.api.monitor import Monitor
@@ -57,7 +57,7 @@ class LiveApi:
     async def _live(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
         cursor = Cursor.resuming(request.query) if "from" in request.query else None
-        return await self._send(request, self._events(cursor))
+        return await self._send(request, self._events(cursor, _history_from(request)))
 
     async def _stream_pcm(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
@@ -78,9 +78,10 @@ class LiveApi:
         require_room(request, self._room)
         return json_response(self._monitor.status(self._unix_s()))
 
-    async def _events(self, cursor: Cursor | None) -> Messages:
+    async def _events(self, cursor: Cursor | None, history_from: float) -> Messages:
         async with self._open_past() as past, aclosing(Feed(self._recent, past, cursor, self._unix_s).runs()) as runs:
-            async for run in runs:
+            async for whole_run in runs:
+                run = [it for it in whole_run if not (isinstance(it, Frame) and it.captured_at < history_from)]
                 yield (to_message(as_sent(event, self._unix_s())) for event in run)  # lazy: judged at the socket
 
     async def _stream_audio(self, stream: str) -> Messages:
@@ -135,6 +136,13 @@ class LiveApi:
             code, reason = WSCloseCode.INTERNAL_ERROR, "the gateway failed; its log says how"
             _log.exception("client failed", extra={"room": self._room})
         await socket.close(code=code, message=reason.encode()[:120], drain=False)
+
+
+def _history_from(request: web.Request) -> float:
+    try:
+        return float(request.headers.get(HISTORY_FROM, 0))
+    except ValueError:
+        raise RefusalError(400, f"{HISTORY_FROM} must be a Unix time") from None
 
 
 async def _write_all(socket: web.WebSocketResponse, messages: AsyncIterator[Iterable[bytes | str]]) -> None:

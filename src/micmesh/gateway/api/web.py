@@ -5,6 +5,7 @@ import logging
 import socket
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from typing import TypeVar
 
 import msgspec
@@ -58,14 +59,17 @@ def limit_buffers(transport: asyncio.BaseTransport) -> None:
 
 
 @asynccontextmanager
-async def http_protocol(routes: Iterable[web.AbstractRouteDef], access: Access) -> AsyncIterator[web.Server]:
-    """A factory of protocols that serve these routes."""
+async def http_protocol(
+    routes: Iterable[web.AbstractRouteDef], access: Access, admit: Callable[[web.Request], None] | None = None
+) -> AsyncIterator[web.Server]:
+    """A factory of protocols that serve these routes. `admit` replaces the check of `access`'s one token."""
+    admit = admit or (lambda request: access.admit(request.headers, request.query, request.match_info.get("room", "")))
 
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             if request.path.startswith(("/v1/", "/metrics")):
-                access.admit(request.headers, request.query)
+                admit(request)
             response = await handler(request)
         except RefusalError as refusal:
             response = json_response({"error": str(refusal)}, refusal.status)
@@ -98,14 +102,16 @@ async def http_protocol(routes: Iterable[web.AbstractRouteDef], access: Access) 
 
 
 @asynccontextmanager
-async def listening(protocol: Callable[[], asyncio.Protocol], access: Access) -> AsyncIterator[None]:
+async def listening(protocol: Callable[[], asyncio.Protocol], access: Access) -> AsyncIterator[str]:
+    """Gives its URL, which is news if the port was 0."""
     loop = asyncio.get_running_loop()
     try:
         server = await loop.create_server(protocol, access.host, access.port, ssl=access.tls(), reuse_address=True)
     except OSError as error:
         raise InputError(f"cannot listen on {access.url} ({error.strerror}); choose another port or host") from None
-    _log.info("listening", extra={"url": access.url})
+    url = replace(access, port=server.sockets[0].getsockname()[1]).url
+    _log.info("listening", extra={"url": url})
     try:
-        yield
+        yield url
     finally:
         server.close()

@@ -37,7 +37,7 @@ from micmesh.node.node import Node
 from micmesh.protocol.disk_cipher import DiskCipher
 from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.proxy.server import serve_proxy
+from micmesh.proxy.server import Venue, serve_proxy
 
 _GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
 _NODE_NICENESS = 4  # on a full machine a late head costs a degraded frame, but a late relay or gateway a late one
@@ -122,14 +122,15 @@ class RoomPrograms:
 def run_proxy(site: Site) -> None:
     log_as_json()
     placement = site.placement
-    uvloop.run(
-        serve_proxy(
-            {room: placement.gateway_url(room) for room in placement.hosts},
-            Access(placement.here.listen_host, placement.here.door_port, placement.token),
-            lab_url=placement.lab_url(placement.me),
-            names_path=site.job.folder / "names.json",
-        )
+    venue = Venue(
+        {room: placement.gateway_url(room) for room in placement.hosts},
+        site.job.folder / "proxy",
+        [server.url for server in placement.archive],
+        placement.token,
+        lab_url=placement.lab_url(placement.me),
+        lab_opens_at=site.time.started_at - 1,
     )
+    uvloop.run(serve_proxy(venue, Access(placement.here.listen_host, placement.here.door_port, placement.token)))
 
 
 def run_recorder(site: Site) -> None:

@@ -9,12 +9,20 @@ export class Refused extends Error {
   }
 }
 
-export async function ask(path, method = "GET", body = undefined) {
+// A token in the address is kept for this tab, and taken out of sight.
+const given = new URLSearchParams(location.search).get("token");
+if (given) {
+  sessionStorage.token = given;
+  history.replaceState(null, "", location.pathname + location.hash);
+}
+
+export const ask = async (...words) => (await request(...words)).json();
+
+export async function request(path, method = "GET", body = undefined) {
   const headers = sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {};
   const response = await fetch(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body) });
-  const answer = await response.json();
-  if (!response.ok) throw new Refused(response.status, answer.error);
-  return answer;
+  if (!response.ok) throw new Refused(response.status, (await response.json()).error);
+  return response;
 }
 
 // Keeps a WebSocket open until the function that this returns is called.

@@ -24,8 +24,8 @@ function route() {
   view.update(venue);
 }
 
-function askForToken() {
-  if (sessionStorage.token) notify("That token is wrong.");
+function askForToken(why) {
+  if (sessionStorage.token) notify(why);
   view?.close();
   main.className = "";
   main.replaceChildren(fromTemplate("login"));
@@ -40,7 +40,7 @@ async function poll() {
   try {
     venue = await ask("rooms");
   } catch (error) {
-    if (error.status === 401) return askForToken();
+    if ([401, 403, 429].includes(error.status)) return askForToken(error.message);
     notify(error.status ? error.message : "The server does not answer. Trying again.");
     return setTimeout(poll, POLL_MS);
   }
@@ -48,10 +48,5 @@ async function poll() {
   view ? view.update(venue) : route();
 }
 
-const token = new URLSearchParams(location.search).get("token");
-if (token) {
-  sessionStorage.token = token;
-  history.replaceState(null, "", `/${location.hash}`);
-}
 addEventListener("hashchange", () => venue && route());
 poll();

@@ -19,19 +19,22 @@ export class Lane {
   item = fromTemplate("lane").firstElementChild;
   #name = this.item.querySelector("input");
   #canvas = this.item.querySelector("canvas");
+  #leaveOut = this.item.querySelector("[data-do=leave-out]");
   #frames = [];
   #said = "";
   #colour;
 
-  constructor(onName, onHear) {
-    this.#name.onchange = () => onName(this.#name.value);
+  constructor(onChange, onHear) {
+    this.#name.onchange = () => onChange({ name: this.#name.value });
+    this.#leaveOut.onclick = () => onChange({ left_out: this.#leaveOut.ariaPressed !== "true" });
     this.#name.onkeydown = (event) => event.key === "Enter" && this.#name.blur();
     for (const button of this.item.querySelectorAll("[data-hear]")) button.onclick = () => onHear(button.dataset.hear);
   }
 
-  update({ colour, seat, name, nodes, stream, hearing }) {
+  update({ colour, talker: [number, { name, left_out }], nodes, stream, hearing }) {
     this.item.style.setProperty("--colour", (this.#colour = colour));
-    this.#name.placeholder = `Talker ${seat + 1}`;
+    this.#name.placeholder = `Talker ${number}`;
+    this.#leaveOut.ariaPressed = Boolean(left_out);
     this.#name.title = `stream ${stream}`;
     if (document.activeElement !== this.#name) this.#name.value = name ?? "";
     this.item.querySelector("small").textContent = nodes.length ? `nodes ${nodes.join(" ")}` : "no node left";
@@ -43,9 +46,9 @@ export class Lane {
     while (this.#frames[0].at < at - SHOWN_S) this.#frames.shift();
   }
 
-  caption({ text, final }) {
-    if (final && text) this.#said = `${this.#said} ${text}`.slice(-CAPTION_CHARACTERS);
-    this.item.querySelector(".caption").replaceChildren(element("i", this.#said), element("span", final ? "" : ` ${text}`));
+  caption(finished, draft, isReset) {
+    this.#said = [isReset ? "" : this.#said, ...finished].join(" ").slice(-CAPTION_CHARACTERS);
+    this.item.querySelector(".caption").replaceChildren(element("i", this.#said), element("span", ` ${draft}`));
   }
 
   draw(now, loudestDb) {

@@ -14,7 +14,7 @@ export function element(tag, text = "", className = "") {
 }
 
 // A small number for a stream, which it keeps for as long as it is in its room's plan.
-export function seatOf(status, stream) {
+function seatOf(status, stream) {
   if (!seats.has(status.room)) seats.set(status.room, []);
   const taken = seats.get(status.room);
   if (!taken.includes(stream)) {

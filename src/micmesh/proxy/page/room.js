@@ -1,9 +1,11 @@
 // One room: its figures, its nodes, and a lane for each talker.
 
 import { ask, follow, parseEvent } from "./api.js";
+import { CaptionFeed } from "./feed.js";
 import { Lane, levelDb, loudness } from "./lane.js";
 import { NodeMap } from "./map.js";
-import { colourOf, fromTemplate, measure, nodesHeard, notify, seatOf, showFigures, showTroubles } from "./parts.js";
+import { MeetingBar } from "./meeting.js";
+import { colourOf, fromTemplate, measure, nodesHeard, notify, showFigures, showTroubles } from "./parts.js";
 import { Player } from "./player.js";
 
 const DRAW_MS = 64;
@@ -14,13 +16,12 @@ const MOST_GAIN_DB = 36;
 
 export class RoomView {
   #lanes = new Map();
-  #names = {};
-  #earlier = new Map(); // by stream, from same_talker events
+  #feed = new CaptionFeed();
   #chosen = null;
   #hearing = null; // { stream, kind: "clean" } or { stream, node, kind: "raw", stop }
   #loudestDb = 30;
   #newest = { at: 0, seen: 0 };
-  #find; #room; #path; #map; #status; #lab; #player; #stopLive; #stopCaptions; #drawing;
+  #find; #room; #path; #map; #bar; #meeting; #status; #lab; #player; #stopLive; #stopCaptions; #drawing;
 
   constructor(main, room) {
     main.append(fromTemplate("room"));
@@ -28,6 +29,7 @@ export class RoomView {
     this.#room = room;
     this.#path = `rooms/${encodeURIComponent(room)}`;
     this.#map = new NodeMap(this.#find(".map"), (node) => this.#choose(node));
+    this.#bar = new MeetingBar(this.#find(".meeting"), this.#path);
     this.#stopLive = follow(`${this.#path}/live`, (data) => this.#receive(parseEvent(data)));
     this.#drawing = setInterval(() => this.#draw(), DRAW_MS);
     const actions = {
@@ -39,10 +41,10 @@ export class RoomView {
     };
     for (const [name, action] of Object.entries(actions)) this.#find(`[data-do=${name}]`).onclick = action;
     if (sessionStorage.captions !== "off") this.#toggleCaptions();
-    ask(`${this.#path}/names`).then((names) => (this.#names = names));
   }
 
-  update({ rooms, lab }) {
+  update({ rooms, meetings, lab }) {
+    this.#bar.update((this.#meeting = meetings[this.#room]));
     const status = rooms.find(({ room }) => room === this.#room);
     showTroubles(document.getElementById("troubles"), status);
     showFigures(this.#find(".figures"), {
@@ -51,7 +53,7 @@ export class RoomView {
       "delay, median": measure(status.delay_p50_ms, "ms"),
       "delay, 99th percentile": measure(status.delay_p99_ms, "ms"),
       degraded: measure(status.degraded_share, "%", 100, 1),
-      "air used by nodes": measure(status.air_kbps, "Mbps", 0.001, 2),
+      "airtime of nodes": measure(status.air_kbps, "Mbps", 0.001, 2),
       "widest drift": measure(status.nodes.length ? Math.max(...status.nodes.map((n) => Math.abs(n.drift_ppm))) : null, "ppm"),
       "not yet saved": measure(status.reachable ? status.unsaved_s : null, "s", 1, 1),
     });
@@ -80,8 +82,8 @@ export class RoomView {
     }
     for (const { stream, nodes } of status.streams) {
       const hearing = this.#hearing?.stream === stream && this.#hearing.kind;
-      const [colour, seat] = [colourOf(status, stream), seatOf(status, stream)];
-      this.#laneOf(stream).update({ colour, seat, name: this.#nameOf(stream), nodes, stream, hearing });
+      const talker = Object.entries(this.#meeting?.talkers ?? {}).find(([, { streams }]) => streams.includes(stream));
+      this.#laneOf(stream).update({ colour: colourOf(status, stream), talker: talker ?? ["", {}], nodes, stream, hearing });
     }
     this.#find(".empty").hidden = this.#lanes.size > 0;
     this.#find(".lab-bar").hidden = !this.#lab;
@@ -108,7 +110,7 @@ export class RoomView {
     if (!this.#lanes.has(stream)) {
       const reference = () => this.#status.streams.find((group) => group.stream === stream).nodes[0];
       const lane = new Lane(
-        (name) => this.#name(stream, name),
+        (change) => this.#changeTalker(stream, change),
         (kind) => this.#hear({ kind, stream, node: kind === "raw" ? reference() : undefined }),
       );
       this.#lanes.set(stream, lane);
@@ -118,7 +120,6 @@ export class RoomView {
   }
 
   #receive(event) {
-    if (event.type === "same_talker") this.#earlier.set(event.stream, event.as);
     if (event.type !== "frame") return;
     const db = levelDb(event.pcm);
     this.#loudestDb = Math.max(db, this.#loudestDb - (db > 0 ? LOUDEST_FADES_DB : 0));
@@ -157,21 +158,24 @@ export class RoomView {
 
   #toggleCaptions() {
     const on = !this.#stopCaptions;
-    const show = (caption) => this.#lanes.get(caption.stream)?.caption(caption);
     this.#stopCaptions?.();
-    this.#stopCaptions = on ? follow(`${this.#path}/captions`, (line) => show(JSON.parse(line))) : null;
+    this.#stopCaptions = on ? follow(`${this.#path}/captions`, (text) => this.#caption(this.#feed.apply(text))) : null;
     this.#find("[data-do=captions]").ariaPressed = on;
     sessionStorage.captions = on ? "on" : "off";
   }
 
-  #nameOf(stream) {
-    const talkerOf = (id) => (this.#earlier.has(id) ? talkerOf(this.#earlier.get(id)) : id);
-    return this.#names[stream] ?? Object.entries(this.#names).find(([id]) => talkerOf(id) === talkerOf(stream))?.[1];
+  #caption({ lines, reset }) {
+    for (const [stream, lane] of this.#lanes) {
+      const finished = lines.filter((line) => line[0] === stream).map((line) => line[2]);
+      lane.caption(finished, this.#feed.drafts.get(stream) ?? "", reset);
+    }
   }
 
-  #name(stream, name) {
-    this.#names[stream] = name;
-    ask(`${this.#path}/names/${stream}`, "PUT", { name }).catch((error) => notify(`Not named: ${error.message}`));
+  #changeTalker(stream, change) {
+    ask(`${this.#path}/meetings/current/talkers/${stream}`, "PATCH", change).then(
+      (meeting) => ((this.#meeting = meeting), this.#refresh()),
+      (error) => notify(error.message),
+    );
   }
 
   #strike(fault, told) {

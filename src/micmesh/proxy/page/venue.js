@@ -11,7 +11,7 @@ export class VenueView {
     this.#main = main;
   }
 
-  update({ rooms }) {
+  update({ rooms, meetings }) {
     rooms.forEach((status, place) => {
       const { card, map } = this.#cardOf(status.room);
       if (this.#main.children[place] !== card) this.#main.insertBefore(card, this.#main.children[place] ?? null);
@@ -20,10 +20,11 @@ export class VenueView {
       map.update(status);
       showTroubles(card.querySelector(".chips"), status);
       showFigures(card.querySelector("dl"), {
+        meeting: meetings[status.room]?.state ?? "none",
         talkers: status.reachable ? status.streams.length : "–",
         nodes: nodesHeard(status),
         delay: measure(status.delay_p99_ms, "ms"),
-        air: measure(status.air_kbps, "Mbps", 0.001, 1),
+        airtime: measure(status.air_kbps, "Mbps", 0.001, 1),
       });
     });
     const troubled = rooms.filter((status) => status.troubles.length).length;

@@ -1,0 +1,61 @@
+"""A transcript of saved audio under the talkers' names, as WebVTT and as plain text."""
+
+import html
+import itertools
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+from micmesh.client.asr import load_recogniser
+from micmesh.client.captions import Caption, Captioner, timestamp
+from micmesh.events import Frame
+
+
+class Transcript:
+    """Recognises each phrase as soon as it is whole, so that it holds no more audio however long the meeting is."""
+
+    def __init__(self, recogniser: str | None, origin_at: float, name_of: Callable[[str], str]) -> None:
+        """Times count from `origin_at`. `name_of` gives a stream's talker."""
+        self._transcribe = load_recogniser(recogniser)
+        self._origin_at = origin_at
+        self._name_of = name_of
+        self._captioner = Captioner()
+        self._phrases: list[Caption] = []
+
+    def receive(self, frame: Frame) -> None:
+        self._captioner.receive(frame)
+        self._recognise()
+
+    def write(self, folder: Path) -> None:
+        self._captioner.close()
+        self._recognise()
+        self._phrases.sort()
+        (folder / "transcript.vtt").write_text(self._webvtt(), "utf-8")
+        (folder / "transcript.txt").write_text(self._text(), "utf-8")
+
+    def _webvtt(self) -> str:
+        cues = (
+            f"{timestamp(it.start - self._origin_at)} --> {timestamp(it.end - self._origin_at)}\n"
+            f"<v {html.escape(self._speaker(it), quote=False)}>{html.escape(it.text, quote=False)}\n"
+            for it in self._phrases
+        )
+        return "\n".join(["WEBVTT\n", *cues])
+
+    def _text(self) -> str:
+        """A paragraph for each turn."""
+        turns = (list(phrases) for _, phrases in itertools.groupby(self._phrases, self._speaker))
+        return "\n".join(
+            f"[{timestamp(turn[0].start - self._origin_at)[:-4]}] {self._speaker(turn[0])}: "
+            f"{' '.join(phrase.text for phrase in turn)}\n"
+            for turn in turns
+        )
+
+    def _speaker(self, phrase: Caption) -> str:
+        return " ".join(self._name_of(phrase.stream).split())
+
+    def _recognise(self) -> None:
+        while task := self._captioner.next_task():
+            blank, samples = task
+            if blank.final and (text := " ".join(self._transcribe(samples).split())):
+                self._phrases.append(replace(blank, text=text))
+            self._captioner.done(blank.stream)

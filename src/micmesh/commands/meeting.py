@@ -1,0 +1,134 @@
+"""Opens, mutes, closes, finds, exports and erases meetings. A room listens only during one.
+
+A TALKER is a number from `show`. docs/meetings.md is the guide.
+
+examples:
+  micmesh meeting open aspen --title "Board, January" --retain-days 30
+  micmesh meeting mute aspen
+  micmesh meeting name aspen 2 "Ada Byron"
+  micmesh meeting find board 2027-01
+  micmesh meeting export aspen --id 9f2c0b6d --out board.zip
+  micmesh meeting erase aspen 2 --id 9f2c0b6d --yes
+"""
+
+import argparse
+import asyncio
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+import segno
+
+from micmesh.client import Client
+from micmesh.commands.connecting import add_client_arguments, client_from
+from micmesh.common import InputError
+
+_ACTIONS = {
+    "open": "open a meeting, so that the room listens",
+    "mute": "make the room's nodes drop all sound",
+    "unmute": "make them listen again",
+    "close": "end the meeting",
+    "show": "print a meeting and its talkers",
+    "invite": "print the address and the QR code of the meeting's captions",
+    "name": "name a talker",
+    "leave-out": "publish and save nothing more of a talker",
+    "take-in": "undo leave-out, from now on",
+    "find": "list the meetings whose title, room, date or talkers have all of these words",
+    "export": "download a meeting: each talker's audio, and a transcript",
+    "erase": "erase a talker from a meeting",
+    "delete": "erase a whole meeting",
+}
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(dest="action", metavar="ACTION", required=True)
+    for action, summary in _ACTIONS.items():
+        sub = actions.add_parser(action, help=summary, description=summary)
+        add = sub.add_argument
+        if action == "find":
+            add("words", nargs="*", metavar="WORD")
+        else:
+            add("room", metavar="ROOM")
+        if action in ("name", "leave-out", "take-in", "erase"):
+            add("talker", metavar="TALKER")
+        if action in ("show", "name", "export", "erase", "delete"):
+            add("--id", help="of the meeting (default: the one that is open)")
+        if action in ("erase", "delete"):
+            add("--yes", action="store_true", help="do it; this cannot be undone")
+        if action == "open":
+            add("--title", required=True)
+            add("--retain-days", type=float, required=True, metavar="N", help="from its close until it is erased")
+            add("--hours", type=float, default=12, help="after which it closes by itself (default: %(default)g)")
+        elif action == "name":
+            add("name", metavar="NAME")
+        elif action == "export":
+            add("--out", type=Path, required=True, metavar="FILE.zip", help="a new file")
+        add_client_arguments(sub)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    asyncio.run(_act(client_from(arguments), arguments))
+    return 0
+
+
+async def _act(client: Client, arguments: argparse.Namespace) -> None:
+    if arguments.action == "find":
+        for meeting in (await client.request("GET", "meetings", q=" ".join(arguments.words)))["meetings"]:
+            print(_line(meeting))
+        return
+    path = "rooms", arguments.room, "meetings", getattr(arguments, "id", None) or "current"
+    if arguments.action == "invite":
+        url = (await client.request("GET", *path, "invitation"))["url"]
+        segno.make_qr(url).terminal(compact=True)
+        print(url)
+    elif arguments.action == "export":
+        await _export(client, path, arguments.out)
+    else:
+        _show(await _change(client, path, arguments))
+
+
+async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Namespace) -> dict[str, Any]:
+    talker = ("talkers", arguments.talker) if "talker" in arguments else ()
+    match arguments.action:
+        case "open":
+            body = {"title": arguments.title, "retention_days": arguments.retain_days, "hours": arguments.hours}
+            return await client.request("POST", *path[:-1], body=body)
+        case "show":
+            return await client.request("GET", *path)
+        case "name":
+            return await client.request("PATCH", *path, *talker, body={"name": arguments.name})
+        case "leave-out" | "take-in":
+            return await client.request("PATCH", *path, *talker, body={"left_out": arguments.action == "leave-out"})
+        case "erase" | "delete":
+            if not arguments.yes:
+                title, whom = (await client.request("GET", *path))["title"], f"talker {talker[1]}" if talker else "all"
+                raise InputError(f"this would erase {whom} of {title!r} for good; add --yes to do so")
+            return await client.request("DELETE", *path, *talker)
+    return await client.request("POST", *path, arguments.action)
+
+
+async def _export(client: Client, path: tuple[str, ...], out: Path) -> None:
+    with out.open("xb") as file:
+        try:
+            await client.download(file, *path, "export")
+        except BaseException:
+            out.unlink()
+            raise
+    print(out)
+
+
+def _line(meeting: dict[str, Any]) -> str:
+    opened = time.strftime("%Y-%m-%d %H:%M", time.localtime(meeting["opened_at"]))
+    return "\t".join([meeting["id"], meeting["room"], opened, meeting["state"], meeting["title"]])
+
+
+def _show(meeting: dict[str, Any]) -> None:
+    print(_line(meeting))
+    for number, talker in meeting["talkers"].items():
+        fate = "erased" if talker.get("erased") else "left out" if talker.get("left_out") else ""
+        print(f"  talker {number}\t{talker.get('name', '')}\t{fate}".rstrip())
+    if not meeting["confirmed"]:
+        print("The room's gateway has not confirmed this yet, so its nodes may still be listening.", file=sys.stderr)
+    if nodes := meeting["unmuted_nodes"]:
+        print(f"These nodes are still sending sound: {', '.join(map(str, nodes))}.", file=sys.stderr)

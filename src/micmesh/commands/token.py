@@ -1,0 +1,45 @@
+"""Prints a signed, expiring token for one role in one room, or with '*' in every room.
+
+It needs the venue's secret, in MICMESH_TOKEN. The roles:
+  captions  reads the captions, and gets no audio
+  audio     also hears the talkers, from now on
+  archive   finds, exports and erases meetings, and hears their history
+  operate   opens and mutes meetings, looks after the nodes, and hears the talkers and the raw microphones
+  gateway   is not a token: it prints the secrets for that room's gateway, which open no other room
+
+examples:
+  micmesh token audio aspen --who "AV desk" --hours 10
+  micmesh token gateway aspen > aspen.env
+"""
+
+import argparse
+import os
+from typing import get_args
+
+from micmesh.commands.connecting import require_strong
+from micmesh.common import InputError, room_secret
+from micmesh.proxy import tokens
+
+_MOST_HOURS = 24 * 366
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("role", choices=[*get_args(tokens.Role), "gateway"], metavar="ROLE")
+    parser.add_argument("room", metavar="ROOM")
+    parser.add_argument("--who", metavar="NAME", help="who will hold it, for the access log")
+    parser.add_argument("--hours", type=float, default=12, help="until it expires (default: %(default)g)")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    if not (secret := os.environ.get("MICMESH_TOKEN")):
+        raise InputError("set MICMESH_TOKEN to the venue's secret, as for `micmesh door`")
+    require_strong(secret)
+    if arguments.role == "gateway":
+        print(f"MICMESH_TOKEN={room_secret(secret, arguments.room)}")
+        return 0
+    if not arguments.who:
+        raise InputError("say with --who who will hold the token; the access log names them")
+    if not 0 < arguments.hours <= _MOST_HOURS:
+        raise InputError(f"--hours must be above 0 and at most {_MOST_HOURS}")
+    print(tokens.issue(secret, arguments.who, arguments.role, arguments.room, arguments.hours * 3600))
+    return 0

@@ -1,0 +1,66 @@
+"""Sends a meeting as a ZIP file. `micmesh archive export` makes its contents, in a child process."""
+
+import asyncio
+import shutil
+from asyncio.subprocess import PIPE
+from collections.abc import Sequence
+from pathlib import Path
+from zipfile import ZipFile
+
+from aiohttp import web
+
+from micmesh.gateway.api.access import RefusalError
+from micmesh.proxy.meetings import Meeting
+from micmesh.proxy.programs import child
+
+_NICENESS = 19
+_CHUNK_BYTES = 65_536
+_STUCK_S = 30.0
+
+
+class Exporter:
+    """One export at a time: each takes a core, and room on the disk for the whole meeting twice."""
+
+    def __init__(self, scratch: Path, urls: Sequence[str], token: str | None, recogniser: str | None) -> None:
+        shutil.rmtree(scratch, ignore_errors=True)  # what a crash left must not outlive its meeting
+        self._scratch = scratch
+        self._source = ",".join(urls)
+        self._secrets = {"MICMESH_ARCHIVE_TOKEN": token} if token else {}
+        self._options = ["--transcript", *(["--recogniser", recogniser] if recogniser else [])]
+        self._turn = asyncio.Lock()
+
+    async def send(self, request: web.Request, meeting: Meeting, meeting_file: Path) -> web.StreamResponse:
+        async with self._turn:
+            self._scratch.mkdir(mode=0o700, exist_ok=True)
+            try:
+                packed = await self._make(meeting, meeting_file)
+                response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{packed.name}"'})
+                response.content_type, response.content_length = "application/zip", packed.stat().st_size
+                response.force_close()
+                with packed.open("rb") as file:
+                    await response.prepare(request)
+                    while chunk := await asyncio.to_thread(file.read, _CHUNK_BYTES):
+                        await asyncio.wait_for(response.write(chunk), _STUCK_S)
+            except TimeoutError:
+                assert request.transport is not None
+                request.transport.abort()
+            finally:
+                shutil.rmtree(self._scratch, ignore_errors=True)
+        return response
+
+    async def _make(self, meeting: Meeting, meeting_file: Path) -> Path:
+        folder = self._scratch / f"meeting-{meeting.id}"
+        words = ["archive", "export", self._source, meeting.room, "--meeting", str(meeting_file), "--out", str(folder)]
+        async with child([*words, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
+            _, complaint = await process.communicate()
+        if process.returncode:
+            why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
+            raise RefusalError(409, f"cannot export {meeting.title!r}: {why}")
+        return await asyncio.to_thread(_pack, folder)
+
+
+def _pack(folder: Path) -> Path:
+    with ZipFile(packed := folder.with_suffix(".zip"), "w") as archive:
+        for path in sorted(folder.iterdir()):
+            archive.write(path, f"{folder.name}/{path.name}")
+    return packed

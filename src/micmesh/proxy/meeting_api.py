@@ -1,0 +1,176 @@
+"""The endpoints that open, mute, find, erase and export meetings. docs/meetings.md describes them."""
+
+import math
+import time
+from datetime import datetime
+from typing import Annotated
+
+import segno
+from aiohttp import web
+from msgspec import Meta, Struct
+from yarl import URL
+
+from micmesh.common import InputError
+from micmesh.gateway.api.access import RefusalError
+from micmesh.gateway.api.web import json_response, read_json
+from micmesh.proxy import tokens
+from micmesh.proxy.admission import GRANT
+from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meetings import Meeting, Meetings, Talker
+from micmesh.proxy.reconciler import Reconciler
+
+_HOUR_S = 3600
+_INVITATION_S = 24 * _HOUR_S
+
+
+class _Opening(Struct, forbid_unknown_fields=True):
+    title: Annotated[str, Meta(max_length=200, pattern=r"\S")]
+    retention_days: Annotated[float, Meta(ge=0, le=36_500)]
+    hours: Annotated[float, Meta(gt=0, le=24 * 366)] = 12
+
+
+class _TalkerChange(Struct, forbid_unknown_fields=True):
+    name: Annotated[str, Meta(max_length=80)] | None = None
+    left_out: bool | None = None
+
+
+class MeetingApi:
+    def __init__(self, meetings: Meetings, reconciler: Reconciler, gateways: Gateways, secret: str | None) -> None:
+        self._meetings = meetings
+        self._reconciler = reconciler
+        self._gateways = gateways
+        self._secret = secret
+
+    def routes(self) -> list[web.RouteDef]:
+        meeting = "/v1/rooms/{room}/meetings/{meeting}"
+        return [
+            web.get("/v1/meetings", self._search),
+            web.post("/v1/rooms/{room}/meetings", self._open),
+            web.get(meeting, self._get),
+            web.delete(meeting, self._delete),
+            *(web.post(f"{meeting}/{action}", self._switch) for action in ("mute", "unmute", "close")),
+            web.get(f"{meeting}/invitation", self._invitation),
+            web.patch(f"{meeting}/talkers/{{talker}}", self._change_talker),
+            web.delete(f"{meeting}/talkers/{{talker}}", self._erase_talker),
+        ]
+
+    def describe(self, meeting: Meeting) -> dict[str, object]:
+        is_latest = meeting is self._meetings.latest(meeting.room)
+        return {
+            **{key: getattr(meeting, key) for key in ("id", "room", "title", "state", "opened_at", "closed_at")},
+            "retention_days": meeting.retention_days,
+            "expires_at": meeting.expires_at if math.isfinite(meeting.expires_at) else None,
+            "talkers": meeting.talkers,
+            "confirmed": meeting.unconfirmed_stop is None,
+            "unmuted_nodes": self._reconciler.unmuted_nodes.get(meeting.room, []) if is_latest else [],
+            "erasing": bool(meeting.erasures),
+        }
+
+    def find(self, request: web.Request) -> Meeting:
+        self._gateways.url(room := request.match_info["room"])
+        return self._meetings.find(room, request.match_info["meeting"])
+
+    async def settle(self, meeting: Meeting) -> None:
+        """Saves it, and carries out its erasures."""
+        await self._save(meeting)
+        try:
+            await self._reconciler.erase(meeting)
+        except InputError as error:
+            raise RefusalError(503, f"an erasure is noted, and waits for the archive: {error}") from None
+        await self._save(meeting)
+
+    async def _search(self, request: web.Request) -> web.StreamResponse:
+        grant, words = request[GRANT], request.query.get("q", "").casefold().split()
+        found = [
+            self.describe(meeting)
+            for meeting in reversed(self._meetings.all())
+            if not meeting.deleted and (grant is None or grant.covers(meeting.room)) and _matches(meeting, words)
+        ]
+        return json_response({"meetings": found})
+
+    async def _open(self, request: web.Request) -> web.StreamResponse:
+        self._gateways.url(room := request.match_info["room"])
+        asked, now = await read_json(request, _Opening), time.time()
+        meeting = self._meetings.open(room, asked.title.strip(), now, asked.retention_days, now + asked.hours * _HOUR_S)
+        return await self._apply(meeting, 201)
+
+    async def _get(self, request: web.Request) -> web.StreamResponse:
+        return json_response(self.describe(self.find(request)))
+
+    async def _switch(self, request: web.Request) -> web.StreamResponse:
+        meeting, action = self.find(request), request.url.name
+        if meeting.state == "closed" and action != "close":
+            raise RefusalError(409, f"the meeting {meeting.title!r} has ended; open a new one")
+        {"mute": self._meetings.mute, "unmute": self._meetings.unmute, "close": self._meetings.close}[action](meeting)
+        return await self._apply(meeting)
+
+    async def _change_talker(self, request: web.Request) -> web.StreamResponse:
+        meeting, change = self.find(request), await read_json(request, _TalkerChange)
+        talker = _talker(meeting, request.match_info["talker"])
+        if change.name is not None:
+            talker.name = change.name.strip()
+        if change.left_out is not None:
+            if meeting.state == "closed":
+                raise RefusalError(409, "the meeting has ended, so its talkers can only be erased")
+            talker.left_out, talker.erased = change.left_out, talker.erased and change.left_out
+            return await self._apply(meeting)
+        await self._save(meeting)
+        return json_response(self.describe(meeting))
+
+    async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
+        meeting = self.find(request)
+        meeting.erase(_talker(meeting, request.match_info["talker"]))
+        await self.settle(meeting)
+        return json_response(self.describe(meeting))
+
+    async def _delete(self, request: web.Request) -> web.StreamResponse:
+        if (meeting := self.find(request)).state != "closed":
+            raise RefusalError(409, f"the meeting {meeting.title!r} is open; close it first")
+        self._meetings.delete(meeting)
+        await self.settle(meeting)
+        return json_response(self.describe(meeting))
+
+    async def _invitation(self, request: web.Request) -> web.StreamResponse:
+        if (meeting := self.find(request)).state == "closed":
+            raise RefusalError(409, f"the meeting {meeting.title!r} has ended")
+        wanted = {"room": meeting.room}
+        if self._secret:
+            for_s = meeting.closes_at - time.time() if meeting.closes_at else _INVITATION_S
+            wanted["token"] = tokens.issue(self._secret, "attendee", "captions", meeting.room, for_s, meeting.id)
+        # After the #, a token stays out of every log and Referer.
+        url = f"{request.url.origin()}/captions#{URL().with_query(wanted).raw_query_string}"
+        return json_response({"url": url, "qr": segno.make_qr(url).svg_data_uri(light="#fff", omitsize=True)})
+
+    async def _apply(self, meeting: Meeting, status: int = 200) -> web.Response:
+        is_told = meeting is not self._meetings.latest(meeting.room) or await self._reconciler.tell(meeting.room)
+        await self._save(meeting)
+        if not is_told:
+            raise RefusalError(
+                503,
+                f"the meeting is now {meeting.state}, but the gateway of room {meeting.room!r} does not answer, so its "
+                "nodes do not know yet; they will be told as soon as it does",
+            )
+        return json_response(self.describe(meeting), status)
+
+    async def _save(self, meeting: Meeting) -> None:
+        try:
+            await self._meetings.save(meeting)
+        except OSError as error:
+            raise RefusalError(503, f"it is done, but a restart of the proxy would undo it: {error}") from None
+
+
+def _talker(meeting: Meeting, key: str) -> Talker:
+    """By number, or by the id of one of their streams."""
+    for number, talker in meeting.talkers.items():
+        if key == str(number):
+            return talker
+    if key in meeting.names:
+        return meeting.talker_of(key)
+    numbers = ", ".join(map(str, meeting.talkers)) or "none"
+    raise RefusalError(404, f"the meeting has no talker {key!r}; its talkers are {numbers}")
+
+
+def _matches(meeting: Meeting, words: list[str]) -> bool:
+    day = datetime.fromtimestamp(meeting.opened_at).date().isoformat()
+    text = " ".join([meeting.id, meeting.room, meeting.title, day, *(it.name for it in meeting.talkers.values())])
+    return all(word in text.casefold() for word in words)

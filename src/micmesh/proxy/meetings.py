@@ -1,0 +1,213 @@
+"""The venue's meetings, one JSON file each, and what they mean for each room: whether it listens, and what to erase."""
+
+import asyncio
+import math
+import os
+import secrets
+import time
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from micmesh.common import InputError
+from micmesh.gateway.api.access import RefusalError
+from micmesh.protocol.messages import MOST_LEFT_OUT, ListeningState
+
+DAY_S = 86_400
+_PROMPT_S = 1.0  # a gateway that confirms a mute later than this may have saved some of it
+
+
+class Talker(Struct, omit_defaults=True):
+    streams: list[str]  # more than one if a stream turned out to go on from an earlier one
+    name: str = ""
+    left_out: bool = False
+    erased: bool = False
+
+
+class Erasure(Struct, frozen=True):
+    start: float
+    stop: float | None = None  # None: up to the moment at which it is carried out
+    stream: str | None = None  # None: every stream
+
+
+class Meeting(Struct):
+    id: str
+    room: str
+    title: str
+    opened_at: float
+    retention_days: float | None  # counted from its close; None keeps it for ever
+    closes_at: float | None = None  # at the latest, in case nobody closes it
+    closed_at: float | None = None
+    listening: ListeningState = ListeningState()
+    talkers: dict[int, Talker] = {}  # by number, in order of first speech
+    erasures: list[Erasure] = []  # ordered, and not yet done
+    unconfirmed_stop: float | None = None  # a mute or close that the gateway has not confirmed
+    deleted: bool = False  # it only awaits its erasures
+
+    @property
+    def state(self) -> Literal["open", "muted", "closed"]:
+        return "closed" if self.closed_at is not None else "open" if self.listening.stop is None else "muted"
+
+    @property
+    def expires_at(self) -> float:
+        if self.closed_at is None or self.retention_days is None:
+            return math.inf
+        return self.closed_at + self.retention_days * DAY_S
+
+    @property
+    def names(self) -> dict[str, str]:
+        """By stream."""
+        return {stream: it.name or f"Talker {number}" for number, it in self.talkers.items() for stream in it.streams}
+
+    def talker_of(self, stream: str) -> Talker:
+        """A stream that is new gets a new talker."""
+        if talker := next((talker for talker in self.talkers.values() if stream in talker.streams), None):
+            return talker
+        return self.talkers.setdefault(max(self.talkers, default=0) + 1, Talker([stream]))
+
+    def link(self, stream: str, earlier: str) -> None:
+        """Makes one talker of two streams' talkers."""
+        first, second = self.talker_of(earlier), self.talker_of(stream)
+        if first is second:
+            return
+        if first.left_out and not second.left_out:  # it was published until the voice was recognised
+            self.erasures += [Erasure(self.opened_at, None, each) for each in second.streams]
+        first.streams += second.streams
+        first.name, first.left_out = first.name or second.name, first.left_out or second.left_out
+        self.talkers = {number: talker for number, talker in self.talkers.items() if talker is not second}
+
+    def erase(self, talker: Talker) -> None:
+        talker.name, talker.left_out, talker.erased = "", True, True
+        self.erasures += [Erasure(self.opened_at, self.closed_at, stream) for stream in talker.streams]
+
+    def settle_stop(self, now: float) -> None:
+        """The gateway has confirmed the stop, or the room listens again. Until then it may have gone on saving."""
+        stop, self.unconfirmed_stop = self.unconfirmed_stop, None
+        if stop is not None and now - stop > _PROMPT_S:
+            self.erasures.append(Erasure(stop, now))
+
+
+def read_meeting(path: Path) -> Meeting:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Meeting)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"cannot read the meeting {path} ({error}); restore the file, or remove it") from None
+
+
+class Meetings:
+    """Changes are made in memory at once, so that a mute never waits for a disk. `save` makes them last."""
+
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._folder = folder
+        found = sorted(map(read_meeting, folder.glob("*.json")), key=lambda meeting: meeting.opened_at)
+        self._meetings = {meeting.id: meeting for meeting in found}
+        self._latest = {meeting.room: meeting for meeting in found}
+        self._idle: dict[str, ListeningState] = {}  # of rooms that have had no meeting
+        self._saved: dict[str, bytes] = {}
+        self._writing = asyncio.Lock()
+
+    def all(self) -> list[Meeting]:
+        """Oldest first, with those that are being deleted."""
+        return list(self._meetings.values())
+
+    def latest(self, room: str) -> Meeting | None:
+        return self._latest.get(room)
+
+    def current(self, room: str) -> Meeting | None:
+        return meeting if (meeting := self.latest(room)) and meeting.closed_at is None else None
+
+    def find(self, room: str, id: str) -> Meeting:
+        meeting = self.current(room) if id == "current" else self._meetings.get(id)
+        if meeting is None or meeting.room != room or meeting.deleted:
+            problem = "no meeting is open" if id == "current" else f"there is no meeting {id!r}, or it has expired,"
+            raise RefusalError(404, f"{problem} in room {room!r}")
+        return meeting
+
+    def path_of(self, meeting: Meeting) -> Path:
+        return self._folder / f"{meeting.id}.json"
+
+    def open(self, room: str, title: str, at: float, retention_days: float | None, closes_at: float | None) -> Meeting:
+        if other := self.current(room):
+            raise RefusalError(409, f"the meeting {other.title!r} is open in room {room!r}; close it first")
+        if other := self.latest(room):
+            other.settle_stop(at)
+        meeting = Meeting(secrets.token_hex(4), room, title, at, retention_days, closes_at)
+        meeting.listening = ListeningState(_revision_after(self.listening(room).revision), meeting.id, at)
+        self._meetings[meeting.id] = self._latest[room] = meeting
+        return meeting
+
+    def mute(self, meeting: Meeting) -> None:
+        if meeting.state == "open":
+            meeting.unconfirmed_stop = now = time.time()
+            self._revise(meeting, stop=now)
+
+    def unmute(self, meeting: Meeting) -> None:
+        if meeting.state == "muted":
+            meeting.settle_stop(now := time.time())
+            self._revise(meeting, start=now, stop=None)
+
+    def close(self, meeting: Meeting) -> None:
+        if meeting.closed_at is None:
+            self.mute(meeting)
+            meeting.closed_at = time.time()
+            self._revise(meeting, meeting="", left_out=())
+
+    def delete(self, meeting: Meeting) -> None:
+        self.close(meeting)
+        meeting.deleted, meeting.talkers = True, {}
+        meeting.erasures.append(Erasure(meeting.opened_at, meeting.closed_at))
+
+    def listening(self, room: str) -> ListeningState:
+        """What the room's gateway must be told."""
+        if meeting := self.current(room):
+            streams = [int(stream) for it in meeting.talkers.values() if it.left_out for stream in it.streams]
+            if (left_out := tuple(sorted(streams)[-MOST_LEFT_OUT:])) != meeting.listening.left_out:
+                self._revise(meeting, left_out=left_out)
+        if meeting := self.latest(room):
+            return meeting.listening
+        now = time.time()
+        return self._idle.setdefault(room, ListeningState(_revision_after(0), "", now, now))
+
+    def outbid(self, room: str, revision: int) -> None:
+        """The gateway holds a state that this proxy has forgotten, as after a restore. It may have been a mute."""
+        if meeting := self.latest(room):
+            self.mute(meeting)
+            meeting.listening = msgspec.structs.replace(meeting.listening, revision=_revision_after(revision))
+        else:
+            self._idle[room] = msgspec.structs.replace(self.listening(room), revision=_revision_after(revision))
+
+    async def save(self, meeting: Meeting) -> None:
+        """Raises OSError."""
+        async with self._writing:
+            if meeting.deleted and not meeting.erasures and meeting.unconfirmed_stop is None:
+                self.path_of(meeting).unlink(missing_ok=True)
+                self._meetings.pop(meeting.id, None)
+                self._saved.pop(meeting.id, None)
+            elif (content := msgspec.json.encode(meeting)) != self._saved.get(meeting.id):
+                await asyncio.to_thread(_replace, self.path_of(meeting), content)
+                self._saved[meeting.id] = content
+
+    def _revise(self, meeting: Meeting, /, **changes: object) -> None:
+        revision = _revision_after(meeting.listening.revision)
+        meeting.listening = msgspec.structs.replace(meeting.listening, revision=revision, **changes)
+
+
+def _revision_after(revision: int) -> int:
+    """Milliseconds, so that a proxy that has lost its folder still outbids what the nodes hold."""
+    return max(revision + 1, round(1000 * time.time()))
+
+
+def _replace(path: Path, content: bytes) -> None:
+    with (draft := path.with_suffix(".draft")).open("wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)

@@ -1,0 +1,28 @@
+"""Stand-ins for the recogniser: a process that prints given captions, and a plug-in."""
+
+import sys
+from collections.abc import Sequence
+
+import pytest
+
+from micmesh.common import RATE_HZ, Samples
+from micmesh.proxy import captioning, programs
+
+_SCRIPT = """import json, time
+for stream, text, final in {captions!r}:
+    print(json.dumps(dict(start=time.time(), stream=stream, text=text, final=final)), flush=True)
+    time.sleep({every_s})
+time.sleep(600)"""
+
+
+def script_captions(
+    monkeypatch: pytest.MonkeyPatch, captions: Sequence[tuple[str, str, bool]], every_s: float = 0
+) -> None:
+    script = _SCRIPT.format(captions=list(captions), every_s=every_s)
+    monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", script])
+    monkeypatch.setattr(captioning, "TICK_S", 0.05)
+
+
+class Stopwatch:
+    def transcribe(self, samples: Samples) -> str:
+        return f"{len(samples) / RATE_HZ:.0f} seconds <of> sound"

@@ -1,0 +1,158 @@
+"""Captions on a phone: the feed's size and its readers, and the page in Chromium."""
+
+import asyncio
+import json
+import socket
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import aiohttp
+import pytest
+
+from micmesh.client import Client
+from micmesh.proxy import programs
+from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
+from micmesh.proxy.meetings import Meeting
+from tests.gateway.scripted_room import ScriptedRoom, venue
+from tests.gateway.test_live_api import UPGRADE
+from tests.proxy.browser import CHROMIUM, browser
+from tests.proxy.recognisers import script_captions
+
+OVERHEAD_BYTES = 4 + 22 + 2 * 66  # of a message: WebSocket, TLS, and its TCP segment and acknowledgement on Ethernet
+CURRENT = "rooms", "aspen", "meetings", "current"
+READERS = 500
+
+
+class Reader:
+    def __init__(self) -> None:
+        self.lines: list[str] = []
+        self.drafts: dict[str, str] = {}
+
+    def apply(self, text: bytes | str) -> None:
+        if (message := json.loads(text)).get("reset"):
+            self.lines, self.drafts = [], {}
+        for stream, _, line in message.get("lines", []):
+            self.lines.append(line)
+            self.drafts.pop(stream, None)
+        for stream, (kept, rest) in message.get("drafts", {}).items():
+            self.drafts[stream] = self.drafts.get(stream, "")[:kept] + rest
+
+
+def test_eight_talkers_whose_drafts_never_settle_take_under_10_kbps_and_lose_no_line() -> None:
+    board, reader, meeting, random = CaptionBoard(), Reader(), Meeting("m", "aspen", "Babble", 0, 1), Random(0)
+    said, sent_bytes, ticks = [], 0, 200
+    for tick in range(ticks):
+        for talker in range(8):
+            age = (tick + talker) % 8 + 1  # 16 characters a second
+            board.add(caption := Caption(1e9, str(10**15 + talker), random.randbytes(4 * age).hex(), age == 8))
+            said += [caption.text] * caption.final
+        message = board.tick(meeting)
+        assert message
+        reader.apply(message)
+        sent_bytes += len(message) + OVERHEAD_BYTES
+    assert 8 * sent_bytes / (ticks * TICK_S) < 10_000
+    assert reader.lines == said and len(reader.drafts) >= 4
+    (late := Reader()).apply(board.snapshot())
+    assert (late.lines, late.drafts) == (reader.lines, reader.drafts)
+
+
+def test_an_erased_talker_and_an_earlier_meeting_leave_every_screen() -> None:
+    board, reader, meeting = CaptionBoard(), Reader(), Meeting("m", "aspen", "Board", 0, 1)
+    for caption in (Caption(5, "1", "secret", True), Caption(6, "2", "public", True), Caption(7, "1", "sec", False)):
+        board.add(caption)
+    reader.apply(board.tick(meeting) or "{}")
+    meeting.erase(meeting.talker_of("1"))
+    board.add(Caption(7, "1", "secret too", True))
+    reader.apply(board.tick(meeting) or "{}")
+    assert (reader.lines, reader.drafts) == (["public"], {})
+    board.add(Caption(8, "2", "last words", True))
+    reader.apply(board.tick(Meeting("n", "aspen", "Next", 20, 1)) or "{}")
+    assert reader.lines == []
+
+
+def test_one_recogniser_serves_500_readers(monkeypatch: pytest.MonkeyPatch) -> None:
+    script_captions(monkeypatch, [("1", "hello", True)])
+    started, start = list[object](), asyncio.create_subprocess_exec
+
+    def count(*words: str, **options: Any) -> Any:
+        started.append(words)
+        return start(*words, **options)
+
+    async def read(session: aiohttp.ClientSession) -> None:
+        async with session.ws_connect("/v1/rooms/aspen/captions") as feed:
+            while "hello" not in await feed.receive_str():
+                pass
+
+    async def story() -> None:
+        connector = aiohttp.TCPConnector(limit=0)
+        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(access.url, connector=connector) as session:
+            await asyncio.gather(*(read(session) for _ in range(READERS)))
+
+    monkeypatch.setattr(asyncio, "create_subprocess_exec", count)
+    asyncio.run(story())
+    assert len(started) == 1
+
+
+def test_a_reader_who_never_reads_is_dropped_and_holds_up_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
+    flood = "import json, time\nfor n in range(1500):\n print(json.dumps(dict(start=time.time(), stream='1', "
+    flood += "text=f'{n:1000}', final=True)), flush=True); time.sleep(0.0005)\ntime.sleep(600)"
+    script_captions(monkeypatch, [])
+    monkeypatch.setattr(programs, "MICMESH", [*programs.MICMESH[:2], flood])
+
+    async def story() -> None:
+        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(access.url) as session:
+            with socket.socket() as stuck:
+                stuck.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+                stuck.connect((access.host, access.port))
+                stuck.sendall(b"GET /v1/rooms/aspen/captions HTTP/1.1\r\n" + UPGRADE)
+                feed, reader = await session.ws_connect("/v1/rooms/aspen/captions"), Reader()
+                while len(reader.lines) < 1500:
+                    reader.apply(await feed.receive_str())
+                stuck.settimeout(30)
+                backlog = await asyncio.to_thread(lambda: sum(map(len, iter(lambda: stuck.recv(65536), b""))))
+                assert backlog < 1_000_000
+
+    asyncio.run(story())
+
+
+@pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
+def test_the_page_on_a_phone(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    said = [(str(700 + n // 2 % 2), f"This is <i>line</i> number {n} of the meeting.", True) for n in range(30)]
+    script_captions(monkeypatch, [*said, ("700", "And now", False)])
+    at_end = "(m => m.scrollHeight - m.scrollTop - m.clientHeight < 2)(document.querySelector('main'))"
+    size = "parseFloat(getComputedStyle(document.querySelector('#lines p')).fontSize)"
+
+    async def story() -> None:
+        async with venue(ScriptedRoom(), "sesame") as access, browser(tmp_path) as page:
+            owner = Client(access.url, "sesame")
+            await page.resize(390, 844)
+            await page.open((await owner.request("GET", *CURRENT, "invitation"))["url"])
+            await page.until("document.querySelector('#drafts')?.textContent.includes('And now')")
+            await owner.request("PATCH", *CURRENT, "talkers", "2", body={"name": "Ada"})
+            await page.until("document.querySelector('#lines').textContent.includes('Ada')")
+            assert (await page.texts("#lines b:not([hidden]) span"))[:3] == ["Talker 1", "Ada", "Talker 1"]
+            assert said[-1][1] in (await page.texts("#lines p"))[-1]
+            assert await page.evaluate(at_end) and await page.evaluate(size) >= 24
+            for scheme in ("light", "dark"):
+                await page.call(
+                    "Emulation.setEmulatedMedia", features=[{"name": "prefers-color-scheme", "value": scheme}]
+                )
+                assert await page.accessibility_faults() == {}
+
+            for _ in range(3):
+                await page.click("#larger")
+            await page.call("Page.reload")
+            await page.until(f"{size} >= 60 && {at_end}")
+            assert await page.evaluate("[innerWidth, document.querySelector('main').scrollWidth]") == [390, 390]
+            await page.evaluate(
+                "new Promise(requestAnimationFrame).then(() => document.querySelector('main').scroll(0, 0))"
+            )
+            await page.click("#latest")
+            await page.until(at_end)
+
+            await owner.request("POST", *CURRENT, "close")
+            await page.until("document.querySelector('#state').textContent.includes('has ended')")
+            assert len(await page.texts("#lines p")) == 30 and page.errors == []
+
+    asyncio.run(story())

@@ -1,0 +1,71 @@
+"""The archivist's whole path on a real server: find a meeting, export it, erase a talker, export it again."""
+
+import asyncio
+import subprocess
+import time
+from pathlib import Path
+from zipfile import ZipFile
+
+import msgspec
+import pytest
+
+from micmesh.archive.servers import ServerAddress, server_command
+from micmesh.commands.cli import main
+from micmesh.proxy.meetings import Meeting, Talker
+from tests.archive.test_archivist import store
+from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
+
+
+def two_meetings(state: Path) -> ScriptedRoom:
+    """In the first, Ada speaks for 3 s and then, under a new stream id, after Bob."""
+    room = ScriptedRoom(now=time.time() - 60)
+    talkers = {1: Talker(["701", "703"], "Ada <Byron>"), 2: Talker(["702"], "Bob")}
+    board = Meeting("b0a2d", "aspen", "Board", room.now - 1, 30, talkers=talkers)
+    for stream in ("701", "702", "703", "704"):
+        board.closed_at, room.now = room.now, room.now + 1
+        room.begin(stream)
+        room.advance(48)
+        room.end(stream)
+    room.close()
+    (state / "meetings").mkdir(parents=True)
+    (state / "meetings/b0a2d.json").write_bytes(msgspec.json.encode(board))
+    return room
+
+
+def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(Path(__file__).parents[2])  # where the child process finds the recogniser
+    room, address = two_meetings(tmp_path / "state"), ServerAddress("127.0.0.1", free_access().port)
+
+    async def story() -> list[int]:
+        recogniser = "tests.proxy.recognisers:Stopwatch"
+        settings = {"state": tmp_path / "state", "archive_urls": [address.url], "recogniser": recogniser}
+        async with venue(ScriptedRoom(), None, lab_opens_at=None, **settings) as access:
+            return [
+                await asyncio.to_thread(main, ["meeting", *words.split(), "--id", "b0a2d", "--url", access.url])
+                for words in (
+                    f"export aspen --out {tmp_path}/before.zip",
+                    f"export aspen --out {tmp_path}/before.zip",
+                    "erase aspen 1 --yes",
+                    f"export aspen --out {tmp_path}/after.zip",
+                )
+            ]
+
+    with subprocess.Popen(server_command(address, tmp_path / "nats"), stderr=subprocess.DEVNULL) as server:
+        try:
+            store(address.url, "aspen", room.archive)
+            assert asyncio.run(story()) == [0, 2, 0, 0]
+        finally:
+            server.kill()
+    with ZipFile(tmp_path / "before.zip") as before, ZipFile(tmp_path / "after.zip") as after:
+        assert before.read("meeting-b0a2d/transcript.txt").decode().split("\n\n") == [
+            "[00:00:00] Ada <Byron>: 3 seconds <of> sound",
+            "[00:00:04] Bob: 3 seconds <of> sound",
+            "[00:00:08] Ada <Byron>: 3 seconds <of> sound\n",
+        ]
+        assert b"\n<v Ada &lt;Byron&gt;>3 seconds &lt;of&gt; sound\n" in before.read("meeting-b0a2d/transcript.vtt")
+        assert [Path(name).stem for name in after.namelist() if name.endswith(".flac")] == ["702", "mixdown"]
+        assert not any(b"Ada" in after.read(name) for name in after.namelist())
+    assert not (tmp_path / "state/exports").exists()
+    assert (tmp_path / "state/access.jsonl").read_text().count('"did": "export"') == 2

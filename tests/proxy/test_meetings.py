@@ -1,0 +1,196 @@
+"""Meetings through the proxy: what the gateway is told, what is erased, and what outlives a restart."""
+
+import asyncio
+import json
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from micmesh.archive.stores import Servers
+from micmesh.client import Client
+from micmesh.commands.cli import main
+from micmesh.common import InputError
+from micmesh.proxy import reconciler
+from micmesh.tombstones import Tombstone
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
+
+MEETINGS = "rooms", "aspen", "meetings"
+CURRENT = *MEETINGS, "current"
+
+
+class Archive:
+    def __init__(self) -> None:
+        self.is_up = True
+        self.tombstones: list[Tombstone] = []
+
+    async def delete(self, room: str, tombstones: Sequence[Tombstone]) -> None:
+        if not self.is_up:
+            raise InputError("the archive does not answer")
+        self.tombstones += tombstones
+
+
+@pytest.fixture(autouse=True)
+def archive(monkeypatch: pytest.MonkeyPatch) -> Archive:
+    monkeypatch.setattr(Servers, "delete", (archive := Archive()).delete)
+    for name in ("_TELL_EVERY_S", "_TELL_AGAIN_S", "_SWEEP_EVERY_S", "_STREAMS_END_S"):
+        monkeypatch.setattr(reconciler, name, 0.02)
+    return archive
+
+
+async def until(condition: Callable[[], object]) -> None:
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+def opening(client: Client, title: str = "Board", days: float = 30, **more: float) -> Awaitable[dict[str, Any]]:
+    return client.request("POST", *MEETINGS, body={"title": title, "retention_days": days, **more})
+
+
+async def speak(room: ScriptedRoom, client: Client, *streams: str) -> None:
+    room.now = time.time()
+    for stream in streams:
+        room.begin(stream)
+    room.advance(8)
+    while streams[-1] not in str([it["streams"] for it in (await client.request("GET", *CURRENT))["talkers"].values()]):
+        await asyncio.sleep(0.01)
+
+
+def test_a_room_listens_only_in_an_open_meeting_whatever_restarts(tmp_path: Path) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        async with venue(room, state=tmp_path, lab_opens_at=None) as access:
+            await until(lambda: room.listening.state.revision)
+            assert room.listening.state.stop is not None
+            meeting = await opening(client := Client(access.url))
+            opened = room.listening.state
+            assert (opened.meeting, opened.stop) == (meeting["id"], None)
+            backup = (tmp_path / "meetings" / f"{meeting['id']}.json").read_bytes()
+            assert (await client.request("POST", *CURRENT, "mute"))["state"] == "muted"
+            muted = room.listening.state
+        room.restart()
+        async with venue(room, state=tmp_path, lab_opens_at=None):
+            await until(lambda: room.listening.state.revision)
+            assert room.listening.state == muted and muted.stop
+
+        (tmp_path / "meetings" / f"{meeting['id']}.json").write_bytes(backup)
+        room.listening.meeting_ended.append(lambda: ended.append(True))
+        async with venue(room, state=tmp_path, lab_opens_at=None) as access:
+            await until(lambda: room.listening.state.revision > muted.revision)
+            assert room.listening.state.stop and not ended  # an old backup must not unmute the room
+            await Client(access.url).request("POST", *CURRENT, "unmute")
+            unmuted = room.listening.state
+            assert unmuted.stop is None
+            await Client(access.url).request("POST", *CURRENT, "close")
+            assert room.listening.state.stop and ended
+
+    ended: list[bool] = []
+    asyncio.run(story())
+
+
+def test_a_mute_that_reaches_no_gateway_says_so_and_what_was_saved_meanwhile_is_erased(
+    archive: Archive, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("micmesh.proxy.meetings._PROMPT_S", 0)
+
+    async def story() -> None:
+        room, inner, outer = ScriptedRoom(), free_access(), free_access()
+        async with proxy({"aspen": inner.url}, outer):
+            muted_at = time.time()
+            with pytest.raises(InputError, match="nodes do not know yet"):
+                await Client(outer.url).request("POST", *CURRENT, "mute")
+            assert not (await Client(outer.url).request("GET", *CURRENT))["confirmed"]
+            back_at = time.time()
+            async with room.serving(inner):
+                await until(lambda: archive.tombstones)
+        (tombstone,) = archive.tombstones
+        assert muted_at <= tombstone.start < back_at < tombstone.stop
+        assert tombstone.stream is None
+
+    asyncio.run(story())
+
+
+def test_a_talker_who_is_left_out_stays_out_under_a_new_stream_id(archive: Archive) -> None:
+    async def story() -> None:
+        async with venue(room := ScriptedRoom(), lab_opens_at=None) as access:
+            await opening(client := Client(access.url))
+            await speak(room, client, "701", "702")
+            await client.request("PATCH", *CURRENT, "talkers", "2", body={"left_out": True})
+            assert list(room.listening.state.left_out) == [702] and not archive.tombstones
+            room.link("703", "702")
+            await speak(room, client, "703")
+            await until(lambda: archive.tombstones)
+            assert list(room.listening.state.left_out) == [702, 703]
+            assert {tombstone.stream for tombstone in archive.tombstones} == {703}
+
+    asyncio.run(story())
+
+
+def test_an_erasure_waits_for_the_archive_even_across_a_restart(archive: Archive, tmp_path: Path) -> None:
+    async def story() -> None:
+        archive.is_up = False
+        async with venue(room := ScriptedRoom(), state=tmp_path, lab_opens_at=None) as access:
+            await opening(client := Client(access.url))
+            room.link("703", "701")
+            await speak(room, client, "701", "702", "703")
+            await client.request("PATCH", *CURRENT, "talkers", "1", body={"name": "Ada"})
+            meeting = await client.request("POST", *CURRENT, "close")
+            with pytest.raises(InputError, match="waits for the archive"):
+                await client.request("DELETE", *MEETINGS, meeting["id"], "talkers", "1")
+        archive.is_up = True
+        async with venue(room, state=tmp_path, lab_opens_at=None):
+            await until(lambda: archive.tombstones)
+        whole = Tombstone(meeting["opened_at"], meeting["closed_at"])
+        assert archive.tombstones == [replace(whole, stream=701), replace(whole, stream=703)]
+        assert not any(b"Ada" in path.read_bytes() for path in tmp_path.rglob("*.json*"))
+
+    asyncio.run(story())
+
+
+def test_a_forgotten_meeting_closes_and_then_expires(archive: Archive, tmp_path: Path) -> None:
+    async def story() -> None:
+        async with venue(room := ScriptedRoom(), state=tmp_path, lab_opens_at=None) as access:
+            meeting = await opening(Client(access.url), days=1e-6, hours=1e-4)
+            await until(lambda: archive.tombstones and not list(tmp_path.glob("meetings/*")))
+            assert room.listening.state.stop
+            assert (archive.tombstones[-1].start, archive.tombstones[-1].why) == (meeting["opened_at"], "expired")
+            with pytest.raises(InputError, match="has expired"):
+                await Client(access.url).request("GET", *MEETINGS, meeting["id"])
+        done = [json.loads(line)["did"] for line in (tmp_path / "access.jsonl").read_text().splitlines()]
+        assert done == ["open", "close", "expire"]
+
+    asyncio.run(story())
+
+
+def test_the_command_finds_meetings_and_answers_bad_input_in_one_line(
+    archive: Archive, capsys: pytest.CaptureFixture[str]
+) -> None:
+    steps = [
+        ("mute aspen", 2, "no meeting is open"),
+        ("open oak --title Board --retain-days 1", 2, "no room 'oak'"),
+        ("open aspen --title Board --retain-days -1", 2, "retention_days"),
+        ("open aspen --title Board --retain-days 1", 0, "open\tBoard"),
+        ("open aspen --title Panel --retain-days 1", 2, "close it first"),
+        ("name aspen 4 Ada", 2, "no talker '4'"),
+        ("show aspen --id 0", 2, "no meeting '0'"),
+        ("invite aspen", 0, "/captions#room=aspen"),
+        ("delete aspen", 2, "add --yes"),
+        ("delete aspen --yes", 2, "close it first"),
+        ("close aspen", 0, "closed\tBoard"),
+        ("open aspen --title Panel --retain-days 1", 0, "open\tPanel"),
+        ("find ASPEN boa", 0, "closed\tBoard"),
+    ]
+
+    async def story() -> None:
+        async with venue(ScriptedRoom(), lab_opens_at=None) as access:
+            for words, code, answer in steps:
+                assert await asyncio.to_thread(main, ["meeting", *words.split(), "--url", access.url]) == code, words
+                printed = capsys.readouterr()
+                assert answer in (printed.err if code else printed.out) and printed.err.count("\n") <= 1
+            assert "Panel" not in printed.out and not archive.tombstones
+
+    asyncio.run(story())
