@@ -29,6 +29,7 @@ from micmesh.node.settings import NodeSettings
 
 ROOM = {"nodes": 54, "talkers": 8, "at_once": 1.9}
 DURATION_S = 75
+PLAIN_ELSEWHERE_DB = 13.1
 LAYOUTS = ("rounds", "boardroom")  # the other simulator had a U of tables, which lies between these
 
 COMINGS_AND_GOINGS = [
@@ -40,16 +41,21 @@ COMINGS_AND_GOINGS = [
 
 class Hazard(NamedTuple):
     keys: dict[str, Any]
-    elsewhere_db: float  # `gain_db` in the other simulator
+    elsewhere_db: float | None  # `gain_db` in the other simulator
+    control: str = "none"  # the room without it
 
 
 def hazards(measured: Path | None) -> dict[str, Hazard]:
     found = {
-        "none": Hazard({}, 13.1),
-        "interjections": Hazard({"interjections": 0.5}, 14.4),
+        "none": Hazard({}, PLAIN_ELSEWHERE_DB),
+        "interjections": Hazard({"interjections": 1}, 14.4),
         "mic_spread": Hazard({"mic_spread": 1}, 9.7),
         "crowd": Hazard({"crowd_db": -15}, 9.4),
         "lectern": Hazard({"lectern_m": 3.5}, 7.8),
+        "skew": Hazard({"skew": 1}, None),  # talker 0 has 37% of the turns, as a presenter might
+        "skew_lectern": Hazard({"skew": 1, "lectern_m": 3.5}, 7.8, "skew"),
+        "echo": Hazard({"rt60_s": 0.75}, None),
+        "echo_lectern": Hazard({"rt60_s": 0.75, "lectern_m": 3.5}, 7.8, "echo"),
         "presenter": Hazard({"lectern_m": 3.5, "pa": "presenter"}, 6.9),
         "changes": Hazard({"talkers": 12, "changes": COMINGS_AND_GOINGS}, 5.9),
         "clatter": Hazard({"clatter_per_min": 24}, 5.3),
@@ -57,7 +63,8 @@ def hazards(measured: Path | None) -> dict[str, Hazard]:
         "restless": Hazard({"restless": 1}, 3.2),
         "half_restless": Hazard({"restless": 0.5}, 8.6),
         "roving": Hazard({"pa": "roving"}, -4.7),
-        "applause": Hazard({"applause_per_min": 2}, -5.2),
+        "applause": Hazard({"applause_per_min": 5}, -5.2),
+        "some_applause": Hazard({"applause_per_min": 2}, None),
         "ordinary": Hazard({"restless": 0.5, "mic_spread": 0.5, "interjections": 0.25, "clatter_per_min": 12}, 4.2),
     }
     if measured:
@@ -84,18 +91,18 @@ def print_table(arguments: argparse.Namespace) -> None:
         files = sorted(arguments.out.glob(f"{name}-*.json"))
         return {file.stem.removeprefix(name): json.loads(file.read_text()) for file in files}
 
-    plain, known = reports("none"), hazards(arguments.measured)
     print("| hazard | rooms | gain, dB | cost here (least, most) | cost elsewhere | word errors, best mic -> micmesh |")
     print("|---|---|---|---|---|---|")
-    for name, hazard in known.items():
+    for name, hazard in hazards(arguments.measured).items():
+        plain = reports(hazard.control)
         rooms = {room: report for room, report in reports(name).items() if room in plain}
         if not rooms:
             continue
         costs_db = [plain[room]["gain_db"] - report["gain_db"] for room, report in rooms.items()]
         gain_db, best, wer = (np.mean([r[key] for r in rooms.values()]) for key in ("gain_db", "wer_best_mic", "wer"))
         here = f"{np.mean(costs_db):.1f} ({min(costs_db):.1f}, {max(costs_db):.1f})"
-        elsewhere_db = known["none"].elsewhere_db - hazard.elsewhere_db
-        print(f"| {name} | {len(rooms)} | {gain_db:.1f} | {here} | {elsewhere_db:.1f} | {best:.0%} -> {wer:.0%} |")
+        elsewhere = "" if hazard.elsewhere_db is None else f"{PLAIN_ELSEWHERE_DB - hazard.elsewhere_db:.1f}"
+        print(f"| {name} | {len(rooms)} | {gain_db:.1f} | {here} | {elsewhere} | {best:.0%} -> {wer:.0%} |")
 
 
 def main() -> None:

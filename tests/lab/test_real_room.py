@@ -146,9 +146,7 @@ def test_a_lectern_and_a_crowd_keep_their_distance_even_in_a_full_room() -> None
 def test_loudspeakers_are_late_and_loud_and_part_of_the_image(speech: Path) -> None:
     plain, loud = rendered(speech), rendered(speech, pa="presenter")
     added = images(loud, 0) - images(plain, 0)
-    assert np.median(
-        [db(one) - db(other) for one, other in zip(added, images(plain, 0), strict=True)]
-    ) == pytest.approx(10, abs=2)
+    assert db(added) - db(images(plain, 0)) == pytest.approx(10, abs=2)
     start = next(turn.start for turn in loud.turns if turn.talker == 0)
     assert np.abs(added[:, : start + RATE_HZ // 100]).max() < 1e-5
     np.testing.assert_array_equal(images(loud, 1), images(plain, 1))
@@ -156,9 +154,11 @@ def test_loudspeakers_are_late_and_loud_and_part_of_the_image(speech: Path) -> N
 
 
 def test_a_roving_microphone_has_one_talker_at_a_time(speech: Path) -> None:
-    amplified = [turn for turn in rendered(speech, 30, pa="roving", nodes=2, at_once=1.1).turns if turn.amplified]
+    scene = rendered(speech, 16, pa="roving", nodes=2)
+    amplified = [part for turn in scene.turns if (part := turn.amplified_part)]
     assert {turn.talker for turn in amplified} == {0, 1}
-    assert all(one.stop <= other.start for one, other in pairwise(amplified))
+    assert all(0 <= other.start - one.stop < RATE_HZ // 2 for one, other in pairwise(amplified))
+    assert db(noises_re_talker(scene)) < -60
 
 
 @pytest.mark.parametrize(("keys", "level_db"), [({"crowd_db": -15}, -15), ({"music_db": -20}, -20)])

@@ -81,10 +81,10 @@ def write_reflections(folder: Path, truth: Truth, image_sources: ImageSources, t
 
 
 def write_loudspeakers(folder: Path, truth: Truth, image_sources: ImageSources, random: Generator) -> None:
-    """The public address system's gain is set against talker 0's own sound at the median node."""
+    """The public address system's gain is set against talker 0's own sound, in mean power over the nodes."""
     responses = Responses(folder, truth, image_sources)
     amplified, unamplified = responses.from_ceiling(random), responses.to_all(truth.layout.seats_m[:1])
-    gain = np.median(speech_gains(unamplified)) / np.median(speech_gains(amplified)) * 10 ** (_PA_OVER_TALKER_DB / 10)
+    gain = speech_gains(unamplified).mean() / speech_gains(amplified).mean() * 10 ** (_PA_OVER_TALKER_DB / 10)
     delay = round(random.uniform(*_PA_DELAY_S) * RATE_HZ)
     delayed = np.pad(amplified[..., :-delay], ((0, 0), (0, 0), (delay, 0)))
     np.save(fixed_file(folder, None), delayed * np.sqrt(gain))

@@ -52,12 +52,13 @@ def stage(spec: RoomSpec, folder: Path) -> tuple[Truth, ImageSources]:
 
 
 def _with_pa(room: Room, turns: list[Turn]) -> list[Turn]:
-    """A roving microphone goes to each talker who begins a turn while it is free."""
+    """A roving microphone stays for a turn, and then goes to whoever has been talking longest without it."""
     marked, free_at = [], 0
     for turn in turns:
-        amplified = turn.talker == 0 if room.pa == "presenter" else room.pa == "roving" and turn.start >= free_at
-        free_at = turn.stop if amplified else free_at
-        marked.append(replace(turn, amplified=amplified))
+        wants_it = room.pa == "roving" or (room.pa == "presenter" and turn.talker == 0)
+        if wants_it and turn.stop > free_at:
+            turn, free_at = replace(turn, amplified=True, handover=max(free_at - turn.start, 0)), turn.stop
+        marked.append(turn)
     return marked
 
 

@@ -44,6 +44,13 @@ class Turn(msgspec.Struct, frozen=True):
     text: str
     speech_start: int
     amplified: bool = False  # it also comes from the loudspeakers
+    handover: int = 0  # samples for which it waits for a roving microphone
+
+    @property
+    def amplified_part(self) -> "Turn | None":
+        if not self.amplified:
+            return None
+        return Turn(self.talker, self.start + self.handover, self.stop, "", self.speech_start + self.handover)
 
 
 class Glide(msgspec.Struct, frozen=True, dict=True):

@@ -125,7 +125,9 @@ class Voices:
 
     def _transform_fixed_input(self, talker: int, chunk: int) -> Spectra | None:
         span = chunk * CHUNK - self._taps, (chunk + 1) * CHUNK
-        turns = [turn for turn in self._turns_within(talker, *span) if turn.amplified or not self._simulated]
+        turns = self._turns_within(talker, *span)
+        if self._simulated:
+            turns = [part for turn in turns if (part := turn.amplified_part) and part.start < span[1]]
         return transform(self._spoken(turns, *span), self._taps) if turns else None
 
     def _load_responses(self, file: Path, site: int, mic: int) -> Spectra:
