@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+import av
 import numpy as np
 import pytest
 import soundfile
@@ -11,7 +12,7 @@ from scipy.signal import correlate
 
 from micmesh.commands.cli import main
 from micmesh.common import RATE_HZ, Samples
-from micmesh.lab.offline.recordings import load
+from micmesh.lab.offline.recordings import load, load_channels
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
@@ -72,3 +73,22 @@ def test_copied_and_empty_channels_are_not_taken_for_microphones(tmp_path: Path)
     left, right = np.random.default_rng(0).normal(0, 0.1, (2, 11 * RATE_HZ))
     soundfile.write(tmp_path / "a.wav", np.stack([0 * left, left, left / 2, right], 1), RATE_HZ)
     assert load(tmp_path / "a.wav", tmp_path).microphones == [1, 3]
+
+
+def test_a_phone_memo_is_decoded_to_its_sound(tmp_path: Path) -> None:
+    sound = np.random.default_rng(0).normal(0, 0.1, 11 * 4000).astype(np.float32)
+    with av.open(tmp_path / "memo.m4a", "w") as container:
+        stream = container.add_stream("aac", rate=44_100, layout="mono")
+        frame = av.AudioFrame.from_ndarray(soxr.resample(sound, 4000, 44_100)[None], "fltp", "mono")
+        frame.sample_rate = 44_100
+        container.mux([*stream.encode(frame), *stream.encode(None)])
+    heard = load(tmp_path / "memo.m4a", tmp_path).read(0, 1, 10 * RATE_HZ)[0]
+    assert snr_db(heard, soxr.resample(sound, 4000, RATE_HZ)[: len(heard)]) > 15
+
+
+def test_each_channel_of_a_multitrack_file_is_a_device_whatever_its_gain(tmp_path: Path) -> None:
+    tracks = np.random.default_rng(0).normal(0, 0.1, (11 * RATE_HZ, 10)) * [1, 0, 0.01, *[1] * 7]
+    soundfile.write(tmp_path / "desk.wav", tracks, RATE_HZ)
+    devices = load_channels(tmp_path / "desk.wav", tmp_path)
+    assert [device.name for device in devices] == [f"channel {n}" for n in (1, *range(3, 11))]
+    assert np.ptp([device.read(0, 1, RATE_HZ).std() for device in devices]) < 2e-4

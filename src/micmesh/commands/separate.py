@@ -1,15 +1,20 @@
 """Turns your own recordings of one room into one file a talker, on the same code that the nodes run.
 
-FOLDER holds one file from each device: any common format and rate, mono or not, at any gain, started up to 10 s
-apart. The more devices, and the nearer to the talkers, the better. DIR gets talker-1.wav, talker-2.wav, ..., all in
-step from the moment that the first device started, and separation.json, which says how the devices' clocks differed.
+FOLDER holds one file from each device: any common format and rate, mono or not, at any gain, started up to two
+minutes apart. Phone memos will do. So will one multichannel file in place of the folder.
 
-example:
+The more devices, and the nearer to the talkers, the better. DIR gets talker-1.wav, talker-2.wav, ..., all in
+step from the moment that the first device started, and separation.json, which says how the devices' clocks differed
+and where they dropped samples.
+
+examples:
   micmesh separate recordings --out talkers
+  micmesh separate multitrack.wav
 """
 
 import argparse
 import json
+import sys
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -22,9 +27,10 @@ from tqdm import tqdm
 from micmesh.commands.stations import add_caution, settings_from
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import RATE_HZ, SLOT_S
-from micmesh.lab.offline.alignment import Alignment, align
+from micmesh.lab.offline.alignment import Alignment, align, in_step
 from micmesh.lab.offline.playback import Programme, Voice, play
-from micmesh.lab.offline.recordings import load, sound_files
+from micmesh.lab.offline.recordings import Recording, Slip, load, load_channels, mended, sound_files
+from micmesh.lab.offline.slips import find_slips
 from micmesh.lab.runs.run_folder import require_unused
 
 _PEAK = 0.9
@@ -32,27 +38,50 @@ _BAR = "{l_bar}{bar}| {remaining} to go"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("folder", type=Path, metavar="FOLDER", help="the recordings")
-    parser.add_argument("--out", type=Path, metavar="DIR", help="a new or empty folder (default: FOLDER/talkers)")
+    parser.add_argument("folder", type=Path, metavar="FOLDER", help="the recordings, or one file of them all")
+    parser.add_argument("--out", type=Path, metavar="DIR", help="a new or empty folder (default: talkers, beside them)")
     add_caution(parser, default=0)  # nobody is promised anything frame by frame here, and the guard costs dear
 
 
 def run(arguments: argparse.Namespace) -> int:
     files, settings = sound_files(arguments.folder), settings_from(arguments)
-    out = arguments.out or arguments.folder / "talkers"
+    out = arguments.out or files[0].parent / "talkers"
     require_unused(out)
     with tempfile.TemporaryDirectory(prefix="micmesh-") as scratch:
-        recordings = [load(file, Path(scratch)) for file in tqdm(files, f"{'reading':10}", bar_format=_BAR, delay=1)]
-        with _bar("aligning") as bar:
-            alignment = align(recordings, bar.update)
+        recordings, alignment, slips = _read(files, Path(scratch))
         programme = Programme(recordings, alignment)
         out.mkdir(parents=True, exist_ok=True)
         with _bar("separating") as bar:
             voices = play(programme, settings, Path(scratch), bar.update)
         if not voices:
             raise InputError(f"no talker was found in {arguments.folder}; it takes some seconds of clear speech")
-        _write(out, voices, programme, alignment)
+        _write(out, voices, programme, alignment, slips)
     return 0
+
+
+def _read(files: Sequence[Path], scratch: Path) -> tuple[Sequence[Recording], Alignment, list[list[Slip]]]:
+    if len(files) == 1:
+        channels = load_channels(files[0], scratch)
+        return channels, in_step(channels), [[] for _ in channels]
+    recordings = [load(file, scratch) for file in tqdm(files, f"{'reading':10}", bar_format=_BAR, delay=1)]
+    with _bar("aligning") as bar:
+        alignment = align(recordings, bar.update)
+    slips = find_slips(recordings, alignment)
+    if any(slips):
+        for index, its in enumerate(slips):
+            if its:
+                recordings[index] = mended(recordings[index], its, scratch / f"{index}.mended")
+                print(f"{files[index].name} slipped {len(its)} time(s), by {_total_ms(its):.0f} ms in all: mended")
+        with _bar("realigning") as bar:
+            alignment = align(recordings, bar.update)
+        for file, its in zip(files, find_slips(recordings, alignment), strict=True):
+            if its:
+                print(f"warning: {file.name} still slips, by {_total_ms(its):.0f} ms; try without it", file=sys.stderr)
+    return recordings, alignment, slips
+
+
+def _total_ms(slips: Sequence[Slip]) -> float:
+    return 1000 * sum(abs(slip.missing) for slip in slips) / RATE_HZ
 
 
 def _bar(stage: str) -> "tqdm[NoReturn]":
@@ -60,7 +89,9 @@ def _bar(stage: str) -> "tqdm[NoReturn]":
     return tqdm(desc=f"{stage:10}", total=1 + 1e-9, bar_format=_BAR, mininterval=1, delay=1)
 
 
-def _write(out: Path, voices: Sequence[Voice], programme: Programme, alignment: Alignment) -> None:
+def _write(
+    out: Path, voices: Sequence[Voice], programme: Programme, alignment: Alignment, slips: list[list[Slip]]
+) -> None:
     talkers = []
     for number, voice in enumerate(voices, 1):
         name, gain = f"talker-{number}.wav", _PEAK / max(int(voice.samples.max()), -int(voice.samples.min()), 1)
@@ -76,6 +107,10 @@ def _write(out: Path, voices: Sequence[Voice], programme: Programme, alignment: 
             "file": recording.name,
             "started_s": round((round(alignment.common(index, 0)) - programme.begins) / RATE_HZ, 4),
             "drift_ppm": round(alignment.drift_ppm(index), 2),
+            "slips": [
+                {"at_s": round(it.position / RATE_HZ), "missing_ms": round(1000 * it.missing / RATE_HZ, 1)}
+                for it in slips[index]
+            ],
         }
         for index, recording in enumerate(programme.recordings)
     ]

@@ -23,8 +23,8 @@ from micmesh.lab.offline.recordings import SHORTEST_S, Recording
 
 Pair: TypeAlias = tuple[int, int]  # of recordings
 
-_MOST_APART_S = 15
-_LOUDNESS_S = 75  # of each file's beginning
+MOST_APART_S = 130
+_LOUDNESS_S = 75
 _LOUDNESS_HOP = 128
 _LOUDNESS_BANDS = (2, 6, 10, 16, 26, 42, 66)  # edges, in bins of 62.5 Hz
 _LEAST_LIKENESS = 0.12
@@ -45,6 +45,7 @@ class Alignment:
 
     knots: Floats
     positions: Floats  # (recording, knot)
+    pairs: Sequence[Pair] = ()  # of neighbours
 
     def position(self, recording: int, common: float) -> float:
         return _along(common, self.knots, self.positions[recording])
@@ -58,6 +59,12 @@ class Alignment:
     def read(self, recordings: Sequence[Recording], recording: int, start: float, count: int) -> Samples:
         first, last = self.position(recording, start), self.position(recording, start + count)
         return recordings[recording].read(first, (last - first) / count, count)
+
+
+def in_step(recordings: Sequence[Recording]) -> Alignment:
+    """For the channels of one file, which share a clock."""
+    knots = np.array([0.0, len(recordings[0])])
+    return Alignment(knots, np.tile(knots, (len(recordings), 1)))
 
 
 def align(recordings: Sequence[Recording], advance: Callable[[float], object]) -> Alignment:
@@ -80,7 +87,7 @@ def align(recordings: Sequence[Recording], advance: Callable[[float], object]) -
             drifts = _settle_drifts(recordings, pairs, positions[-1], drifts, piece)
         positions.append(positions[-1] + (1 + drifts) * piece)
         advance(1 / pieces)
-    return Alignment(piece * np.arange(pieces + 1.0), np.array(positions).T)
+    return Alignment(piece * np.arange(pieces + 1.0), np.array(positions).T, pairs)
 
 
 def _settle_drifts(
@@ -102,28 +109,41 @@ def _along(x: float, xs: Floats, ys: Floats) -> float:
 
 
 def _starts(recordings: Sequence[Recording]) -> tuple[Floats, list[Pair]]:
-    """Each recording's position when the last one starts, and the most alike pairs, which join them all."""
-    spectra = [fft.rfft(_onsets(recording), 2**14) for recording in recordings]
-    reach = _MOST_APART_S * RATE_HZ // _LOUDNESS_HOP
-    likeness, lags = np.zeros((2, len(recordings), len(recordings)))
-    for a, b in combinations(range(len(recordings)), 2):
-        match = np.roll(fft.irfft((spectra[b] * spectra[a].conj()).sum(0)), reach)[: 2 * reach]
-        likeness[a, b] = likeness[b, a] = match.max()
-        lags[a, b] = (match.argmax() - reach) * _LOUDNESS_HOP
-    tree = [(min(a, b), max(a, b)) for a, b in np.argwhere(minimum_spanning_tree(2 - likeness).toarray()).tolist()]
+    """Each recording's position when the last one starts, and the most alike pairs, which join them all.
+
+    Drift blurs a match over minutes, so that first match is refined over the first that all of them share.
+    """
+    rough, _, _ = _match(recordings, np.zeros(len(recordings)), 2 * MOST_APART_S + _LOUDNESS_S, MOST_APART_S)
+    rough -= rough.min()
+    starts, likeness, tree = _match(recordings, rough, _LOUDNESS_S, 1)
     a, b = min(tree, key=lambda pair: likeness[pair])
     if likeness[a, b] < _LEAST_LIKENESS:
         stray = recordings[min(a, b, key=lambda recording: likeness[recording].sum())].name
-        raise InputError(f"{stray} does not match the other files; they must be of one room, started within 10 s")
-    starts = _reconcile(len(recordings), {pair: lags[pair] for pair in tree})
+        raise InputError(f"{stray} does not match the other files; they must be of one room, started within 2 minutes")
     nearest = np.argsort(-likeness)[:, : min(_NEIGHBOURS, len(recordings) - 1)].tolist()
     pairs = {*tree, *((min(a, b), max(a, b)) for a, row in enumerate(nearest) for b in row)}
-    return starts - starts.min(), sorted(pairs)
+    return rough + starts - (rough + starts).min(), sorted(pairs)
 
 
-def _onsets(recording: Recording) -> Floats:
+def _match(
+    recordings: Sequence[Recording], starts: Floats, span_s: int, reach_s: int
+) -> tuple[Floats, Floats, list[Pair]]:
+    """What to add to each start; how alike each pair then is, (recording, recording); and the best tree of pairs."""
+    size = fft.next_fast_len((span_s + reach_s) * RATE_HZ // _LOUDNESS_HOP, real=True)
+    spectra = [fft.rfft(_onsets(it, start, span_s), size) for it, start in zip(recordings, starts, strict=True)]
+    reach = reach_s * RATE_HZ // _LOUDNESS_HOP
+    likeness, lags = np.zeros((2, len(recordings), len(recordings)))
+    for a, b in combinations(range(len(recordings)), 2):
+        match = np.roll(fft.irfft((spectra[b] * spectra[a].conj()).sum(0), size), reach)[: 2 * reach]
+        likeness[a, b] = likeness[b, a] = match.max()
+        lags[a, b] = (match.argmax() - reach) * _LOUDNESS_HOP
+    tree = [(min(a, b), max(a, b)) for a, b in np.argwhere(minimum_spanning_tree(2 - likeness).toarray()).tolist()]
+    return _reconcile(len(recordings), {pair: lags[pair] for pair in tree}), likeness, tree
+
+
+def _onsets(recording: Recording, start: float, span_s: int) -> Floats:
     """(band, frame): the quick changes of loudness, scaled to a total energy of 1."""
-    sound = recording.read(0, 1, min(len(recording), _LOUDNESS_S * RATE_HZ))[0]
+    sound = recording.read(round(start), 1, max(min(len(recording) - round(start), span_s * RATE_HZ), RATE_HZ))[0]
     power = np.abs(_stft(sound, 2 * _LOUDNESS_HOP)[:, : _LOUDNESS_BANDS[-1]]) ** 2
     bands = np.add.reduceat(power, _LOUDNESS_BANDS[:-1], axis=1).T
     levels = np.log(bands + 0.1 * np.median(bands, axis=1, keepdims=True) + 1e-10)
