@@ -47,7 +47,7 @@ class Student(nn.Module):
         layers: dict[str, nn.Module] = {"attention": self.attention, "output": self.output}
         for name, module in self.eval().named_modules():
             if isinstance(module, nn.Sequential) and isinstance(module[0], nn.Conv2d):
-                layers[name] = nn.utils.fuse_conv_bn_eval(module[0], module[1])  # type: ignore[arg-type]
+                layers[name] = nn.utils.fuse_conv_bn_eval(module[0], module[1])
         return {
             f"{name}.{kind}": values.detach().numpy().astype(np.float16)
             for name, layer in layers.items()

@@ -29,7 +29,7 @@ def train(config: Config, noises: list[list[Samples]], folder: Path, out: Path, 
     """`folder` holds what `make_voices` wrote."""
     (folder / "rendezvous").unlink(missing_ok=True)
     arguments = (config, noises, folder, out, provenance)
-    torch.multiprocessing.spawn(_worker, arguments, config.processes)  # type: ignore[attr-defined, no-untyped-call]
+    torch.multiprocessing.spawn(_worker, arguments, config.processes)
 
 
 def _worker(
@@ -41,7 +41,7 @@ def _worker(
     torch.manual_seed(config.seed)
     rendezvous = (folder / "rendezvous").absolute().as_uri()
     distributed.init_process_group("gloo", rendezvous, world_size=config.processes, rank=rank)
-    student = Student(config.channels, config.dilations).to(memory_format=torch.channels_last)  # type: ignore[call-overload]
+    student = Student(config.channels, config.dilations).to(memory_format=torch.channels_last)
     parallel = nn.parallel.DistributedDataParallel(student)
     optimiser = torch.optim.AdamW(student.parameters(), weight_decay=config.weight_decay, fused=True)
     schedule = torch.optim.lr_scheduler.OneCycleLR(optimiser, config.learning_rate, config.steps, pct_start=0.08)
@@ -56,7 +56,7 @@ def _worker(
         embeddings, logits = parallel(torch.from_numpy(log_mel(np.array(sounds))))
         losses = _losses(embeddings, logits, voices, chosen)
         optimiser.zero_grad()
-        (losses["teacher"] + config.contrastive_weight * losses["contrastive"] + 0.3 * losses["speech"]).backward()  # type: ignore[no-untyped-call]
+        (losses["teacher"] + config.contrastive_weight * losses["contrastive"] + 0.3 * losses["speech"]).backward()
         optimiser.step()
         schedule.step()
         if rank == 0 and step % 100 == 3:
