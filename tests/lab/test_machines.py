@@ -7,7 +7,7 @@ import pytest
 
 from micmesh.commands.cli import main
 from micmesh.common import InputError
-from micmesh.lab.emulation.outages import Outage, entries
+from micmesh.lab.emulation.faults import Outage, outage_entries
 from micmesh.lab.realtime.placement import Machine, on_one_machine, on_several_machines
 from micmesh.lab.realtime.room_placement import place_rooms
 from micmesh.lab.runs.run_folder import Manifest
@@ -46,7 +46,7 @@ def test_a_declared_outage_strikes_only_what_ran_on_that_machine() -> None:
     machines = [free_machine(scenario) for _ in range(2)]
     share = on_several_machines(scenario, machines, 1, None, archive_on=(0, 0, 1), splits=splits).share(scenario.rooms)
     part = Manifest(100.0, False, {"duration_s": 60}, 0, {}, machines={"1": share})
-    faults = entries(Outage("pause", 1, 20, 30), [part])
+    faults = outage_entries(Outage("pause", 1, 20, 30), [part])
     assert {(fault["do"], fault["at"], fault["until"]) for fault in faults} == {("pause", 120, 130)}
     assert [(fault["room"], fault["target"], fault.get("servers", fault["nodes"])) for fault in faults] == [
         ("aspen-2", "any", [1, 3]),
@@ -56,7 +56,7 @@ def test_a_declared_outage_strikes_only_what_ran_on_that_machine() -> None:
     ]
     for wrong in (Outage("pause", 0, 20, 30), Outage("pause", 1, 30, 20), Outage("kill", 1, 1.8e9, 1.9e9)):
         with pytest.raises(InputError):
-            entries(wrong, [part])
+            outage_entries(wrong, [part])
 
 
 def test_a_split_room_goes_on_when_a_machine_dies_and_rejoins(tmp_path: Path) -> None:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from micmesh.events import Frame, Saved, to_audio
-from micmesh.lab.emulation.faults import timetable
+from micmesh.lab.emulation.faults import fault_schedule
 from micmesh.lab.emulation.targets import RoleObserver
 from micmesh.lab.scenario import Fault, parse
 
@@ -59,5 +59,5 @@ def test_a_role_that_nobody_has_yet_strikes_nobody() -> None:
 def test_a_timetable_covers_copies_and_repeats_and_keeps_the_archive_apart() -> None:
     faults = [{"at_s": 30, "every_s": 40, "room": "a"}, {"at_s": 5, "target": "archive"}]
     scenario = parse({"room": [{"name": "a", "copies": 2}, {"name": "b"}], "fault": faults})
-    times_s = {room: [at_s for at_s, _ in timetable(scenario, room)] for room in ("a-2", "b", None)}
+    times_s = {room: [at_s for at_s, _ in fault_schedule(scenario, room)] for room in ("a-2", "b", None)}
     assert times_s == {"a-2": [30, 70, 110], "b": [], None: [5]}

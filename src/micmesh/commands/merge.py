@@ -13,7 +13,7 @@ import msgspec
 
 from micmesh.common import InputError
 from micmesh.lab import scenario as scenarios
-from micmesh.lab.emulation import outages
+from micmesh.lab.emulation.faults import Outage, outage_entries
 from micmesh.lab.rooms import render
 from micmesh.lab.runs import run_folder
 from micmesh.lab.runs.run_folder import Manifest
@@ -41,10 +41,10 @@ def run(arguments: argparse.Namespace) -> int:
     if "0" not in manifests[parts[0]].machines:
         raise InputError("none of the folders is machine 0's, which holds the recording")
     try:
-        declared = msgspec.convert(arguments.fault, list[outages.Outage], strict=False)
+        declared = msgspec.convert(arguments.fault, list[Outage], strict=False)
     except msgspec.ValidationError:
         raise InputError("write --fault as kill, pause or partition, a machine's number, and two times") from None
-    faults = [entry for outage in declared for entry in outages.entries(outage, list(manifests.values()))]
+    faults = [entry for outage in declared for entry in outage_entries(outage, list(manifests.values()))]
     scenes = render(scenarios.parse(manifests[parts[0]].scenario), arguments.speech, noises=arguments.noises)
     for room, theirs in (pair for manifest in manifests.values() for pair in manifest.scenes.items()):
         if Path(theirs).name != scenes[room].name:  # a scene's folder is named after all that went into it

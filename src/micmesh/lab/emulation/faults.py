@@ -6,9 +6,11 @@ from typing import Any, Literal, Protocol, TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
+from micmesh.common import InputError
 from micmesh.lab.emulation.channel import Conditions, Partition
 from micmesh.lab.emulation.targets import RoleObserver
-from micmesh.lab.scenario import Fault, Radio, Scenario, random_for
+from micmesh.lab.runs.run_folder import Manifest
+from micmesh.lab.scenario import Fault, Radio, Role, Scenario, random_for
 from micmesh.protocol.plan import GATEWAY_ID
 
 ARCHIVE_SERVERS = 3
@@ -59,8 +61,8 @@ class InjectedFault(Struct, frozen=True):
         }
 
 
-def timetable(scenario: Scenario, room: str | None) -> list[tuple[float, Fault]]:
-    """Every strike in one room, or with `None` on the archive, in order of time."""
+def fault_schedule(scenario: Scenario, room: str | None) -> list[tuple[float, Fault]]:
+    """When each fault is due in one room, or with `None` on the archive, in order of time."""
 
     def places(fault: Fault) -> Sequence[str | None]:
         if fault.target == "archive" and fault.do != "radio":
@@ -68,8 +70,8 @@ def timetable(scenario: Scenario, room: str | None) -> list[tuple[float, Fault]]
         return [struck.name for struck in scenario.rooms_struck_by(fault)]
 
     faults = [fault for fault in scenario.faults if room in places(fault)]
-    strikes = [(at_s, fault) for fault in faults for at_s in fault.times_s(scenario.duration_s)]
-    return sorted(strikes, key=lambda strike: strike[0])
+    scheduled = [(at_s, fault) for fault in faults for at_s in fault.times_s(scenario.duration_s)]
+    return sorted(scheduled, key=lambda due: due[0])
 
 
 class Stage(Protocol):
@@ -104,17 +106,17 @@ class ActiveFaults:
         victims, stream = self.observer.aim(fault, running, self._random)
         return InjectedFault(fault, now_s, self._room, tuple(victims), stream)
 
-    def begin(self, strike: InjectedFault) -> None:
-        self.struck.append(strike)
-        self._in_force.append(strike)
-        if strike.fault.do == "kill":
-            for victim in strike.victims:
-                self._stage.kill(victim, strike.fault.disk)
-        self._settle(strike)
+    def begin(self, injected: InjectedFault) -> None:
+        self.struck.append(injected)
+        self._in_force.append(injected)
+        if injected.fault.do == "kill":
+            for victim in injected.victims:
+                self._stage.kill(victim, injected.fault.disk)
+        self._settle(injected)
 
-    def end(self, strike: InjectedFault) -> None:
-        self._in_force.remove(strike)
-        self._settle(strike)
+    def end(self, injected: InjectedFault) -> None:
+        self._in_force.remove(injected)
+        self._settle(injected)
 
     def revive(self, victim: int) -> None:
         """Brings a station as far back to life as the faults in force allow."""
@@ -124,8 +126,8 @@ class ActiveFaults:
             cut_off = self._room is None and self._holds("partition", victim)
             self._stage.set_paused(victim, cut_off or self._holds("pause", victim))
 
-    def _settle(self, strike: InjectedFault) -> None:
-        for victim in strike.victims:
+    def _settle(self, injected: InjectedFault) -> None:
+        for victim in injected.victims:
             self.revive(victim)
         radio, partitions = self._radio, []
         for each in self._in_force:
@@ -135,4 +137,36 @@ class ActiveFaults:
         self._stage.impose(Conditions(radio, tuple(partitions)))
 
     def _holds(self, do: str, victim: int) -> bool:
-        return any(strike.fault.do == do and victim in strike.victims for strike in self._in_force)
+        return any(injected.fault.do == do and victim in injected.victims for injected in self._in_force)
+
+
+class Outage(Struct, frozen=True, array_like=True):
+    """A fault that struck a whole machine from outside the lab."""
+
+    do: Literal["kill", "pause", "partition"]
+    machine: int
+    from_s: float  # since the rooms began to sound
+    until_s: float
+
+
+def outage_entries(outage: Outage, parts: Sequence[Manifest]) -> list[dict[str, Any]]:
+    """For run.json: as if a scenario had struck that machine's nodes, gateways and archive servers, and no more."""
+    if (manifest := next((part for part in parts if str(outage.machine) in part.machines), None)) is None:
+        raise InputError(f"--fault: none of the folders is machine {outage.machine}'s")
+    share = manifest.machines[str(outage.machine)]
+    if not 0 <= outage.from_s < min(outage.until_s, manifest.scenario["duration_s"]):
+        raise InputError(
+            "--fault: FROM must be a time within the run, in seconds from its start, and UNTIL a later one"
+        )
+    struck: list[tuple[Role, str | None, list[int]]] = [
+        *(("any", room, nodes) for room, nodes in share["nodes"].items()),
+        *(("gateway", room, [GATEWAY_ID]) for room in share["gateways"]),
+        ("archive", None, share["servers"]),
+    ]
+    for_s = None if outage.until_s == float("inf") else outage.until_s - outage.from_s
+    faults = [
+        InjectedFault(Fault(do=outage.do, target=target, for_s=for_s), outage.from_s, room, tuple(victims))
+        for target, room, victims in struck
+        if victims
+    ]
+    return [injected.record(manifest.started_at) | {"machine": outage.machine} for injected in faults]

@@ -25,7 +25,7 @@ class RoleObserver:
     """Follows one room closely enough to aim at its roles."""
 
     def __init__(self) -> None:
-        self.gateway = GATEWAY_ID  # the seat of the one that leads
+        self.gateway = GATEWAY_ID  # the process of the one that leads
         self._plans: dict[int, Mapping[str, Any]] = {}
         self._frames: defaultdict[str, deque[Frame]] = defaultdict(lambda: deque(maxlen=_FRAMES_WEIGHED))
         self._audible_at: dict[str, float] = {}

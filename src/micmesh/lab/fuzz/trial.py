@@ -136,17 +136,17 @@ class Trial:
     def _strike_fault(self, fault: Fault) -> None:
         on_archive = fault.target == "archive" and fault.do != "radio"
         faults = self.archive.faults if on_archive else self.world.faults
-        strike = faults.aim(fault, self.world.now_s)
-        if fault.do == "kill" and not (self._may_wipe(strike) if on_archive else self._may_lose(strike.victims)):
-            strike = replace(strike, fault=replace(fault, do="pause"))
+        injected = faults.aim(fault, self.world.now_s)
+        if fault.do == "kill" and not (self._may_wipe(injected) if on_archive else self._may_lose(injected.victims)):
+            injected = replace(injected, fault=replace(fault, do="pause"))
             self.promises.counts.update(softened=1)
         details = {"kill": fault.disk, "partition": "one way" * fault.one_way, "radio": fault.radio_changes}
-        what = f"{strike.fault.do} {fault.target} {list(strike.victims)} {details.get(strike.fault.do, '')}"
+        what = f"{injected.fault.do} {fault.target} {list(injected.victims)} {details.get(injected.fault.do, '')}"
         self._trace.append(f"{self.world.now_s:7.3f} {what} for {fault.for_s:.2f} s")
-        faults.begin(strike)
-        assert strike.until_s is not None
-        self.world.at(strike.until_s, partial(faults.end, strike))
-        self._calm_from_s = max(self._calm_from_s, strike.until_s)
+        faults.begin(injected)
+        assert injected.until_s is not None
+        self.world.at(injected.until_s, partial(faults.end, injected))
+        self._calm_from_s = max(self._calm_from_s, injected.until_s)
 
     def _may_lose(self, stations: tuple[int, ...]) -> bool:
         """The fault model: until a published frame is archived, the gateway lives or at most one node dies."""
@@ -157,9 +157,9 @@ class Trial:
         self._losses += [(self.world.now_s, station) for station in stations]
         return True
 
-    def _may_wipe(self, strike: InjectedFault) -> bool:
+    def _may_wipe(self, injected: InjectedFault) -> bool:
         """The whole archive may be lost too, as long as one gateway has seen the whole run."""
-        wipes = [each for each in (*self.archive.faults.struck, strike) if each.fault.do == "kill"]
+        wipes = [each for each in (*self.archive.faults.struck, injected) if each.fault.do == "kill"]
         if len({server for each in wipes if each.fault.disk != "kept" for server in each.victims}) < ARCHIVE_SERVERS:
             return True
         self._archive_wiped = all(station != GATEWAY_ID for _, station in self._losses)
@@ -189,10 +189,10 @@ class Trial:
     def _surely_recorded(self, true_s: float) -> bool:
         """Some node has been neither killed since a little before then, nor frozen at the time."""
         spoiled = set()
-        for strike in self.world.faults.struck:
-            over_s = (strike.until_s or math.inf) + 0.2
-            if strike.fault.do in ("kill", "pause") and true_s < over_s:
-                spoiled |= {*strike.victims} if strike.fault.do == "kill" or strike.at_s < true_s + 0.3 else set()
+        for injected in self.world.faults.struck:
+            over_s = (injected.until_s or math.inf) + 0.2
+            if injected.fault.do in ("kill", "pause") and true_s < over_s:
+                spoiled |= {*injected.victims} if injected.fault.do == "kill" or injected.at_s < true_s + 0.3 else set()
         return not spoiled.issuperset(range(self._schedule.nodes))
 
 

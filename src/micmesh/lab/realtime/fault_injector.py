@@ -10,7 +10,7 @@ import msgspec
 
 from micmesh.client.live import Client
 from micmesh.common import InputError
-from micmesh.lab.emulation.faults import OLD_DISK_S, InjectedFault, timetable
+from micmesh.lab.emulation.faults import OLD_DISK_S, InjectedFault, fault_schedule
 from micmesh.lab.realtime.peers import Peers
 from micmesh.lab.realtime.programs import Site
 from micmesh.lab.realtime.stages import ProcessStage
@@ -50,7 +50,9 @@ class FaultInjector:
     async def strike_now(self, fault: Fault) -> list[InjectedFault]:
         """For a fault that is not in the scenario."""
         scenario, placement = self._site.job.scenario, self._site.placement
-        rooms = [room for room in self._stages if timetable(msgspec.structs.replace(scenario, faults=(fault,)), room)]
+        rooms = [
+            room for room in self._stages if fault_schedule(msgspec.structs.replace(scenario, faults=(fault,)), room)
+        ]
         stages = [self._stages[room] for room in rooms if placement.home(room) == placement.me]
         if not stages:
             raise InputError("that room's faults are struck by another machine; put the fault in the scenario")
@@ -73,44 +75,44 @@ class FaultInjector:
 
     def _plan(self, stage: ProcessStage) -> None:
         now_s = self._site.time.now_s()
-        strikes = [strike for strike in timetable(self._site.job.scenario, stage.room) if strike[0] >= now_s]
-        for at_s in {round(at_s, 1) for at_s, fault in strikes if fault.disk == "old"}:
+        scheduled = [due for due in fault_schedule(self._site.job.scenario, stage.room) if due[0] >= now_s]
+        for at_s in {round(at_s, 1) for at_s, fault in scheduled if fault.disk == "old"}:
             self._spawn(self._keep_old_disks(stage, at_s))
         if self._site.placement.home(stage.room) == self._site.placement.me:
-            for at_s, fault in strikes:
+            for at_s, fault in scheduled:
                 self._spawn(self._watch(stage, fault, at_s))
-            self._spawn(self._strike_in_turn(stage, strikes))
+            self._spawn(self._strike_in_turn(stage, scheduled))
 
-    async def _strike_in_turn(self, stage: ProcessStage, strikes: Sequence[tuple[float, Fault]]) -> None:
-        for at_s, fault in strikes:
+    async def _strike_in_turn(self, stage: ProcessStage, scheduled: Sequence[tuple[float, Fault]]) -> None:
+        for at_s, fault in scheduled:
             await self.sleep_until(at_s)
             self._strike(stage, fault)
 
     def _strike(self, stage: ProcessStage, fault: Fault) -> InjectedFault:
         self._read_plans()
-        strike = stage.faults.aim(fault, self._site.time.now_s())
-        self.struck.append(strike)
-        self._carry_out(strike)
-        return strike
+        injected = stage.faults.aim(fault, self._site.time.now_s())
+        self.struck.append(injected)
+        self._carry_out(injected)
+        return injected
 
-    def _carry_out(self, strike: InjectedFault) -> None:
-        faults = self._stages[strike.room].faults
-        faults.begin(strike)
-        self._on_strike(strike)
-        if strike.until_s is not None:
-            self.later(strike.until_s - self._site.time.now_s(), partial(faults.end, strike))
+    def _carry_out(self, injected: InjectedFault) -> None:
+        faults = self._stages[injected.room].faults
+        faults.begin(injected)
+        self._on_strike(injected)
+        if injected.until_s is not None:
+            self.later(injected.until_s - self._site.time.now_s(), partial(faults.end, injected))
 
     async def _follow(self, home: int) -> None:
         joined_s = self._site.time.now_s()
         seen: set[InjectedFault] = set()
         latest_s = -1e9
         while True:
-            for strike in await self._peers.strikes(home, latest_s):
-                latest_s = strike.at_s
-                is_over = strike.until_s is not None and strike.until_s < joined_s
-                if strike.room in self._stages and strike not in seen and not is_over:
-                    seen.add(strike)
-                    self._carry_out(strike)
+            for injected in await self._peers.strikes(home, latest_s):
+                latest_s = injected.at_s
+                is_over = injected.until_s is not None and injected.until_s < joined_s
+                if injected.room in self._stages and injected not in seen and not is_over:
+                    seen.add(injected)
+                    self._carry_out(injected)
             await asyncio.sleep(_FOLLOW_EVERY_S)
 
     async def _watch(self, stage: ProcessStage, fault: Fault, until_s: float) -> None:

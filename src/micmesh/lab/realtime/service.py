@@ -43,11 +43,11 @@ class LabService:
         except ValueError:
             raise RefusalError(400, "since_s must be a number") from None
         struck = self.injector.struck if self.injector else []
-        return json_response([strike for strike in struck if strike.at_s >= since_s])
+        return json_response([injected for injected in struck if injected.at_s >= since_s])
 
     async def _get_faults(self, _: web.Request) -> web.Response:
         struck = self.injector.struck if self.injector else []
-        return json_response({"faults": [strike.record(self._status.started_at or 0) for strike in struck]})
+        return json_response({"faults": [injected.record(self._status.started_at or 0) for injected in struck]})
 
     async def _post_fault(self, request: web.Request) -> web.Response:
         if self.injector is None or self._status.started_at is None:
@@ -58,4 +58,4 @@ class LabService:
             struck = await self.injector.strike_now(scenario.faults[0])
         except (msgspec.DecodeError, InputError) as error:
             raise RefusalError(400, str(error)) from None
-        return json_response({"faults": [strike.record(self._status.started_at) for strike in struck]})
+        return json_response({"faults": [injected.record(self._status.started_at) for injected in struck]})

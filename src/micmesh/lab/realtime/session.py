@@ -118,10 +118,10 @@ class Session:
     def _start_proxy(self) -> None:
         self._supervisor.start(Role("door"), lambda: partial(run_proxy, self._site))
 
-    def _record_strike(self, strike: InjectedFault) -> None:
-        self._manifest.faults.append(strike.record(self._site.time.started_at))
+    def _record_strike(self, injected: InjectedFault) -> None:
+        self._manifest.faults.append(injected.record(self._site.time.started_at))
         self.injector.later(0, partial(self._manifest.save, self._site.job.folder))
-        tqdm.write(f"{strike.at_s:6.1f} s  {strike}")
+        tqdm.write(f"{injected.at_s:6.1f} s  {injected}")
         sys.stdout.flush()  # into a pipe, it would otherwise come only when the run is over
 
     async def _keep_time(self) -> None:

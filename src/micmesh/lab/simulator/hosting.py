@@ -10,7 +10,7 @@ from micmesh.events import Event
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.channel import Conditions
 from micmesh.lab.emulation.equipment import seeded
-from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, ActiveFaults, DiskFate, timetable
+from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, ActiveFaults, DiskFate, fault_schedule
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.lab.scenario import Scenario
 from micmesh.lab.simulator.client import VirtualClient
@@ -25,7 +25,7 @@ class VirtualArchive:
         self.memory = MemoryArchive(seeded(scenario, "archive"), lambda: STARTED_AT + world.now_s)
         self.faults = ActiveFaults(scenario.seed, None, ARCHIVE_SERVERS, scenario.radio, self)
         self._down: set[int] = set()
-        for at_s, fault in timetable(scenario, None):
+        for at_s, fault in fault_schedule(scenario, None):
             world.at(at_s, partial(world.strike, fault, self.faults))
 
     def kill(self, victim: int, disk: DiskFate) -> None:

@@ -85,8 +85,8 @@ def _run_room(job: Job, room: Room, progress_line: int) -> Manifest:
         rig.run()
         logs.air(world.channel.read_meter())
     write_copy(job.folder / "archive", room.name, rig.archive.memory.read_back(room.name))
-    struck = sorted(world.faults.struck + rig.archive.faults.struck, key=lambda strike: strike.at_s)
-    manifest.faults = [strike.record(STARTED_AT) for strike in struck]
+    struck = sorted(world.faults.struck + rig.archive.faults.struck, key=lambda injected: injected.at_s)
+    manifest.faults = [injected.record(STARTED_AT) for injected in struck]
     manifest.completed = True
     manifest.save(job.folder)
     return manifest

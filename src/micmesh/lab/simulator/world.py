@@ -18,7 +18,7 @@ from micmesh.devices.protocols import Microphone
 from micmesh.lab.emulation.channel import Channel, Conditions
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import BOOT_S, STANDBY_SEAT, Boot, ClockModel, UnixClockModel, seeded
-from micmesh.lab.emulation.faults import WATCHDOG_S, ActiveFaults, DiskFate, InjectedFault, timetable
+from micmesh.lab.emulation.faults import WATCHDOG_S, ActiveFaults, DiskFate, InjectedFault, fault_schedule
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.lab.emulation.slow_nodes import SLOWDOWN, slow_nodes
 from micmesh.lab.scenario import Fault, Room, Scenario
@@ -63,17 +63,17 @@ class World(Timeline):
 
         for me in stations:
             self.at(-BOOT_S + self._random("boot", me).uniform(0, 0.1), partial(self.faults.revive, me))
-        for at_s, fault in timetable(scenario, room.name):
+        for at_s, fault in fault_schedule(scenario, room.name):
             self.at(at_s, partial(self.strike, fault))
 
     def strike(self, fault: Fault, faults: ActiveFaults | None = None) -> InjectedFault:
         """Strikes now, whatever the fault's `at_s`, and schedules its end. `faults` may be another stage's."""
         faults = faults or self.faults
-        strike = faults.aim(fault, self.now_s)
-        faults.begin(strike)
-        if strike.until_s is not None:
-            self.at(strike.until_s, partial(faults.end, strike))
-        return strike
+        injected = faults.aim(fault, self.now_s)
+        faults.begin(injected)
+        if injected.until_s is not None:
+            self.at(injected.until_s, partial(faults.end, injected))
+        return injected
 
     def wake(self, me: int) -> None:
         """Steps a station as soon as possible, for news that reaches it by another way than its devices."""
