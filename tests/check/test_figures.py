@@ -42,7 +42,7 @@ def test_ten_decibels_less_noise_on_a_drifting_clock_reads_ten_more(tmp_path: Pa
     for draft in frames:
         draft.claimed_error_s = 0.3
     report = MadeUpRun(room(), frames).report(tmp_path)
-    assert (report["switches_per_min"], report["active_missed_share"]) == (0, None)
+    assert (report["switches_per_min"], report["active_missed_share"]) == (0, 0)
     assert report["snr_checked_filtered"] == report["snr_checked"] > 0
     for key in ("gain_db", "worst_gain_db", "solo_gain_db", "overlap_gain_db"):
         assert report[key] == pytest.approx(10, abs=0.1), key
