@@ -24,6 +24,7 @@ COMMANDS = {
     "captions": "live text for each talker, and WebVTT",
     "separate": "turn your own recordings, one file a device, into one file a talker",
     "key": "make a key for a gateway or a node",
+    "host": "run this machine's share of a small venue: one room, on three machines",
     "node": "run one microphone node, on a sound card or piped PCM",
     "gateway": "run a room's gateway",
     "archive-server": "run one of the archive's three servers",
@@ -34,7 +35,9 @@ COMMANDS = {
     "listen": "write one talker's stream to standard output as PCM",
 }
 # The extra that brings each command's libraries. A command that is not listed needs the lab.
-_EXTRAS = dict.fromkeys(("gateway", "door", "archive", "archive-server", "listen", "meeting", "token"), "gateway") | {
+_EXTRAS = dict.fromkeys(
+    ("gateway", "door", "host", "archive", "archive-server", "listen", "meeting", "token"), "gateway"
+) | {
     "captions": "captions",
     "train-filter": "train",
     "train-guard": "train",

@@ -32,6 +32,8 @@ _RULES: dict[str, tuple[tuple[Role, ...], str | None]] = {
     f"GET {_ROOM}/live": (("archive", *_LISTENERS), "listen"),
     f"GET {_ROOM}/streams/{{stream}}/pcm": (_LISTENERS, "listen"),
     f"GET {_ROOM}/nodes/{{node}}/pcm": (("operate",), "listen to a microphone"),
+    f"POST {_ROOM}/fleet": (("operate",), "approve nodes"),
+    f"DELETE {_ROOM}/fleet/{{node}}": (("operate",), "move or revoke a node"),
     f"POST {_ROOM}/meetings": (("operate",), "open"),
     f"GET {_MEETING}": (_STAFF, None),
     f"DELETE {_MEETING}": (("archive",), "delete"),

@@ -22,6 +22,7 @@ from micmesh.proxy import tokens
 from micmesh.proxy.admission import GRANT, AccessLog, Admission
 from micmesh.proxy.captioning import Captioning
 from micmesh.proxy.exporting import Exporter
+from micmesh.proxy.fleet_api import fleet_routes
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meeting_api import MeetingApi
 from micmesh.proxy.meetings import Meetings
@@ -31,7 +32,7 @@ from micmesh.proxy.reconciler import Reconciler
 from micmesh.proxy.router import Router
 
 _PAGE = Path(__file__).with_name("page")
-_PAGES = {"/": "index.html", "/captions": "captions.html", "/meetings": "meetings.html"}
+_PAGES = {"/": "index.html", "/captions": "captions.html", "/meetings": "meetings.html", "/fleet": "fleet.html"}
 _PAGE_HEADERS = {"Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'"}
 _LAB_WITHIN = aiohttp.ClientTimeout(total=5)
 _STATUS_FRESH_S = 0.5
@@ -114,6 +115,7 @@ class _Endpoints:
             web.get("/v1/rooms", self._rooms),
             web.get("/v1/rooms/{room}/captions", self._captions),
             web.get("/v1/rooms/{room}/meetings/{meeting}/export", self._export),
+            *fleet_routes(self._gateways),
             web.get("/v1/lab/faults", self._lab),
             web.post("/v1/lab/faults", self._lab),
         ]

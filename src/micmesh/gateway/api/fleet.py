@@ -43,6 +43,7 @@ class FleetNode(Struct):
     alive: bool
     version: str | None
     battery_percent: int | None
+    battery_low: bool
 
 
 class _Newcomer(Struct):
@@ -157,7 +158,8 @@ def _is_low(hello: Hello) -> bool:
 def _describe(public_key: bytes, name: str, node: int | None, alive: bool, reports: dict[str, Hello]) -> FleetNode:
     hello = reports.get(fingerprint(public_key))
     version, battery = (hello.version, hello.battery_percent) if hello else (None, None)
-    return FleetNode(fingerprint(public_key), public_key, name, node, alive, version, battery)
+    is_low = hello is not None and _is_low(hello)
+    return FleetNode(fingerprint(public_key), public_key, name, node, alive, version, battery, is_low)
 
 
 async def _body(request: web.Request, form: type[_Body]) -> _Body:

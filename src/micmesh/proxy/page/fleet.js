@@ -1,0 +1,96 @@
+// The technician's list of one room's nodes: approve, find, move and revoke them.
+
+import { ask } from "./api.js";
+import { fromTemplate, notify } from "./parts.js";
+
+const POLL_MS = 2000;
+
+const [chooser, problem, waiting, members] = ["room", "problem", "waiting", "members"].map((id) => document.getElementById(id));
+const pathOf = (room, ...rest) => [`rooms/${encodeURIComponent(room)}/fleet`, ...rest].join("/");
+let rooms = [], shown;
+
+async function act(done, action) {
+  try {
+    await action();
+    notify(done);
+  } catch (error) {
+    notify(error.message);
+  }
+  shown = undefined;
+  refresh();
+}
+
+const approve = (room, nodes) => ask(pathOf(room), "POST", { nodes: nodes.map(({ public_key, name }) => ({ public_key, name })) });
+
+// The new room lists it first, so that a failure between the two steps leaves it working where it was.
+async function move(node, from, to) {
+  const { public_key } = await approve(to, [node]);
+  await ask(pathOf(from, node.fingerprint), "DELETE", { to: public_key });
+}
+
+function row({ room, enrols }, node) {
+  const item = fromTemplate("node").firstElementChild;
+  const [identify, admit, mover, revoke] = item.querySelectorAll("[data-do]");
+  const { name, fingerprint, battery_percent: battery } = node, isMember = node.node !== null;
+  const facts = [isMember && `node ${node.node}`, battery !== null && `battery ${battery}%`, node.version && `version ${node.version}`, fingerprint];
+  item.classList.toggle("silent", !node.alive);
+  item.querySelector("b").textContent = name;
+  item.querySelector(".state").textContent = !node.alive ? "not heard" : node.battery_low ? "low battery" : "";
+  item.querySelector("small").textContent = facts.filter(Boolean).join(" · ");
+  item.querySelector(".actions").hidden = !enrols;
+  admit.hidden = isMember;
+  revoke.hidden = !isMember;
+  mover.hidden = !isMember || rooms.length < 2;
+  mover.append(...rooms.filter((other) => other !== room).map((other) => new Option(other)));
+  mover.ariaLabel = `Move ${name} to another room`;
+  for (const button of [identify, admit, revoke]) button.ariaLabel = `${button.textContent} ${name}`;
+  identify.onclick = () => act(`${name} was asked to blink or beep.`, () => ask(pathOf(room, fingerprint, "identify"), "POST"));
+  admit.onclick = () => act(`${name} is in ${room}.`, () => approve(room, [node]));
+  mover.onchange = () => act(`${name} is in ${mover.value}.`, () => move(node, room, mover.value));
+  revoke.onclick = () =>
+    confirm(`Shut ${name} out of ${room}?`) &&
+    act(`${name} is out, and the room has a new key.`, () => ask(pathOf(room, fingerprint), "DELETE"));
+  return item;
+}
+
+function show(fleet) {
+  const heard = fleet.members.filter((node) => node.alive).length;
+  const inTroubleFirst = fleet.members.toSorted((a, b) => a.alive - b.alive || b.battery_low - a.battery_low);
+  waiting.hidden = !fleet.waiting.length;
+  waiting.querySelector("ul").replaceChildren(...fleet.waiting.map((node) => row(fleet, node)));
+  waiting.querySelector("h2 button").onclick = () => act(`They are in ${fleet.room}.`, () => approve(fleet.room, fleet.waiting));
+  members.hidden = false;
+  members.querySelector("h2").textContent = `In ${fleet.room}: ${heard} of ${fleet.members.length} heard`;
+  members.querySelector("p").textContent = fleet.enrols
+    ? "A node that is switched on appears above within seconds, and waits to be approved."
+    : "This is a lab room, whose nodes are set by its scenario.";
+  members.querySelector("ul").replaceChildren(...inTroubleFirst.map((node) => row(fleet, node)));
+}
+
+async function refresh() {
+  try {
+    if (!rooms.length) {
+      rooms = (await ask("rooms")).rooms.map((status) => status.room).sort();
+      const wanted = decodeURIComponent(location.hash.slice(1));
+      chooser.replaceChildren(...rooms.map((room) => new Option(room, room, false, room === wanted)));
+    }
+    const fleet = await ask(pathOf(chooser.value));
+    if (fleet.room !== chooser.value || shown === JSON.stringify(fleet)) return;
+    shown = JSON.stringify(fleet);
+    problem.hidden = true;
+    show(fleet);
+  } catch (error) {
+    if (error.status === 401) location.replace("/");
+    shown = undefined;
+    waiting.hidden = members.hidden = true;
+    Object.assign(problem, { hidden: false, textContent: error.status ? error.message : "The server does not answer." });
+  }
+}
+
+chooser.onchange = () => {
+  location.hash = encodeURIComponent(chooser.value);
+  refresh();
+};
+// A list that changed under an open menu would close it.
+setInterval(() => document.activeElement.dataset.do !== "move" && refresh(), POLL_MS);
+refresh();

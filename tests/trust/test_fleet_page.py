@@ -1,0 +1,135 @@
+"""The technician's page, in Chromium, with two gateways' real fleet endpoints and nodes that really enrol."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+from random import Random
+
+import pytest
+from aiohttp import web
+
+from micmesh.devices.keys import RosterFile
+from micmesh.gateway.alarms import Alarms
+from micmesh.gateway.api import fleet
+from micmesh.gateway.api.monitor import Monitor
+from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.api.web import http_protocol, json_response, listening
+from micmesh.gateway.registrar import Registrar
+from micmesh.node.enrolment import Enrolment
+from micmesh.protocol.identity import Identity
+from micmesh.protocol.keyring import Keyring
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Sketches
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.roster import Roster, verified
+from micmesh.protocol.station import Arrival, Send, Tune
+from tests.gateway.scripted_room import free_access, proxy
+from tests.proxy.browser import CHROMIUM, Browser, browser
+
+pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
+BATTERIES = {"lectern": 81, "table-1": 9, "table-2": None}
+
+
+class SharedRadio:
+    def __init__(self, sent: list[Arrival]) -> None:
+        self._sent, self._read = sent, 0
+
+    def receive(self) -> list[Arrival]:
+        first, self._read = self._read, len(self._sent)
+        return self._sent[first:]
+
+    def send(self, send: Send) -> None:
+        self._sent.append(Arrival(send.datagram, 0))
+
+    def fileno(self) -> int:
+        raise NotImplementedError
+
+    def tune(self, tune: Tune) -> None:
+        raise NotImplementedError
+
+    def rest(self, until_s: float) -> float:
+        raise NotImplementedError
+
+
+class Site:
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.sent, self.beeps = folder, list[Arrival](), list[str]()
+        self.monitors: dict[str, Monitor] = {}
+        self.rooms: dict[str, str | None] = {}
+
+    @asynccontextmanager
+    async def gateway(self, room: str) -> AsyncIterator[str]:
+        identity, access = Identity(room.encode()), free_access()
+        keys = Keyring(identity, Roster(room, identity.public_key, 0, b""))
+        monitor = self.monitors[room] = Monitor(room, Link(GATEWAY_ID, keys, Random(0)), Recent(), Alarms())
+        lobby = fleet.Lobby(SharedRadio(self.sent), RosterFile(self.folder / f"{room}.key"))
+        api = fleet.FleetApi(Registrar(keys, Random(0)), lobby, monitor, time.time)
+
+        async def status(_: web.Request) -> web.StreamResponse:
+            return json_response(monitor.status(time.time()))
+
+        routes = [*api.routes(), web.get(f"/v1/rooms/{room}/status", status)]
+        async with api.enrolling(), http_protocol(routes, access) as protocol, listening(protocol, access):
+            yield access.url
+
+    async def node(self, name: str) -> None:
+        """Its time runs five times as fast. `table-2` is never heard by its room."""
+        radio = SharedRadio(self.sent)
+        node = Enrolment(Identity(name.encode()), name, "0.3.0", b"", Random(name), lambda: self.beeps.append(name))
+        node.battery_percent = BATTERIES[name]
+        while True:
+            for send in node.step(5 * time.monotonic(), radio.receive()):
+                radio.send(send)
+            self.rooms[name] = room = node.seat[1].roster.room if node.seat else None
+            if node.seat and room and name != "table-2":
+                self.monitors[room].receive(Heard(node.seat[0], Sketches(0, (), None, 0, 0), time.time()))
+            await asyncio.sleep(0.02)
+
+    async def until(self, name: str, room: str | None) -> None:
+        while self.rooms[name] != room:
+            await asyncio.sleep(0.02)
+
+
+async def visit(page: Browser, url: str, site: Site) -> None:
+    await page.resize(390, 844)
+    await page.open(f"{url}/fleet")
+    await page.until("document.querySelectorAll('#waiting li').length === 3")
+    await page.click("[data-do=approve-all]")
+    await page.until("document.querySelector('#members h2').textContent === 'In aspen: 2 of 3 heard'")
+    await page.until("document.querySelector('#members').textContent.includes('battery 9% · version 0.3.0')")
+    assert await page.texts("#members .state") == ["not heard", "low battery", ""]
+    assert "low battery: table-1" in site.monitors["aspen"].status(time.time()).troubles
+    assert await page.accessibility_faults() == {}
+    assert await page.evaluate("document.documentElement.scrollWidth") == 390
+
+    await page.click("[aria-label='Find lectern']")
+    await page.evaluate("""window.confirm = () => true;
+        Object.assign(document.querySelector('[aria-label^="Move table-1"]'), { value: "birch" }).onchange()""")
+    await site.until("table-1", "birch")
+    await page.until("document.querySelectorAll('#members li').length === 2")
+    await page.click("[aria-label='Revoke table-2']")
+    await site.until("table-2", None)
+    await page.until("document.querySelector('#waiting b')?.textContent === 'table-2'")
+    assert (site.beeps, site.rooms["lectern"], page.errors) == (["lectern"], "aspen", [])
+
+
+def test_a_technician_approves_finds_moves_and_revokes_nodes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(fleet, "HELLO_EVERY_S", 0)
+
+    async def story() -> None:
+        site, access = Site(tmp_path), free_access()
+        async with (
+            site.gateway("aspen") as aspen,
+            site.gateway("birch") as birch,
+            proxy({"aspen": aspen, "birch": birch}, access),
+            browser(tmp_path / "profile") as page,
+        ):
+            nodes = asyncio.gather(*map(site.node, BATTERIES))
+            await visit(page, access.url, site)
+            nodes.cancel()
+
+    asyncio.run(story())
+    kept = verified(RosterFile(tmp_path / "aspen.key").signed)
+    assert kept and [member.name for member in kept.members] == ["lectern"]
