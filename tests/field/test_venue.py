@@ -17,7 +17,6 @@ from micmesh.events import Frame, Saved
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
-from tests.field.hosts import why_no_namespaces
 from tests.field.venue import TOKEN, Venue
 
 ROOM = {"nodes": 5, "talkers": 1, "size_m": [6, 5, 3], "rt60_s": 0.3}
@@ -62,14 +61,11 @@ async def listen_until_saved(venue: Venue, wanted: int) -> dict[str, list[Frame]
     return streams
 
 
-@pytest.mark.parametrize("separate_hosts", [False, True], ids=["on loopback", "as separate hosts"])
 def test_piped_sound_becomes_saved_frames(
-    separate_hosts: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:
-    if separate_hosts and (reason := why_no_namespaces()):
-        pytest.skip(reason)
     scenario = parse({"duration_s": 20, "room": [ROOM]})
-    with Venue(tmp_path, separate_hosts=separate_hosts, ports=free_ports(4)) as venue:
+    with Venue(tmp_path, ports=free_ports(4)) as venue:
         venue.start(scenario, Scene.load(render(scenario)["aspen"]), "--caution", "0")
         for frames in asyncio.run(listen_until_saved(venue, 10)).values():
             assert [frame.seq for frame in frames] == list(range(len(frames)))

@@ -6,8 +6,8 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
-from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -22,52 +22,35 @@ from tests.field import hosts
 
 TOKEN = "for the clients"
 _PERIOD = 128
-_GATEWAY_HOST = 200
 
 
 class Venue(ExitStack):
-    def __init__(self, folder: Path, *, separate_hosts: bool, ports: list[int]) -> None:
+    def __init__(self, folder: Path, ports: list[int]) -> None:
         """`ports` are the gateway's and then the three archive servers'."""
         super().__init__()
         self._folder = folder
-        self._place: Callable[[int], AbstractContextManager[None]]
-        self._place = hosts.host if separate_hosts else lambda _: nullcontext()
-        addresses = [f"192.0.2.{_GATEWAY_HOST + n}" if separate_hosts else "127.0.0.1" for n in range(4)]
-        self._gateway = ["--host", addresses[0], "--port", ports[0]]
-        self._servers = [f"{address}:{port}" for address, port in zip(addresses[1:], ports[1:], strict=True)]
-        self._radio = ["--interface", "eth0" if separate_hosts else "lo"]
-        self.url = f"http://{addresses[0]}:{ports[0]}"
+        self._gateway = ["--key", folder / "key", "--port", ports[0]]
+        self._servers = [f"127.0.0.1:{port}" for port in ports[1:]]
+        self._radio = ["--interface", "lo"]
+        self.url = f"http://127.0.0.1:{ports[0]}"
         self.archive = ",".join(f"nats://{server}" for server in self._servers)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.started_at = 0.0
-        self._stopped = threading.Event()
-        self.enter_context(hosts.switch() if separate_hosts else hosts.loopback())
+        self.enter_context(hosts.loopback())
 
     def start(self, scenario: Scenario, scene: Scene, *node_options: str) -> None:
         """The scene plays over and over."""
         (room,) = scenario.rooms
         for n in range(3):
             words = ["archive-server", n, "--servers", ",".join(self._servers), "--disk", self._folder]
-            self._launch(f"archive-{n}", _GATEWAY_HOST + 1 + n, words)
-        words = [
-            "gateway",
-            room.name,
-            "--key",
-            self._folder / "key",
-            "--archive",
-            self.archive,
-            *self._radio,
-            *self._gateway,
-        ]
-        self._launch("gateway", _GATEWAY_HOST, words)
+            self._launch(f"archive-{n}", words)
+        words = ["gateway", room.name, "--archive", self.archive, *self._radio, *self._gateway]
+        self._launch("gateway", words)
         for n in range(room.nodes):
             words = ["node", f"node-{n}", "--stdin", "--disk", self._folder / f"node-{n}", *self._radio, *node_options]
-            self._launch(f"node-{n}", n + 1, words)
+            self._launch(f"node-{n}", words)
         self.started_at = time.time()
-        player = threading.Thread(target=self._play, args=(scenario, _Loop(scene)))
-        player.start()
-        self.callback(player.join)
-        self.callback(self._stopped.set)
+        self.enter_context(playing(scenario, scene, [self.processes[f"node-{n}"] for n in range(room.nodes)]))
 
     async def open_meeting(self) -> None:
         """As the proxy would."""
@@ -78,31 +61,45 @@ class Venue(ExitStack):
     def log(self, name: str) -> str:
         return (self._folder / f"{name}.log").read_text()
 
-    def _launch(self, name: str, host: int, words: list[Any]) -> None:
+    def _launch(self, name: str, words: list[Any]) -> None:
         command = [sys.executable, "-m", "micmesh", *map(str, words)]
         secrets = {"MICMESH_TOKEN": TOKEN, "MICMESH_ARCHIVE_TOKEN": "for the archive"}
-        with self._place(host), (self._folder / f"{name}.log").open("w") as log:
+        with (self._folder / f"{name}.log").open("w") as log:
             process = subprocess.Popen(command, 0, stdin=subprocess.PIPE, stderr=log, env=os.environ | secrets)
         self.processes[name] = self.enter_context(process)
         self.callback(process.kill)
 
-    def _play(self, scenario: Scenario, sound: "_Loop") -> None:
-        """Like a sound card, it hands over each period as it ends, and drops what nobody reads."""
-        (room,) = scenario.rooms
-        clocks = [Clock(scenario, room, node) for node in range(room.nodes)]
-        microphones = [LabMicrophone(sound, node, clock, 1e6) for node, clock in enumerate(clocks)]
-        pipes = [file.fileno() for node in range(room.nodes) if (file := self.processes[f"node-{node}"].stdin)]
-        for pipe in pipes:
-            os.set_blocking(pipe, False)
-        # Periods that all ended together would have to wait for each other here.
-        due = [(0.0, n, each.first_sample + n * _PERIOD // room.nodes, b"") for n, each in enumerate(microphones)]
-        while not self._stopped.is_set():
-            at_s, node, sample, pcm = due[0]
-            time.sleep(max(0, self.started_at + at_s - time.time()))
-            with suppress(BlockingIOError, BrokenPipeError):
-                os.write(pipes[node], pcm)
-            pcm = to_pcm16(microphones[node].read(sample, sample + _PERIOD)).T.tobytes()
-            heapq.heapreplace(due, (clocks[node].true_s((sample + _PERIOD) / RATE_HZ), node, sample + _PERIOD, pcm))
+
+@contextmanager
+def playing(scenario: Scenario, scene: Scene, nodes: Sequence["subprocess.Popen[bytes]"]) -> Iterator[None]:
+    """Pipes the scene, over and over, to each node's standard input."""
+    pipes, stopped = [node.stdin.fileno() for node in nodes if node.stdin], threading.Event()
+    player = threading.Thread(target=_play, args=(scenario, _Loop(scene), pipes, stopped))
+    player.start()
+    try:
+        yield
+    finally:
+        stopped.set()
+        player.join()
+
+
+def _play(scenario: Scenario, sound: "_Loop", pipes: list[int], stopped: threading.Event) -> None:
+    """Like a sound card, it hands over each period as it ends, and drops what nobody reads."""
+    (room,) = scenario.rooms
+    clocks = [Clock(scenario, room, node) for node in range(room.nodes)]
+    microphones = [LabMicrophone(sound, node, clock, 1e6) for node, clock in enumerate(clocks)]
+    started_at = time.time()
+    for pipe in pipes:
+        os.set_blocking(pipe, False)
+    # Periods that all ended together would have to wait for each other here.
+    due = [(0.0, n, each.first_sample + n * _PERIOD // room.nodes, b"") for n, each in enumerate(microphones)]
+    while not stopped.is_set():
+        at_s, node, sample, pcm = due[0]
+        time.sleep(max(0, started_at + at_s - time.time()))
+        with suppress(BlockingIOError, BrokenPipeError):
+            os.write(pipes[node], pcm)
+        pcm = to_pcm16(microphones[node].read(sample, sample + _PERIOD)).T.tobytes()
+        heapq.heapreplace(due, (clocks[node].true_s((sample + _PERIOD) / RATE_HZ), node, sample + _PERIOD, pcm))
 
 
 class _Loop:

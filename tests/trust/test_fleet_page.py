@@ -111,7 +111,7 @@ async def visit(page: Browser, url: str, site: Site) -> None:
     await page.until("document.querySelectorAll('#members li').length === 2")
     await page.click("[aria-label='Revoke table-2']")
     await site.until("table-2", None)
-    await page.until("document.querySelector('#waiting b')?.textContent === 'table-2'")
+    await page.until("document.querySelector('#waiting .state')?.textContent === 'revoked'")
     assert (site.beeps, site.rooms["lectern"], page.errors) == (["lectern"], "aspen", [])
 
 

@@ -44,6 +44,7 @@ class FleetNode(Struct):
     version: str | None
     battery_percent: int | None
     battery_low: bool
+    revoked: bool
 
 
 class _Newcomer(Struct):
@@ -158,8 +159,9 @@ def _is_low(hello: Hello) -> bool:
 def _describe(public_key: bytes, name: str, node: int | None, alive: bool, reports: dict[str, Hello]) -> FleetNode:
     hello = reports.get(fingerprint(public_key))
     version, battery = (hello.version, hello.battery_percent) if hello else (None, None)
+    revoked = node is None and hello is not None and hello.serial > 0
     is_low = hello is not None and _is_low(hello)
-    return FleetNode(fingerprint(public_key), public_key, name, node, alive, version, battery, is_low)
+    return FleetNode(fingerprint(public_key), public_key, name, node, alive, version, battery, is_low, revoked)
 
 
 async def _body(request: web.Request, form: type[_Body]) -> _Body:

@@ -35,7 +35,7 @@ function row({ room, enrols }, node) {
   const facts = [isMember && `node ${node.node}`, battery !== null && `battery ${battery}%`, node.version && `version ${node.version}`, fingerprint];
   item.classList.toggle("silent", !node.alive);
   item.querySelector("b").textContent = name;
-  item.querySelector(".state").textContent = !node.alive ? "not heard" : node.battery_low ? "low battery" : "";
+  item.querySelector(".state").textContent = !node.alive ? "not heard" : node.revoked ? "revoked" : node.battery_low ? "low battery" : "";
   item.querySelector("small").textContent = facts.filter(Boolean).join(" · ");
   item.querySelector(".actions").hidden = !enrols;
   admit.hidden = isMember;
@@ -58,7 +58,9 @@ function show(fleet) {
   const inTroubleFirst = fleet.members.toSorted((a, b) => a.alive - b.alive || b.battery_low - a.battery_low);
   waiting.hidden = !fleet.waiting.length;
   waiting.querySelector("ul").replaceChildren(...fleet.waiting.map((node) => row(fleet, node)));
-  waiting.querySelector("h2 button").onclick = () => act(`They are in ${fleet.room}.`, () => approve(fleet.room, fleet.waiting));
+  const newcomers = fleet.waiting.filter((node) => !node.revoked);
+  waiting.querySelector("h2 button").hidden = !newcomers.length;
+  waiting.querySelector("h2 button").onclick = () => act(`They are in ${fleet.room}.`, () => approve(fleet.room, newcomers));
   members.hidden = false;
   members.querySelector("h2").textContent = `In ${fleet.room}: ${heard} of ${fleet.members.length} heard`;
   members.querySelector("p").textContent = fleet.enrols

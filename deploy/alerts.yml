@@ -1,0 +1,48 @@
+# Prometheus alerting rules for the proxy's /metrics, scraped as the job `micmesh`.
+# docs/operating.md says what to do about each kind of alarm.
+groups:
+  - name: micmesh
+    rules:
+      - alert: MicmeshProxyDown
+        expr: up{job="micmesh"} == 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: The proxy does not answer, or refuses Prometheus's token.
+      - alert: MicmeshRoomDown
+        expr: micmesh_alarm{kind=~"gateway_down|catching_up|mesh_silent|frames_late"} == 1
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: "Room {{ $labels.room }} gives no live audio, or gives it late: {{ $labels.kind }}."
+      - alert: MicmeshAudioAtRisk
+        expr: micmesh_alarm{kind=~"archive_down|archive_stale|archive_damaged|saving_behind|stream_diverged"} == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Room {{ $labels.room }} may lose audio: {{ $labels.kind }}."
+      - alert: MicmeshForgery
+        expr: max_over_time(micmesh_alarm{kind="forgery"}[10m]) == 1
+        labels:
+          severity: critical
+        annotations:
+          summary: "Someone with the key of room {{ $labels.room }} poses as another station. Revoke any missing node."
+      - alert: MicmeshAudioLost
+        expr: increase(micmesh_lost_frames_total[10m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "Room {{ $labels.room }} has lost sound in the last ten minutes."
+      - alert: MicmeshNeedsAttention
+        # Every other kind, so that a new one is not missed.
+        expr: >
+          micmesh_alarm{kind!~"gateway_down|catching_up|mesh_silent|frames_late|forgery|frames_lost",
+          kind!~"archive_down|archive_stale|archive_damaged|saving_behind|stream_diverged"} == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Room {{ $labels.room }} needs attention: {{ $labels.kind }}."

@@ -1,0 +1,305 @@
+openapi: 3.1.0
+info:
+  title: micmesh
+  version: "0.3"
+  description: >
+    The reverse proxy's API. api.md describes the messages on the WebSockets, and access.md which role may do what.
+    Times are Unix seconds.
+servers:
+  - url: http://127.0.0.1:8700
+security:
+  - bearer: []
+  - query: []
+paths:
+  /health:
+    get:
+      summary: Whether the venue is well. The status is 503, with the same body, only if no gateway answers.
+      security: []
+      responses:
+        "200":
+          description: Counts of rooms.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  rooms: { type: integer }
+                  gateways_up: { type: integer }
+                  rooms_in_trouble: { type: integer }
+                  alarms: { type: object, description: For each kind of alarm the rooms that have it., additionalProperties: { type: integer } }
+  /metrics:
+    get:
+      summary: Prometheus metrics.
+      responses:
+        "200": { description: The text format., content: { text/plain: {} } }
+        default: &refused { $ref: "#/components/responses/Refused" }
+  /v1/rooms:
+    get:
+      summary: Every room's status, those in trouble first.
+      responses:
+        "200":
+          description: The rooms that the token covers.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  rooms: { type: array, items: { $ref: "#/components/schemas/Status" } }
+                  meetings: { type: object, additionalProperties: { $ref: "#/components/schemas/Meeting" } }
+                  lab: { type: boolean }
+        default: *refused
+  /v1/rooms/{room}/status:
+    parameters:
+      - &room { name: room, in: path, required: true, schema: { type: string } }
+    get:
+      summary: One room's status.
+      responses:
+        "200": { description: Its status., content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }
+        default: *refused
+  /v1/rooms/{room}/live:
+    parameters: [*room]
+    get:
+      summary: Every stream of a room, with labels (WebSocket).
+      parameters:
+        - { name: from, in: query, description: "STREAM:SEQ,... to resume at; empty for the whole history.", schema: { type: string } }
+      responses: &websocket
+        "101": { description: A WebSocket. }
+        default: *refused
+  /v1/rooms/{room}/streams/{stream}/pcm:
+    parameters: [*room, { name: stream, in: path, required: true, schema: { type: string } }]
+    get:
+      summary: One stream as 16 kHz 16-bit PCM (WebSocket).
+      responses: *websocket
+  /v1/rooms/{room}/nodes/{node}/pcm:
+    parameters: [*room, { name: node, in: path, required: true, schema: { type: integer } }]
+    get:
+      summary: One node's unfiltered signal as PCM (WebSocket).
+      responses: *websocket
+  /v1/rooms/{room}/captions:
+    parameters: [*room]
+    get:
+      summary: The open meeting's captions (WebSocket).
+      responses: *websocket
+  /v1/rooms/{room}/fleet:
+    parameters: [*room]
+    get:
+      summary: The nodes that should be in a room, and those that ask to be.
+      responses: &fleet
+        "200": { description: The room's nodes., content: { application/json: { schema: { $ref: "#/components/schemas/Fleet" } } } }
+        default: *refused
+    post:
+      summary: Approve nodes into the room.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [nodes]
+              properties:
+                nodes:
+                  type: array
+                  items:
+                    type: object
+                    required: [public_key, name]
+                    properties:
+                      public_key: &key { type: string, contentEncoding: base64 }
+                      name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}$" }
+      responses: *fleet
+  /v1/rooms/{room}/fleet/{node}:
+    parameters:
+      - *room
+      - &fingerprint { name: node, in: path, required: true, description: Its fingerprint., schema: { type: string } }
+    delete:
+      summary: Revoke a node, or hand it to another room. Either changes the room key.
+      description: To move a node, first approve it in the new room, and then give that room's `public_key` as `to`.
+      requestBody:
+        content:
+          application/json: { schema: { type: object, properties: { to: *key } } }
+      responses: *fleet
+  /v1/rooms/{room}/fleet/{node}/identify:
+    parameters: [*room, *fingerprint]
+    post:
+      summary: Ask a node to blink or beep.
+      responses:
+        "200": { description: The order was sent. }
+        default: *refused
+  /v1/meetings:
+    get:
+      summary: Find meetings, newest first.
+      parameters:
+        - { name: q, in: query, description: "Words of the title, room, date, id or a talker's name.", schema: { type: string } }
+      responses:
+        "200":
+          description: Those that have every word.
+          content:
+            application/json:
+              schema: { type: object, properties: { meetings: { type: array, items: { $ref: "#/components/schemas/Meeting" } } } }
+        default: *refused
+  /v1/rooms/{room}/meetings:
+    parameters: [*room]
+    post:
+      summary: Open a meeting, so that the room listens.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [title, retention_days]
+              properties:
+                title: { type: string, maxLength: 200 }
+                retention_days: { type: number, minimum: 0 }
+                hours: { type: number, default: 12, description: After which it closes by itself. }
+      responses:
+        "201": &one_meeting { description: The meeting., content: { application/json: { schema: { $ref: "#/components/schemas/Meeting" } } } }
+        default: *refused
+  /v1/rooms/{room}/meetings/{meeting}:
+    parameters: &of_a_meeting
+      - *room
+      - &meeting { name: meeting, in: path, required: true, description: Its id or `current`., schema: { type: string } }
+    get:
+      summary: One meeting.
+      responses: &the_meeting { "200": *one_meeting, default: *refused }
+    delete:
+      summary: Erase a closed meeting for good.
+      responses: *the_meeting
+  /v1/rooms/{room}/meetings/{meeting}/mute:
+    parameters: *of_a_meeting
+    post: { summary: Make the nodes drop all sound., responses: *the_meeting }
+  /v1/rooms/{room}/meetings/{meeting}/unmute:
+    parameters: *of_a_meeting
+    post: { summary: Make them listen again., responses: *the_meeting }
+  /v1/rooms/{room}/meetings/{meeting}/close:
+    parameters: *of_a_meeting
+    post: { summary: End the meeting., responses: *the_meeting }
+  /v1/rooms/{room}/meetings/{meeting}/invitation:
+    parameters: *of_a_meeting
+    get:
+      summary: The address of its captions, and that as a QR code.
+      responses:
+        "200":
+          description: "`qr` is an SVG data URI."
+          content:
+            application/json: { schema: { type: object, properties: { url: { type: string }, qr: { type: string } } } }
+        default: *refused
+  /v1/rooms/{room}/meetings/{meeting}/export:
+    parameters: *of_a_meeting
+    get:
+      summary: Each talker's audio, and a transcript.
+      responses:
+        "200": { description: A ZIP file., content: { application/zip: {} } }
+        default: *refused
+  /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}:
+    parameters:
+      - *room
+      - *meeting
+      - { name: talker, in: path, required: true, description: Their number or one of their streams., schema: { type: string } }
+    patch:
+      summary: Name a talker, or leave them out of the record.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, properties: { name: { type: string, maxLength: 80 }, left_out: { type: boolean } } }
+      responses: *the_meeting
+    delete:
+      summary: Erase all that a talker said in the meeting.
+      responses: *the_meeting
+  /v1/lab/faults:
+    get:
+      summary: The faults that have struck. Lab only.
+      responses: &json { "200": { description: JSON., content: { application/json: {} } }, default: *refused }
+    post:
+      summary: Inject a fault, given as a scenario's table without `at_s`. Lab only.
+      requestBody: { required: true, content: { application/json: { schema: { type: object } } } }
+      responses: *json
+components:
+  securitySchemes:
+    bearer: { type: http, scheme: bearer, bearerFormat: JWT }
+    query: { type: apiKey, in: query, name: token }
+  responses:
+    Refused:
+      description: One line that says what is wrong, and what to do about it.
+      content:
+        application/json: { schema: { type: object, required: [error], properties: { error: { type: string } } } }
+  schemas:
+    Status:
+      type: object
+      properties:
+        room: { type: string }
+        troubles: { type: array, items: { type: string }, description: Worst first. Empty when all is well. }
+        alarms: { type: array, items: { type: string }, description: The kind of each trouble. }
+        reachable: { type: boolean }
+        epoch: &integer_or_null { type: [integer, "null"] }
+        coordinator: *integer_or_null
+        streams:
+          type: array
+          items:
+            type: object
+            properties:
+              stream: { type: string }
+              nodes: { type: array, items: { type: integer } }
+              head: *integer_or_null
+        nodes:
+          type: array
+          description: Every node on the roster.
+          items:
+            type: object
+            properties:
+              node: { type: integer }
+              alive: { type: boolean }
+              faulty: { type: boolean }
+              drift_ppm: { type: integer }
+              x: { type: integer }
+              y: { type: integer }
+        air_kbps: *integer_or_null
+        delay_p50_ms: &number_or_null { type: [number, "null"] }
+        delay_p99_ms: *number_or_null
+        degraded_share: *number_or_null
+        unsaved_s: { type: number }
+        clients: { type: integer }
+        totals: { type: object, additionalProperties: { type: integer } }
+    Fleet:
+      type: object
+      properties:
+        room: { type: string }
+        public_key: *key
+        enrols: { type: boolean, description: False in the lab. }
+        members: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        waiting: { type: array, items: { $ref: "#/components/schemas/Node" } }
+    Node:
+      type: object
+      properties:
+        fingerprint: { type: string }
+        public_key: *key
+        name: { type: string }
+        node: *integer_or_null
+        alive: { type: boolean }
+        version: { type: [string, "null"] }
+        battery_percent: *integer_or_null
+        battery_low: { type: boolean }
+        revoked: { type: boolean }
+    Meeting:
+      type: object
+      properties:
+        id: { type: string }
+        room: { type: string }
+        title: { type: string }
+        state: { enum: [open, muted, closed] }
+        opened_at: { type: number }
+        closed_at: *number_or_null
+        retention_days: *number_or_null
+        expires_at: *number_or_null
+        talkers:
+          type: object
+          additionalProperties:
+            type: object
+            properties:
+              streams: { type: array, items: { type: string } }
+              name: { type: string }
+              left_out: { type: boolean }
+              erased: { type: boolean }
+        confirmed: { type: boolean }
+        unmuted_nodes: { type: array, items: { type: integer } }
+        erasing: { type: boolean }
