@@ -9,12 +9,12 @@ from micmesh.gateway.replication.checkpoint import Checkpoint
 
 _RETRY_S = 0.2
 _IN_USE_S = 0.8  # a leader with a stream appends four times a second
-_BOOT_BITS = 20
+_TICKS_PER_S, _BOOT_BITS = 1024, 10
 
 
 def next_term(after: int, boot: int, now_s: float) -> int:
     """Made of the Unix time and a random number, so that it is new even if the archive is away or has lost the last."""
-    return max((after >> _BOOT_BITS) + 1, int(now_s)) << _BOOT_BITS | boot % (1 << _BOOT_BITS)
+    return max((after >> _BOOT_BITS) + 1, int(now_s * _TICKS_PER_S)) << _BOOT_BITS | boot % (1 << _BOOT_BITS)
 
 
 class Claim:

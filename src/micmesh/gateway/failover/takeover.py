@@ -95,7 +95,7 @@ class Takeover:
         if known and plan and recovery.has_quorum and (head or recovery.has_majority):
             planned = {group.stream for group in plan.groups}
             adoptions = adoption.from_the_tails(known.progress, recovery.versions())
-            before_slot = min(known.progress.slot, now_slot)
+            before_slot = min(known.progress.slot or now_slot, now_slot)
             return Succession({stream: it for stream, it in adoptions.items() if stream in planned}, before_slot)
         return (
             Succession({}, now_slot) if recovery.has_waited(_UNSURE_S if known else _NO_PREDECESSOR_S, now_s) else None

@@ -20,7 +20,7 @@ from micmesh.gateway.replication.replica_set import ReplicaSetManager
 from micmesh.gateway.replication.replicator import Replicator
 from micmesh.gateway.versions import Entry, frame_event
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import DurableAck, MemoryAck, Progress, ReplicaSet
+from micmesh.protocol.messages import DurableAck, MemoryAck, Progress, ReplicaSet, Superseded
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Note
 
@@ -86,6 +86,8 @@ class Term:
                 self._on_ack(heard.sender, message, heard.at_s)
         elif isinstance(message, ReplicaSet):
             self._superseded |= heard.sender == GATEWAY_ID and message.term > self.number
+        elif isinstance(message, Superseded):
+            self._superseded |= self._backlog is not None and message.term > self.number
         elif self._backlog:
             self._backlog.recovery.receive(heard)
 

@@ -45,7 +45,7 @@ class Gateways:
 
     @property
     def finished(self) -> bool:
-        return all(hosted.core.finished for hosted in self._hosted)
+        return bool(self._hosted) and all(hosted.core.finished for hosted in self._hosted)
 
     @property
     def leading(self) -> bool:

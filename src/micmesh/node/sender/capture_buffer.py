@@ -18,7 +18,7 @@ KEPT_SLOTS = round(120 / SLOT_S)
 _MOST_RATE_ERROR = 2e-3
 _RETRY_S = 0.002
 _PARTIAL_BLOCKS_KEPT = 16
-_UNCUT_SAMPLES = 15 * RATE_HZ  # audio that waits for room time to be known, or for a paused node to wake
+_UNCUT_SAMPLES = 30 * RATE_HZ  # audio that waits for room time to be known, or for a paused node to wake
 
 
 class _Cut(NamedTuple):

@@ -41,7 +41,7 @@ class Progress(Struct, array_like=True, frozen=True):
     """How far a gateway has got. With it, a successor can go on without the archive."""
 
     at: UnixSeconds = 0.0
-    slot: Slot = 0  # the present one
+    slot: Slot = 0  # the present one; 0 if it has no room time yet
     published: dict[Serial, Slot] = {}  # how many frames of each stream that has no end in sight
     needed_from_slot: Slot = 0  # it will ask no node for older audio
     nodes: Annotated[int, Meta(ge=0, le=GATEWAY_ID)] = 0  # how many it has heard in the last minutes

@@ -37,7 +37,7 @@ class Follower:
         self._random = random
         self._born_s = math.inf  # when the first of the master's own beacons came
         self._delay_fell_at_s = -math.inf  # a queue is draining, and the master's delay has further to fall
-        self._settled = False
+        self._settled = self._has_restarted = False
         self._above_envelope_s = 0.0  # the count, over the envelope
         self._agreed_at_s = at_s
         self._questions: deque[tuple[float, float]] = deque(maxlen=16)  # when each left, and reached the master
@@ -86,9 +86,17 @@ class Follower:
         """For a little longer than it would ask for them."""
         return self.kalman.drift_std > 0.8 * _SURE_DRIFT
 
-    def is_ready(self, now_s: float) -> bool:
+    def confirm(self, now_s: float) -> bool:
+        """Whether this station may take room time from it now."""
         calm = now_s - max(self._born_s, self.kalman.moved_at_s, self._delay_fell_at_s) > _READY_AFTER_S
-        return calm and self.delay_s is not None and not self.needs_answer
+        if not calm or self.delay_s is None or self.needs_answer:
+            return False
+        if now_s - self._born_s < _YOUNG_FOR_S or self._has_restarted:
+            return True
+        # It has waited out a queue, and may have taken the draining of that queue for drift.
+        self.kalman = MinDelayKalman(now_s, self.kalman.offset_s(now_s))
+        self._born_s, self._has_restarted = now_s, True
+        return False
 
     def steer(self, now_s: float, clock: CountClock) -> None:
         age_s = now_s - self._born_s

@@ -17,6 +17,9 @@ _DENSE, _SPARSE, _RIVALLED = 14, 4, 1  # beacons a slot
 _DENSE_FOR_S = 4.0
 _TRIPS_FOR_S = 4.0
 _DELAY_SLACK_S = 200e-6
+_SHARP_S, _FEWEST_TRIPS = 2e-3, 4
+_FULL_QUEUE_S = 0.045  # a queue that overflows has one length, but no radio that could carry live audio is so slow
+_LONGEST_QUEUE_S = 25.0
 
 
 class Claim(Struct, frozen=True, order=True):
@@ -48,7 +51,7 @@ class TimeMaster:
         self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
         self._began_s = self._due_s = now_s
         self._topic = Topic.TIME  # of the next beacon
-        self._delay_due_s = now_s
+        self._delay_due_s = self._delay_held_at_s = now_s
         # Several may stand in for a dead master at once, and must not fill the channel before they hear each other.
         self._rivalled_until_s = now_s + (0.0 if claim.rate_std_ppb == 0 else 0.6)
         self._dense_until_s = now_s + _DENSE_FOR_S
@@ -92,8 +95,15 @@ class TimeMaster:
         halves_s = sorted(trip_s / 2 for _, trip_s in self._trips)
         if len(halves_s) < 2:
             return
-        spacing_s = (halves_s[len(halves_s) // 2] - halves_s[0]) / (len(halves_s) // 2)
-        # The first few trips may all have queued, which is no reason to doubt a predecessor's figure.
-        most_rise_s = _DELAY_SLACK_S + 5 * spacing_s if now_s > self._began_s + _TRIPS_FOR_S else math.inf
-        if self.delay_s is None or not -_DELAY_SLACK_S < halves_s[0] - self.delay_s < most_rise_s:
-            self.delay_s = halves_s[0]
+        spread_s = halves_s[len(halves_s) // 2] - halves_s[0]
+        most_rise_s = _DELAY_SLACK_S + 5 * spread_s / (len(halves_s) // 2)
+        rise_s = math.inf if self.delay_s is None else halves_s[0] - self.delay_s
+        # A longer path delays every trip alike. A queue does not, nor is it the same both ways: a follower that took
+        # half of it for the radio's delay would be wrong by milliseconds. So a queue is waited out.
+        is_queue = spread_s > _SHARP_S or len(halves_s) < _FEWEST_TRIPS or halves_s[0] > _FULL_QUEUE_S
+        if rise_s < most_rise_s and not (is_queue and rise_s > _SHARP_S):
+            self._delay_held_at_s = now_s
+        patience_s = _LONGEST_QUEUE_S if is_queue else _TRIPS_FOR_S * (now_s < self._began_s + _TRIPS_FOR_S)
+        has_risen = rise_s >= most_rise_s and now_s >= self._delay_held_at_s + patience_s
+        if self.delay_s is None or rise_s <= -_DELAY_SLACK_S or has_risen:
+            self.delay_s, self._delay_held_at_s = halves_s[0], now_s

@@ -209,7 +209,7 @@ class Timekeeper:
         standing_in = self._link.me != GATEWAY_ID and now_s - max(follower.heard_at_s, self._awake_since_s) > patience_s
         if not self.locked:
             clock = CountClock(now_s, follower.count_s(now_s), follower.kalman.drift(now_s))
-            self._set(clock, locked=standing_in or follower.is_ready(now_s))
+            self._set(clock, locked=standing_in or follower.confirm(now_s))
         elif now_s >= self._steer_due_s:
             self._steer_due_s = now_s + _STEER_EVERY_S
             follower.steer(now_s, self._clock)
