@@ -11,6 +11,7 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Samples
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.node.sender.member import Member
+from micmesh.node.sender.spool import AudioSpool
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Signal, Topic
 from micmesh.protocol.plan import Group, Plan
@@ -28,9 +29,8 @@ class Harness:
         self.link, self._ear = Link(ME, keys_of(ME), Random(0)), Link(0, keys_of(0), Random(1))
         self.plans = PlanFollower(self.link)
         self.plans.adopt(Plan(1, 0, 0, (Group(STREAM, 0, nodes, nodes[0]),)))
-        self.member = Member(
-            self.link, self.plans, CaptureBuffer(Timekeeper(Link(ME, keys_of(ME), Random(0)), Random(0)))
-        )
+        time = Timekeeper(Link(ME, keys_of(ME), Random(0)), Random(0))
+        self.member = Member(self.link, self.plans, CaptureBuffer(time), AudioSpool(self.link, time, {}))
         self.topics: frozenset[int] = frozenset()
 
     def send(self, slot: int, block: Samples) -> Signal:

@@ -10,6 +10,7 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Samples
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.node.sender.member import Member
 from micmesh.node.sender.sketcher import Sketcher
+from micmesh.node.sender.spool import AudioSpool
 from micmesh.protocol.fallback import Fallbacks
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, Signal, SignalsRequest, Sketches
@@ -41,7 +42,7 @@ class Harness:
         time = Timekeeper(BareLink(ME), Random(0))
         for now_s in (0, 0.7, 8) if timed else ():  # nobody answers, so it founds room time
             time.step(now_s)
-        self.member = Member(self.link, plans, CaptureBuffer(time))
+        self.member = Member(self.link, plans, CaptureBuffer(time), AudioSpool(self.link, time, {}))
         self.hear(9, first)
 
     def hear(self, slot: int, block: Samples, late_s: float = 0) -> list[Signal]:

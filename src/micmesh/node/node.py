@@ -16,6 +16,7 @@ from micmesh.node.listening import ListeningGate
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.node.sender.member import Member
 from micmesh.node.sender.sketcher import Sketcher
+from micmesh.node.sender.spool import AudioSpool
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.disk_cipher import DiskCipher
 from micmesh.protocol.keyring import Keyring
@@ -40,7 +41,8 @@ class Node:
         self._settings = settings
         self._time = Timekeeper(self._link, random)
         self._capture = CaptureBuffer(self._time)
-        self._gate = ListeningGate(self._link, settings.listens_from_boot, self._capture.erase, self._forget_talkers)
+        self._spool = AudioSpool(self._link, self._time, files)
+        self._gate = ListeningGate(self._link, settings.listens_from_boot, self._erase, self._forget_talkers)
         self._plans = PlanFollower(self._link)
         self._election = Election(self._link, self._plans, random)
         self._keeper = Keeper(self._link, files)
@@ -81,7 +83,7 @@ class Node:
         """Room time has stepped, so all state that is indexed by slot starts again."""
         self._generation = self._time.generation
         self._capture.start_over()
-        self._member = Member(self._link, self._plans, self._capture)
+        self._member = Member(self._link, self._plans, self._capture, self._spool)
         self._sketcher = Sketcher(self._link, self._plans, self._time)
         self._leave_head()
 
@@ -105,6 +107,7 @@ class Node:
             roles = self._coordinator, self._keeper, self._member, self._head
         else:
             roles = self._gate, self._coordinator, self._plans, self._time, self._keeper, self._member, self._head
+            self._spool.receive(heard)
             self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
             if isinstance(message, TrackSnapshot):
                 self._cache_snapshot(message)
@@ -120,6 +123,12 @@ class Node:
         self._snapshots[snapshot.stream] = snapshot.signature
         if len(self._snapshots) > _SNAPSHOTS_KEPT:
             del self._snapshots[next(iter(self._snapshots))]
+
+    def _erase(self, start_s: float, stop_s: float) -> None:
+        """Forgets the audio of a span of this node's own clock. A frame reaches into the next slot."""
+        self._capture.erase(start_s, stop_s)
+        first, last = (self._time.room_s(at_s) / SLOT_S if math.isfinite(at_s) else at_s for at_s in (start_s, stop_s))
+        self._spool.erase(first - 2, last)
 
     def _forget_talkers(self) -> None:
         """A coordinator starts afresh in this same step, and ends the streams whose talkers nobody knows."""

@@ -37,7 +37,7 @@ class Backfill:
         heard = self._received.slots[slot]
         if self._budget.rtt.is_congested and heard.signals:  # a request for a better one would only add to the queue
             return self.best_heard(slot, preferred)
-        settling = self._received.channel.hearing_for_s(now_s) < _SETTLE_S
+        settling = self._received.channel.hearing_for_s(now_s) < _SPARE_ANSWERS_S  # until then, not all have spoken
         for node in preferred:
             if node in heard.signals:
                 return node

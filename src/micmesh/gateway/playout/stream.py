@@ -196,8 +196,9 @@ class StreamPlayout:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
         owed = [self._next.reference] if self._next.fragile_end else []  # the microphone that must go on
         members, ranking = group.nodes if group else (), self._context.received.rankings.get(self.stream, ())
-        # The reference comes before the ranking, since a change of microphone is a splice.
-        preferred = list(dict.fromkeys([*owed, *members[:1], *ranking, *members, *self._past_nodes]))
+        # A live stream keeps its reference if it can, since a change of microphone is a splice.
+        reference = members[:1] if age_s < timing.LIVE_AGE_S else ()
+        preferred = list(dict.fromkeys([*owed, *reference, *ranking, *members, *self._past_nodes]))
         if age_s < timing.LIVE_AGE_S and not owed:
             node = self._backfill.best_heard(slot, preferred)
         else:
@@ -205,7 +206,7 @@ class StreamPlayout:
         heard = self._context.received.slots[slot]
         if node is not None:
             version = of_signal(self._blank(captured_at, now_s), node, heard.signals[node])
-            overheard = self._backfill.was_fetched(slot, node) or node == preferred[0]
+            overheard = self._backfill.was_fetched(slot, node) or node in (*owed, *members[:1])
             if self._push(version, overheard, now_s):
                 self._requester.on_miss()
             else:

@@ -40,6 +40,11 @@ class StubbedRoom(ExitStack):
         assert self._room.gateway
         return self._room.gateway.core
 
+    def node(self, number: int) -> Node:
+        station = self.world.processes[number].station
+        assert isinstance(station, Node)
+        return station
+
     def archived(self) -> list[Event]:
         return [event for batch in self._room.archive.memory.batches(self._name) for event in batch.events]
 

@@ -10,7 +10,7 @@ from micmesh.node.coordinator.membership import Membership
 from micmesh.node.coordinator.node_status import node_status_reports
 from micmesh.node.coordinator.talker_tracker import REFRESH_SLOTS, TalkerTracker
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Closed, Heartbeat, Outdated, Ready, Sketches, Topic, signal_topic
+from micmesh.protocol.messages import Closed, Heartbeat, Outdated, Rankings, Ready, Sketches, Topic, signal_topic
 from micmesh.protocol.plan import Group, Plan, next_serial
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import RateController
@@ -22,6 +22,7 @@ _JAMMED_BEAT_EVERY_S = 0.027  # a jam drops whatever comes at the wrong time in 
 _NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still
 _IMPROVE_EVERY_S = 6.0
 _CENSUS_EVERY_S = 2.0
+_RANKED_NODES = 40  # so many that some are left on either side of a partition
 _ENDED_REMEMBERED = 12
 
 
@@ -177,3 +178,5 @@ class Coordinator:
             self._census_at_s = now_s + _CENSUS_EVERY_S
             for census in node_status_reports(self._roll, self._survey, now_s):
                 self._link.send(Topic.REPORTS, census)
+            rankings = {stream: talker.ranking[:_RANKED_NODES] for stream, talker in self._survey.talkers.items()}
+            self._link.send(Topic.REPORTS, Rankings(rankings))

@@ -9,6 +9,7 @@ from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.node.sender.fusion import Fuser
+from micmesh.node.sender.spool import AudioSpool
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     LONGEST_GAP_SLOTS,
@@ -33,10 +34,11 @@ _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
 
 class Member:
-    def __init__(self, link: Link, plans: PlanFollower, capture: CaptureBuffer) -> None:
+    def __init__(self, link: Link, plans: PlanFollower, capture: CaptureBuffer, spool: AudioSpool) -> None:
         self._link = link
         self._plans = plans
         self._capture = capture
+        self._spool = spool
         self._sent: dict[int, Signal] = {}
         self._requests: list[tuple[int, SignalsRequest]] = []
         self._retransmitted_at_s: dict[int, float] = {}  # by slot
@@ -82,6 +84,18 @@ class Member:
             else:
                 self._retransmit(request.slots, room_s)
         self._requests.clear()
+        self._spool.step(int(room_s / SLOT_S), self._code_for_the_spool)
+
+    def _code_for_the_spool(self, slot: int) -> bytes | None:
+        block = self._capture.replay(slot)
+        return (
+            None
+            if block is None
+            else codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, BITRATE_PROFILES[0].signal_bytes)
+        )
+
+    def _has_recorded(self, slot: int) -> bool:
+        return self._spool.get(slot) is not None or self._capture.replay(slot) is not None
 
     def _backfill(self, slots: Sequence[int], cut_before: int) -> None:
         """Reports a gap as one range: the gateway needs the report from every node, which is slow slot by slot."""
@@ -89,9 +103,11 @@ class Member:
         for slot in slots:
             if (block := self._capture.replay(slot)) is not None:
                 self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, self._code(slot, block).coded))
+            elif (coded := self._spool.get(slot)) is not None:
+                self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, coded))
             elif reported_until <= slot < cut_before:
                 later = range(slot + 1, min(slot + LONGEST_GAP_SLOTS, cut_before))
-                reported_until = next((one for one in later if self._capture.replay(one) is not None), later.stop)
+                reported_until = next(filter(self._has_recorded, later), later.stop)
                 self._link.send(inbox_topic(GATEWAY_ID), Unrecorded(slot, reported_until - slot))
 
     def _retransmit(self, slots: Sequence[int], room_s: float) -> None:

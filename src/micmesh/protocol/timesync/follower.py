@@ -8,7 +8,7 @@ from micmesh.protocol.link import Link
 from micmesh.protocol.messages import MOST_CRYSTAL_PPM, Beacon, Echo, inbox_topic
 from micmesh.protocol.timesync.clock import CountClock
 from micmesh.protocol.timesync.kalman import MinDelayKalman
-from micmesh.protocol.timesync.master import Claim
+from micmesh.protocol.timesync.master import FULL_QUEUE_S, Claim
 
 _READY_AFTER_S = 0.4
 _YOUNG_FOR_S = 2.0
@@ -78,8 +78,7 @@ class Follower:
             return False
         recent = [question for question in self._questions if question[0] > self.kalman.moved_at_s]
         trips_s = [arrived_s - asked_s - self.kalman.offset_s(asked_s) for asked_s, arrived_s in recent]
-        slack_s = TOLERANCE_S * max(1, len(trips_s) / 6)  # under heavy jitter, no trip may be quick
-        return abs(min(trips_s, default=math.inf) / 2 - self.delay_s) > slack_s
+        return abs(min(trips_s, default=math.inf) / 2 - self.delay_s) > TOLERANCE_S
 
     @property
     def heeds_dense_beacons(self) -> bool:
@@ -140,6 +139,7 @@ class Follower:
         """The clock should be above the envelope by the radio's delay. Only a sharp envelope can show otherwise."""
         delay_s = self.delay_s or 0.0
         slack_s = TOLERANCE_S + delay_s / 2  # a queue is not the same both ways
-        if not self._settled or abs(self._above_envelope_s - delay_s) < slack_s or not self.kalman.is_sharp(now_s):
+        is_plausible = abs(self._above_envelope_s - delay_s) < slack_s or self._above_envelope_s > FULL_QUEUE_S
+        if not self._settled or is_plausible or not self.kalman.is_sharp(now_s):
             self._agreed_at_s = now_s
         self.out_of_step |= now_s - self._agreed_at_s > _DISAGREE_FOR_S

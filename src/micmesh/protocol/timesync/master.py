@@ -18,7 +18,7 @@ _DENSE_FOR_S = 4.0
 _TRIPS_FOR_S = 4.0
 _DELAY_SLACK_S = 200e-6
 _SHARP_S, _FEWEST_TRIPS = 2e-3, 4
-_FULL_QUEUE_S = 0.045  # a queue that overflows has one length, but no radio that could carry live audio is so slow
+FULL_QUEUE_S = 0.045  # a queue that overflows has one length, but no radio that could carry live audio is so slow
 _LONGEST_QUEUE_S = 25.0
 
 
@@ -100,7 +100,7 @@ class TimeMaster:
         rise_s = math.inf if self.delay_s is None else halves_s[0] - self.delay_s
         # A longer path delays every trip alike. A queue does not, nor is it the same both ways: a follower that took
         # half of it for the radio's delay would be wrong by milliseconds. So a queue is waited out.
-        is_queue = spread_s > _SHARP_S or len(halves_s) < _FEWEST_TRIPS or halves_s[0] > _FULL_QUEUE_S
+        is_queue = spread_s > _SHARP_S or len(halves_s) < _FEWEST_TRIPS or halves_s[0] > FULL_QUEUE_S
         if rise_s < most_rise_s and not (is_queue and rise_s > _SHARP_S):
             self._delay_held_at_s = now_s
         patience_s = _LONGEST_QUEUE_S if is_queue else _TRIPS_FOR_S * (now_s < self._began_s + _TRIPS_FOR_S)

@@ -60,6 +60,11 @@ class Timekeeper:
         return self._master is not None or (self._follower is not None and self._follower.steady)
 
     @property
+    def time_base(self) -> int:
+        """Names this count of time. Slots of another time base mean nothing in this one."""
+        return held.claim.time_base if (held := self._held) else 0
+
+    @property
     def only_follows(self) -> bool:
         return self.locked and self._master is None
 

@@ -1,0 +1,103 @@
+"""Long outages and dead batteries cost no audio that a living node recorded, and keep no talker from being live."""
+
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.events import End
+from micmesh.gateway import receive_buffer
+from micmesh.gateway.playout import streams as playouts
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.node.sender import capture_buffer, spool
+from tests.gateway.test_failover import assert_all_is_saved, streams
+
+
+def spooled(room: StubbedRoom) -> list[str]:
+    return [name for disk in room.world.disks.values() for name in disk.files if name.startswith("audio-")]
+
+
+def test_a_dead_battery_does_not_stall_the_room_after_a_blackout(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(receive_buffer, "_PRESUMED_DEAD_S", 13)
+    with StubbedRoom() as room:
+        room.strike(do="kill", target=5)
+        room.run(1)
+        old, struck = streams(room), room.now
+        room.strike(do="kill", target="any", count=5, for_s=0.5)
+        room.run(11)
+        assert room.recovery_s(struck) < 9
+        assert not any(frame.lost for frame, _ in room.frames), "that node might only be cut off"
+        room.run(3)
+        assert any(frame.lost for frame, _ in room.frames)
+        assert {notice.stream for notice, _ in room.notices if isinstance(notice, End)} == old
+        assert_all_is_saved(room)
+
+
+def test_audio_that_has_left_every_nodes_memory_comes_from_their_disks(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(capture_buffer, "KEPT_SLOTS", 60)
+    monkeypatch.setattr(spool, "_BEHIND_SLOTS", 20)
+    monkeypatch.setattr(spool, "_RELEASE_AFTER_S", 1)
+    with StubbedRoom(nodes=4) as room:
+        room.run(2)
+        assert not spooled(room), "nothing is written while the gateway keeps up"
+        room.strike(do="kill", target="gateway", for_s=9)
+        room.run(6)
+        room.strike(do="kill", target="any", count=2, for_s=0.1)
+        room.run(8)
+        assert room.recovery_s(room.now - 2) < 1 and not spooled(room)
+        assert not any(frame.lost for frame, _ in room.frames)
+        assert_all_is_saved(room)
+
+
+def test_a_spool_outlives_a_reboot_and_obeys_an_erasure() -> None:
+    with patch.object(spool, "_BEHIND_SLOTS", 20), StubbedRoom(nodes=3) as room:
+        room.strike(do="kill", target="gateway")
+        room.run(4)
+        frames = {slot for each in room.node(0)._spool._segments.values() for slot in each}
+        first = min(frames)
+        room.node(0)._spool.erase(first + 5, first + 9)
+        room.run(0.5)
+        room.strike(do="kill", target=0, for_s=0.1)
+        room.run(2)
+        kept = [slot - first for slot in range(first, first + 12) if room.node(0)._spool.get(slot)]
+        assert kept == [0, 1, 2, 3, 4, 10, 11]
+
+
+def test_after_a_long_outage_talkers_are_live_at_once_and_the_past_follows(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(playouts, "_MOST_FRAMES_BEHIND", 100)
+    monkeypatch.setattr("micmesh.gateway.repair_budget._MOST_KBPS", 120)
+    with StubbedRoom(nodes=5) as room:
+        room.run(1)
+        old = streams(room)
+        room.strike(do="kill", target="gateway", for_s=9)
+        back = room.now + 9
+        room.run(13.5)
+        assert room.recovery_s(back) < 3.5 and len(streams(room) - old) == 2
+        assert max(frame.captured_at for frame, _ in room.frames if frame.stream in old) < back
+        monkeypatch.setattr("micmesh.gateway.repair_budget._MOST_KBPS", 2400)
+        room.run(4)
+        assert all(max(it.captured_at for it, _ in room.frames if it.stream == each) > back for each in old)
+        assert not any(frame.lost for frame, _ in room.frames)
+
+
+def test_with_a_whole_group_dead_the_fallback_is_the_next_best_microphone_and_not_the_lowest_number() -> None:
+    with StubbedRoom(nodes=8, talkers=4) as room:
+        room.run(3)
+        room.strike(do="partition", target="gateway", for_s=1)
+        plan, since = room.gateway._context.plans.newest, room.now
+        assert plan
+        coordinator = room.node(plan.coordinator)._coordinator
+        assert coordinator
+        talkers = coordinator._survey.talkers
+        rankings = {
+            group.stream: [it for it in talkers[group.stream].ranking if it not in group.nodes]
+            for group in plan.groups
+            if plan.coordinator not in group.nodes
+        }
+        group = next(
+            it for it in plan.groups if it.stream in rankings and rankings[it.stream][0] != min(rankings[it.stream])
+        )
+        for node in group.nodes:
+            room.strike(do="kill", target=node)
+        room.run(3)
+        frames = [it for it, _ in room.frames if it.stream == str(group.stream) and 0.2 < it.captured_at - since < 0.6]
+        assert {frame.reference for frame in frames} == {rankings[group.stream][0]}
