@@ -80,19 +80,19 @@ def test_a_gateway_that_cannot_learn_the_past_goes_live_with_new_streams_and_fin
 
 
 @pytest.mark.parametrize("fault", [{"do": "kill", "disk": "empty"}, {"do": "pause"}, {"do": "partition"}])
-def test_a_standby_takes_over_within_three_seconds_and_the_old_leader_then_stands_by(fault: dict[str, Any]) -> None:
-    with StubbedRoom(standby_gateway=True) as room:
+def test_a_standby_takes_over_within_two_seconds_and_the_old_leader_then_stands_by(fault: dict[str, Any]) -> None:
+    with StubbedRoom(standby_gateway=True, loss=0) as room:  # a burst of loss would count as slow recovery
         room.run(2)
         struck, (leader,) = room.now, room.strike(target="gateway", for_s=2.5, **fault).victims
         room.run(3.5)
         successor = room.gateway
         room.run(2.5)
-        assert room.recovery_s(struck) < 3 and len(streams(room)) == 2
+        assert room.recovery_s(struck) < 2 and len(streams(room)) == 2
         assert room.gateway is successor and leader != room.world.faults.observer.gateway
         assert room.strike(do="kill", target="gateway").victims != (leader,)
         struck = room.now
         room.run(4)
-        assert room.recovery_s(struck) < 3 and len(streams(room)) == 2
+        assert room.recovery_s(struck) < 2 and len(streams(room)) == 2
         assert_all_is_saved(room)
 
 

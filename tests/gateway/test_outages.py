@@ -4,11 +4,16 @@ from unittest.mock import patch
 
 import pytest
 
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End
 from micmesh.gateway import receive_buffer
 from micmesh.gateway.playout import streams as playouts
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.sender import capture_buffer, spool
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Erase
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.tombstones import Tombstone
 from tests.gateway.test_failover import assert_all_is_saved, streams
 
 
@@ -54,7 +59,10 @@ def test_a_spool_outlives_a_reboot_and_obeys_an_erasure() -> None:
         room.run(4)
         frames = {slot for each in room.node(0)._spool._segments.values() for slot in each}
         first = min(frames)
-        room.node(0)._spool.erase(first + 5, first + 9)
+        time, at_s = room.node(0)._time, room.world.processes[0].clock.local_s(room.world.now_s)
+        start, stop = (room.now + time.local_s(slot * SLOT_S) - at_s for slot in (first + 6.5, first + 9.5))
+        room.node(0)._receive(Heard(GATEWAY_ID, Erase((Tombstone(start, stop),), room.now), at_s))
+        assert room.node(0)._capture.replay(first + 7) is None
         room.run(0.5)
         room.strike(do="kill", target=0, for_s=0.1)
         room.run(2)

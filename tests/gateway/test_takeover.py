@@ -1,5 +1,6 @@
 """What a client got live is what is saved, whatever becomes of the gateway that gave it."""
 
+from functools import partial
 from unittest.mock import patch
 
 from micmesh.gateway.core import Gateway, Outbox
@@ -112,10 +113,14 @@ def test_a_successor_adopts_a_frame_that_was_chosen_unseen() -> None:
 
 def test_a_frame_that_a_dead_gateway_had_only_replicated_reaches_the_client_marked_late() -> None:
     with StubbedRoom() as room:
-        for kill in range(5):
-            room.run(1.5 + 0.013 * kill)
-            room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
-        room.run(2)
+        kills = [{"do": "kill", "target": "gateway", "for_s": 0.5, "disk": "empty"}]
+
+        def kill_before_the_acks(station: int, effect: Effect) -> None:
+            if kills and room.world.now_s > 1 and isinstance(effect, Send) and effect.topic == Topic.REPLICATION:
+                room.world.at(room.world.now_s + 0.001, partial(room.strike, **kills.pop()))
+
+        room.world.before_effect.append(kill_before_the_acks)
+        room.run(3.5)
     overdue = [frame for frame, at in room.frames if at - frame.captured_at > ON_TIME_S + 0.002]
     assert any(not frame.degraded for frame in overdue)
     assert all(frame.late and frame.is_intact() for frame in overdue)

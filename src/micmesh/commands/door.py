@@ -21,7 +21,7 @@ from micmesh.proxy.server import Venue, serve_proxy
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("rooms", nargs="+", metavar="ROOM=URL", help="a room, and the address of its gateway")
+    parser.add_argument("rooms", nargs="+", metavar="ROOM=URL", help="a room and its gateway; with a standby, URL,URL")
     parser.add_argument("--state", type=Path, required=True, metavar="DIR", help="for the meetings and the access log")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
     parser.add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
@@ -34,7 +34,7 @@ def run(arguments: argparse.Namespace) -> int:
         room, _, url = item.partition("=")
         if not room or not url or room in gateways:
             raise InputError(f"give each room once, as ROOM=URL, not {item!r}")
-        gateways[room] = str(parse_url(url))
+        gateways[room] = ",".join(str(parse_url(each)) for each in url.split(","))
     require_strong(arguments.token)
     archive, token = archive_urls(arguments.archive), os.environ.get("MICMESH_ARCHIVE_TOKEN") or None
     venue, access = Venue(gateways, arguments.state, archive, token, arguments.recogniser), access_from(arguments)

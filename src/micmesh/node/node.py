@@ -14,6 +14,7 @@ from micmesh.node.head.head import Head
 from micmesh.node.keeper.keeper import Keeper
 from micmesh.node.listening import ListeningGate
 from micmesh.node.sender.capture_buffer import CaptureBuffer
+from micmesh.node.sender.erasure import Eraser
 from micmesh.node.sender.member import Member
 from micmesh.node.sender.sketcher import Sketcher
 from micmesh.node.sender.spool import AudioSpool
@@ -42,6 +43,7 @@ class Node:
         self._time = Timekeeper(self._link, random)
         self._capture = CaptureBuffer(self._time)
         self._spool = AudioSpool(self._link, self._time, files)
+        self._eraser = Eraser(self._time, self._erase)
         self._gate = ListeningGate(self._link, settings.listens_from_boot, self._erase, self._forget_talkers)
         self._plans = PlanFollower(self._link)
         self._election = Election(self._link, self._plans, random)
@@ -49,7 +51,8 @@ class Node:
         self._snapshots: dict[int, bytes] = {}
         self._coordinator: Coordinator | None = None
         self._head: Head | None = None
-        self._is_active: bool | None = None  # in a group or a head, so a request must wake it
+        self._is_active: bool | None = None  # in a group or a head
+        self._is_prompt = False  # a request must wake it
         self._reset_time_base()
         self.wake_at_s = -math.inf
 
@@ -108,6 +111,7 @@ class Node:
         else:
             roles = self._gate, self._coordinator, self._plans, self._time, self._keeper, self._member, self._head
             self._spool.receive(heard)
+            self._eraser.receive(heard)
             self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
             if isinstance(message, TrackSnapshot):
                 self._cache_snapshot(message)
@@ -158,9 +162,10 @@ class Node:
             self._coordinator.receive(Heard(self._link.me, sketches, now_s))
 
         is_active = self._member.sends(slot) or self._head is not None
-        if is_active != self._is_active:
-            self._is_active, inbox = is_active, [inbox_topic(self._link.me)]
-            self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if is_active else ())
+        is_prompt = is_active or self._member.is_backfilling(room_s)
+        if (is_active, is_prompt) != (self._is_active, self._is_prompt):
+            self._is_active, self._is_prompt, inbox = is_active, is_prompt, [inbox_topic(self._link.me)]
+            self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if is_prompt else ())
         if is_active:
             wake_at_s = min(wake_at_s, self._capture.next_block_at_s(now_s, self._member.send_offset_s))
         for role in (self._head, self._member.fuser):

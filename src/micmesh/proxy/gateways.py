@@ -1,5 +1,6 @@
-"""How the proxy reaches each room's gateway, and with which secret."""
+"""How the proxy reaches each room's gateway, and with which secret. Of several, it follows the one that leads."""
 
+import asyncio
 from collections.abc import Iterator, Mapping, Sequence
 from typing import TypeVar
 
@@ -14,11 +15,16 @@ T = TypeVar("T")
 
 _ANSWER_WITHIN = aiohttp.ClientTimeout(total=0.8)
 _CHANGE_WITHIN = aiohttp.ClientTimeout(total=10)
+_POLL_EVERY_S = 0.15
 
 
 class Gateways:
     def __init__(self, urls: Mapping[str, str], secret: str | None, session: aiohttp.ClientSession) -> None:
-        self._urls = urls
+        """A room with a standby has both URLs, with a comma between."""
+        self._urls = {room: [URL(url) for url in joined.split(",")] for room, joined in urls.items()}
+        self._leaders = dict.fromkeys(urls, 0)
+        self._terms = {room: [0] * len(its) for room, its in self._urls.items()}  # 0 if it stands by or is away
+        self._connections: dict[str, list[asyncio.Transport]] = {room: [] for room in urls}
         self._secret = secret
         self._session = session
 
@@ -28,7 +34,26 @@ class Gateways:
     def url(self, room: str) -> URL:
         if room not in self._urls:
             raise RefusalError(404, f"there is no room {room!r}; the rooms are {', '.join(self._urls)}")
-        return URL(self._urls[room])
+        return self._urls[room][self._leaders[room]]
+
+    def leader(self, room: str) -> int:
+        """Its place among the room's URLs."""
+        return self._leaders[room]
+
+    def tie(self, room: str, connection: asyncio.Transport) -> None:
+        """Cuts the connection when another gateway takes over, since a frozen or vanished one never would."""
+        self._connections[room] = [*(it for it in self._connections[room] if not it.is_closing()), connection]
+
+    async def follow_the_leaders(self) -> None:
+        """Runs until it is cancelled, if any room has a standby."""
+        await asyncio.gather(
+            *(
+                self._poll(room, index)
+                for room, urls in self._urls.items()
+                for index in range(len(urls))
+                if len(urls) > 1
+            )
+        )
 
     def headers(self, room: str) -> dict[str, str]:
         """The venue's secret never goes to a gateway, so that a stolen one opens no other room."""
@@ -47,7 +72,19 @@ class Gateways:
 
     async def ask(self, method: str, room: str, resource: str, kind: type[T], body: object = None) -> T | None:
         """None if the gateway gives no proper answer."""
-        url = self.url(room).joinpath("v1", "rooms", room, resource)
+        return await self._ask(method, room, self.url(room).joinpath("v1", "rooms", room, resource), kind, body)
+
+    async def _poll(self, room: str, index: int) -> None:
+        terms, url = self._terms[room], self._urls[room][index].joinpath("v1", "rooms", room, "term")
+        while True:
+            terms[index] = await self._ask("GET", room, url, int) or 0
+            if terms[index] > terms[self._leaders[room]]:
+                self._leaders[room] = index
+                while self._connections[room]:
+                    self._connections[room].pop().abort()
+            await asyncio.sleep(_POLL_EVERY_S)
+
+    async def _ask(self, method: str, room: str, url: URL, kind: type[T], body: object = None) -> T | None:
         data = None if body is None else msgspec.json.encode(body)
         try:
             async with self._session.request(

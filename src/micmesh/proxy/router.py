@@ -23,6 +23,7 @@ _ROUTES = {b"streams": "streams/{stream}/pcm", b"nodes": "nodes/{node}/pcm"}
 _PASSED_ON = re.compile(r"connection|upgrade|sec-websocket-[a-z]+", re.IGNORECASE)
 _HEAD_WITHIN_S = 10.0
 _HOLD_S = 3.0  # a client that comes while its gateway restarts is held, and served as soon as the gateway is up
+_CONNECT_WITHIN_S = 0.5
 _RETRY_S = 0.05
 _RECHECK_S = 0.5
 
@@ -106,14 +107,18 @@ class Router(asyncio.Protocol):
                     gateway = self._gateways.url(room)
                     assert gateway.host and gateway.port
                     try:
-                        upstream, copier = await asyncio.get_running_loop().create_connection(
-                            _Copier, gateway.host, gateway.port, ssl=gateway.scheme == "https"
-                        )
+                        async with asyncio.timeout(_CONNECT_WITHIN_S):  # its machine may be gone, and a standby lead
+                            upstream, copier = await asyncio.get_running_loop().create_connection(
+                                _Copier, gateway.host, gateway.port, ssl=gateway.scheme == "https"
+                            )
                     except OSError:
                         await asyncio.sleep(_RETRY_S)
                     else:
-                        copier.other = self._transport
-                        return upstream
+                        if gateway == self._gateways.url(room):
+                            copier.other = self._transport
+                            self._gateways.tie(room, upstream)
+                            return upstream
+                        upstream.abort()
         except TimeoutError:
             raise RefusalError(503, f"the gateway of room {room!r} does not answer; try again") from None
 

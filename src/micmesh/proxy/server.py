@@ -42,7 +42,7 @@ _RECOGNISER_NICENESS = 15  # the rooms' own processes come first
 
 @dataclass(frozen=True)
 class Venue:
-    gateways: Mapping[str, str]  # each room's gateway's URL
+    gateways: Mapping[str, str]  # each room's gateway's URL, then a comma and its standby's if it has one
     state: Path  # a folder for the meetings and the access log
     archive_urls: Sequence[str]
     archive_token: str | None = None
@@ -75,6 +75,7 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
         ):
             gc.freeze()
             tasks.create_task(reconciler.run())
+            tasks.create_task(gateways.follow_the_leaders())
             for captioning in endpoints.captioning.values():
                 tasks.create_task(captioning.run())
 

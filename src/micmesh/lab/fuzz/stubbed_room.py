@@ -9,7 +9,7 @@ from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.equipment import Boot
 from micmesh.lab.emulation.faults import InjectedFault
 from micmesh.lab.fuzz.stubs import ScriptedTalker, ZigzagMicrophone, stubbed_sound
-from micmesh.lab.scenario import Fault, Room, Scenario
+from micmesh.lab.scenario import Fault, Radio, Room, Scenario
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.node import Node
@@ -19,12 +19,14 @@ from micmesh.node.settings import NodeSettings
 class StubbedRoom(ExitStack):
     """Use it in a `with` block. `frames` and `notices` are what a client got, with the Unix time of receipt."""
 
-    def __init__(self, nodes: int = 6, talkers: int = 2, seed: int = 1, standby_gateway: bool = False) -> None:
+    def __init__(
+        self, nodes: int = 6, talkers: int = 2, seed: int = 1, standby_gateway: bool = False, loss: float = 0.02
+    ) -> None:
         super().__init__()
         self.frames: list[tuple[Frame, float]] = []
         self.notices: list[tuple[Event, float]] = []
         room = Room(name="stubbed", nodes=nodes, standby_gateway=standby_gateway)
-        scenario = Scenario(seed=seed, duration_s=10**6, room_tables=(room,))
+        scenario = Scenario(seed=seed, duration_s=10**6, radio=Radio(loss=loss), room_tables=(room,))
         self._room = VirtualRoom(scenario, room, _make_node, ZigzagMicrophone, self._receive)
         self.world, self._name = self._room.world, room.name
         cast = [ScriptedTalker(-math.inf, math.inf, math.inf)] * talkers

@@ -6,6 +6,7 @@ from contextlib import aclosing, asynccontextmanager, suppress
 from functools import partial
 from typing import Any
 
+import aiohttp
 import msgspec
 
 from micmesh.client.live import Client
@@ -15,6 +16,8 @@ from micmesh.lab.realtime.peers import Peers
 from micmesh.lab.realtime.programs import Site
 from micmesh.lab.realtime.stages import ProcessStage
 from micmesh.lab.scenario import Fault
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.proxy.gateways import Gateways
 
 # For how long before a strike the lab is a client of the room. A stalled archive says `saved` only after 9 s.
 _WATCH_S: dict[int | str, float] = {"head": 2, "group": 2, "keepers": 12}
@@ -23,6 +26,8 @@ _COPY_KEPT_S = 0.5  # after its fault, for machines that follow
 
 
 class FaultInjector:
+    _gateways: Gateways
+
     def __init__(
         self, site: Site, stages: Sequence[ProcessStage], peers: Peers, on_strike: Callable[[InjectedFault], None]
     ) -> None:
@@ -38,7 +43,10 @@ class FaultInjector:
     @asynccontextmanager
     async def injecting(self) -> AsyncIterator[None]:
         placement = self._site.placement
-        async with self._group:
+        urls = {room: placement.gateway_urls(room) for room in self._stages if room is not None}
+        async with aiohttp.ClientSession() as session, self._group:
+            self._gateways = Gateways(urls, placement.token, session)
+            self._spawn(self._gateways.follow_the_leaders())
             for stage in self._stages.values():
                 self._plan(stage)
             for home in {placement.home(room) for room in self._stages} - {placement.me}:
@@ -90,6 +98,8 @@ class FaultInjector:
 
     def _strike(self, stage: ProcessStage, fault: Fault) -> InjectedFault:
         self._read_plans()
+        if stage.room is not None:
+            stage.faults.observer.gateway = GATEWAY_ID + self._gateways.leader(stage.room)
         injected = stage.faults.aim(fault, self._site.time.now_s())
         self.struck.append(injected)
         self._carry_out(injected)
@@ -119,7 +129,7 @@ class FaultInjector:
         if stage.room is None or fault.do == "radio" or fault.target not in _WATCH_S:
             return
         await self.sleep_until(until_s - _WATCH_S[fault.target])
-        client = Client(self._site.placement.gateway_url(stage.room), self._site.placement.token)
+        client = Client(str(self._gateways.url(stage.room)), self._site.placement.token)
         with suppress(TimeoutError, InputError):  # with the gateway down, the aim is taken from what was last seen
             async with (
                 asyncio.timeout(until_s - self._site.time.now_s()),

@@ -1,7 +1,7 @@
 """Which machine runs what, and on which port. Every machine works out the same answer from the same command line.
 
 A machine's port P is the front door (on machine 0 only). After it come the lab's own service, three ports for archive
-servers, and one for each room: its gateway over TCP and its relay over UDP.
+servers, and one for each room: its gateway over TCP and its relay over UDP. Then one for each standby gateway.
 """
 
 import random
@@ -41,6 +41,7 @@ class Placement:
     archive_hosts: tuple[int, ...]
     me: int = field(default=0, repr=False)  # the repr is what all machines must agree on
     token: str | None = field(default=None, repr=False)
+    with_standby: tuple[str, ...] = ()  # the rooms that have a second gateway
 
     @property
     def here(self) -> Machine:
@@ -48,11 +49,23 @@ class Placement:
 
     @property
     def rooms_here(self) -> list[str]:
-        return [room for room, hosts in self.hosts.items() if self.me in hosts]
+        return [room for room, hosts in self.hosts.items() if self.me in hosts or self.me == self.standby_host(room)]
 
     def home(self, room: str | None) -> int:
         """The machine with a room's relay and gateway, which also aims its faults. Machine 0 aims the archive's."""
         return 0 if room is None else self.hosts[room][0]
+
+    def standby_host(self, room: str) -> int | None:
+        """The machine after the room's home."""
+        return (self.home(room) + 1) % len(self.machines) if room in self.with_standby else None
+
+    def standby_port(self, room: str) -> int:
+        machine = self.machines[self.standby_host(room) or 0]
+        return machine.first_port + _FIRST_ROOM + len(self.hosts) + self.with_standby.index(room)
+
+    @property
+    def room_ports(self) -> int:
+        return len(self.hosts) + len(self.with_standby)
 
     def nodes_on(self, machine: int, room: Room) -> list[int]:
         hosts = self.hosts[room.name]
@@ -71,8 +84,10 @@ class Placement:
         home = self.machines[self.home(room)]
         return home.host, home.first_port + _FIRST_ROOM + list(self.hosts).index(room)
 
-    def gateway_url(self, room: str) -> str:
-        return self.machines[self.home(room)].url(self.room_address(room)[1])
+    def gateway_urls(self, room: str) -> str:
+        """As the proxy takes them."""
+        url, standby = self.machines[self.home(room)].url(self.room_address(room)[1]), self.standby_host(room)
+        return url if standby is None else f"{url},{self.machines[standby].url(self.standby_port(room))}"
 
     def lab_url(self, machine: int) -> str:
         return self.machines[machine].url(self.machines[machine].first_port)
@@ -88,7 +103,7 @@ class Placement:
 
     def busy_port(self) -> int | None:
         here = self.here
-        ports = [here.door_port, *range(here.first_port, here.first_port + _FIRST_ROOM + len(self.hosts))]
+        ports = [here.door_port, *range(here.first_port, here.first_port + _FIRST_ROOM + self.room_ports)]
         return next((port for port in ports if not is_free(here.listen_host, port)), None)
 
 
@@ -106,13 +121,19 @@ def require_free(port: int | None) -> None:
         raise InputError(f"port {port} is in use or not allowed; choose another --port, or leave it out")
 
 
+def _with_standby(scenario: Scenario) -> tuple[str, ...]:
+    return tuple(room.name for room in scenario.rooms if room.standby_gateway)
+
+
 def on_one_machine(scenario: Scenario, door_port: int | None, token: str | None = None) -> Placement:
     """Only the door's port is anyone's concern, so the others are any that are free."""
     require_free(door_port)
-    placement = Placement((), {room.name: (0,) for room in scenario.rooms}, (0,) * ARCHIVE_SERVERS, token=token)
+    placement = Placement(
+        (), {room.name: (0,) for room in scenario.rooms}, (0,) * ARCHIVE_SERVERS, 0, token, _with_standby(scenario)
+    )
     for port in random.SystemRandom().sample(_FREE_PORTS, 100):
         placement = replace(placement, machines=(Machine(LOOPBACK, door_port or port, port + 1),))
-        spared = door_port is None or not port <= door_port <= port + _FIRST_ROOM + len(placement.hosts)
+        spared = door_port is None or not port <= door_port <= port + _FIRST_ROOM + placement.room_ports
         if spared and placement.busy_port() is None:
             return placement
     raise InputError(f"found no free ports between {_FREE_PORTS.start} and {_FREE_PORTS.stop}")
@@ -145,7 +166,7 @@ def on_several_machines(
         raise InputError(f"--split: no room is called {min(unknown)}")
     archive = tuple(archive_on) or tuple((-1 - server) % count for server in range(ARCHIVE_SERVERS))
     hosts = place_rooms(scenario.rooms, rooms_on or range(count), splits, archive)
-    placement = Placement(tuple(machines), hosts, archive, me, token)
+    placement = Placement(tuple(machines), hosts, archive, me, token, _with_standby(scenario))
     if (port := placement.busy_port()) is not None:
         raise InputError(f"port {port} is in use or not allowed; give this machine another port in --machines")
     return placement

@@ -75,19 +75,21 @@ class RoomPrograms:
         node = Node(me, keys, SystemRandom(), job.settings, devices.disk.load())
         Driver(SlowStation(node) if me in slow_nodes(job.scenario, self.room) else node, devices).run()
 
-    def run_gateway(self, disk: Path) -> None:
+    def run_gateway(self, seat: int, disk: Path) -> None:
         log_as_json()
         placement, started_at = self.site.placement, self.site.time.started_at
-        keys = self.keys_of(GATEWAY_ID)
+        keys, name = self.keys_of(GATEWAY_ID), self.room.name
+        port = placement.room_address(name)[1] if seat == GATEWAY_ID else placement.standby_port(name)
         uvloop.run(
             serve(
                 self.room.name,
                 keys,
-                self._devices(GATEWAY_ID, keys, UnixClockModel(started_at), disk, _GATEWAY_BUFFER_BYTES),
-                Access(placement.here.listen_host, placement.room_address(self.room.name)[1], placement.token),
+                self._devices(seat, keys, UnixClockModel(started_at), disk, _GATEWAY_BUFFER_BYTES),
+                Access(placement.here.listen_host, port, placement.token),
                 archive_urls=[server.url for server in placement.archive],
                 archive_token=placement.token,
                 closing_at=started_at + self.site.job.scenario.duration_s,
+                standby=self.room.standby_gateway,
             )
         )
 
@@ -123,7 +125,7 @@ def run_proxy(site: Site) -> None:
     log_as_json()
     placement = site.placement
     venue = Venue(
-        {room: placement.gateway_url(room) for room in placement.hosts},
+        {room: placement.gateway_urls(room) for room in placement.hosts},
         site.job.folder / "proxy",
         [server.url for server in placement.archive],
         placement.token,

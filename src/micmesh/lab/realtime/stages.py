@@ -12,6 +12,7 @@ from pathlib import Path
 
 from micmesh.archive.servers import server_command
 from micmesh.lab.emulation.channel import Conditions
+from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, OLD_DISK_S, ActiveFaults, DiskFate
 from micmesh.lab.realtime.placement import Placement
 from micmesh.lab.realtime.programs import RoomPrograms, Site, run_command
@@ -78,6 +79,8 @@ class RoomStage(ProcessStage):
         roles = {node: Role("node", room.name, node) for node in placement.nodes_on(placement.me, room)}
         if self._is_home:
             roles = {GATEWAY_ID: Role("gateway", room.name)} | roles
+        if placement.standby_host(room.name) == placement.me:
+            roles = {STANDBY_SEAT: Role("gateway", room.name, 1)} | roles
         super().__init__(supervisor, site.job.scenario, room, roles, site.disks / "rooms" / room.name)
 
         def derived(purpose: str) -> bytes:
@@ -102,8 +105,8 @@ class RoomStage(ProcessStage):
         self.tend_relay()
 
     def _program(self, victim: int, disk: Path) -> Callable[[], object]:
-        if victim == GATEWAY_ID:
-            return partial(self._programs.run_gateway, disk)
+        if victim >= GATEWAY_ID:
+            return partial(self._programs.run_gateway, victim, disk)
         self._lives[victim] += 1
         return partial(self._programs.run_node, victim, self._first_life + self._lives[victim] - 1, disk)
 

@@ -30,6 +30,7 @@ _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
 _FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has no estimate of its floor yet
 _FLOOR_SETTLING_SLOTS = round(12 / SLOT_S)  # nobody talks for so long without a breath
 _RETRANSMIT_EVERY_S = 0.008
+_BACKFILLING_S = 1.0
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
 
@@ -44,6 +45,7 @@ class Member:
         self._retransmitted_at_s: dict[int, float] = {}  # by slot
         self._floor = codec.NoiseFloor()
         self._slots_captured = 0
+        self._backfilled_at_s = -math.inf
         self.fuser: Fuser | None = None  # only on a node with several microphones
 
     @property
@@ -54,6 +56,10 @@ class Member:
     def sends(self, slot: int) -> bool:
         me, depth = self._link.me, BITRATE_PROFILES[self._plans.congestion_level].depth or math.inf
         return any(plan.ranks.get(me, math.inf) < depth for plan in self._plans_for(slot))
+
+    def is_backfilling(self, room_s: float) -> bool:
+        """The gateway is likely to ask for more."""
+        return room_s - self._backfilled_at_s < _BACKFILLING_S
 
     def push_block(self, slot: int, block: Samples, room_s: float) -> None:
         self._floor.update(block[0])
@@ -80,6 +86,7 @@ class Member:
         """Answers the queued requests. The caller has just brought the capture buffer up to date."""
         for requester, request in self._requests:
             if requester == GATEWAY_ID:
+                self._backfilled_at_s = room_s
                 self._backfill(request.slots, int(room_s / SLOT_S) - 3)
             else:
                 self._retransmit(request.slots, room_s)

@@ -1,0 +1,43 @@
+"""The proxy follows whichever of a room's gateways has the highest term."""
+
+import asyncio
+from unittest.mock import Mock
+
+import aiohttp
+import uvloop
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from micmesh.proxy.gateways import Gateways
+
+
+def test_when_a_standby_takes_over_the_proxy_cuts_its_clients_off_from_the_frozen_leader() -> None:
+    terms: list[int | None] = [5, 0]  # None is a gateway that takes a connection and never answers
+
+    def gateway(index: int) -> TestServer:
+        async def tell_term(_: web.Request) -> web.Response:
+            while terms[index] is None:
+                await asyncio.sleep(0.01)
+            return web.json_response(terms[index])
+
+        application = web.Application()
+        application.router.add_get("/v1/rooms/aspen/term", tell_term)
+        return TestServer(application)
+
+    async def story() -> None:
+        async with gateway(0) as first, gateway(1) as second, aiohttp.ClientSession() as session:
+            gateways = Gateways({"aspen": f"{first.make_url('')},{second.make_url('')}"}, None, session)
+            following, connection = asyncio.create_task(gateways.follow_the_leaders()), Mock(asyncio.Transport)
+            gateways.tie("aspen", connection)
+            await asyncio.sleep(0.2)
+            assert gateways.url("aspen").port == first.port and not connection.abort.called
+            terms[:] = None, 6
+            async with asyncio.timeout(10):
+                while not connection.abort.called:
+                    await asyncio.sleep(0.01)
+            terms[0] = 5  # it wakes, and does not know yet
+            await asyncio.sleep(0.3)
+            assert gateways.url("aspen").port == second.port
+            following.cancel()
+
+    uvloop.run(story())
