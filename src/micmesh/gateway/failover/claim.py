@@ -24,6 +24,7 @@ class Claim:
         self.head: LogHead | None = None  # once it has won
         self.rival_term = 0  # the highest that the log has shown
         self.answered_at_s = -math.inf
+        self.confirmed: int | None = None  # how far the log had got, if the nodes remember
         self._boot = boot
         self._yields = yields
         self._seen: LogHead | None = None
@@ -39,9 +40,9 @@ class Claim:
     def request(self, now_s: float) -> AppendRequest:
         self._due_at_s = math.inf
         if self._seen is None:
-            return AppendRequest()
+            return AppendRequest(confirmed=self.confirmed)
         mine = replace(Checkpoint.at(self._seen), term=self.term, writer=self._boot, number=0)
-        return AppendRequest(mine.batch(now_s), self._seen.position)
+        return AppendRequest(mine.batch(now_s), self._seen.position, self.confirmed)
 
     def is_won_by(self, head: LogHead) -> bool:
         last = Checkpoint.at(head)

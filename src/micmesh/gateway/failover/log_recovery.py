@@ -86,6 +86,11 @@ class LogRecovery:
         """Most of the room remembers a predecessor, so `replica_set` is its newest unless it led only the others."""
         return self.replica_set is not None and 2 * len(self._witnesses) > self.replica_set.progress.nodes
 
+    @property
+    def archived(self) -> int | None:
+        """The position that predecessors knew the archive's log to have reached, if most of the room remembers it."""
+        return self.replica_set.progress.archived if self.replica_set and self.has_majority else None
+
     def begin(self, request: RecoverRequest) -> None:
         """Starts with this request, in place of any earlier one."""
         self._request = replace(request, query=self._request.query + 1)

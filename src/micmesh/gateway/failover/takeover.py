@@ -61,6 +61,7 @@ class Takeover:
     def step(self, now_s: float) -> float:
         claim, recovery = self.claim, self.recovery
         self.deposed = 0 < self._won_term < claim.rival_term
+        claim.confirmed = recovery.archived
         if claim.is_outbid:
             claim.raise_to(next_term(claim.rival_term, self._context.link.boot, now_s))
         checkpoint = Checkpoint.at(claim.head) if claim.head else None

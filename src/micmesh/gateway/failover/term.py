@@ -1,5 +1,6 @@
 """The work of the leading gateway during its term: play out, replicate, publish once acknowledged, and archive."""
 
+import dataclasses
 import math
 from random import Random
 
@@ -25,6 +26,7 @@ from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Note
 
 _DIVERGED_SHOWN_S = 3600.0
+_SURELY_LEADS_S = 1.0
 
 
 class Term:
@@ -48,6 +50,7 @@ class Term:
         self._first_seqs = {stream: position.seq for stream, (position, _) in succession.adoptions.items()}
         self._backlog_ends: list[Entry] = []  # the last of each stream's, until it is saved
         self._superseded = False
+        self._acked_at_s = -math.inf
         self._notices: list[Event] = []
         blank = Checkpoint(claim.term, context.link.boot, replica_set=recovery.replica_set)
         head = claim.head if claim.head and not self._backlog else LogHead(0, blank.batch(now_s))
@@ -56,7 +59,7 @@ class Term:
         self._keepers = ReplicaSetManager(context, random, self.number, self._relied_on)
         self._streams = Streams(context, self._replicator, self.writer, self._log)
         self._streams.succeed(self._inherited, succession.unknown_before_slot)
-        self._recall(self.writer.checkpoint)
+        self._recall(head)
         for keeper in recovery.keepers():
             self._keepers.enlist(keeper, now_s)
         for stream, (position, entries) in succession.adoptions.items():
@@ -117,8 +120,11 @@ class Term:
 
     def request(self, now_s: float) -> AppendRequest:
         if self._backlog:
+            self._backlog.claim.confirmed = self._backlog.recovery.archived
             return self._backlog.claim.request(now_s)
-        return self.writer.request(now_s, self._keepers.replica_set, tuple(self._context.received.heard_at_s))
+        request = self.writer.request(now_s, self._keepers.replica_set, tuple(self._context.received.heard_at_s))
+        # Without acks it may have been replaced, and a successor may have taken the log further.
+        return request if now_s - self._acked_at_s < _SURELY_LEADS_S else dataclasses.replace(request, confirmed=None)
 
     def answered(self, answer: LogHead | NoAnswer, now_s: float) -> None:
         if self._backlog:
@@ -133,6 +139,7 @@ class Term:
             ]
 
     def _on_ack(self, keeper: int, ack: MemoryAck | DurableAck, at_s: float) -> None:
+        self._acked_at_s = at_s
         if isinstance(ack, MemoryAck):
             self._replicator.on_memory_ack(keeper, ack, at_s)
         else:
@@ -149,7 +156,8 @@ class Term:
     def _review(self, now_s: float, sound_ends_s: float) -> None:
         if gone := self._keepers.review(now_s, self.writer.unsaved_since(now_s)):
             self._replicator.lose_copies(gone, self.writer.unsaved())
-        progress = self._streams.progress(now_s)
+        archived = self._inherited.archived if self._backlog else self.writer.position
+        progress = replace(self._streams.progress(now_s), archived=archived)
         if self._backlog and self._inherited.needed_from_slot:  # for the streams that it knows nothing of yet
             progress = replace(
                 progress, needed_from_slot=min(progress.needed_from_slot, self._inherited.needed_from_slot)
@@ -190,14 +198,16 @@ class Term:
         )
         self._replicator.copy(in_time_order)
         self._streams.attach(checkpoint, adoption.after_the_archive(checkpoint, recovered), diverged, now_s)
-        self._recall(checkpoint)
+        self._recall(head)
         for stream in diverged:
             text = f"stream {stream} was sent live in a version that the archive contradicts, and has been ended"
             self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
         self._context.link.emit(Note("backlog", {"frames": len(in_time_order), "diverged": sorted(map(str, diverged))}))
 
-    def _recall(self, checkpoint: Checkpoint) -> None:
+    def _recall(self, head: LogHead) -> None:
+        checkpoint = Checkpoint.at(head)
         self._context.received.know_of(checkpoint.nodes)
         if checkpoint.plan is not None:
             self._context.plans.adopt(checkpoint.plan)
-            self._notices.append(groups_event(self._room, checkpoint.plan))
+            if head.position > (self._inherited.archived or 0):  # or it was rolled back, and clients have a later plan
+                self._notices.append(groups_event(self._room, checkpoint.plan))

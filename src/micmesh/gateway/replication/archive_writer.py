@@ -56,7 +56,7 @@ class ArchiveWriter:
         # Batches are held for a while, in case the archive loses what it has acknowledged.
         self._drafts: deque[tuple[float, bytes]] = deque()
         self._untold: _Draft | None = None
-        self._position = head.position
+        self.position = head.position
         self._archived_number = self.checkpoint.number
         self._confirmed = head.position  # the batches after this position are all in `_drafts`
         self._requested_at_s = -math.inf
@@ -82,7 +82,7 @@ class ArchiveWriter:
 
         Returns the streams in which the log contradicts what this gateway has published. They are saved no further.
         """
-        self.checkpoint, self._position = Checkpoint.at(head), head.position
+        self.checkpoint, self.position = Checkpoint.at(head), head.position
         self._confirmed = head.position
         self._archived_number = self.checkpoint.number
         last_epoch = self.checkpoint.plan.epoch if self.checkpoint.plan else -1
@@ -125,7 +125,7 @@ class ArchiveWriter:
         if not behind:
             return AppendRequest(confirmed=self._confirmed)
         draft = msgspec.msgpack.decode(self._drafts[-behind][1], type=_Draft)
-        return AppendRequest(draft.batch(self._room), self._position, self._confirmed)
+        return AppendRequest(draft.batch(self._room), self.position, self._confirmed)
 
     def answered(self, answer: LogHead | NoAnswer, now_s: float) -> list[Event]:
         """The events that may now be published."""
@@ -137,14 +137,17 @@ class ArchiveWriter:
         if not mine and last.term >= self.checkpoint.term:
             self.deposed = True
             return []
-        self._position, self._archived_number = answer.position, last.number if mine else 0
+        if not mine and answer.position < self._confirmed - 1 and len(self._drafts) == self.checkpoint.number:
+            self.deposed = True  # a predecessor's batches are gone too: only a takeover fetches those from the keepers
+            return []
+        self.position, self._archived_number = answer.position, last.number if mine else 0
         if self._archived_number < self.checkpoint.number:
             self._requested_at_s = now_s - 0.9 * BATCH_EVERY_S  # refilling, so hardly wait
             return []
         self.release_before = self.unsaved_since(now_s) - _KEEPERS_HOLD_S
         while self._drafts and self._drafts[0][0] < now_s - _GATEWAY_HOLDS_S:
             self._drafts.popleft()
-        self._confirmed = self._position - len(self._drafts)
+        self._confirmed = self.position - len(self._drafts)
         told, self._untold = self._untold, None
         if told and isinstance(told.notices[0], Groups):
             self._told_groups_at_s = now_s

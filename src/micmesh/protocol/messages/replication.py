@@ -45,6 +45,7 @@ class Progress(Struct, array_like=True, frozen=True):
     published: dict[Serial, Slot] = {}  # how many frames of each stream that has no end in sight
     needed_from_slot: Slot = 0  # it will ask no node for older audio
     nodes: Annotated[int, Meta(ge=0, le=GATEWAY_ID)] = 0  # how many it has heard in the last minutes
+    archived: Slot | None = None  # the position that the archive's log is known to have reached
 
 
 class ReplicaSet(Wire, frozen=True, tag=30):
