@@ -133,9 +133,8 @@ def test_the_background_scrub_refills_a_wiped_server_and_mends_rot() -> None:
     rig.reboot(1, "empty")
     rig.scrub_for(10)
     assert rig.held_by(1) == list(range(1, len(batches) + 1))
-    random = Random(1)
-    for _ in range(12):
-        rig.archive.servers[0].rot("fir", random)
+    for position in (1, 15, 16, 30, len(batches) - 1, len(batches)):
+        rig.archive.servers[0].rot("fir", position)
     assert rig.scrub_for(100).rot_found_at_s > 0
     assert rig.held_by(0) == rig.held_by(1)
 

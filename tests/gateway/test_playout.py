@@ -21,7 +21,7 @@ def test_a_dead_head_costs_no_gap_and_no_lateness() -> None:
 
 
 def test_a_frozen_gateway_marks_what_it_then_delivers_as_degraded() -> None:
-    frames = frames_of(trial(fault_at(1, "pause", "gateway", 1, "announcement")), 1.1, 1.7)
+    frames = frames_of(trial(fault_at(1, "pause", "gateway", 1, "replication")), 1.1, 1.7)
     assert all(frame.degraded and not frame.lost for frame in frames)
 
 

@@ -18,7 +18,7 @@ from tests.gateway.stories import delay_s, fault_at, frames_of, keepers, trial
 def test_a_successor_adopts_what_was_published_while_the_archive_was_away() -> None:
     played = trial(
         fault_at(0.5, "pause", "archive", 0.1, count=3),
-        fault_at(2, "kill", "gateway", 0.5, "announcement", disk="empty"),
+        fault_at(2, "kill", "gateway", 0.5, "replication", disk="empty"),
         fault_at(2.1, "kill", "keepers", 20, disk="empty"),
     )
     assert not all(frame.degraded for frame in frames_of(played, 1, 1.7))
@@ -32,7 +32,7 @@ def test_a_gateway_that_is_not_heard_publishes_nothing_that_dies_with_it() -> No
 
 
 def test_a_successor_waits_for_keepers_that_are_cut_off() -> None:
-    played = trial(fault_at(1, "kill", "gateway", 0.3, "announcement"), fault_at(4, "pause", "gateway", 0.01), nodes=8)
+    played = trial(fault_at(1, "kill", "gateway", 0.3, "replication"), fault_at(4, "pause", "gateway", 0.01), nodes=8)
 
     def cut_off_the_keepers() -> None:
         for node in keepers(played):
@@ -89,7 +89,7 @@ def test_a_second_gateway_deposes_the_first() -> None:
 
 
 def test_a_gateway_that_wakes_after_being_replaced_cannot_contradict_its_successor() -> None:
-    frames_of(trial(ScheduledFault(1, "rival while frozen", "announcement", for_s=1.5)))
+    frames_of(trial(ScheduledFault(1, "rival while frozen", "replication", for_s=1.5)))
 
 
 def test_a_successor_adopts_a_frame_that_was_chosen_unseen() -> None:

@@ -3,7 +3,8 @@
 The nodes and gateways are real; only the acoustics are stubbed out. A seed always plays the same way.
 
   micmesh explore --schedules 2000 --jobs 8
-  micmesh explore --seed 1234 --schedules 1     (tells that schedule's story)
+  micmesh explore --lasting --schedules 2000     (faults for good, long outages, rot, rollbacks, a standby, a liar)
+  micmesh explore --seed 1234 --schedules 1      (prints that schedule's faults)
 """
 
 import argparse
@@ -11,18 +12,20 @@ import multiprocessing
 import os
 import traceback
 from collections import Counter
+from functools import partial
 
 from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
 from micmesh.common import InputError
-from micmesh.lab.fuzz.schedule import draw
+from micmesh.lab.fuzz import lasting, schedule
 from micmesh.lab.fuzz.trial import Verdict, play
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--schedules", type=int, default=100, metavar="N")
     parser.add_argument("--seed", type=int, default=0, help="of the first schedule; the others count up from it")
+    parser.add_argument("--lasting", action="store_true", help="draw long faults, not brief and dense ones")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), metavar="N")
 
 
@@ -32,7 +35,8 @@ def run(arguments: argparse.Namespace) -> int:
     seeds = range(arguments.seed, arguments.seed + arguments.schedules)
     totals, failures = Counter[str](), 0
     with multiprocessing.get_context("spawn").Pool(min(arguments.jobs, len(seeds)), threadpool_limits, (1,)) as pool:
-        for verdict in tqdm(pool.imap_unordered(_play, seeds), total=len(seeds), unit="schedule", disable=None):
+        verdicts = pool.imap_unordered(partial(_play, arguments.lasting), seeds)
+        for verdict in tqdm(verdicts, total=len(seeds), unit="schedule", disable=None):
             totals += verdict.counts
             failures += bool(verdict.broken)
             if verdict.broken or len(seeds) == 1:
@@ -42,8 +46,8 @@ def run(arguments: argparse.Namespace) -> int:
     return 1 if failures else 0
 
 
-def _play(seed: int) -> Verdict:
+def _play(is_lasting: bool, seed: int) -> Verdict:
     try:
-        return play(draw(seed))
+        return play(lasting.draw(seed) if is_lasting else schedule.draw(seed))
     except Exception:  # a station that crashes is a finding like any other
         return Verdict(seed, [f"crash: {traceback.format_exc()}"], Counter(), [])

@@ -36,7 +36,7 @@ class Node:
     def __init__(
         self, me: int, keys: Keyring, random: Random, settings: NodeSettings, files: Mapping[str, bytes]
     ) -> None:
-        self._link = Link(me, keys, random)
+        self.link = self._link = Link(me, keys, random)
         self._disk_cipher = DiskCipher(keys.disk_key, self._link.boot)
         files = {name: self._disk_cipher.open(stored) for name, stored in files.items()}
         self._settings = settings

@@ -59,15 +59,12 @@ class MemoryServer:
         if disk == "empty":
             self.rooms.clear()
 
-    def rot(self, room: str, random: Random) -> int | None:
-        """Damages one copy, and returns its position. Half the time it is the last one, which decides the head."""
-        pages = self.rooms[room].pages
-        copies = [(page, handle, entry) for page, held in pages.items() for handle, entry in held.items() if entry]
-        if not copies:
-            return None
-        page, handle, entry = random.choice(copies[-random.choice((1, len(copies))) :])
-        pages[page][handle] = None
-        return entry.position
+    def entries(self, room: str) -> list[Entry]:
+        return [entry for held in self.rooms[room].pages.values() for entry in held.values() if entry]
+
+    def rot(self, room: str, position: int) -> None:
+        held = self.rooms[room].pages[position // PAGE]
+        held.update({handle: None for handle, entry in held.items() if entry and entry.position == position})
 
 
 class MemoryReplica:

@@ -1,4 +1,4 @@
-"""The gateway's place in an explored room. It can hold several at once, each with a client of its own."""
+"""A gateway's machine in an explored room. It can hold several at once, each with a client of its own."""
 
 import math
 from collections.abc import Callable, Mapping, Sequence
@@ -7,16 +7,16 @@ from functools import partial
 from random import Random
 
 from micmesh.archive.log import LogHead, NoAnswer
+from micmesh.archive.quorum import StaleLogError
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.equipment import Boot
 from micmesh.lab.emulation.memory_archive import MemoryArchive, MemoryClient
 from micmesh.lab.fuzz.promises import Reader
 from micmesh.lab.simulator.world import World
-from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Append, Effect, Input, Note, Remove, Synced, Tune
 
 ROOM = "explored"
-APPENDING = Note("offer", {})  # marks the moment at which a batch is on its way to the archive
+APPENDING = Note("append", {})  # marks the moment at which a batch is on its way to the archive
 _BUFFERED = 600  # datagrams, for a gateway that is frozen
 
 
@@ -32,7 +32,9 @@ class _Hosted:
 
 
 class Gateways:
-    def __init__(self, boot: Boot, world: World, archive: MemoryArchive, new_reader: Callable[[], Reader]) -> None:
+    def __init__(
+        self, boot: Boot, world: World, archive: MemoryArchive, new_reader: Callable[[], Reader], standby: bool
+    ) -> None:
         self.wake_at_s = -math.inf
         self.sound_ends_s = math.inf
         self._boot = boot
@@ -40,7 +42,7 @@ class Gateways:
         self._archive = archive
         self._new_reader = new_reader
         self._hosted: list[_Hosted] = []
-        self.start_another(boot.files)
+        self.start_another(boot.files, standby)
         self._first = self._hosted[0]  # rivals run on other machines, whose disks keep nothing
 
     @property
@@ -48,19 +50,23 @@ class Gateways:
         return bool(self._hosted) and all(hosted.core.finished for hosted in self._hosted)
 
     @property
+    def refuses_a_stale_log(self) -> bool:
+        return any(isinstance(hosted.connection.log.refusal, StaleLogError) for hosted in self._hosted)
+
+    @property
     def leading(self) -> bool:
         return all(hosted.core.caught_up for hosted in self._hosted)
 
-    def start_another(self, files: Mapping[str, bytes] = {}) -> None:
-        core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)), files)
+    def start_another(self, files: Mapping[str, bytes] = {}, standby: bool = False) -> None:
+        core = Gateway(ROOM, self._boot.key, Random(self._boot.random.getrandbits(64)), files, standby)
         core.close(self.sound_ends_s)
         self._hosted.append(_Hosted(core, self._new_reader(), self._archive.connect(ROOM)))
-        self._world.wake(GATEWAY_ID)
+        self._world.wake(self._boot.me)
 
     def freeze(self, frozen: bool) -> None:
         for hosted in self._hosted:
             hosted.frozen = frozen
-        self._world.wake(GATEWAY_ID)
+        self._world.wake(self._boot.me)
 
     def close(self, at_s: float) -> None:
         self.sound_ends_s = at_s
@@ -77,7 +83,7 @@ class Gateways:
                 effects += self._step_one(hosted, now_s)
         self._hosted = [hosted for hosted in self._hosted if not hosted.core.deposed]
         if not self._hosted:
-            self._world.restart(GATEWAY_ID)
+            self._world.restart(self._boot.me)
         self.wake_at_s = min((each.core.wake_at_s for each in self._hosted if not each.frozen), default=math.inf)
         return effects
 
@@ -106,4 +112,4 @@ class Gateways:
 
     def _hear(self, hosted: _Hosted, answer: LogHead | NoAnswer) -> None:
         hosted.answer = answer
-        self._world.wake(GATEWAY_ID)
+        self._world.wake(self._boot.me)

@@ -28,6 +28,9 @@ class Promises:
     live: dict[_Key, Frame] = field(default_factory=dict)
     unsaved: dict[_Key, Frame] = field(default_factory=dict)
     good_in_a_row: int = 0  # frames that came on time and not degraded
+    saved_until: float = -math.inf  # the latest time of capture of a frame that was called saved
+    highest_epoch: int = 0  # of any `groups` event
+    _reached: dict[str, float] = field(default_factory=dict)  # by open stream, its last frame's time of capture
     _ends: dict[str, int] = field(default_factory=dict)
     _seats: dict[tuple[int, int], str] = field(default_factory=dict)  # by (epoch, node), its stream
     _synced: set[tuple[int, str, int, str]] = field(default_factory=set)
@@ -51,6 +54,7 @@ class Promises:
             self.require(first.digest == frame.digest, "saved_changed", f"{name} reached clients in two versions")
             return
         self.live[key] = self.unsaved[key] = frame
+        self._reached[frame.stream] = frame.captured_at
         self.counts.update(frames=1, degraded=frame.degraded, lost=frame.lost)
         self.require(frame.is_intact(), "saved_content", name)
         self.require(frame.lost or frame.reference in frame.nodes, "labels_reference", name)
@@ -82,13 +86,15 @@ class Promises:
             )
 
     def see_saved(self, saved: Saved) -> None:
-        self.unsaved.pop((saved.stream, saved.seq), None)
+        if frame := self.unsaved.pop((saved.stream, saved.seq), None):
+            self.saved_until = max(self.saved_until, frame.captured_at)
         synced = {node for node in saved.on if (node, saved.stream, saved.seq, saved.digest) in self._synced}
         self.require(
             len(synced) == 2, "saved_not_synced", f"{_name(saved)} is on the disks of {synced}, not of {saved.on}"
         )
 
     def see_end(self, end: End) -> None:
+        self._reached.pop(end.stream, None)
         self.require(self._ends.setdefault(end.stream, end.seq) == end.seq, "order_repeat", f"{end.stream} ends twice")
 
     def settle(self, archive: list[Batch]) -> None:
@@ -115,6 +121,10 @@ class Promises:
                 self._ends.get(stream) == frames - 1, "order_unfinished", f"{stream} does not end with its last frame"
             )
 
+    def complete_until_s(self) -> float:
+        """The true time up to which every stream has been published and saved."""
+        return min(self.exposed_since_s(), min(self._reached.values(), default=math.inf) - STARTED_AT)
+
     def exposed_since_s(self) -> float:
         """The true time of capture of the oldest frame that a client has and that is not yet saved."""
         return min((frame.captured_at for frame in self.unsaved.values()), default=math.inf) - STARTED_AT
@@ -128,6 +138,7 @@ class Reader:
         self._since_s = math.inf
         self._next_seqs: dict[str, float] = {}
         self._epoch = 0
+        self._epoch_at_start = promises.highest_epoch
 
     def read(self, event: Event, now_s: float) -> None:
         self._since_s = min(self._since_s, now_s)
@@ -136,6 +147,10 @@ class Reader:
         match event:
             case Frame():
                 self._promises.see_frame(event, now_s, self._since_s)
+            case Groups():
+                fell = f"a new gateway goes back to epoch {event.epoch}"
+                self._promises.require(event.epoch >= self._epoch_at_start, "labels_epoch_down", fell)
+                self._promises.highest_epoch = max(self._promises.highest_epoch, event.epoch)
             case Saved():
                 self._promises.see_saved(event)
             case End():

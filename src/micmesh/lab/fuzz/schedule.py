@@ -1,4 +1,4 @@
-"""A room and its faults, drawn from a seed."""
+"""A room and its faults, drawn from a seed. These are brief and dense; `lasting` draws the long ones."""
 
 import math
 from dataclasses import dataclass
@@ -10,13 +10,15 @@ from msgspec.structs import replace
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.scenario import Fault
 
-# A fault waits for its moment: a node adopting a plan, a keeper writing, or the gateway announcing, saving, recalling.
-Moment: TypeAlias = Literal["now", "plan", "sync", "announcement", "offer", "recall"]
-# Beyond a scenario's faults: a second gateway starts, perhaps while the first is frozen; or a keeper's disk misbehaves.
-LabFault: TypeAlias = Literal["rival", "rival while frozen", "flipped bits", "full disk", "slow disk"]
+# A fault waits for its moment: a node adopts a plan, a keeper writes, or the gateway replicates, appends or recovers.
+Moment: TypeAlias = Literal["now", "plan", "sync", "replication", "append", "recovery"]
+# Beyond a scenario's faults: a second gateway starts, perhaps while the first is frozen; a disk or a node misbehaves.
+LabFault: TypeAlias = Literal[
+    "rival", "rival while frozen", "flipped bits", "full disk", "slow disk", "archive rot", "liar"
+]
 
 FIRST_FAULT_S = 0.5
-_MOMENTS: tuple[Moment, ...] = ("now", "now", "plan", "plan", "sync", "announcement", "offer")
+_MOMENTS: tuple[Moment, ...] = ("now", "now", "plan", "plan", "sync", "replication", "append")
 _DISKS = ("kept", "empty", "old")
 
 
@@ -36,6 +38,7 @@ class Schedule:
     nodes: int = 7
     loss: float = 0.02
     cast: tuple[ScriptedTalker, ...] = (ScriptedTalker(-math.inf, math.inf, math.inf),) * 2
+    standby_gateway: bool = False
 
 
 def draw(seed: int) -> Schedule:
@@ -77,7 +80,7 @@ def _rival_during_stall(random: Random, at_s: float) -> list[ScheduledFault]:
     """A rival takes its term just before the archive stalls, so that only the keepers can stop the first gateway."""
     stall = Fault(at_s=at_s, do="pause", target="archive", count=2, for_s=0.1)
     rival: LabFault = "rival while frozen" if random.random() < 0.5 else "rival"
-    return [ScheduledFault(at_s, rival, for_s=random.uniform(0.1, 2)), ScheduledFault(at_s, stall, "recall")]
+    return [ScheduledFault(at_s, rival, for_s=random.uniform(0.1, 2)), ScheduledFault(at_s, stall, "recovery")]
 
 
 def _draw_fault(random: Random, at_s: float) -> ScheduledFault:
@@ -107,5 +110,5 @@ def _draw_fault(random: Random, at_s: float) -> ScheduledFault:
         ("slow disk", 0.5),
     ]
     (what,) = random.choices([what for what, _ in weighted], [weight for _, weight in weighted])
-    moment: Moment = "recall" if random.random() < 0.08 else random.choice(_MOMENTS)
+    moment: Moment = "recovery" if random.random() < 0.08 else random.choice(_MOMENTS)
     return ScheduledFault(at_s, what, moment, random.random() < 0.3, for_s)
