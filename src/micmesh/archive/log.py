@@ -37,6 +37,7 @@ class AppendRequest:
     after: int = 0
     # If the writer knows it: the log reached this position, and the writer can append again whatever came after.
     confirmed: int | None = None
+    is_hearsay: bool = False  # `confirmed` is from the nodes, so the log may have gone a little further
 
 
 @dataclass(frozen=True, slots=True)

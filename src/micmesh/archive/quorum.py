@@ -26,6 +26,7 @@ Gather: TypeAlias = Callable[..., Awaitable[Any]]  # as `asyncio.gather`
 
 LOOK_EVERY_S = 1.5  # for tombstones, and for servers that have returned
 _TRIES = 3
+_UNINFORMED = AppendRequest()
 
 
 class ArchiveUnreachableError(Exception):
@@ -80,7 +81,7 @@ class QuorumLog:
         is_recent = self.unix_s() - self._settled_at_s < LOOK_EVERY_S
         for attempt in range(_TRIES):
             if attempt or not (is_recent and request.batch and self._ends_at(request.after)):
-                await self.settle(request.confirmed)
+                await self.settle(request)
             if request.batch is None or not self._ends_at(request.after):
                 return LogHead(position_of(self.head), self.head.batch() if self.head else None, self.tombstones)
             if await self._append(entry := Entry.after(self.head, request.batch).redacted(self.tombstones)):
@@ -107,7 +108,7 @@ class QuorumLog:
     async def _write(self, entry: Entry, views: Mapping[int, View], to: Iterable[int]) -> dict[int, View]:
         return await self.ask({index: self.replicas[index].append(views[index], entry) for index in to})
 
-    async def settle(self, confirmed: int | None = None) -> None:
+    async def settle(self, request: AppendRequest = _UNINFORMED) -> None:
         """Finds the head, and gives it and the tombstones to every replica. Raises ArchiveUnreachableError."""
         self._settled_at_s = -math.inf
         views = await self.ask({index: replica.look() for index, replica in enumerate(self.replicas)})
@@ -121,7 +122,7 @@ class QuorumLog:
         )
         voters = {index: view for index, view in views.items() if view.votes}
         if not all_answer:
-            self._refuse_if_stale(views, len(voters), confirmed)
+            self._refuse_if_stale(views, len(voters), request)
         top = max(view.position for view in (voters if len(voters) >= self._majority else views).values())
         views = {index: view for index, view in views.items() if view.position <= top}
         head, views = await self._finish_write(views, top)
@@ -135,10 +136,12 @@ class QuorumLog:
                 f"the archive does not answer: {len(views)} of {len(self.replicas)} servers do"
             )
 
-    def _refuse_if_stale(self, views: Mapping[int, View], votes: int, confirmed: int | None) -> None:
-        reach = max(view.position for view in views.values())
+    def _refuse_if_stale(self, views: Mapping[int, View], votes: int, request: AppendRequest) -> None:
+        # What was confirmed after the nodes were last told may be only on the silent server and one that has lost it.
+        pick = min if request.is_hearsay and votes < self._majority else max
+        reach, confirmed = pick(view.position for view in views.values()), request.confirmed
         if not reach and self.retention:  # all of it may have expired
-            reach = max(view.state.verified for view in views.values())
+            reach = pick(view.state.verified for view in views.values())
         if confirmed is not None and reach < confirmed:
             raise StaleLogError(
                 f"the archive's log ends at {reach}, but {confirmed} was confirmed; all servers must answer"

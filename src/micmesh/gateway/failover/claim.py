@@ -40,9 +40,9 @@ class Claim:
     def request(self, now_s: float) -> AppendRequest:
         self._due_at_s = math.inf
         if self._seen is None:
-            return AppendRequest(confirmed=self.confirmed)
+            return AppendRequest(confirmed=self.confirmed, is_hearsay=True)
         mine = replace(Checkpoint.at(self._seen), term=self.term, writer=self._boot, number=0)
-        return AppendRequest(mine.batch(now_s), self._seen.position, self.confirmed)
+        return AppendRequest(mine.batch(now_s), self._seen.position, self.confirmed, is_hearsay=True)
 
     def is_won_by(self, head: LogHead) -> bool:
         last = Checkpoint.at(head)

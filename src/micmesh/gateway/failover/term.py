@@ -59,7 +59,7 @@ class Term:
         self._keepers = ReplicaSetManager(context, random, self.number, self._relied_on)
         self._streams = Streams(context, self._replicator, self.writer, self._log)
         self._streams.succeed(self._inherited, succession.unknown_before_slot)
-        self._recall(head)
+        self._recall(self.writer.checkpoint)
         for keeper in recovery.keepers():
             self._keepers.enlist(keeper, now_s)
         for stream, (position, entries) in succession.adoptions.items():
@@ -156,8 +156,9 @@ class Term:
     def _review(self, now_s: float, sound_ends_s: float) -> None:
         if gone := self._keepers.review(now_s, self.writer.unsaved_since(now_s)):
             self._replicator.lose_copies(gone, self.writer.unsaved())
+        epoch = max(self._inherited.epoch, plan.epoch if (plan := self._context.plans.newest) else 0)
         archived = self._inherited.archived if self._backlog else self.writer.position
-        progress = replace(self._streams.progress(now_s), archived=archived)
+        progress = replace(self._streams.progress(now_s), archived=archived, epoch=epoch)
         if self._backlog and self._inherited.needed_from_slot:  # for the streams that it knows nothing of yet
             progress = replace(
                 progress, needed_from_slot=min(progress.needed_from_slot, self._inherited.needed_from_slot)
@@ -198,16 +199,15 @@ class Term:
         )
         self._replicator.copy(in_time_order)
         self._streams.attach(checkpoint, adoption.after_the_archive(checkpoint, recovered), diverged, now_s)
-        self._recall(head)
+        self._recall(checkpoint)
         for stream in diverged:
             text = f"stream {stream} was sent live in a version that the archive contradicts, and has been ended"
             self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
         self._context.link.emit(Note("backlog", {"frames": len(in_time_order), "diverged": sorted(map(str, diverged))}))
 
-    def _recall(self, head: LogHead) -> None:
-        checkpoint = Checkpoint.at(head)
+    def _recall(self, checkpoint: Checkpoint) -> None:
         self._context.received.know_of(checkpoint.nodes)
         if checkpoint.plan is not None:
             self._context.plans.adopt(checkpoint.plan)
-            if head.position > (self._inherited.archived or 0):  # or it was rolled back, and clients have a later plan
+            if checkpoint.plan.epoch >= self._inherited.epoch:  # or clients may have a later plan
                 self._notices.append(groups_event(self._room, checkpoint.plan))

@@ -35,6 +35,7 @@ _STUCK_S = 3.0
 _MOST_FRAMES_BEHIND = 8000  # over all streams: about as many as the whole channel brings in 15 s
 _DETACHED_SLOTS = 2048  # that are kept in the receive buffer, ahead of a detached stream
 _NODES_HEARD_S = 600.0
+_LENGTHS_REMEMBERED = 16
 
 
 class Streams:
@@ -57,6 +58,7 @@ class Streams:
         self._first_slot: int | None = None  # of this term
         self._stuck_since_s: dict[int, float] = {}
         self._ended = {stream for stream, position in writer.checkpoint.positions.items() if position.ended}
+        self._lengths: dict[int, int] = {}  # of the streams that ended last, under this gateway or a predecessor
         self._openings: dict[int, Opening] = {}
         self._noticed_at_s: dict[int, float] = {}
         self._planned_at_s: dict[int, float] = {}
@@ -74,6 +76,7 @@ class Streams:
 
     def succeed(self, predecessor: Progress, unknown_before_slot: float | None) -> None:
         self._unattended_from_slot, self._unknown_before_slot = predecessor.slot or math.inf, unknown_before_slot
+        self._lengths = dict(predecessor.ended)
 
     def attach(
         self,
@@ -102,13 +105,15 @@ class Streams:
         published = {it.stream: it.published.seq for it in playouts if it.stop_slot == math.inf and not it.is_detached}
         needed_from_slot = min([self._now_slot, *(it.published.slot for it in playouts)])
         nodes = sum(received.reaches(node, now_s, _NODES_HEARD_S) for node in received.heard_at_s)
-        return Progress(now_s, self._now_slot, published, needed_from_slot, nodes)
+        return Progress(now_s, self._now_slot, published, needed_from_slot, nodes, ended=self._lengths)
 
     def open(self, stream: int, position: Position, adopted: list[Entry], now_s: float) -> StreamPlayout:
         playout = self.playouts[stream] = StreamPlayout(stream, position, self._context, self._replicator, self._log)
         self._planned_at_s[stream] = now_s
         for entry in adopted:
             playout.adopt(entry, now_s)
+        if stream in self._lengths:
+            playout.stop_slot = position.slot + self._lengths[stream] - position.seq
         return playout
 
     def step(self, now_s: float, sound_ends_s: float) -> float:
@@ -125,6 +130,9 @@ class Streams:
             wakes_s += [playout.step(now_s, sound_ends_s) for playout in self.playouts.values()]
             wake_at_s = min(wakes_s, default=wake_at_s)
         for stream in [stream for stream, playout in self.playouts.items() if playout.done]:
+            self._lengths = dict(
+                [*self._lengths.items(), (stream, self.playouts[stream].published.seq)][-_LENGTHS_REMEMBERED:]
+            )
             self.playouts.pop(stream).close()
             del self._planned_at_s[stream]
             self._ended.add(stream)

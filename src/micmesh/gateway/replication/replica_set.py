@@ -73,6 +73,7 @@ class ReplicaSetManager:
         wants_air = self._context.budget.is_short and is_behind  # other repairs make do with the spare air
         changed = now_s - self._changed_at_s < 1.5 * _REVIEW_EVERY_S or wants_air != self.replica_set.wants_air
         changed |= progress.published.keys() != self.replica_set.progress.published.keys()
+        changed |= progress.ended != self.replica_set.progress.ended
         if overdue or changed or now_s - self._sent_at_s >= REPLICA_SET_EVERY_S:
             self._sent_at_s = now_s
             plan = self._context.plans.newest

@@ -74,7 +74,9 @@ class FaultModel:
         since_s = min(self._unsaved_since_s(), unarchived_since_s)
         lost = [*losses, *(loss for loss in self._losses if loss.until_s >= since_s)]
         gateways = [loss for loss in lost if loss.station == GATEWAY_ID]
-        has_journal = self._is_journal_sound and not any(loss.with_disk for loss in gateways)
+        # A journal stands in for the nodes' memory of frames, but not of where a rolled-back log had got to.
+        has_journal = self._is_journal_sound and unarchived_since_s == math.inf
+        has_journal &= not any(loss.with_disk for loss in gateways)
         nodes = {loss.station for loss in lost if loss.station != GATEWAY_ID and (loss.with_disk or not has_journal)}
         if gateways and len(nodes) > 1:
             return False

@@ -2,12 +2,13 @@
 
 import math
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
 from micmesh.archive.log import LogHead, NoAnswer
-from micmesh.archive.quorum import StaleLogError
+from micmesh.archive.quorum import ArchiveUnreachableError, StaleLogError
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.equipment import Boot
 from micmesh.lab.emulation.memory_archive import MemoryArchive, MemoryClient
@@ -26,6 +27,7 @@ class _Hosted:
     reader: Reader
     connection: MemoryClient
     frozen: bool = False
+    has_resumed: bool = False
     inputs: list[Input] = field(default_factory=list)
     answer: LogHead | NoAnswer | None = None
     tune: Tune = field(default=Tune(frozenset(), frozenset()))
@@ -102,6 +104,10 @@ class Gateways:
                 lazy = frozenset[int]().union(*(each.tune.lazy for each in self._hosted))
                 effects[index] = Tune(lazy - urgent, urgent)
         outbox = hosted.core.collect(now_s)
+        if hosted.core.is_saving and not hosted.has_resumed:
+            with suppress(ArchiveUnreachableError):
+                hosted.reader.resume(partial(self._archive.batches, ROOM))
+                hosted.has_resumed = True
         for event in outbox.events:
             hosted.reader.read(event, now_s)
         if outbox.request is not None:

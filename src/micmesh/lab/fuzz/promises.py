@@ -140,6 +140,15 @@ class Reader:
         self._epoch = 0
         self._epoch_at_start = promises.highest_epoch
 
+    def resume(self, batches_since: Callable[[float], list[Batch]]) -> None:
+        """As the live API does, tells what a predecessor archived and did not live to tell."""
+        for batch in batches_since(STARTED_AT + self._promises.complete_until_s()):
+            for event in batch.events:
+                if isinstance(event, Saved):
+                    self._promises.see_saved(event)
+                elif isinstance(event, End):
+                    self._promises.see_end(event)
+
     def read(self, event: Event, now_s: float) -> None:
         self._since_s = min(self._since_s, now_s)
         self.follow(event)

@@ -45,7 +45,10 @@ class Progress(Struct, array_like=True, frozen=True):
     published: dict[Serial, Slot] = {}  # how many frames of each stream that has no end in sight
     needed_from_slot: Slot = 0  # it will ask no node for older audio
     nodes: Annotated[int, Meta(ge=0, le=GATEWAY_ID)] = 0  # how many it has heard in the last minutes
-    archived: Slot | None = None  # the position that the archive's log is known to have reached
+    # So that a successor can tell if the archive has been rolled back, and then contradicts nothing that clients have:
+    archived: Slot | None = None  # the position that the log is known to have reached
+    ended: dict[Serial, Slot] = {}  # how many frames the streams had that ended last
+    epoch: Serial = 0  # no `groups` event has had a higher one
 
 
 class ReplicaSet(Wire, frozen=True, tag=30):
