@@ -23,14 +23,14 @@ ROOM = {"nodes": 5, "talkers": 1, "size_m": [6, 5, 3], "rt60_s": 0.3}
 
 
 def free_ports(count: int) -> list[int]:
-    """Below those that the system hands out, and free 2000 higher too."""
+    """Below those that the system hands out."""
 
     def is_free(port: int) -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) != 0
 
     first = 20_000 + os.getpid() % 150 * 10
-    return [port for port in range(first, first + 10) if is_free(port) and is_free(port + 2000)][:count]
+    return [port for port in range(first, first + 10) if is_free(port)][:count]
 
 
 async def approve_all(url: str, count: object) -> None:

@@ -11,9 +11,8 @@ from micmesh.gateway.playout import streams as playouts
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.sender import capture_buffer, spool
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Erase
+from micmesh.protocol.messages import Erase, ErasedSpan
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.tombstones import Tombstone
 from tests.gateway.test_failover import assert_all_is_saved, streams
 
 
@@ -61,7 +60,7 @@ def test_a_spool_outlives_a_reboot_and_obeys_an_erasure() -> None:
         first = min(frames)
         time, at_s = room.node(0)._time, room.world.processes[0].clock.local_s(room.world.now_s)
         start, stop = (room.now + time.local_s(slot * SLOT_S) - at_s for slot in (first + 6.5, first + 9.5))
-        room.node(0)._receive(Heard(GATEWAY_ID, Erase((Tombstone(start, stop),), room.now), at_s))
+        room.node(0)._receive(Heard(GATEWAY_ID, Erase((ErasedSpan(start, stop),), room.now), at_s))
         assert room.node(0)._capture.replay(first + 7) is None
         room.run(0.5)
         room.strike(do="kill", target=0, for_s=0.1)

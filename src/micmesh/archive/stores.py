@@ -83,7 +83,7 @@ class Servers:
     async def delete(self, room: str, tombstones: Iterable[Tombstone]) -> None:
         """Returns when the servers that answer have erased the audio. It never reaches beyond the present."""
         now = time.time()
-        past = [replace(it, start=max(it.start, 0.0), stop=min(it.stop, now)) for it in tombstones]
+        past = [replace(it, start=max(it.start, 0.0), stop=min(it.stop, now)) for it in tombstones if it.start < now]
         await self._ask(room, lambda archive: scrub.delete(archive.log, past))
 
     async def retention_s(self, room: str) -> float:

@@ -3,7 +3,7 @@
 import math
 
 from micmesh.protocol.link import Link
-from micmesh.protocol.messages import Erase, Topic
+from micmesh.protocol.messages import Erase, ErasedSpan, Topic
 from micmesh.tombstones import Tombstone
 
 _REPEAT_S = 2.0
@@ -28,5 +28,6 @@ class ErasureBroadcast:
         """The latest go first, since those are what a node may still hold."""
         if now_s >= self._due_at_s and self._tombstones:
             self._queue = self._queue or list(self._tombstones)
-            self._link.send(Topic.HEARTBEATS, Erase(tuple(self._queue[-_A_DATAGRAM:]), now_s))
+            spans = tuple(ErasedSpan(it.start, it.stop, it.stream) for it in self._queue[-_A_DATAGRAM:])
+            self._link.send(Topic.HEARTBEATS, Erase(spans, now_s))
             self._queue, self._due_at_s = self._queue[:-_A_DATAGRAM], now_s + _REPEAT_S

@@ -13,9 +13,8 @@ from msgspec.structs import replace
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol import wal_records
 from micmesh.protocol.link import Link
-from micmesh.protocol.messages import FrameVersion, RecoverRequest
+from micmesh.protocol.messages import ErasedSpan, FrameVersion, RecoverRequest
 from micmesh.protocol.station import Append, Remove, Synced
-from micmesh.tombstones import Tombstone
 
 CAPACITY_BYTES = 24 << 20  # about ten minutes of a lively room
 _SEGMENT_BYTES = 256 << 10
@@ -34,7 +33,7 @@ class _Segment:
     last_seqs: dict[int, int] = field(default_factory=dict)
     last_emitted_at: float = -math.inf
     first_captured_at: float = math.inf
-    to_erase: list[Tombstone] = field(default_factory=list)
+    to_erase: list[ErasedSpan] = field(default_factory=list)
 
     def index(self, version: FrameVersion) -> None:
         self.last_seqs[version.stream] = max(version.seq, self.last_seqs.get(version.stream, 0))
@@ -61,7 +60,7 @@ class WriteAheadLog:
         self._token = 0
         self._appended_at_s = -math.inf
         self._failed_at_s = -math.inf
-        self._deleted: set[Tombstone] = set()
+        self._deleted: set[ErasedSpan] = set()
         self._deleted_until = -math.inf
         self._has_to_erase = False
 
@@ -84,11 +83,14 @@ class WriteAheadLog:
         self._waiting_bytes += len(record)
         return True
 
-    def erase(self, tombstones: Iterable[Tombstone]) -> None:
+    def erase(self, tombstones: Iterable[ErasedSpan]) -> None:
         for tombstone in set(tombstones) - self._deleted:
-            if tombstone.why == "deleted":  # what has expired is a new tombstone every time
-                self._deleted.add(tombstone)
-                self._deleted_until = max(self._deleted_until, tombstone.stop)
+            if tombstone.start == 0 and tombstone.stream is None:  # expiry is such a span, and grows all the time
+                self._deleted = {
+                    it for it in self._deleted if it.start or it.stream is not None or it.stop > tombstone.stop
+                }
+            self._deleted.add(tombstone)
+            self._deleted_until = max(self._deleted_until, tombstone.stop)
             for segment in self._segments.values():
                 if tombstone.overlaps(segment.first_captured_at, segment.last_emitted_at):
                     segment.to_erase.append(tombstone)
@@ -163,7 +165,7 @@ class WriteAheadLog:
         return [standing[key] for key in sorted(standing)]
 
 
-def _redacted(version: FrameVersion, tombstones: Iterable[Tombstone]) -> FrameVersion:
+def _redacted(version: FrameVersion, tombstones: Iterable[ErasedSpan]) -> FrameVersion:
     """A deleted frame keeps its place, as a lost one, so that a gateway can still recover those that follow it."""
     span = version.captured_at, version.captured_at + SLOT_S
     if not any(it.stream in (None, version.stream) and it.overlaps(*span) for it in tombstones):

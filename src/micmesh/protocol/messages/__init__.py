@@ -33,6 +33,7 @@ from micmesh.protocol.messages.listening import MOST_LEFT_OUT, Listening, Listen
 from micmesh.protocol.messages.replication import (
     DurableAck,
     Erase,
+    ErasedSpan,
     FrameVersion,
     MemoryAck,
     Progress,
@@ -58,6 +59,7 @@ __all__ = [
     "DurableAck",
     "Echo",
     "Erase",
+    "ErasedSpan",
     "Frame",
     "FrameRequest",
     "FrameVersion",

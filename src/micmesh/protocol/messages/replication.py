@@ -7,7 +7,6 @@ from msgspec import Meta, Struct
 from micmesh.protocol.messages.audio import Percent
 from micmesh.protocol.messages.wire import Wire
 from micmesh.protocol.plan import GATEWAY_ID, NodeId, Serial, Slot
-from micmesh.tombstones import Tombstone
 
 UnixSeconds: TypeAlias = Annotated[float, Meta(ge=-1e10, le=1e10)]
 
@@ -139,8 +138,19 @@ class Superseded(Wire, frozen=True, tag=38):
     term: Serial
 
 
+class ErasedSpan(Struct, array_like=True, frozen=True):
+    """A tombstone as nodes get it: times of capture, and one stream or all. One that starts at 0 has no beginning."""
+
+    start: UnixSeconds
+    stop: UnixSeconds
+    stream: Serial | None = None
+
+    def overlaps(self, start: float, stop: float) -> bool:
+        return start < self.stop and stop > self.start
+
+
 class Erase(Wire, frozen=True, tag=49):
     """Some of what has been deleted from the room. Every node erases what it holds of that."""
 
-    tombstones: tuple[Tombstone, ...]
+    tombstones: tuple[ErasedSpan, ...]
     unix_now: UnixSeconds  # lets a node place the tombstones on its own clock
