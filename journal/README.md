@@ -48,6 +48,7 @@ they were measured on; the current ones are in the [README](../README.md).
 | [lab.md](lab.md) | One model of the radio and of faults serves both virtual time and real processes. |
 | [rooms.md](rooms.md) | A room's absorption is found by measuring its RT60, and a talker's images are worked out when asked for. |
 | [moving-talkers.md](moving-talkers.md) | A swaying talker is twelve responses by direction, as hard to null as the exact room. |
+| [real-rooms.md](real-rooms.md) | Each hazard of a real room costs about what it did in another simulator; a lectern costs less, and clatter more. |
 | [checker.md](checker.md) | Frames are placed in true time by a curve through anchors, so that a fit cannot explain errors away. |
 | [peers.md](peers.md) | The peers get perfect clocks, no loss and the truth's help, and each was tuned before it was compared. |
 | [versions.md](versions.md) | The first whole version beside the present one, and the long runs. |
