@@ -1,0 +1,73 @@
+# A whole day as the benchmark
+
+**The problem.** The standard rooms are seated crosstalk with still mouths, and read 12 dB. A venue also has keynotes,
+panels, clatter and loudspeakers, and one room's gain moves by 1 to 2 dB with any change. So a figure from one or three
+rooms said little about a venue, and could not judge a change.
+
+**The choice.** `micmesh day` runs 100 drawn rooms of five kinds on virtual time, and compares two days room by room
+([docs/checking.md](../docs/checking.md)).
+
+**Seeds 900000 to 900999 are set aside** for reported figures. Seeds 900000 to 900099 were run for the tables below, and
+no single room of them was opened. Develop on others; `--first-seed 1000` is the custom.
+
+## The mesh of 0.2
+
+```sh
+micmesh day --first-seed 900000 --speech SPEECH --noises NOISES --out days/tidy
+micmesh day --first-seed 900000 --speech SPEECH --noises NOISES --out days/real --real
+```
+
+The code is fa2573c, whose nodes and gateway behave as in 0.2. For the real day, `lab/rooms`, `lab/scene` and
+`lab/scenario.py` were those of f697da7, which mended the loudspeakers. The voices were never trained on. Each row is 20
+rooms. Figures are medians, except that ghosts and mixed streams are means and misses are totals.
+
+| Tidy day | gain, dB | least | word errors | best mic | first 5 s | leak, dB | one mic | ghosts | mixed | misses of 1 dB |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| keynote | 3.3 | -7.4 | 92% | 23% | 53% | -18 | 79% | 1.1 | 3.7 | 1,890 of 35,429 |
+| panel | 7.1 | 2.8 | 29% | 19% | 48% | -27 | 53% | 0.3 | 2.8 | 40 of 33,733 |
+| board | 9.1 | 6.0 | 26% | 30% | 45% | -24 | 48% | 0.2 | 1.9 | 13 of 35,711 |
+| workshop | 9.2 | 6.6 | 37% | 41% | 56% | -27 | 29% | 0.6 | 3.2 | 197 of 76,869 |
+| reception | 11.4 | 7.8 | 30% | 67% | 76% | -30 | 15% | 0.4 | 1.5 | 111 of 162,809 |
+| all | 8.7 | -7.4 | 33% | 29% | 52% | -25 | 42% | 0.5 | 2.6 | 2,251 of 344,551 |
+
+| Real day | gain, dB | least | word errors | best mic | first 5 s | leak, dB | one mic | ghosts | mixed | misses of 1 dB |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| keynote | -3.3 | -15.7 | 303% | 38% | 81% | -10 | 97% | 13.5 | 6.7 | 9,574 of 73,267 |
+| panel | -10.3 | -16.4 | 283% | 39% | 94% | -8 | 98% | 17.0 | 13.3 | 4,656 of 35,623 |
+| board | -4.2 | -11.2 | 177% | 34% | 75% | -9 | 84% | 14.5 | 12.9 | 679 of 27,855 |
+| workshop | -1.3 | -3.8 | 84% | 42% | 72% | -13 | 69% | 12.3 | 9.5 | 2,279 of 70,420 |
+| reception | 3.0 | -1.4 | 64% | 66% | 82% | -15 | 52% | 7.3 | 6.3 | 1,165 of 163,257 |
+| all | -1.7 | -16.4 | 148% | 41% | 79% | -12 | 82% | 12.9 | 9.7 | 18,353 of 370,422 |
+
+| Rooms, of 100 | tidy | real |
+|---|---:|---:|
+| with a ghost or a changed stream | 41 | 100 |
+| with those or a mixed stream | 82 | 100 |
+| with every talker found | 96 | 33 |
+| that broke the 1 dB promise | 39 | 92 |
+
+Word errors pass 100% because every ghost's words are insertions. On the real day the mesh of 0.2 is worse than one well
+chosen microphone. In the two rooms that we studied (other seeds; see [stricter-checker.md](stricter-checker.md)), a few
+very loud frames held much of each stream's energy. The talker then explains under a third of it, so the stream belongs to
+nobody and the talker scores as silence.
+
+Other breaches were rare: one `order_jump` on the tidy day; on the real day, 22 `order_late` and 22 `order_unmarked` in one
+room, 3 `labels_single_node`, 2 `order_degraded` and 1 `order_jump`. Their rooms are set aside, so we do not know whether
+the mesh or the checker's timing is at fault. The 100 rooms of seeds 1000 to 1049, tidy and real, had none.
+
+## What a day costs
+
+| CPU seconds a room, with words | render | run | check | 100 rooms took |
+|---|---:|---:|---:|---|
+| tidy | 31 | 117 | 55 | 11 to 13 minutes on 32 cores |
+| real | 57 | 187 | 87 | 9 to 11 minutes on 64 cores; its CPU time is 17 minutes of 32 |
+
+These were virtual machines of 8 cores, each with an equal share of the rooms; the range is over machines. A real room
+needs up to 3 GB of memory, so `--jobs` defaults to what fits.
+
+We expected the simulator and the checker to be worth tuning, and sampled both with py-spy. In a run, the nodes take 84%
+and the gateway 4%, which leaves the simulator about a tenth. In the check of a real room, the recogniser takes 43% and the
+talkers' images 28%. So neither was tuned. The costliest rooms start first, so that a day does not end on one core.
+
+Each room has a process and a result file of its own. A room that runs out of memory then takes no other with it, and
+resuming and joining need no bookkeeping. Rendered rooms are deleted by default: a real day would keep 30 to 100 GB.
