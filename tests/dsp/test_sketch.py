@@ -5,7 +5,7 @@ import pytest
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats
 from micmesh.dsp.tracking.gcc_phat import pair_peaks
-from micmesh.dsp.tracking.sketch import BINS, SKETCH_BYTES, Sketched, sketch, unpack
+from micmesh.dsp.tracking.sketch import SKETCH_BYTES, Sketched, sketch, unpack
 
 NOISE = np.random.default_rng(0).standard_normal(9 * BLOCK) / 50
 
@@ -35,6 +35,6 @@ def test_the_pitch_of_a_buzz_is_kept(pitch_hz: int) -> None:
 
 
 def test_two_nodes_that_hear_one_sound_cohere_at_its_delay_and_a_stranger_does_not() -> None:
-    heights, lags = pair_peaks(sketched(NOISE[30:], NOISE, NOISE[::-1]).phasors, np.ones((BINS, 8), np.float32))
-    assert lags[1, 0] == -lags[0, 1] == 30
-    assert heights[0, 1] > 15 > 4.5 > heights[0, 2]
+    heights, lags = pair_peaks(sketched(NOISE[30:], NOISE, NOISE[::-1], -NOISE).phasors)
+    assert lags[1, 0] == -lags[0, 1] == lags[3, 0] == 30
+    assert heights[0, 1] == -heights[0, 3] > 15 > 4.5 > abs(heights[0, 2])

@@ -94,7 +94,7 @@ def test_with_a_whole_group_dead_the_fallback_is_the_next_best_microphone_and_no
         assert plan
         coordinator = room.node(plan.coordinator)._coordinator
         assert coordinator
-        talkers = coordinator._survey.talkers
+        talkers = coordinator._tracker.talkers
         rankings = {
             group.stream: [it for it in talkers[group.stream].ranking if it not in group.nodes]
             for group in plan.groups

@@ -10,11 +10,11 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Heartbeat, Sketches, SnapshotRequest, inbox_topic
-from micmesh.protocol.plan import Group, Plan
+from micmesh.protocol.messages import Closed, Sketches, SnapshotRequest, Topic, inbox_topic
+from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
-from tests.node.toy_room import ToyRoom, new_survey
+from tests.node.toy_room import ToyRoom, new_tracker
 from tests.protocol.bare_link import BareLink
 
 ME, STREAM, SEAT = 19, 1, (1.0, 1.0)
@@ -31,8 +31,8 @@ class TrueTime(Timekeeper):
 
 @pytest.fixture(scope="module")
 def room() -> ToyRoom:
-    room = ToyRoom(14)
-    room.talk(0.5, 14, SEAT)
+    room = ToyRoom(9)
+    room.talk(0.5, 9, SEAT)
     return room
 
 
@@ -45,42 +45,57 @@ def hear(coordinator: Coordinator, room: ToyRoom, slot: int) -> None:
 
 
 def succeed(room: ToyRoom, reference: int, answer: Callable[[int], dict[int, bytes]]) -> set[frozenset[int]]:
-    """The sets of streams in the plans of a successor that knows no signature. `answer` gives those of one inbox."""
+    """The sets of streams in the plans of a successor that knows no snapshot. `answer` gives those of one inbox."""
     link, streams = BareLink(ME), set()
-    plans, signatures = PlanFollower(link), dict[int, bytes]()
+    plans, snapshots = PlanFollower(link), dict[int, bytes]()
     plans.adopt(Plan(2, 0, 0, (Group(STREAM, 0, (reference, 1), reference),)))
-    coordinator = Coordinator(link, plans, TrueTime(link), signatures, 30 * SLOT_S)
-    for slot in range(30, 215):
+    coordinator = Coordinator(link, plans, TrueTime(link), snapshots, 30 * SLOT_S)
+    for slot in range(30, 130):
         hear(coordinator, room, slot)
         for topic, message in link.said():
             if isinstance(message, SnapshotRequest):
-                signatures.update(answer(topic))
+                snapshots.update(answer(topic))
         assert plans.newest
         streams.add(frozenset(group.stream for group in plans.newest.groups))
     return streams
 
 
-def test_it_asks_round_for_the_signatures_and_founds_nothing_meanwhile(room: ToyRoom) -> None:
-    predecessor = new_survey(STREAM)
+def test_it_asks_round_for_the_snapshots_and_founds_nothing_meanwhile(room: ToyRoom) -> None:
+    predecessor = new_tracker(STREAM)
     room.feed(predecessor, 0, 2)
-    known = {STREAM: predecessor.signature(STREAM)}
+    known = {STREAM: predecessor.snapshot(STREAM)}
     assert succeed(room, 0, lambda inbox: known if inbox == inbox_topic(17) else {}) == {frozenset({STREAM})}
 
 
-def test_if_nobody_has_the_signature_the_talker_at_the_reference_keeps_the_stream(room: ToyRoom) -> None:
-    assert succeed(room, room.nearest(SEAT), lambda _: {}) == {frozenset({STREAM})}
+def test_if_nobody_has_the_snapshot_the_stream_is_ended_before_its_talker_gets_another(room: ToyRoom) -> None:
+    plans = succeed(room, room.nearest(SEAT), lambda _: {})
+    (new,) = set[int]().union(*plans) - {STREAM}
+    assert plans == {frozenset({STREAM}), frozenset(), frozenset({new})}
 
 
-def test_a_silent_walker_s_stream_is_in_doubt_until_the_plan_that_moves_it() -> None:
-    room, there, link = ToyRoom(35), (3.0, 2.0), BareLink(ME)
-    room.talk(0.5, 12, SEAT)
-    room.talk(29, 35, there)
-    coordinator, beats = Coordinator(link, PlanFollower(link), TrueTime(link), {}, 0), []
-    for slot in range(545):
+def test_heads_get_fresh_paths_and_the_reference_keeps_up_with_a_walker() -> None:
+    room, link = ToyRoom(9), BareLink(ME)
+    room.talk(0.5, 3, SEAT)
+    room.talk(3, 8, SEAT, to=(3, 2))
+    room.talk(8, 9, (3, 2))
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), {}, 0)
+    for slot in range(140):
         hear(coordinator, room, slot)
-        beats += [beat for _, beat in link.said() if isinstance(beat, Heartbeat) and slot * SLOT_S > 28]
-    (before,), (after,) = beats[0].plan.groups, beats[-1].plan.groups
-    assert (after.stream, after.reference, after.moves) == (before.stream, room.nearest(there), before.moves + 1)
-    doubted = [beat.doubts == ((after.stream, None),) for beat in beats if beat.plan.groups[0].moves == before.moves]
-    assert doubted == sorted(doubted)
-    assert (doubted[0], doubted[-1]) == (False, True)
+    assert sum(topic == Topic.PATHS for topic, _ in link.said()) > 3 * 6
+    assert plans.newest
+    assert [(group.reference, group.moves) for group in plans.newest.groups] == [(room.nearest((3, 2)), 0)]
+
+
+def test_a_talker_whose_stream_the_gateway_closed_gets_another_at_once(room: ToyRoom) -> None:
+    link = BareLink(ME)
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), {}, 0)
+    for slot in range(40):
+        hear(coordinator, room, slot)
+    assert plans.newest
+    (before,) = plans.newest.groups
+    coordinator.receive(Heard(GATEWAY_ID, Closed(before.stream), 40 * SLOT_S))
+    hear(coordinator, room, 40)
+    (after,) = plans.newest.groups
+    assert (plans.newest.ended, after.reference) == ((before.stream,), before.reference)

@@ -3,10 +3,11 @@
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from micmesh.node.coordinator.grouping import Situation, improve, mend
+from micmesh.node.coordinator.grouping import SENDERS, Situation, follow, improve, mend
 from micmesh.node.head.assignment import assignment_of
 from micmesh.protocol.plan import Group, Plan
 
@@ -70,3 +71,16 @@ def test_a_node_that_has_just_rebooted_gets_its_stream_back_only_when_its_clock_
     [group] = improve(founded(along_a_table({1: 10.0}, dead=[10])), replace(back, unsteady=[10]))
     assert group.reference != 10
     assert improve([group], back)[0].reference == 10
+
+
+@pytest.mark.parametrize("talkers", [1, 5, 12])
+def test_all_the_senders_are_used_however_few_talk(talkers: int) -> None:
+    sizes = [len(group.nodes) for group in founded(along_a_table({talker: 3 * talker for talker in range(talkers)}))]
+    assert (sum(sizes), max(sizes) - min(sizes) <= 1) == (SENDERS, True)
+
+
+def test_a_clearly_better_reference_is_taken_at_once_but_the_head_stays() -> None:
+    groups = founded(along_a_table({1: 10, 2: 30}))
+    assert follow(groups, along_a_table({1: 10.6, 2: 30})) == groups
+    group, _ = follow(groups, along_a_table({1: 11, 2: 30}))
+    assert (group.reference, group.head, group.standby) == (11, 10, None)

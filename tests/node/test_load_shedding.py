@@ -30,7 +30,7 @@ class Room:
             if len(self.plan.filterers) > most_heads:
                 starved_s += 1
                 self.staffing.note(Heard(0, Overloaded(level), self.now_s))
-            self.staffing.judge(self.plan, self.now_s)
+            self.staffing.update(self.plan, self.now_s)
             ready = {(group.stream, group.standby) for group in self.plan.groups if group.standby is not None}
             situation = Situation(SCORES_DB, self.alive, ready, limits=self.staffing.limits)
             self.plan = Plan(1, 0, 0, improve(self.plan.groups, situation))

@@ -1,6 +1,7 @@
-"""A small room for testing the survey: buzzing voices, a direct path that follows the mouth, and random echoes."""
+"""A small room for testing the tracker: synthetic voices, a direct path that follows the mouth, and random echoes."""
 
 from collections.abc import Callable, Iterable
+from functools import cache
 from itertools import count
 
 import numpy as np
@@ -8,7 +9,9 @@ from scipy.signal import oaconvolve
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
 from micmesh.dsp.tracking.sketch import sketch
-from micmesh.node.coordinator.talker_tracker import REFRESH_SLOTS, TalkerTracker
+from micmesh.dsp.tracking.track import REFRESH_SLOTS
+from micmesh.lab.rooms.synthetic import synthetic_readers
+from micmesh.node.coordinator.talker_tracker import TalkerTracker
 
 Place = tuple[float, float]
 
@@ -23,14 +26,10 @@ class ToyRoom:
         self.gains = 10 ** self._random.uniform(-0.15, 0.15, (len(grid), 1))
         self.sound = 1e-4 * self._random.standard_normal((len(grid), round(duration_s * RATE_HZ)))
 
-    def talk(self, start_s: float, stop_s: float, place: Place, to: Place | None = None, pitch_hz: float = 120) -> None:
-        times_s = np.arange(round((stop_s - start_s) * RATE_HZ)) / RATE_HZ
-        phases = self._random.uniform(0, 7, 2)
-        cycles = np.cumsum(pitch_hz * (1 + 0.08 * np.sin(7 * times_s + phases[0]))) / RATE_HZ
-        harmonics = np.arange(1, 3500 / pitch_hz)
-        buzz: Floats = np.cos(2 * np.pi * (np.outer(cycles, harmonics) + harmonics**2 / 37)) @ harmonics**-0.5
-        syllables: Floats = np.maximum(np.sin(19 * times_s + phases[1]) + 0.3, 0)
-        self.play(buzz * syllables / 100, start_s, place, to)
+    def talk(self, start_s: float, stop_s: float, place: Place, to: Place | None = None, voice: int = 0) -> None:
+        """Even voices are men's, and odd ones women's."""
+        samples = np.arange(round(start_s * RATE_HZ), round(stop_s * RATE_HZ))
+        self.play(_speech(voice).take(samples, mode="wrap") / 100, start_s, place, to)
 
     def blow(self, place: Place, level: float) -> None:
         self.play(self._random.normal(0, level, len(self.sound[0])), 0, place)
@@ -51,27 +50,36 @@ class ToyRoom:
 
     def feed(
         self,
-        survey: TalkerTracker,
+        tracker: TalkerTracker,
         start_s: float,
         stop_s: float,
         arrives: Callable[[int, int], bool] = lambda *_: True,
     ) -> list[set[int]]:
-        """Surveys a span of time, and returns the streams that there were after each refresh."""
+        """Tracks a span of time, and returns the streams that there were after each refresh."""
         streams = []
         for slot in _slots(start_s, stop_s):
             blocks = self.sound[:, slot * BLOCK : (slot + 1) * BLOCK].astype(np.float32)
             for node, sketched in enumerate(sketch(blocks)):
                 if arrives(node, slot):
-                    survey.add(node, slot, sketched)
+                    tracker.add(node, slot, sketched)
             if (slot + 1) % REFRESH_SLOTS == 0:
-                survey.refresh(slot + 1)
-                streams.append(set(survey.talkers))
+                tracker.refresh(slot + 1)
+                streams.append(set(tracker.talkers))
         return streams
 
 
-def new_survey(first_stream: int = 1) -> TalkerTracker:
+def new_tracker(first_stream: int = 1) -> TalkerTracker:
     return TalkerTracker(count(first_stream).__next__)
 
 
 def _slots(start_s: float, stop_s: float) -> Iterable[int]:
     return range(int(start_s / SLOT_S), int(stop_s / SLOT_S))
+
+
+@cache
+def _speech(voice: int) -> Floats:
+    """Without its pauses."""
+    samples = next(synthetic_readers()[voice].utterances(np.random.default_rng(voice))).samples
+    blocks = samples[: len(samples) // 320 * 320].reshape(-1, 320)
+    speech: Floats = blocks[blocks.std(axis=1) > samples.std() / 100].ravel() / samples.std()
+    return speech

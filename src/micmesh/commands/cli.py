@@ -20,6 +20,8 @@ COMMANDS = {
     "train-filter": "train the Wiener filter's nets again on simulated rooms",
     "train-guard": "train the guard again on simulated rooms",
     "train-speaker": "train the speaker embedding again",
+    "train-tracker": "train the talker tracker's nets again on simulated rooms",
+    "replay-tracker": "score the talker tracker alone, on sketches that are recorded once",
     "explore": "play random schedules of faults on virtual time, and check the promises",
     "captions": "live text for each talker, and WebVTT",
     "separate": "turn your own recordings, one file a device, into one file a talker",
@@ -42,6 +44,7 @@ _EXTRAS = dict.fromkeys(
     "train-filter": "train",
     "train-guard": "train",
     "train-speaker": "train",
+    "train-tracker": "train",
 }
 _MODULE_EXTRAS = {"onnxruntime": "captions"}
 

@@ -117,14 +117,14 @@ class Node:
                 self._cache_snapshot(message)
             elif isinstance(message, SnapshotRequest):
                 for stream in sorted(self._snapshots.keys() & message.streams):
-                    self._link.send(Topic.SIGNATURES, TrackSnapshot(stream, self._snapshots[stream]))
+                    self._link.send(Topic.SNAPSHOTS, TrackSnapshot(stream, self._snapshots[stream]))
         for role in roles:
             if role:
                 role.receive(heard)
 
     def _cache_snapshot(self, snapshot: TrackSnapshot) -> None:
         self._snapshots.pop(snapshot.stream, None)
-        self._snapshots[snapshot.stream] = snapshot.signature
+        self._snapshots[snapshot.stream] = snapshot.snapshot
         if len(self._snapshots) > _SNAPSHOTS_KEPT:
             del self._snapshots[next(iter(self._snapshots))]
 
@@ -165,7 +165,7 @@ class Node:
         is_prompt = is_active or self._member.is_backfilling(room_s)
         if (is_active, is_prompt) != (self._is_active, self._is_prompt):
             self._is_active, self._is_prompt, inbox = is_active, is_prompt, [inbox_topic(self._link.me)]
-            self._link.listen(self, lazy=[Topic.SIGNATURES, *inbox], urgent=inbox if is_prompt else ())
+            self._link.listen(self, lazy=[Topic.SNAPSHOTS, *inbox], urgent=inbox if is_prompt else ())
         if is_active:
             wake_at_s = min(wake_at_s, self._capture.next_block_at_s(now_s, self._member.send_offset_s))
         for role in (self._head, self._member.fuser):

@@ -4,8 +4,8 @@ import numpy as np
 from scipy.sparse.csgraph import shortest_path
 
 from micmesh.dsp.primitives.units import Floats, Spectra
-from micmesh.dsp.tracking.delays import power
 from micmesh.dsp.tracking.sketch import BINS
+from micmesh.dsp.tracking.tdoa import power
 
 _BINS = slice(None, None, 6)  # a sixth of them is enough over a minute
 _KEPT = np.float32(0.99)  # at each refresh

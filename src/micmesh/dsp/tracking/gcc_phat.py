@@ -1,90 +1,51 @@
-"""Finds new places that sound comes from, in the coherence of all pairs of nodes.
+"""Generalised cross-correlation with phase transform (Knapp and Carter, 1976), between nodes and against a beam.
 
-A pair that coheres at some delay has heard one source. The best pairs each seed a fingerprint, which then grows
-to the other nodes: steer at the source with the nodes known so far, and look for it in each of the rest.
+Phasors are (bin, slot, node). A peak may be negative, because a microphone may be wired the wrong way round.
 """
 
-from collections.abc import Iterable
-
 import numpy as np
-from numpy.typing import NDArray
 
-from micmesh.dsp.primitives.units import Floats, Spectra
-from micmesh.dsp.tracking.delays import RADIANS_PER_SAMPLE, chance, steering, strongest_delays
-from micmesh.dsp.tracking.masks import Attribution
-from micmesh.dsp.tracking.rtf import REACH, RtfTemplate
-from micmesh.dsp.tracking.sketch import BINS
-from micmesh.dsp.tracking.tdoa import TdoaVector
+from micmesh.dsp.primitives.fft import irfft
+from micmesh.dsp.primitives.units import BLOCK, Floats, Spectra
+from micmesh.dsp.tracking.sketch import BINS, FIRST_BIN
+from micmesh.dsp.tracking.tdoa import RADIANS_PER_SAMPLE, chance, wrapped
 
-_SEEDS = 3
-_GROWTH_ROUNDS = 3
-_LEAST_PAIR = 5.2  # standard deviations: the best of 1,770 pairs reaches about 4.6 by chance
-_LEAST_GROWN = 8.0
+LAGS = wrapped(np.arange(BLOCK, dtype=np.float32))
 
 _ROWS = 12  # of the matrix of pairs at a time, so that they stay in the cache
-_LAGS = np.arange(0, 121, 1.5, dtype=np.float32)  # samples: two nodes that hear one talker well are within 2.5 m
-_COSINES, _SINES = np.cos(np.outer(_LAGS, RADIANS_PER_SAMPLE)), np.sin(np.outer(_LAGS, RADIANS_PER_SAMPLE))
+_PAIR_LAGS = np.arange(0, 150, 1.5, dtype=np.float32)  # two nodes that hear one talker well are within 3 m
+_COSINES, _SINES = np.cos(np.outer(_PAIR_LAGS, RADIANS_PER_SAMPLE)), np.sin(np.outer(_PAIR_LAGS, RADIANS_PER_SAMPLE))
 
 
-def discover(phasors: Spectra, unexplained: Floats, known: Iterable[TdoaVector]) -> list[RtfTemplate]:
-    """Fingerprints of what is coherent in the unexplained bins, clearest first. Some may be of the same place."""
-    if unexplained.sum() < BINS / 2:
-        return []
-    heights, lags = pair_peaks(phasors, unexplained)
-    for place in known:
-        heights[_explained(place, lags)] = 0
-    grown = []
-    for _ in range(_SEEDS):
-        node = int(np.sort(heights, axis=1)[:, -3:].sum(axis=1).argmax())
-        partner = int(heights[node].argmax())
-        if heights[node, partner] < _LEAST_PAIR:
-            break
-        seed = TdoaVector(*np.zeros((2, len(heights)), np.float32))
-        seed.delays[partner], seed.strengths[[node, partner]] = lags[partner, node], 1
-        place, certainty = _grow(seed, phasors, unexplained)
-        heights[_explained(place, lags)] = heights[node, partner] = heights[partner, node] = 0
-        if certainty > _LEAST_GROWN:
-            grown.append((certainty, RtfTemplate.of(place)))
-    return [_polish(each, phasors, unexplained) for _, each in sorted(grown, key=lambda pair: -pair[0])]
+def correlations(cross: Spectra) -> Floats:
+    """What the bins of some cross-spectra (bin, pair) add up to at each of `LAGS`, as (pair, lag)."""
+    spectra = np.zeros((cross.shape[1], BLOCK // 2 + 1), np.complex64)
+    spectra[:, FIRST_BIN : FIRST_BIN + BINS] = cross.T * np.float32(BLOCK / 2)
+    return irfft(spectra)
 
 
-def pair_peaks(phasors: Spectra, weights: Floats) -> tuple[Floats, Floats]:
-    """For all pairs (node, node): how far their best delay stands out, in standard deviations, and that delay."""
+def peaks(curves: Floats, bonus: Floats | float = 0.0) -> tuple[Floats, Floats]:
+    """The lag and the signed height of each curve's greatest peak, when `bonus` is added to its square."""
+    best, rows = (curves * curves + bonus).argmax(axis=1), np.arange(len(curves))
+    signs = np.sign(curves[rows, best])
+    before, at, after = (signs * curves[rows, (best + step) % BLOCK] for step in (-1, 0, 1))
+    fraction = np.clip((after - before) / np.maximum(2 * (2 * at - before - after), 1e-12), -0.5, 0.5)
+    return LAGS[best] + fraction, signs * (at + (after - before) * fraction / 4)
+
+
+def pair_peaks(phasors: Spectra) -> tuple[Floats, Floats]:
+    """For all pairs (node, node): the signed height of their best delay, in standard deviations, and that delay."""
     nodes = phasors.shape[2]
-    weighted, conjugates = (phasors * weights[:, :, None]).transpose(0, 2, 1), phasors.conj()
+    left, right = np.ascontiguousarray(phasors.transpose(0, 2, 1)), phasors.conj()
     heights, lags = np.zeros((2, nodes, nodes), np.float32)
     for first in range(0, nodes, _ROWS):
-        cross = (weighted[:, first : first + _ROWS] @ conjugates[:, :, first:]).reshape(BINS, -1)
-        even, odd = _COSINES @ np.ascontiguousarray(cross.real), _SINES @ np.ascontiguousarray(cross.imag)
-        either_way = even + np.abs(odd)
-        best = either_way.argmax(axis=0), np.arange(cross.shape[1])
-        heights[first : first + _ROWS, first:] = (either_way[best] / chance(cross)).reshape(-1, nodes - first)
-        lags[first : first + _ROWS, first:] = np.copysign(_LAGS[best[0]], -odd[best]).reshape(-1, nodes - first)
+        cross = (left[:, first : first + _ROWS] @ right[:, :, first:]).reshape(BINS, -1)
+        even, odd = np.ascontiguousarray(cross.real).T @ _COSINES.T, np.ascontiguousarray(cross.imag).T @ _SINES.T
+        best = np.arange(cross.shape[1]), (np.abs(even) + np.abs(odd)).argmax(axis=1)
+        even, odd = even[best], odd[best]
+        heights[first : first + _ROWS, first:] = ((even + np.copysign(odd, even)) / chance(cross)).reshape(
+            -1, nodes - first
+        )
+        lags[first : first + _ROWS, first:] = np.copysign(_PAIR_LAGS[best[1]], -odd * even).reshape(-1, nodes - first)
     heights, lags = np.triu(heights, 1), np.triu(lags, 1)
     return heights + heights.T, lags - lags.T
-
-
-def _explained(place: TdoaVector, lags: Floats) -> NDArray[np.bool_]:
-    """The pairs whose best delay is the one that this place would give them."""
-    delays, strengths = place
-    return np.asarray((np.abs(delays[:, None] - delays - lags) < 4) & (np.outer(strengths, strengths) > 0))
-
-
-def _grow(seed: TdoaVector, phasors: Spectra, weights: Floats) -> tuple[TdoaVector, float]:
-    """The place at every node that hears it, and how far it stands out in standard deviations."""
-    delays, strengths = seed
-    weighted = (phasors * weights[:, :, None]).transpose(0, 2, 1)
-    with_itself = weights @ (phasors[0] != 0).astype(np.float32)
-    for _ in range(_GROWTH_ROUNDS):
-        template = steering(delays) * strengths
-        beam = phasors @ template.conj()[:, :, None]
-        with_others = (weighted @ beam.conj())[:, :, 0] - with_itself * template
-        delays, heights = strongest_delays(with_others, REACH)
-        excess = np.maximum(heights / (chance(with_others) + 1e-2) - 3.3, 0)
-        strengths = 0.6 * np.minimum(excess / (np.sort(excess)[-2] + 1e-6), 1)  # no one node may take over
-    return TdoaVector(delays, strengths), float(np.linalg.norm(excess))
-
-
-def _polish(fingerprint: RtfTemplate, phasors: Spectra, unexplained: Floats) -> RtfTemplate:
-    """Measures it again on its own bins alone, which tells how strong each path really is."""
-    return RtfTemplate(Attribution(phasors, unexplained, [fingerprint]).evidence(0))

@@ -1,4 +1,4 @@
-"""Each node's noise floor, and which nodes are broken, from the levels in their sketches.
+"""Which nodes are broken, from the levels in their sketches.
 
 Nothing here depends on the absolute level: a node is compared with its own past and with the rest of the room.
 A verdict stands until there is evidence against it, so a quiet room changes nothing.
@@ -8,7 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.primitives.units import Floats
-from micmesh.dsp.tracking.sketch import LEVELS, SILENCE_DB, Sketched
+from micmesh.dsp.tracking.levels import quantile
+from micmesh.dsp.tracking.sketch import BAND_EDGES, SILENCE_DB, Sketched
 
 _REFRESHES = 20  # how many are remembered
 _LEAST_REFRESHES = 3  # before a node is judged
@@ -21,19 +22,15 @@ _CLIPPED_REFRESHES = 5
 _FLAT_TOPPED_DB = 5.5  # peak over rms; loud speech has 8 to 11
 _CLIPPING_REFRESHES = 600  # a node that clips only does so now and then, so it is distrusted for minutes
 
-_LOWS, _HIGHS, _LOUDEST, _PEAK = slice(0, LEVELS), slice(LEVELS, 2 * LEVELS), -2, -1
-
-
-def quantile(values: Floats, share: float, axis: int = 0) -> Floats:
-    """The value that `share` of the others lie below, NaNs aside. Many times faster than `np.nanquantile`."""
-    places = np.round(share * np.maximum(np.isfinite(values).sum(axis=axis, keepdims=True) - 1, 0)).astype(int)
-    return np.take_along_axis(np.sort(values, axis=axis), places, axis=axis).squeeze(axis)
+_WIDE_BANDS = np.searchsorted(BAND_EDGES, [2, *range(16, 209, 24)])  # in which steady noise hardly varies
+_LEVELS = len(_WIDE_BANDS)
+_LOWS, _HIGHS, _LOUDEST, _PEAK = slice(0, _LEVELS), slice(_LEVELS, 2 * _LEVELS), -2, -1
 
 
 class Health:
     def __init__(self) -> None:
-        self.floors_db: Floats = np.zeros((0, LEVELS), np.float32)  # (node, level); NaN if unknown
-        self._history = np.zeros((_REFRESHES, 0, 2 * LEVELS + 2), np.float32)
+        self._floors_db: Floats = np.zeros((0, _LEVELS), np.float32)  # (node, level); NaN if unknown
+        self._history = np.zeros((_REFRESHES, 0, 2 * _LEVELS + 2), np.float32)
         self._deaf, self._noisy = np.zeros((2, 0), bool)
         self._clipping_for = np.zeros(0, int)
         self._ceilings_db: Floats = np.zeros(0, np.float32)  # where each was last heard to clip
@@ -51,8 +48,8 @@ class Health:
     def hear(self, sketched: Sketched) -> None:
         self._history = np.concatenate([self._history[1:], _summarise(sketched)[None]])
         known = np.isfinite(self._history[..., _LOUDEST]).sum(axis=0) >= _LEAST_REFRESHES
-        self.floors_db = np.fmin.reduce(self._history[..., _LOWS])
-        ranges_db = np.fmax.reduce(self._history[..., _HIGHS]) - self.floors_db
+        self._floors_db = np.fmin.reduce(self._history[..., _LOWS])
+        ranges_db = np.fmax.reduce(self._history[..., _HIGHS]) - self._floors_db
         self._judge_hearing(ranges_db.mean(axis=1), known)
         self._judge_noise()
         self._judge_clipping()
@@ -67,7 +64,7 @@ class Health:
         """A high floor alone may be a high gain. It is noise only if it also leaves less room for speech."""
         lows_db, highs_db = self._history[..., _LOWS], self._history[..., _HIGHS]
         unheard = 0 * lows_db  # NaN where sketches were lost: the room's quietest moment may have been among them
-        raised_db = self.floors_db - np.fmin.reduce(quantile(lows_db, 0.5, axis=1)[:, None] + unheard)
+        raised_db = self._floors_db - np.fmin.reduce(quantile(lows_db, 0.5, axis=1)[:, None] + unheard)
         louder_db = np.fmax.reduce(highs_db) - np.fmax.reduce(quantile(highs_db, 0.5, axis=1)[:, None] + unheard)
         known = np.isfinite(lows_db[..., 0]).sum(axis=0) >= 2 * _LEAST_REFRESHES  # so that speech has paused
         drowned = ((raised_db > _NOISY_DB) & (raised_db - louder_db > _QUIET_DB)).any(axis=1)
@@ -87,9 +84,10 @@ class Health:
 
 def _summarise(sketched: Sketched) -> Floats:
     """One refresh as a row for each node. Digital silence is a gap in the recording, and says nothing of the floor."""
-    sounding_db = np.where(sketched.peaks_db[..., None] > SILENCE_DB, sketched.levels_db, np.nan)
+    powers = np.add.reduceat(10 ** (sketched.levels_db / 10), _WIDE_BANDS, axis=2)
+    sounding_db = np.where(sketched.peaks_db[..., None] > SILENCE_DB, 10 * np.log10(powers), np.nan)
     lows_db = np.maximum(sounding_db[1:], sounding_db[:-1]).min(axis=0)
-    totals_db = 10 * np.log10((10 ** (sketched.levels_db / 10)).sum(axis=2))
+    totals_db = 10 * np.log10(powers.sum(axis=2))
     loudest_db = np.fmax.reduce(totals_db)
     peaks_db = np.fmax.reduce(np.where(totals_db == loudest_db, sketched.peaks_db, np.nan))
     return np.column_stack([lows_db, np.fmax.reduce(sounding_db), loudest_db, peaks_db])

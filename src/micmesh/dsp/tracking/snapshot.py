@@ -1,4 +1,4 @@
-"""A signature is what one survey tells another of a talker: enough to know them again, and to rank the nodes."""
+"""A track as bytes. It tells heads where a talker is, and tells the next coordinator how to know them again."""
 
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
@@ -7,75 +7,69 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.tracking.ranking import Mean
-from micmesh.dsp.tracking.rtf import RtfTemplate
-from micmesh.dsp.tracking.source import BEYOND_DOUBT, Source
+from micmesh.dsp.primitives.units import Floats
+from micmesh.dsp.tracking.nets import VOICE_SIZE
 from micmesh.dsp.tracking.tdoa import TdoaVector
-from micmesh.dsp.tracking.voice import PITCHES, SHAPES, Voice
+from micmesh.dsp.tracking.track import Track
 
 _MOST_NODES = 120
-_TALKER = np.dtype(
-    [("pitches", "u1", PITCHES), ("shape", "<i2", SHAPES), ("slots", "u1"), ("hearings", "<u4"), ("age_slots", "<u4")]
-)
-_NODE = np.dtype([("node", "<u2"), ("delay", "<i2"), ("strength", "u1"), ("prominence", "i1")])
-_STEPS_PER_SAMPLE, _STEPS_PER_DB = 16, 4
-_HEARSAY_CELLS = 40.0  # what another survey's levels weigh against this one's own
+_TALKER = np.dtype([("voice", "i1", VOICE_SIZE), ("voice_step", "<u2"), ("hearings", "<u4"), ("age_slots", "<u4")])
+_NODE = np.dtype([("node", "<u2"), ("delay", "<i2"), ("strength", "i1"), ("score", "i1")])
+_STEPS_PER_SAMPLE, _STEPS_PER_DB, _STEPS_PER_VOICE = 16, 4, 256
+_HEARSAY_WEIGHT = 5.0  # how many hearings another coordinator's scores count as
+_EVIDENCE = 100.0  # it has been given a stream, so it is beyond doubt
 
 
-def sign(source: Source, nodes: Sequence[int]) -> bytes:
-    delays, strengths = source.place
-    columns = np.argsort(-strengths)[: min(_MOST_NODES, np.count_nonzero(strengths))]
-    pitches, shape_db, slots = source.voice
-    age_slots = max(source.last_heard_slot - source.born_slot, 0) % 2**32
-    talker = np.array((pitches * 255, np.round(shape_db * _STEPS_PER_DB), slots, source.hearings, age_slots), _TALKER)
-    signed = np.empty(len(columns), _NODE)
-    signed["node"] = np.array(nodes)[columns]
-    signed["delay"] = np.round(delays[columns] * _STEPS_PER_SAMPLE)
-    signed["strength"] = np.ceil(np.minimum(strengths[columns], 1) * 255)
-    signed["prominence"] = _signed_bytes(source.prominence.values_db[columns])
-    return talker.tobytes() + signed.tobytes()
+def encode(track: Track, nodes: Sequence[int]) -> bytes:
+    """`nodes` names the track's columns."""
+    known = np.flatnonzero(track.score_weights)
+    columns = known[np.argsort(-track.scores_db[known])[:_MOST_NODES]]
+    step = min(int(np.abs(track.voice).max() * _STEPS_PER_VOICE / 127) + 1, 2**16 - 1)
+    age_slots = max(track.heard_slot - track.born_slot, 0) % 2**32
+    talker = np.array((_bytes(track.voice * _STEPS_PER_VOICE / step), step, track.hearings % 2**32, age_slots), _TALKER)
+    paths = np.empty(len(columns), _NODE)
+    paths["node"] = np.array(nodes)[columns]
+    paths["delay"] = np.round(track.paths.delays[columns] * _STEPS_PER_SAMPLE)
+    paths["strength"] = _bytes(track.paths.strengths[columns] * 127)
+    paths["score"] = _bytes(track.scores_db[columns] * _STEPS_PER_DB)
+    return talker.tobytes() + paths.tobytes()
 
 
 class Snapshot(NamedTuple):
-    voice: Voice
+    voice: Floats
     hearings: int
     age_slots: int
-    signed: NDArray[np.void]
+    paths: NDArray[np.void]
 
     @classmethod
-    def read(cls, signature: bytes) -> "Snapshot | None":
-        nodes, left_over = divmod(len(signature) - _TALKER.itemsize, _NODE.itemsize)
+    def decode(cls, data: bytes) -> "Snapshot | None":
+        nodes, left_over = divmod(len(data) - _TALKER.itemsize, _NODE.itemsize)
         if left_over or not 0 < nodes <= _MOST_NODES:
             return None
-        pitches, shape, slots, hearings, age_slots = np.frombuffer(signature, _TALKER, count=1)[0]
-        voice = Voice(pitches / 255, shape / _STEPS_PER_DB, float(slots))
-        return cls(voice, int(hearings), int(age_slots), np.frombuffer(signature, _NODE, offset=_TALKER.itemsize))
+        voice, step, hearings, age_slots = np.frombuffer(data, _TALKER, count=1)[0]
+        paths = np.frombuffer(data, _NODE, offset=_TALKER.itemsize)
+        return cls(voice * np.float32(step / _STEPS_PER_VOICE), max(int(hearings), 1), int(age_slots), paths)
 
     @property
     def nodes(self) -> list[int]:
-        return [int(node) for node in self.signed["node"]]
+        return [int(node) for node in self.paths["node"]]
 
-    def source(self, columns: list[int], width: int, slot: int) -> Source:
-        """The talker, in a survey that has `width` nodes and keeps this signature's in `columns`."""
-        place, prominence = TdoaVector(*np.zeros((2, width), np.float32)), Mean.empty(width)
-        place.delays[columns] = self.signed["delay"] / _STEPS_PER_SAMPLE
-        place.strengths[columns] = self.signed["strength"] / 255
-        prominence.values_db[columns] = self.signed["prominence"] / _STEPS_PER_DB
-        prominence.weights[columns] = _HEARSAY_CELLS
-        source = Source(RtfTemplate.of(place), slot)
-        source.voice, source.prominence, source.seat = self.voice, prominence, place
-        source.hearings, source.born_slot = self.hearings, slot - self.age_slots
-        source.proof, source.clocks_changed = BEYOND_DOUBT, True
-        return source
+    def track(self, columns: list[int], width: int, slot: int) -> Track:
+        """As if last heard at `slot`, in a tracker that has `width` nodes and keeps this snapshot's in `columns`."""
+        delays, strengths, scores_db, weights, shortfalls_db = np.zeros((5, width), np.float32)
+        delays[columns], strengths[columns] = self.paths["delay"] / _STEPS_PER_SAMPLE, self.paths["strength"] / 127
+        scores_db[columns], weights[columns] = self.paths["score"] / _STEPS_PER_DB, _HEARSAY_WEIGHT
+        by_node = TdoaVector(delays, strengths), scores_db, weights, shortfalls_db
+        return Track(*by_node, self.voice, _EVIDENCE, 0.5, slot - self.age_slots, slot, self.hearings, history=0)
 
 
 @lru_cache(32)
-def paths_in(signature: bytes) -> Mapping[int, tuple[float, float]]:
-    """By node: the direct path's delay in samples, and its strength. Empty if the bytes are no signature."""
-    read = Snapshot.read(signature)
-    arrivals = read.signed[["node", "delay", "strength"]].tolist() if read else []
-    return {node: (delay / _STEPS_PER_SAMPLE, strength / 255) for node, delay, strength in arrivals}
+def paths_in(data: bytes) -> Mapping[int, tuple[float, float]]:
+    """By node: the path's delay in samples, and its signed strength. Empty if the bytes are no snapshot."""
+    snapshot = Snapshot.decode(data)
+    paths = snapshot.paths[["node", "delay", "strength"]].tolist() if snapshot else []
+    return {node: (delay / _STEPS_PER_SAMPLE, strength / 127) for node, delay, strength in paths if strength}
 
 
-def _signed_bytes(values_db: NDArray[np.floating]) -> NDArray[np.int8]:
-    return np.clip(np.round(values_db * _STEPS_PER_DB), -127, 127).astype(np.int8)
+def _bytes(values: Floats) -> NDArray[np.int8]:
+    return np.clip(np.round(values), -127, 127).astype(np.int8)

@@ -1,36 +1,39 @@
-"""Follows the sources of speech in a room: hears the known ones again, and looks for new ones in what is left.
+"""A multi-target tracker: global nearest neighbour assignment, with tracks confirmed by a running log-odds score.
 
-A new place is only a candidate until fresh sound comes from it too. Then it is either a talker who has moved, or
-a new talker. While that is in doubt, the streams of those who it may be must not be muted.
+See Blackman and Popoli, "Design and Analysis of Modern Tracking Systems", chapter 6. One learned log-likelihood
+ratio, `same_talker`, decides both which track a detection belongs to and whether two tracks are one talker's.
+
+Its mistakes are not equal. A talker taken for a newcomer goes on under another stream id, but two talkers taken for one
+lose their words. So tracks are joined only at good odds, and a voice that may be anyone's soon gets its own stream.
 """
 
-from collections.abc import Callable
-from itertools import combinations
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from scipy.optimize import linear_sum_assignment
 
-from micmesh.dsp.primitives.units import Floats, Spectra
-from micmesh.dsp.tracking.association import chances, could_be, debut_at
-from micmesh.dsp.tracking.gcc_phat import discover
-from micmesh.dsp.tracking.health import quantile
-from micmesh.dsp.tracking.identity import identify, is_being_passed, is_shadow, left_behind, stepper_to
-from micmesh.dsp.tracking.masks import Attribution, Part
-from micmesh.dsp.tracking.ranking import UsualLevels
-from micmesh.dsp.tracking.rtf import RtfTemplate
-from micmesh.dsp.tracking.sketch import BINS_PER_BAND, Sketched
-from micmesh.dsp.tracking.source import RESET_CLOCKS_M, Sound, Source
-from micmesh.dsp.tracking.tdoa import SAME_M
+from micmesh.dsp.primitives.units import SLOT_S, Floats
+from micmesh.dsp.tracking.nets import Weights, same_talker
+from micmesh.dsp.tracking.pairs import pair_features
+from micmesh.dsp.tracking.track import Track
 
-_AUDIBLE_DB = 8.0  # above the floor, at a few nodes
-_SIGHTING_CLARITY, _STEP_CLARITY = 0.5, 0.8
-_FEW_NODES = 8
-_DOUBLE_M = 0.12
-_SIGHTING_S, _CANDIDATE_S = 4.0, 30.0  # how long one is kept unheard: at first, and if it is speech at rest
-_POSSIBLE = 0.015  # the least chance that a voice is a silent talker's, for that to be a doubt
-_PROOF_TO_DOUBT = 0.5  # of a candidate, before it raises a doubt
-_SHADOW_HEARINGS = 4  # after which a candidate that still seems another's shadow is given up
+MOST_TALKERS = 12
+FAREWELL_S = 15 * 60.0  # a talker who is silent this long has left
+
+
+class Thresholds(NamedTuple):
+    """`micmesh replay-tracker --set` shows what each one does."""
+
+    detection: float = -1.0  # the log odds of speech below which a detection is dropped
+    assignment: float = 0.0  # the log odds at which a detection joins a track
+    confirmation: float = 7.0  # the evidence at which a track is a talker's
+    relinking: float = 0.85  # the chance at which a track without a stream is joined to another
+    merging: float = 0.9  # and one with a stream
+    doubt: float = 0.1  # the chance from which a voice may be a silent talker's
+    patience: float = 5  # hearings of such a voice before it gets its own stream
+    jump: float = 15.0  # samples of `spread`: a talker who moves this far at once is somewhere else
+    tentative_s: float = 4.0  # how long a track without a stream is kept unheard
 
 
 class Doubt(NamedTuple):
@@ -41,147 +44,102 @@ class Doubt(NamedTuple):
 
 
 class Tracker:
-    def __init__(self, new_id: Callable[[], int]) -> None:
-        self.talkers: dict[int, Source] = {}
-        self.moved: set[int] = set()  # at the last refresh
-        self._new_id = new_id
-        self._chances: dict[Source, dict[Source, float]] = {}  # of who each source is, as of its last hearing
+    def __init__(self, new_stream: Callable[[], int], weights: Weights) -> None:
+        self.tracks: list[Track] = []
+        self.moved: set[int] = set()  # the streams whose talkers the last update found somewhere else
+        self._new_stream = new_stream
+        self._weights = weights
+        self.thresholds = Thresholds()
+        self._suspects: dict[Track, list[Track]] = {}  # who else each track may be, as of its last hearing
         self._slot = 0
-        self._usual = UsualLevels()
-        self._candidates: list[Source] = []
-        self._heard_from = np.zeros(0, bool)  # by node, at the last refresh
 
     @property
-    def _sources(self) -> list[Source]:
-        return [*self.talkers.values(), *self._candidates]
+    def talkers(self) -> dict[int, Track]:
+        return {track.stream: track for track in self.tracks if track.stream is not None}
 
     @property
     def doubts(self) -> list[Doubt]:
-        streams = {source: stream for stream, source in self.talkers.items()}
-        doubts = []
-        for source, who in self._chances.items():
-            speaks_now = source.last_heard_slot == self._slot
-            if source in streams or (speaks_now and source.proof > _PROOF_TO_DOUBT):
-                doubts += [
-                    Doubt(streams[talker], None if speaks_now else streams[source])
-                    for talker, chance in who.items()
-                    if chance > _POSSIBLE and talker in streams and could_be(talker, source)
-                ]
-        return doubts
+        return [
+            Doubt(suspect.stream, None if track.heard_slot == self._slot else track.stream)
+            for track, suspects in self._suspects.items()
+            for suspect in suspects
+            if suspect.stream is not None
+            and suspect.heard_slot < track.heard_slot
+            and (track.stream is not None or track.heard_slot == self._slot)
+        ]
 
-    def widen(self, nodes: int) -> None:
-        self._heard_from = np.pad(self._heard_from, (0, nodes - len(self._heard_from)))
-        for source in self._sources:
-            source.widen(nodes)
+    @property
+    def _room_age_s(self) -> float:
+        return SLOT_S * (self._slot - min(track.born_slot for track in self.tracks))
 
-    def hear(self, sketched: Sketched, floors_db: Floats, slot: int) -> None:
-        """Takes in the sketches of the slots up to `slot`."""
-        heard_from = np.asarray(np.isfinite(sketched.peaks_db).any(axis=0))
-        bands_db = sketched.levels_db[:, :, 1:-1]
-        sound = Sound(slot, sketched, bands_db - floors_db[:, 1:-1], self._usual.prominence_db(bands_db))
-        loud_bands = quantile(sound.excess_db, 0.95, axis=1) > _AUDIBLE_DB
-        audible = np.repeat(loud_bands.T, BINS_PER_BAND, axis=0).astype(np.float32)
-        heard = self._recognise(sketched.phasors, audible, slot)
-        sighted = [] if _is_cut_off(heard_from) else _search(sketched.phasors, audible, list(heard.values()))
-        self._credit(sound, Attribution(sketched.phasors, audible, [*heard.values(), *sighted]), list(heard))
+    def update(self, detections: Sequence[Track], slot: int, may_confirm: bool = True) -> None:
         self._slot, self.moved = slot, set()
-        self._update_chances(slot)
-        self._candidates = [candidate for candidate in self._candidates if not self._settle(candidate, slot)]
-        self.talkers = {each: source for each, source in self.talkers.items() if not source.is_ghost}
-        self._drop_doubles(slot)
-        self._drop_left_behind()
-        self._chances = {source: self._chances[source] for source in self._sources if source in self._chances}
-        if len(returned := np.flatnonzero(heard_from & ~self._heard_from)) > 1:
-            for talker in self.talkers.values():
-                talker.note_restarts(returned.tolist())
-        self._heard_from = heard_from
+        self._assign([each for each in detections if each.evidence > self.thresholds.detection])
+        if heard := [track for track in self.tracks if track.heard_slot == slot]:
+            self._identify(heard, may_confirm)
+        self._prune()
 
-    def _recognise(self, phasors: Spectra, audible: Floats, slot: int) -> dict[Source, RtfTemplate]:
-        """The known sources that are sounding, each with its fingerprint moved to where it is now."""
-        sources = [source for source in self._sources if not is_being_passed(source, slot, self._sources)]
-        attribution = Attribution(phasors, audible, [source.fingerprint for source in sources])
-        return {
-            sources[index]: followed
-            for index in attribution.sounding()
-            if (followed := sources[index].fingerprint.followed(attribution.evidence(index)))
-        }
+    def _drop(self, track: Track) -> None:
+        self.tracks.remove(track)
+        self._suspects.pop(track, None)
+        track.stream = None
 
-    def _credit(self, sound: Sound, attribution: Attribution, known: list[Source]) -> None:
-        """Gives each part of the sound to its source. Fingerprints after the known sources' are of new places."""
-        latest: dict[Source, tuple[RtfTemplate, Part]] = {}
-        for index in attribution.sounding():
-            fingerprint, part = attribution.fingerprints[index], attribution.part(index)
-            if index < len(known):
-                if part.is_echo and known[index].clocks_changed:
-                    continue  # only the nodes that kept their clocks still fit, and the rest have found it anew
-                latest[known[index]] = fingerprint.learned(attribution.evidence(index)), part
-            elif source := stepper_to(fingerprint.place, sound.slot, self._sources):
-                is_later = source not in latest or (not source.is_seated and part.middle > latest[source][1].middle)
-                if is_later and fingerprint.place.clarity > _STEP_CLARITY:
-                    latest[source] = fingerprint, part
-            elif not part.is_echo:
-                debut = debut_at(fingerprint.place, self.talkers.values(), sound.slot)
-                self._candidates.append(Source(fingerprint, sound.slot, debut))
-                latest[self._candidates[-1]] = fingerprint, part
-        for source, (fingerprint, part) in latest.items():
-            source.hear(fingerprint, sound, part)
+    def _log_odds(self, heard: Sequence[Track], known: Sequence[Track]) -> Floats:
+        """(heard, known): that the one is the other, against its being none of them."""
+        log_odds: Floats = same_talker(self._weights, *pair_features(heard, known, self._room_age_s))
+        return log_odds
 
-    def _update_chances(self, slot: int) -> None:
-        """Of those just heard. A talker is beyond doubt once all who it might have been have spoken."""
-        for source in self._sources:
-            if source.last_heard_slot == slot and source.debut:
-                self._chances[source] = who = chances(source, self.talkers.values())
-                if source not in self._candidates and len(who) == 1:
-                    source.debut = None
-                    del self._chances[source]
+    def _assign(self, detections: list[Track]) -> None:
+        unassigned = list(detections)
+        if detections and self.tracks:
+            margins = np.maximum(self._log_odds(detections, self.tracks) - self.thresholds.assignment, 0)
+            for row, column in zip(*linear_sum_assignment(margins, maximize=True), strict=True):
+                if margins[row, column]:
+                    self._follow(self.tracks[column], detections[row])
+                    unassigned.remove(detections[row])
+        self.tracks += unassigned
 
-    def _settle(self, candidate: Source, slot: int) -> bool:
-        """Makes a talker of a candidate, old or new, or gives it up. False if it is better to hear more first."""
-        if candidate.last_heard_slot < slot or not candidate.is_speech:
-            kept_s = _CANDIDATE_S if candidate.is_speech and candidate.trail.is_still else _SIGHTING_S
-            return candidate.is_ghost or candidate.silence_s(slot) > kept_s
-        if is_shadow(candidate, self._sources):
-            return candidate.hearings > _SHADOW_HEARINGS
-        talker = identify(candidate, self.talkers.values(), chances(candidate, self.talkers.values()))
-        if talker is candidate:
-            self.talkers[self._new_id()] = candidate
-            if not candidate.seat and not candidate.trail.is_stirring:
-                candidate.seat = candidate.place  # or a neighbour's first words would seem to be its next step
-        elif talker:
-            if talker.place.distance_m(candidate.place) > RESET_CLOCKS_M:
-                self.moved |= {stream for stream, source in self.talkers.items() if source is talker}
-            talker.move_to(candidate)
-        return talker is not None
+    def _identify(self, heard: list[Track], may_confirm: bool) -> None:
+        """Joins each track that was just heard to another, or gives it a stream, or waits to hear more."""
+        known, limits = list(self.tracks), self.thresholds
+        for track, log_odds in zip(heard, self._log_odds(heard, known), strict=True):
+            if track not in self.tracks:
+                continue
+            odds = np.exp(log_odds.clip(max=30)) * [other is not track and other in self.tracks for other in known]
+            chances = odds / (1 + odds.sum())
+            if chances.max() > (limits.relinking if track.stream is None else limits.merging):
+                self._merge(known[chances.argmax()], track)
+                continue
+            suspects = [other for other, chance in zip(known, chances, strict=True) if chance > limits.doubt]
+            self._suspects[track] = suspects
+            is_new = track.hearings >= limits.patience or all(other.stream is None for other in suspects)
+            if track.stream is None and track.evidence > limits.confirmation and is_new and may_confirm:
+                track.stream = self._new_stream()
 
-    def _drop_doubles(self, slot: int) -> None:
-        """Of two talkers at rest in one place, the one with the later id goes."""
-        at_rest = sorted((each, source) for each, source in self.talkers.items() if not source.trail.is_walking)
-        for (_, earlier), (double, later) in combinations(at_rest, 2):
-            heard = slot in (earlier.last_heard_slot, later.last_heard_slot)
-            if heard and earlier.place.distance_m(later.place) < _DOUBLE_M:
-                self.talkers.pop(double, None)
+    def _merge(self, kept: Track, heard: Track) -> None:
+        """A stream that fell silent before the other began is the one to end. Of two that overlap, the later one is."""
+        streams = [stream for stream in (kept.stream, heard.stream) if stream is not None]
+        has_fallen_silent = heard.stream is not None and kept.heard_slot <= heard.born_slot
+        kept.stream = None if has_fallen_silent or kept.stream != min(streams, default=None) else kept.stream
+        self._follow(kept, heard)
+        kept.stream = heard.stream if kept.stream is None else kept.stream
+        self._suspects.pop(kept, None)
+        self._drop(heard)
 
-    def _drop_left_behind(self) -> None:
-        """Ends the stream of a talker who turns out to have been given another."""
-        for new in list(self.talkers.values()):
-            if old := left_behind(new, self._chances.get(new, {})):
-                self.talkers = {each: source for each, source in self.talkers.items() if source is not old}
-                new.debut = None  # or the next likeliest would go too
-                del self._chances[new]
+    def _follow(self, track: Track, later: Track) -> None:
+        if track.absorb(later) > self.thresholds.jump and track.stream is not None:
+            self.moved.add(track.stream)
 
-
-def _is_cut_off(heard_from: NDArray[np.bool_]) -> bool:
-    """A few nodes that have lost the rest of the room would only find the known talkers again, under new ids."""
-    return bool(heard_from.sum() < min(_FEW_NODES, heard_from.size / 2))
-
-
-def _search(phasors: Spectra, audible: Floats, heard: list[RtfTemplate]) -> list[RtfTemplate]:
-    """Fingerprints of any other places that are sounding."""
-    places = [fingerprint.place for fingerprint in heard]
-    sighted = []
-    for fingerprint in discover(phasors, Attribution(phasors, audible, heard).unexplained(), places):
-        place = fingerprint.place
-        if place.clarity > _SIGHTING_CLARITY and all(place.distance_m(each) > SAME_M for each in places):
-            sighted.append(fingerprint)
-            places.append(place)
-    return sighted
+    def _prune(self) -> None:
+        """When there are too many talkers, the one who has said least for the longest gives way."""
+        for track in list(self.tracks):
+            kept_s = FAREWELL_S if track.evidence > self.thresholds.confirmation else self.thresholds.tentative_s
+            if SLOT_S * (self._slot - track.heard_slot) > kept_s:
+                self._drop(track)
+        while len(self.talkers) > MOST_TALKERS or len(self.tracks) > 2 * MOST_TALKERS:
+            crowded = (
+                self.talkers.values()
+                if len(self.talkers) > MOST_TALKERS
+                else set(self.tracks) - {*self.talkers.values()}
+            )
+            self._drop(max(crowded, key=lambda track: (self._slot - track.heard_slot) / np.sqrt(track.hearings)))

@@ -87,15 +87,17 @@ class _ScriptedTracker:
                 self._streams[talker] = self._new_stream()
         self._publish()
 
-    def signature(self, stream: int) -> bytes:
+    def snapshot(self, stream: int) -> bytes:
         return bytes(talker for talker, its in self._streams.items() if its == stream)
 
-    def adopt(self, stream: int, signature: bytes, slot: int) -> None:
-        self._streams[signature[0]] = min(stream, self._streams.get(signature[0], stream))
+    def adopt(self, stream: int, snapshot: bytes, slot: int) -> None:
+        self._streams[snapshot[0]] = min(stream, self._streams.get(snapshot[0], stream))
         self._publish()
 
-    def forget(self, stream: int) -> None:
-        self._streams = {talker: its for talker, its in self._streams.items() if its != stream}
+    def relabel(self, streams: Mapping[int, int | None]) -> None:
+        self._streams = {
+            talker: new for talker, its in self._streams.items() if (new := streams.get(its, its)) is not None
+        }
         self._publish()
 
     def layout(self) -> Mapping[int, tuple[float, float]]:

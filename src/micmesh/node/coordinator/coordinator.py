@@ -2,13 +2,16 @@
 
 from collections import deque
 
+from msgspec.structs import replace
+
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.node.coordinator import grouping
 from micmesh.node.coordinator.handover import Handover
 from micmesh.node.coordinator.load_shedding import LoadShedder
 from micmesh.node.coordinator.membership import Membership
 from micmesh.node.coordinator.node_status import node_status_reports
-from micmesh.node.coordinator.talker_tracker import REFRESH_SLOTS, TalkerTracker
+from micmesh.node.coordinator.talker_tracker import TalkerTracker
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Closed, Heartbeat, Outdated, Rankings, Ready, Sketches, Topic, signal_topic
 from micmesh.protocol.plan import Group, Plan, next_serial
@@ -21,87 +24,88 @@ _BEAT_EVERY_S = 2 * SLOT_S
 _JAMMED_BEAT_EVERY_S = 0.027  # a jam drops whatever comes at the wrong time in a slot, and only a beat can end it
 _NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still
 _IMPROVE_EVERY_S = 6.0
-_CENSUS_EVERY_S = 2.0
+_REPORT_EVERY_S = 2.0
 _RANKED_NODES = 40  # so many that some are left on either side of a partition
 _ENDED_REMEMBERED = 12
 
 
 class Coordinator:
     def __init__(
-        self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: dict[int, bytes], now_s: float
+        self, link: Link, plans: PlanFollower, time: Timekeeper, snapshots: dict[int, bytes], now_s: float
     ) -> None:
         self._link = link
         self._plans = plans
         self._time = time
-        self._roll = Membership(now_s)
+        self._members = Membership(now_s)
         self._rate_control = RateController(now_s, plans.congestion_level)
-        self._staffing = LoadShedder(plans.newest, now_s)
-        self._survey = TalkerTracker(self._new_serial)
-        self._handover = Handover(link, self._survey, signatures, now_s)
+        self._load_shedder = LoadShedder(plans.newest, now_s)
+        self._tracker = TalkerTracker(self._new_serial)
+        self._handover = Handover(link, self._tracker, snapshots, now_s)
         self._serial = 0
         self._groups: dict[int, Group] = {}
         self._ended = deque[int](maxlen=_ENDED_REMEMBERED)
         self._ready: set[tuple[int, int]] = set()
         self._outbid = True  # whether a new plan is due even if the groups stay as they are
+        self._has_new_scores = False
         self._news = 0  # how many more beats must wake their hearers
-        self._surveyed_slot = 0
-        self._beat_at_s = self._improve_at_s = self._census_at_s = now_s
+        self._tracked_slot = 0
+        self._beat_at_s = self._improve_at_s = self._report_at_s = now_s
         self.following = 0
         if plans.newest:
             self._inherit(plans.newest, now_s)
 
     def receive(self, heard: Heard) -> None:
         if self._time.locked:
-            self._roll.note(heard)
-            self._staffing.note(heard)
+            self._members.note(heard)
+            self._load_shedder.note(heard)
             self._rate_control.note(heard, self._time.room_s(heard.at_s))
         match heard.message:
             case Sketches(first_slot=first_slot, sketches=sketches):
                 for slot, sketch in enumerate(sketches, first_slot):
-                    self._survey.add(heard.sender, slot, sketch)
+                    self._tracker.add(heard.sender, slot, sketch)
             case Heartbeat(plan=plan) | Outdated(plan=plan):
                 self._inherit(plan, heard.at_s)
             case Ready(stream=stream):
                 self._ready.add((stream, heard.sender))
             case Closed(stream=stream):
-                self._survey.forget(stream)
-                self._handover.unsigned_since_s.pop(stream, None)
+                self._tracker.relabel({stream: self._new_serial()} if stream in self._tracker.talkers else {})
+                self._handover.orphaned_since_s.pop(stream, None)
 
     def step(self, now_s: float) -> float:
         slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
-        self.following = self._roll.following(self._link.me, now_s)
+        self.following = self._members.following(self._link.me, now_s)
         self._rate_control.update(now_s, self._plans.gateway_heard_at_s)
-        if self._plans.newest and self._staffing.judge(self._plans.newest, now_s):
+        if self._plans.newest and self._load_shedder.update(self._plans.newest, now_s):
             self._improve_at_s = now_s
-        self._roll.jammed = self._rate_control.needed > 0
-        self._handover.adopt(slot, self._time.locked, now_s)
+        self._members.jammed = self._rate_control.needed > 0
+        self._handover.adopt(slot - BATCH_SLOTS - REFRESH_SLOTS, self._time.locked, now_s)
         self._replan(slot, now_s)
         if now_s >= self._beat_at_s or self._rate_control.level > self._plans.congestion_level:
             self._beat(now_s)
-            self._handover.sign(self._groups, now_s)
-            self._handover.ask(self._roll, now_s)
-            self._take_census(now_s)
-            return now_s  # sends all that before the survey's long work
-        if (sketched_slot := slot - BATCH_SLOTS - 1) >= self._surveyed_slot + REFRESH_SLOTS:
-            self._surveyed_slot = max(self._surveyed_slot + REFRESH_SLOTS, sketched_slot - REFRESH_SLOTS)
-            if not self._handover.holds_up_the_survey(now_s):
-                self._refresh(slot, now_s)
+            self._handover.broadcast(self._groups, now_s)
+            self._handover.ask(self._members, now_s)
+            self._report_status(now_s)
+            return now_s  # sends all that before the tracker's long work
+        if (sketched_slot := slot - BATCH_SLOTS) >= self._tracked_slot + REFRESH_SLOTS:
+            self._tracked_slot = max(self._tracked_slot + REFRESH_SLOTS, sketched_slot - REFRESH_SLOTS)
+            if not self._handover.orphaned_since_s:  # or their talkers would be found again, under other ids
+                self._refresh(now_s)
             return now_s
         return self._beat_at_s
 
     def resign(self) -> None:
         self._link.listen(self)
 
-    def _refresh(self, slot: int, now_s: float) -> None:
-        doubts = self._survey.doubts
-        self._survey.refresh(self._surveyed_slot)
-        self._handover.reclaim(self._groups, slot)
-        for stream in self._survey.moved & self._groups.keys():
-            group = self._groups[stream]  # with no nodes, it is seated afresh
-            self._groups[stream] = Group(stream, group.born_slot, (), group.head, moves=(group.moves + 1) % 256)
-            self._handover.sign_next(stream)
+    def _refresh(self, now_s: float) -> None:
+        doubts = self._tracker.doubts
+        self._tracker.refresh(self._tracked_slot)
+        heard = [stream for stream, it in self._tracker.talkers.items() if it.last_heard_slot == self._tracked_slot]
+        self._handover.tell_heads(stream for stream in heard if stream in self._groups)
+        self._has_new_scores = True
+        for stream in self._tracker.moved & self._groups.keys():
+            self._groups[stream] = replace(self._groups[stream], moves=(self._groups[stream].moves + 1) % 256)
             self._outbid = True
-        if self._survey.doubts != doubts:
+        if self._tracker.doubts != doubts:
             self._beat_at_s = now_s
 
     def _new_serial(self) -> int:
@@ -119,40 +123,42 @@ class Coordinator:
             if group.stream not in self._groups and group.stream not in self._ended:
                 clashes = not taken.isdisjoint(group.nodes)
                 self._groups[group.stream] = Group(group.stream, group.born_slot, (), None) if clashes else group
-                self._handover.unsigned_since_s[group.stream] = now_s
+                self._handover.orphaned_since_s[group.stream] = now_s
                 self._outbid = True
 
     def _replan(self, slot: int, now_s: float) -> None:
         groups = self._follow_talkers(slot + _NOTICE_SLOTS)
-        if self._roll.is_taken(now_s):
-            regroup = grouping.improve if now_s >= self._improve_at_s else grouping.mend
-            groups = regroup(groups, self._situation(now_s))
-            if regroup is grouping.improve:
-                self._improve_at_s = now_s + 1
+        if self._members.is_taken(now_s):
+            situation = self._situation(now_s)
+            if now_s >= self._improve_at_s:
+                groups, self._improve_at_s = grouping.improve(groups, situation), now_s + 1
+            elif self._has_new_scores:
+                groups = grouping.follow(groups, situation)
+            groups, self._has_new_scores = grouping.mend(groups, situation), False
         if self._outbid or groups != tuple(self._groups.values()):
             self._publish(groups, slot + _NOTICE_SLOTS, now_s)
 
     def _follow_talkers(self, from_slot: int) -> tuple[Group, ...]:
         """The groups as they are, less those of talkers who have gone, plus empty ones for talkers just found."""
-        talkers, unsigned = self._survey.talkers, self._handover.unsigned_since_s
-        kept = [group for stream, group in self._groups.items() if stream in talkers or stream in unsigned]
+        talkers, orphaned = self._tracker.talkers, self._handover.orphaned_since_s
+        kept = [group for stream, group in self._groups.items() if stream in talkers or stream in orphaned]
         return (*kept, *(Group(stream, from_slot, (), None) for stream in talkers if stream not in self._groups))
 
     def _situation(self, now_s: float) -> grouping.Situation:
-        scores_db = {stream: talker.scores for stream, talker in self._survey.talkers.items()}
-        for stream in self._handover.unsigned_since_s:
+        scores_db = {stream: talker.scores for stream, talker in self._tracker.talkers.items()}
+        for stream in self._handover.orphaned_since_s:
             scores_db[stream] = dict.fromkeys(self._groups[stream].nodes, 0.0)
-        usable = self._roll.alive(now_s) - self._survey.faulty - {self._link.me}
-        if len(usable) < 3 * len(scores_db):  # the survey would delay this node's signal, but it cannot be spared
-            usable |= {self._link.me} - self._survey.faulty
-        unsteady = {node for node, report in self._roll.reports.items() if not report.steady}
-        return grouping.Situation(scores_db, usable, self._ready, unsteady, self._staffing.limits)
+        usable = self._members.alive(now_s) - self._tracker.faulty - {self._link.me}
+        if len(usable) < 3 * len(scores_db):  # tracking would delay this node's signal, but it cannot be spared
+            usable |= {self._link.me} - self._tracker.faulty
+        unsteady = {node for node, report in self._members.reports.items() if not report.steady}
+        return grouping.Situation(scores_db, usable, self._ready, unsteady, self._load_shedder.limits)
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
         before, self._groups = self._groups, {group.stream: group for group in groups}
         begun, ended = self._groups.keys() - before.keys(), before.keys() - self._groups.keys()
         self._ended += ended
-        self._handover.follow(begun, ended, now_s)
+        self._handover.follow(begun, ended)
         self._ready &= {(group.stream, group.standby) for group in groups}
         plan = Plan(self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended))
         self._plans.adopt(plan)
@@ -165,7 +171,7 @@ class Coordinator:
     def _beat(self, now_s: float) -> None:
         """A new plan is announced three times, further apart than a spell of loss, before it begins."""
         assert self._plans.newest
-        beat = Heartbeat(self._plans.newest, self.following, self._rate_control.level, self._survey.doubts)
+        beat = Heartbeat(self._plans.newest, self.following, self._rate_control.level, self._tracker.doubts)
         is_news = self._news or beat.congestion_level != self._plans.congestion_level
         self._plans.obey(beat, now_s)
         self._link.send(Topic.NEWS if is_news else Topic.HEARTBEATS, beat)
@@ -173,10 +179,10 @@ class Coordinator:
         every_s = SLOT_S if self._news else _BEAT_EVERY_S
         self._beat_at_s = now_s + (_JAMMED_BEAT_EVERY_S if self._rate_control.is_jammed else every_s)
 
-    def _take_census(self, now_s: float) -> None:
-        if now_s >= self._census_at_s:
-            self._census_at_s = now_s + _CENSUS_EVERY_S
-            for census in node_status_reports(self._roll, self._survey, now_s):
-                self._link.send(Topic.REPORTS, census)
-            rankings = {stream: talker.ranking[:_RANKED_NODES] for stream, talker in self._survey.talkers.items()}
+    def _report_status(self, now_s: float) -> None:
+        if now_s >= self._report_at_s:
+            self._report_at_s = now_s + _REPORT_EVERY_S
+            for report in node_status_reports(self._members, self._tracker, now_s):
+                self._link.send(Topic.REPORTS, report)
+            rankings = {stream: talker.ranking[:_RANKED_NODES] for stream, talker in self._tracker.talkers.items()}
             self._link.send(Topic.REPORTS, Rankings(rankings))

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from micmesh.protocol.plan import Group
 
 SENDERS = 24
-_GROUP_SIZES = (2, 6)
 _REFERENCE_MARGIN_DB = 1.5
 _MEMBER_MARGIN_DB = 3.0
 _STREAMS_PER_HEAD = 3
@@ -46,13 +45,30 @@ def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     return improve(groups, situation) if broken else tuple(groups)
 
 
-def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
+def follow(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
+    """Regroups at once if a talker has a clearly better reference. Its head stays, since the talker may move on."""
+    if _references(groups, situation).nodes == [[*group.nodes[:1]] for group in groups]:
+        return tuple(groups)
+    studying = {(group.stream, group.standby) for group in groups}
+    return tuple(
+        replace(group, standby=None)
+        if group.head in group.nodes and (group.stream, group.standby) not in studying
+        else group
+        for group in improve(groups, situation)
+    )
+
+
+def _references(groups: Sequence[Group], situation: Situation) -> "_Seating":
     seats = _Seating(groups, situation)
     seats.fill(1, _REFERENCE_MARGIN_DB, [group.nodes[:1] for group in groups])
+    return seats
+
+
+def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
+    """Shares all the senders evenly among the talkers, however few they are: every head filters with all of them."""
+    seats = _references(groups, situation)
     seats.keep_heads()
-    senders = situation.limits.senders
-    least = _GROUP_SIZES[0] if senders == SENDERS else 1
-    for size in range(2, min(max(senders // max(len(groups), 1), least), _GROUP_SIZES[1]) + 1):
+    for size in range(2, math.ceil(situation.limits.senders / max(len(groups), 1)) + 1):
         seats.fill(size, _MEMBER_MARGIN_DB, [group.nodes[:size] for group in groups])
     return _appoint_heads([replace(g, nodes=tuple(n)) for g, n in zip(groups, seats.nodes, strict=True)], situation)
 
@@ -75,7 +91,8 @@ class _Seating:
                 bonus_db -= _UNSTEADY_DB * (node in self._situation.unsteady)
                 bids.append((best_db - scores_db.get(node, _UNRANKED_DB) - bonus_db, index, node))
         for _, index, node in sorted(bids):
-            if len(self.nodes[index]) < size and node in self._free:
+            has_airtime = size == 1 or len(self._situation.usable) - len(self._free) < self._situation.limits.senders
+            if len(self.nodes[index]) < size and node in self._free and has_airtime:
                 self._seat(index, node)
 
     def keep_heads(self) -> None:

@@ -29,7 +29,7 @@ class LoadShedder:
         self._wariness = 1  # lengthens the calm that is waited for, after tries that failed
         self._calm_since_s = now_s
         self._cut_at_s = self._tried_at_s = -math.inf
-        if inherited and any(it.nodes and it.reference not in (it.head, it.standby) for it in inherited.groups):
+        if inherited and any(it.nodes and it.head not in it.nodes and it.standby is None for it in inherited.groups):
             self.limits = Limits(max(len(inherited.filterers), _FEWEST_HEADS))
 
     def note(self, heard: Heard) -> None:
@@ -38,7 +38,7 @@ class LoadShedder:
                 self._calm_since_s = heard.at_s
             self._starved |= self._calls_for_a_cut(message.level) and heard.at_s > self._cut_at_s + _SETTLE_S
 
-    def judge(self, plan: Plan, now_s: float) -> bool:
+    def update(self, plan: Plan, now_s: float) -> bool:
         """Returns whether the limits have changed."""
         before, starved, self._starved = self.limits, self._starved, False
         calm_s = _CALM_FOR_SENDERS_S if before.senders < SENDERS else _CALM_FOR_A_HEAD_S

@@ -1,4 +1,4 @@
-"""The coordinator's roll call: who is alive, and who follows it."""
+"""Membership, as the coordinator sees it: which nodes are alive, and which follow it."""
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Heard

@@ -9,13 +9,13 @@ from micmesh.protocol.messages import NodeHealth, NodeStatusReport
 _NODES_A_DATAGRAM = 80
 
 
-def node_status_reports(roll: Membership, survey: TalkerTracker, now_s: float) -> list[NodeStatusReport]:
-    alive, places = roll.alive(now_s), survey.layout()
+def node_status_reports(members: Membership, tracker: TalkerTracker, now_s: float) -> list[NodeStatusReport]:
+    alive, places = members.alive(now_s), tracker.layout()
     scale = 100 / max([math.ulp(1), *(abs(along) for place in places.values() for along in place)])
     health = []
-    for node, report in sorted(roll.reports.items()):
+    for node, report in sorted(members.reports.items()):
         x, y = (round(scale * along) for along in places.get(node, (0, 0)))
-        health.append(NodeHealth(node, node in alive, node in survey.faulty, report.drift_ppm, x, y))
-    kbps = sum(report.sent_kbps for node, report in roll.reports.items() if node in alive)
+        health.append(NodeHealth(node, node in alive, node in tracker.faulty, report.drift_ppm, x, y))
+    kbps = sum(report.sent_kbps for node, report in members.reports.items() if node in alive)
     firsts = range(0, len(health), _NODES_A_DATAGRAM)
     return [NodeStatusReport(tuple(health[first : first + _NODES_A_DATAGRAM]), kbps) for first in firsts]

@@ -1,41 +1,49 @@
-"""The coordinator's survey of its room: who is talking, which nodes hear each talker best, and which are broken."""
+"""The coordinator's view of its room: who is talking, which nodes hear each talker best, and which are broken."""
 
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.primitives.units import SLOT_S, Floats
+from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.tracking.coherence import CoherenceMatrix, embed
+from micmesh.dsp.tracking.detection import detect
+from micmesh.dsp.tracking.features import describe
 from micmesh.dsp.tracking.health import Health
+from micmesh.dsp.tracking.levels import LevelHistory
+from micmesh.dsp.tracking.nets import Weights, load_weights
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, Sketched, unpack
-from micmesh.dsp.tracking.snapshot import Snapshot, sign
-from micmesh.dsp.tracking.source import Source
+from micmesh.dsp.tracking.snapshot import Snapshot, encode
+from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS, Track
 from micmesh.dsp.tracking.tracker import Doubt, Tracker
 
-REFRESH_SLOTS = 8
-MOST_TALKERS = 12
-FAREWELL_SLOTS = round(15 * 60 / SLOT_S)  # a talker who is silent this long has left
 _MOST_DOUBTS = 24  # so that a heartbeat fits its datagram
-_HELD_SLOTS = 8 * REFRESH_SLOTS
+_HELD_SLOTS = 8 * WINDOW_SLOTS
+_FEW_NODES = 8
+_DISBELIEF = -40.0  # three seconds of clear speech outweigh it
 
 
 class Talker(NamedTuple):
-    ranking: tuple[int, ...]  # healthy nodes, best first. Whether they are alive is not the survey's to say.
+    ranking: tuple[int, ...]  # healthy nodes, best first. Whether they are alive is not the tracker's to say.
     scores: Mapping[int, float]  # by node, in dB; only their differences mean anything
     last_heard_slot: int
+    first_heard_slot: int = 0  # the start of the first window that it was heard in
 
 
 class TalkerTracker:
-    def __init__(self, new_stream: Callable[[], int]) -> None:
+    def __init__(self, new_stream: Callable[[], int], weights: Weights | None = None) -> None:
         self.talkers: Mapping[int, Talker] = {}
         self.faulty: frozenset[int] = frozenset()
         self.doubts: tuple[Doubt, ...] = ()
         self.moved: frozenset[int] = frozenset()  # the streams whose talkers the last refresh found somewhere else
+        self._weights = weights or load_weights()
+        self.tracker = Tracker(new_stream, self._weights)
         self._columns: dict[int, int] = {}  # each node's place in every array
         self._width = 0
+        self._slot = 0
         self._waiting: dict[int, dict[int, bytes]] = {}  # by slot, then node
-        self._health, self._nearness, self._tracker = Health(), CoherenceMatrix(), Tracker(new_stream)
+        self._health, self._coherence, self._levels = Health(), CoherenceMatrix(), LevelHistory()
+        self._surveyed_slot = -WINDOW_SLOTS
 
     def add(self, node: int, slot: int, sketch: bytes) -> None:
         if len(sketch) != SKETCH_BYTES:
@@ -46,43 +54,51 @@ class TalkerTracker:
             del self._waiting[next(iter(self._waiting))]
 
     def refresh(self, until_slot: int) -> None:
-        """Surveys the `REFRESH_SLOTS` slots before `until_slot`, whose sketches should have arrived by now."""
+        """Looks at the `WINDOW_SLOTS` slots before `until_slot`, whose sketches should have arrived by now."""
         self._widen()
-        sketched = self._take(range(until_slot - REFRESH_SLOTS, until_slot))
+        self._slot, sketched = until_slot, self._take(range(until_slot - WINDOW_SLOTS, until_slot))
         if not self._columns:
             return
-        self._health.hear(sketched)
-        faulty = self._health.faulty
-        self.faulty = frozenset(node for node, column in self._columns.items() if faulty[column])
-        sketched.phasors[:, :, faulty], sketched.levels_db[:, faulty] = 0, np.nan
-        self._nearness.hear(sketched.phasors)
-        earlier = self._tracker.doubts  # they outlast a pause, and the making of the plan that settles them
-        self._tracker.hear(sketched, self._health.floors_db, until_slot)
-        self.doubts = tuple(dict.fromkeys([*self._tracker.doubts, *earlier]))[:_MOST_DOUBTS]
-        self.moved = frozenset(self._tracker.moved)
-        self._let_go(until_slot)
+        # A few nodes that have lost the rest of the room would only find the known talkers again, under new ids.
+        is_cut_off = np.isfinite(sketched.peaks_db).any(axis=0).sum() < min(_FEW_NODES, self._width / 2)
+        self._set_aside_the_faulty(sketched)
+        window = self._levels.window(sketched, REFRESH_SLOTS)
+        detections = detect(sketched.phasors, window.weights(), [track.paths for track in self.tracker.tracks])
+        heard = [
+            Track.detected(detection.paths, detection.certainty, features, self._weights, until_slot)
+            for detection, features in zip(detections, describe(detections, window), strict=True)
+        ]
+        earlier = self.tracker.doubts  # they outlast a pause, and the making of the plan that settles them
+        self.tracker.update(heard, until_slot, may_confirm=not is_cut_off)
+        self.doubts = tuple(dict.fromkeys([*self.tracker.doubts, *earlier]))[:_MOST_DOUBTS]
+        self.moved = frozenset(self.tracker.moved)
         self._publish()
 
-    def signature(self, stream: int) -> bytes:
-        """All that another survey needs to know this stream's talker again."""
-        return sign(self._tracker.talkers[stream], list(self._columns))
+    def snapshot(self, stream: int) -> bytes:
+        return encode(self.tracker.talkers[stream], list(self._columns))
 
-    def adopt(self, stream: int, signature: bytes, slot: int) -> None:
-        """Learns a talker from another survey, as if last heard at `slot`. A stream already known is left as it is."""
-        if stream in self._tracker.talkers or not (read := Snapshot.read(signature)):
+    def adopt(self, stream: int, data: bytes, slot: int) -> None:
+        """Learns a talker from a snapshot, as if last heard at `slot`. A stream already known is left as it is."""
+        if stream in self.tracker.talkers or not (snapshot := Snapshot.decode(data)):
             return
-        columns = [self._columns.setdefault(node, len(self._columns)) for node in read.nodes]
+        columns = [self._columns.setdefault(node, len(self._columns)) for node in snapshot.nodes]
         self._widen()
-        self._tracker.talkers[stream] = read.source(columns, self._width, slot)
+        track = snapshot.track(columns, self._width, slot)
+        track.stream = stream
+        self.tracker.tracks.append(track)
         self._publish()
 
-    def forget(self, stream: int) -> None:
-        self._tracker.talkers.pop(stream, None)
+    def relabel(self, streams: Mapping[int, int | None]) -> None:
+        """Gives the tracks of some streams other ids, all at once. One that is given None must earn a stream again."""
+        for stream, track in self.tracker.talkers.items():
+            track.stream = streams.get(stream, stream)
+            if track.stream is None:
+                track.evidence = _DISBELIEF
         self._publish()
 
     def coherence(self) -> tuple[tuple[int, ...], Floats]:
         """The nodes, and the coherence of each with each over the last minute or so."""
-        return tuple(self._columns)[: self._width], self._nearness.coherence()
+        return tuple(self._columns)[: self._width], self._coherence.coherence()
 
     def layout(self) -> Mapping[int, tuple[float, float]]:
         """A rough map of the healthy nodes, within -1 to 1 each way."""
@@ -95,8 +111,9 @@ class TalkerTracker:
         if len(self._columns) > self._width:
             self._width = len(self._columns)
             self._health.widen(self._width)
-            self._nearness.widen(self._width)
-            self._tracker.widen(self._width)
+            self._coherence.widen(self._width)
+            for track in self.tracker.tracks:
+                track.widen(self._width)
 
     def _take(self, slots: range) -> Sketched:
         sketches = np.zeros((len(slots), self._width, SKETCH_BYTES), np.uint8)
@@ -106,22 +123,29 @@ class TalkerTracker:
             columns = [self._columns[node] for node in arrived]
             sketches[row, columns] = np.frombuffer(b"".join(arrived.values()), np.uint8).reshape(-1, SKETCH_BYTES)
             present[row, columns] = True
-        self._waiting = {
-            slot: arrived for slot, arrived in self._waiting.items() if 0 <= slot - slots.stop < _HELD_SLOTS
-        }
+        self._waiting = {slot: its for slot, its in self._waiting.items() if 0 <= slot - slots.start < _HELD_SLOTS}
         return unpack(sketches, present)
 
-    def _let_go(self, slot: int) -> None:
-        talkers = self._tracker.talkers
-        latest_first = sorted(talkers, key=lambda stream: -talkers[stream].last_heard_slot)
-        for place, stream in enumerate(latest_first):
-            if place >= MOST_TALKERS or slot - talkers[stream].last_heard_slot > FAREWELL_SLOTS:
-                del talkers[stream]
+    def _set_aside_the_faulty(self, sketched: Sketched) -> None:
+        if abs(self._slot - self._surveyed_slot) >= WINDOW_SLOTS:  # windows overlap, and these take each slot once
+            self._surveyed_slot = self._slot
+            self._health.hear(sketched)
+            self._coherence.hear(sketched.phasors * ~self._health.faulty)
+        faulty = self._health.faulty
+        self.faulty = frozenset(node for node, column in self._columns.items() if faulty[column])
+        sketched.phasors[:, :, faulty] = 0
+        for numbers in sketched[1:]:
+            numbers[:, faulty] = np.nan
 
     def _publish(self) -> None:
-        self.talkers = {stream: self._describe(source) for stream, source in self._tracker.talkers.items()}
+        self.talkers = {stream: self._describe(track) for stream, track in self.tracker.talkers.items()}
 
-    def _describe(self, source: Source) -> Talker:
-        by_node = zip(self._columns, source.scores_db.tolist(), strict=False)
+    def _describe(self, track: Track) -> Talker:
+        by_node = zip(self._columns, track.scores_at(self._slot).tolist(), strict=False)
         scores = {node: score_db for node, score_db in by_node if node not in self.faulty}
-        return Talker(tuple(sorted(scores, key=lambda node: -scores[node])), scores, source.last_heard_slot)
+        return Talker(
+            tuple(sorted(scores, key=lambda node: -scores[node])),
+            scores,
+            track.heard_slot,
+            track.born_slot - WINDOW_SLOTS,
+        )

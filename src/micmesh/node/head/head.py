@@ -13,7 +13,7 @@ from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.head.overload import OverloadDetector
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import FrameRequest, Overloaded, inbox_topic
+from micmesh.protocol.messages import FrameRequest, Overloaded, Topic, inbox_topic
 from micmesh.protocol.plan import Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
@@ -32,6 +32,7 @@ class Head:
         self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: Mapping[int, bytes], settings: NodeSettings
     ) -> None:
         self._link = link
+        link.listen(self, lazy=[Topic.PATHS])
         self._plans = plans
         self._time = time
         self._signatures = signatures
@@ -78,6 +79,7 @@ class Head:
         return math.inf
 
     def resign(self) -> None:
+        self._link.listen(self)
         self._jitter_buffer.tune({})
 
     def _shed(self, room_s: float) -> None:

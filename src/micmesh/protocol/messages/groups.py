@@ -37,10 +37,10 @@ class Sketches(Wire, frozen=True, tag=11):
 
 
 class TrackSnapshot(Wire, frozen=True, tag=12):
-    """How to know a stream's talker again, for whoever coordinates next."""
+    """Where a stream's talker is, for the heads, and how to know them again, for whoever coordinates next."""
 
     stream: Serial
-    signature: bytes
+    snapshot: bytes
 
 
 class Ready(Wire, frozen=True, tag=13):
@@ -84,7 +84,7 @@ class NodeStatusReport(Wire, frozen=True, tag=16):
 
 
 class SnapshotRequest(Wire, frozen=True, tag=17):
-    """A coordinator has inherited these streams but never heard their signatures, having only just started."""
+    """A coordinator has inherited these streams but never heard their snapshots, having only just started."""
 
     streams: tuple[Serial, ...]
 

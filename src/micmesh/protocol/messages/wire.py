@@ -13,9 +13,10 @@ class Topic(IntEnum):
     FRAMES = 4
     REPLICATION = 5
     REPORTS = 6
-    SIGNATURES = 7
+    SNAPSHOTS = 7
     ACKS = 8  # echoes from keepers, who need not hear each other's
     DENSE_TIME = 9  # the beacons that only a station unsure of its rate has a use for
+    PATHS = 10  # the snapshots of talkers who are speaking, several times a second: only heads need them so often
 
 
 def signal_topic(node: int) -> int:

@@ -11,10 +11,10 @@ from micmesh.dsp.mwf.filter import HIGH
 from micmesh.dsp.mwf.observation import power_of
 from micmesh.dsp.primitives.stft import BINS, WINDOW, analyse
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats
+from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.lab.training.filter.losses import Truth
 from micmesh.lab.training.filter.material import Material
 from micmesh.lab.training.filter.pupil import Pupil
-from micmesh.node.coordinator.talker_tracker import REFRESH_SLOTS
 
 Seat = tuple[int, int]  # (talker, member)
 

@@ -13,11 +13,12 @@ from micmesh.dsp import codec
 from micmesh.dsp.mwf.observation import power_of
 from micmesh.dsp.primitives.stft import WINDOW, analyse
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats, Samples
-from micmesh.dsp.tracking.delays import SAMPLES_PER_M
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.dsp.tracking.snapshot import paths_in
+from micmesh.dsp.tracking.tdoa import SAMPLES_PER_M
+from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.lab.scene import Scene
-from micmesh.node.coordinator.talker_tracker import REFRESH_SLOTS, TalkerTracker
+from micmesh.node.coordinator.talker_tracker import TalkerTracker
 
 _GROUP = 4
 _SAME_PLACE_M = 0.1
@@ -75,7 +76,7 @@ def surveyed_paths(scene: Scene) -> Floats:
         paths[turn] = paths[turn - 1]
         for stream in survey.talkers:
             path = np.zeros((nodes, 2))
-            for node, arrival in paths_in(survey.signature(stream)).items():
+            for node, arrival in paths_in(survey.snapshot(stream)).items():
                 path[node] = arrival
             if (talker := _talker_at(path, scene, turn * span / RATE_HZ)) is not None:
                 paths[turn if paths[turn, talker].any() else 0 : turn + 1, talker] = path

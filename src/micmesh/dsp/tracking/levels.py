@@ -1,0 +1,66 @@
+"""What each node's levels usually are, so that a window's can be judged whatever its gain and its response."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from micmesh.dsp.primitives.units import SLOT_S, Floats
+from micmesh.dsp.tracking.sketch import BAND_OF_BIN, BANDS, SILENCE_DB, Sketched
+
+_FLOOR_RISE_DB_PER_S = 0.4
+_USUAL_SLOTS, _BUSY_SLOTS = 600, 120  # how many are remembered
+_AUDIBLE_DB = 6.0  # the floor is a minimum, so steady noise is about this far above it
+
+
+def quantile(values: Floats, share: float, axis: int = 0) -> Floats:
+    """The value that `share` of the others lie below, NaNs aside. Many times faster than `np.nanquantile`."""
+    places = np.round(share * np.maximum(np.isfinite(values).sum(axis=axis, keepdims=True) - 1, 0)).astype(int)
+    return np.take_along_axis(np.sort(values, axis=axis), places, axis=axis).squeeze(axis)
+
+
+def total_db(levels_db: Floats) -> Floats:
+    """Of the bands on the last axis together."""
+    totals_db: Floats = 10 * np.log10(np.exp(levels_db * np.float32(np.log(10) / 10)).sum(axis=-1) + 1e-30)
+    return totals_db
+
+
+class Window(NamedTuple):
+    """Some slots of sketches, and what is usual for their nodes. NaN where a node has not been heard."""
+
+    sketched: Sketched
+    floors_db: Floats  # (node, band): its noise
+    usual_db: Floats  # (node, band): its mean level above the room's median
+    busy_db: Floats  # (node): its mean power lately
+
+    def weights(self) -> Floats:
+        """(bin, slot, node): how far each bin is likely to be above the noise, from 0 to 1."""
+        audible = 1 - 10 ** (np.minimum(self.floors_db + _AUDIBLE_DB - self.sketched.levels_db, 0) / 10)
+        return np.ascontiguousarray(np.nan_to_num(audible).transpose(2, 0, 1)[BAND_OF_BIN])
+
+
+class LevelHistory:
+    def __init__(self) -> None:
+        self._floors_db, self._usual_db = np.zeros((2, 0, BANDS), np.float32)
+        self._busy, self._slots = np.zeros((2, 0), np.float32)
+
+    def window(self, sketched: Sketched, fresh_slots: int) -> Window:
+        """Learns from the last `fresh_slots`. Digital silence is a gap in a recording, and teaches nothing."""
+        self._widen(sketched.peaks_db.shape[1])
+        heard = sketched.peaks_db[-fresh_slots:] > SILENCE_DB
+        levels_db = np.where(heard[..., None], sketched.levels_db[-fresh_slots:], np.nan)
+        lows_db = np.fmin.reduce(np.maximum(levels_db[1:], levels_db[:-1]))
+        self._floors_db = np.fmin(self._floors_db + np.float32(_FLOOR_RISE_DB_PER_S * SLOT_S * fresh_slots), lows_db)
+        self._slots += heard.sum(axis=0)
+        slots = np.maximum(self._slots, 1)
+        surprises_db = levels_db - quantile(levels_db, 0.5, axis=1)[:, None] - self._usual_db
+        self._usual_db += np.nansum(surprises_db, axis=0) / np.minimum(slots, _USUAL_SLOTS)[:, None]
+        self._busy += np.nansum(10 ** (total_db(levels_db) / 10) - self._busy, axis=0) / np.minimum(slots, _BUSY_SLOTS)
+        return Window(
+            sketched, self._floors_db, self._usual_db, 10 * np.log10(np.where(self._busy > 0, self._busy, np.nan))
+        )
+
+    def _widen(self, nodes: int) -> None:
+        if more := nodes - len(self._slots):
+            self._floors_db = np.pad(self._floors_db, ((0, more), (0, 0)), constant_values=np.nan)
+            self._usual_db = np.pad(self._usual_db, ((0, more), (0, 0)))
+            self._busy, self._slots = np.pad(self._busy, (0, more)), np.pad(self._slots, (0, more))
