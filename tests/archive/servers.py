@@ -7,9 +7,12 @@ import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
+import nats
+from nats.aio.client import Client
+
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, LogHead
-from micmesh.archive.servers import ServerAddress, server_command
+from micmesh.archive.servers import ServerAddress, login, server_command
 
 TOKEN = "let-me-in"
 
@@ -24,7 +27,9 @@ class Servers:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def start(self, index: int) -> None:
-        command = server_command(self._addresses[index], self.folder / str(index), TOKEN)
+        command = server_command(
+            self._addresses[index], self.folder / str(index), TOKEN, rooms=["aspen", "birch", "fir"]
+        )
         self.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
     def kill(self, index: int, *, wipe: bool = False) -> None:
@@ -47,6 +52,11 @@ class Servers:
                     break
                 except OSError:
                     await asyncio.sleep(0.02)
+
+    async def connect(self, url: str, room: str) -> Client:
+        """Straight to one server, in a room's account."""
+        account = login(TOKEN, room)
+        return await nats.connect(url, user=account["user"], password=account["password"])
 
     def files_with(self, needle: bytes) -> list[Path]:
         return [path for path in self.folder.rglob("*") if path.is_file() and needle in path.read_bytes()]

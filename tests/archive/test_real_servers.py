@@ -8,7 +8,6 @@ import signal
 import socket
 from pathlib import Path
 
-import nats
 import pytest
 
 from micmesh.archive.entry import position_of
@@ -211,7 +210,7 @@ def test_an_undecodable_last_message_stops_neither_saving_nor_reading(servers: S
         await append(archive, range(5))
         await archive.close()
         for url in servers.urls:
-            async with await nats.connect(url, token=TOKEN) as vandal:
+            async with await servers.connect(url, "fir") as vandal:
                 await vandal.jetstream(timeout=30).publish("micmesh-fir.log.0", b"rot")
         successor = RoomArchive(servers.urls, "fir", TOKEN)
         assert await settle(successor, AppendRequest()) == LogHead(5, batch(4))
@@ -265,7 +264,7 @@ def test_a_tail_is_cut_short_by_a_damaged_batch(servers: Servers) -> None:
         await servers.listening()
         await append(archive, range(9))
         for url in servers.urls:
-            async with await nats.connect(url, token=TOKEN) as vandal:
+            async with await servers.connect(url, "fir") as vandal:
                 await vandal.jetstream(timeout=30).delete_msg("micmesh-fir-log", 6)
         assert await archive.tail(await settle(archive, AppendRequest()), 48) == Tail(
             [batch(7), batch(8)], before=batch(6)

@@ -43,7 +43,7 @@ class Venue(ExitStack):
         (room,) = scenario.rooms
         for n in range(3):
             words = ["archive-server", n, "--servers", ",".join(self._servers), "--disk", self._folder]
-            self._launch(f"archive-{n}", words)
+            self._launch(f"archive-{n}", [*words, "--rooms", room.name])
         words = ["gateway", room.name, "--archive", self.archive, *self._radio, *self._gateway]
         self._launch("gateway", words)
         for n in range(room.nodes):

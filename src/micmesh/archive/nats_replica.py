@@ -7,7 +7,7 @@ import logging
 import math
 import re
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import nats
@@ -17,6 +17,7 @@ from nats.js.errors import APIError, NotFoundError
 
 from micmesh.archive.entry import PAGE, Entry
 from micmesh.archive.replica import Handle, ReplicaState, View
+from micmesh.archive.servers import login
 
 T = TypeVar("T")
 
@@ -37,7 +38,7 @@ class NatsReplica:
     def __init__(self, url: str, room: str, token: str | None) -> None:
         self.name = url
         self.problem = ""  # the last failure
-        self._token = token
+        self._login: dict[str, Any] = login(token, room) if token else {}
         self._room = _PREFIX + "".join(c if c.isascii() and c.isalnum() else f"_{ord(c):x}_" for c in room)
         self._client: Client | None = None
         self._boot = ""
@@ -133,7 +134,13 @@ class NatsReplica:
                 found += [info.config.name or "" for info in more]
             return found
 
-        return await self._call(names)
+        async def names_in_accounts(_: JetStreamContext) -> list[str]:
+            assert self._client is not None
+            answer = await self._client.request("$SYS.REQ.SERVER.PING.JSZ", b'{"streams":true}', TIMEOUT_S)
+            accounts = msgspec.json.decode(answer.data)["data"].get("account_details", [])
+            return [stream["name"] for account in accounts for stream in account.get("stream_detail", [])]
+
+        return await self._call(names_in_accounts if self._login else names)
 
     async def _call(self, work: Callable[[JetStreamContext], Awaitable[T]], view: View | None = None) -> T | None:
         client = self._client
@@ -154,7 +161,7 @@ class NatsReplica:
         client = Client()
         try:
             connecting = client.connect(
-                self.name, token=self._token, allow_reconnect=False, max_reconnect_attempts=1,
+                self.name, **self._login, allow_reconnect=False, max_reconnect_attempts=1,
                 reconnect_time_wait=0, error_cb=_ignore,
             )  # fmt: skip
             await asyncio.wait_for(connecting, TIMEOUT_S)

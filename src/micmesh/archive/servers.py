@@ -3,10 +3,11 @@
 import json
 import shutil
 import sys
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from micmesh.common import InputError, is_loopback
+from micmesh.common import InputError, is_loopback, room_secret
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,10 +25,11 @@ def server_command(
     folder: Path,
     token: str | None = None,
     tls: tuple[Path, Path] | None = None,
+    rooms: Sequence[str] = (),
 ) -> list[str]:
     """Writes one server's settings and returns its command line. `folder` is its whole disk: empty it to wipe it.
 
-    `tls` is a certificate and its key.
+    `tls` is a certificate and its key. With a token, the server takes only `rooms`, each in an account of its own.
     """
     if token is None and not is_loopback(me.host):
         raise InputError(f"an archive server on {me.host} needs a token; set MICMESH_ARCHIVE_TOKEN")
@@ -37,7 +39,10 @@ def server_command(
         "jetstream": {"store_dir": str(folder.resolve()), "sync_interval": "always"},
     }
     if token:
-        settings["authorization"] = {"token": token}
+        if not rooms:
+            raise InputError("an archive server with a token keeps each room apart, so name them all with --rooms")
+        accounts = {f"room-{room}": {"jetstream": "enabled", "users": [login(token, room)]} for room in rooms}
+        settings |= {"accounts": accounts | {"venue": {"users": [login(token, "")]}}, "system_account": "venue"}
     if tls:
         settings["tls"] = {"cert_file": str(tls[0].resolve()), "key_file": str(tls[1].resolve())}
     folder.mkdir(parents=True, exist_ok=True)
@@ -45,6 +50,17 @@ def server_command(
     path.touch(mode=0o600)
     path.write_text(json.dumps(settings, indent=2))
     return [_program(), "--config", str(path)]
+
+
+def gateway_token(token: str, room: str) -> str:
+    """Stands in for the archive's token, for one room only."""
+    return f"{room}:{room_secret(token, room)}"
+
+
+def login(token: str, room: str) -> dict[str, str]:
+    """To a room's account or, with no room, to the one that can list them all."""
+    password = token.removeprefix(f"{room}:") if token.startswith(f"{room}:") else room_secret(token, room)
+    return {"user": f"room-{room}" if room else "venue", "password": password}
 
 
 def _program() -> str:

@@ -59,6 +59,15 @@ class Servers:
 
         return await self._ask("", rooms)
 
+    async def knock(self, room: str) -> None:
+        """Only logs in to the room's account."""
+
+        async def knock(archive: RoomArchive) -> None:
+            if not any(replica.is_connected for replica in archive.replicas):
+                raise ArchiveUnreachableError("the archive does not answer")
+
+        await self._ask(room, knock)
+
     async def batches(self, room: str, since: float = -math.inf) -> AsyncGenerator[Batch, None]:
         """Carries on where it was if servers fail halfway."""
         archive, after, failures = RoomArchive(self._urls, room, self._token), 0, 0

@@ -1,10 +1,11 @@
 """Runs one of the archive's three servers: NATS JetStream, set to sync every write.
 
 Start it on three machines, changing only N. Off loopback they need a token, in MICMESH_ARCHIVE_TOKEN. Each listens
-on its PORT (default 4222), and never talks to the other two: the gateways write to all three.
+on its PORT (default 4222), and never talks to the other two: the gateways write to all three. To add a room, restart
+them one at a time with the longer list.
 
 examples:
-  MICMESH_ARCHIVE_TOKEN=... micmesh archive-server 0 --servers alder,birch,cedar --disk /var/lib/micmesh
+  MICMESH_ARCHIVE_TOKEN=... micmesh archive-server 0 --servers alder,birch,cedar --rooms aspen,oak --disk /srv
   micmesh archive-server 2 --servers 127.0.0.1:4222,127.0.0.1:4223,127.0.0.1:4224 --disk archive
 """
 
@@ -24,6 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("index", type=int, choices=range(REPLICAS), metavar="N", help="which of the servers this is: 0, 1 or 2")
     add("--servers", required=True, metavar="HOST[:PORT],...", help="all three, in the same order on each")
+    add("--rooms", default="", metavar="ROOM,...", help="with a token: every room, so that each gets its own account")
     add("--disk", type=Path, required=True, metavar="DIR", help="where it keeps its data, in a folder archive-N")
     add("--tls-cert", type=Path, metavar="PEM", help="speak TLS, with this certificate; clients then use tls://")
     add("--tls-key", type=Path, metavar="PEM", help="its key, if that is a file of its own")
@@ -36,7 +38,8 @@ def run(arguments: argparse.Namespace) -> int:
     cert, key = arguments.tls_cert, arguments.tls_key
     Access(tls_cert=cert, tls_key=key).tls()  # refuses a bad certificate in our own words
     folder, token = arguments.disk / f"archive-{arguments.index}", os.environ.get("MICMESH_ARCHIVE_TOKEN") or None
-    words = server_command(addresses[arguments.index], folder, token, (cert, key or cert) if cert else None)
+    rooms = [room for room in arguments.rooms.split(",") if room]
+    words = server_command(addresses[arguments.index], folder, token, (cert, key or cert) if cert else None, rooms)
     os.execv(words[0], words)
 
 

@@ -23,7 +23,7 @@ import uvloop
 
 from micmesh.archive.stores import Servers
 from micmesh.commands import stations
-from micmesh.commands.connecting import access_from, add_server_arguments
+from micmesh.commands.connecting import access_from, add_server_arguments, archive_urls
 from micmesh.common import InputError, log_as_json
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.keys import RosterFile, read_identity
@@ -63,11 +63,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    room, urls, token = arguments.room, arguments.archive.split(","), os.environ.get("MICMESH_ARCHIVE_TOKEN")
+    room, urls, token = arguments.room, archive_urls(arguments.archive), os.environ.get("MICMESH_ARCHIVE_TOKEN")
     if not re.fullmatch(r"[A-Za-z0-9][\w-]{0,63}", room, re.ASCII):
         raise InputError(f"a room's name is letters, digits, - and _, not {room!r}")
-    if not all(re.fullmatch(r"(nats|tls)://[^/]+", url) for url in urls):
-        raise InputError("write --archive as nats://HOST:PORT,nats://HOST:PORT,nats://HOST:PORT")
     access, clock = access_from(arguments), _UnixClock()
     access.tls()  # so that a bad certificate is refused before anything starts
     lobby_radio = stations.open_radio(arguments, stations.LOBBY, clock.local_s)
@@ -76,7 +74,7 @@ def run(arguments: argparse.Namespace) -> int:
     keys, roster_file = _read_keys(key, room)
     radio = stations.open_radio(arguments, keys.roster.gateway, clock.local_s)
     log_as_json(stations.log_level(arguments))
-    uvloop.run(_try_archive(urls, token))
+    uvloop.run(_try_archive(urls, room, token))
     devices = Devices(clock, radio, FolderDisk(key.with_suffix(".journal")), stations.log_note)
     lobby = Lobby(lobby_radio, roster_file)
     uvloop.run(
@@ -98,11 +96,13 @@ def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
     return Keyring(identity, roster), file
 
 
-async def _try_archive(urls: Sequence[str], token: str | None) -> None:
+async def _try_archive(urls: Sequence[str], room: str, token: str | None) -> None:
     """A refusal will not mend itself. Silence may: after a power cut, the servers start when the gateways do."""
     try:
-        await asyncio.wait_for(Servers(urls, token).rooms(), _REFUSAL_WITHIN_S)
+        await asyncio.wait_for(Servers(urls, token).knock(room), _REFUSAL_WITHIN_S)
     except (InputError, TimeoutError) as error:
         if "authorization" in str(error).lower():
-            raise InputError("the archive refuses the token; set MICMESH_ARCHIVE_TOKEN to the servers' own") from None
+            raise InputError(
+                f"the archive refuses the token; check MICMESH_ARCHIVE_TOKEN, and that its --rooms has {room}"
+            ) from None
         _log.warning("starting without the archive", extra={"problem": str(error)})

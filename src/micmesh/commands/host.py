@@ -64,7 +64,7 @@ def run(arguments: argparse.Namespace) -> int:
         token = tokens.issue(secret, "technician", "operate", room, _TOKEN_S)
         print(f"On {hosts[1]} and {hosts[2]}, run the same command after {_ARCHIVE_TOKEN}={archive_token}")
         print(f"Then open http://{hosts[0]}:{_PROXY_PORT}/fleet?token={token}", flush=True)
-    server = ["archive-server", index, "--servers", arguments.hosts, "--disk", disk]
+    server = ["archive-server", index, "--servers", arguments.hosts, "--rooms", arguments.room, "--disk", disk]
     programs.append((server, {_ARCHIVE_TOKEN: archive_token}))
     if microphone := arguments.microphone:
         source = {"-": ["--stdin"], "default": []}.get(microphone, ["--device", microphone])

@@ -5,7 +5,8 @@ It needs the venue's secret, in MICMESH_TOKEN. The roles:
   audio     also hears the talkers, from now on
   archive   finds, exports and erases meetings, and hears their history
   operate   opens and mutes meetings, looks after the nodes, and hears the talkers and the raw microphones
-  gateway   is not a token: it prints the secrets for that room's gateway, which open no other room
+  gateway   is not a token: it prints the secrets for that room's gateway, which open no other room;
+            for the archive's, set MICMESH_ARCHIVE_TOKEN too
 
 examples:
   micmesh token audio aspen --who "AV desk" --hours 10
@@ -16,6 +17,7 @@ import argparse
 import os
 from typing import get_args
 
+from micmesh.archive.servers import gateway_token
 from micmesh.commands.connecting import require_strong
 from micmesh.common import InputError, room_secret
 from micmesh.proxy import tokens
@@ -36,6 +38,8 @@ def run(arguments: argparse.Namespace) -> int:
     require_strong(secret)
     if arguments.role == "gateway":
         print(f"MICMESH_TOKEN={room_secret(secret, arguments.room)}")
+        if archive_token := os.environ.get("MICMESH_ARCHIVE_TOKEN"):
+            print(f"MICMESH_ARCHIVE_TOKEN={gateway_token(archive_token, arguments.room)}")
         return 0
     if not arguments.who:
         raise InputError("say with --who who will hold the token; the access log names them")

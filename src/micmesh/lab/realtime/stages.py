@@ -128,7 +128,9 @@ class ArchiveStage(ProcessStage):
         """The archive does not use the radio."""
 
     def _program(self, victim: int, disk: Path) -> Callable[[], object]:
-        return partial(run_command, server_command(self._placement.archive[victim], disk, self._placement.token))
+        placement = self._placement
+        words = server_command(placement.archive[victim], disk, placement.token, rooms=list(placement.hosts))
+        return partial(run_command, words)
 
 
 def _copy_live(source: Path, target: Path) -> None:
