@@ -8,6 +8,7 @@ from micmesh.archive.log import AppendRequest, LogHead, NoAnswer
 from micmesh.gateway.replication.checkpoint import Checkpoint
 
 _RETRY_S = 0.2
+_LOOK_EVERY_S = 2.0  # once it has won: if its nodes have left it, only the log shows that it has been replaced
 _IN_USE_S = 0.8  # a leader with a stream appends four times a second
 _TICKS_PER_S, _BOOT_BITS = 1024, 10
 
@@ -35,7 +36,7 @@ class Claim:
         return self.rival_term > self.term
 
     def due_at_s(self) -> float:
-        return math.inf if self.head or self.is_outbid else self._due_at_s
+        return math.inf if self.is_outbid else self._due_at_s
 
     def request(self, now_s: float) -> AppendRequest:
         self._due_at_s = math.inf
@@ -54,8 +55,9 @@ class Claim:
             return
         self.answered_at_s, last = now_s, Checkpoint.at(answer)
         is_in_use = answer.batch is not None and abs(now_s - answer.batch.at) < _IN_USE_S and last.writer != self._boot
-        if self.is_won_by(answer):
-            self.head = answer
+        if self.head or self.is_won_by(answer):
+            self.head, self._due_at_s = self.head or answer, now_s + _LOOK_EVERY_S
+            self.rival_term = max(self.rival_term, last.term)
         elif not (self._yields and is_in_use):
             self._seen, self._due_at_s, self.rival_term = answer, now_s, max(self.rival_term, last.term)
 

@@ -24,6 +24,7 @@ class _Loss:
     until_s: float  # it takes what was published before this
     station: int
     with_disk: bool
+    is_only_silent: bool = False  # for a while; that matters only to a gateway that finds the log rolled back
 
 
 class FaultModel:
@@ -49,6 +50,8 @@ class FaultModel:
                 losses.append(_Loss(strike.at_s, GATEWAY_ID, fault.disk != "kept" or self._has_standby))
             elif station < GATEWAY_ID and (fault.do == "kill" or is_long):
                 losses.append(_Loss(until_s if is_long else strike.at_s, station, is_long or fault.disk != "kept"))
+            elif station < GATEWAY_ID:
+                losses.append(_Loss(until_s, station, with_disk=False, is_only_silent=True))
         return self._admits(losses, self._unarchived_since_s)
 
     def admits_rival(self, now_s: float) -> bool:
@@ -73,6 +76,7 @@ class FaultModel:
     def _admits(self, losses: list[_Loss], unarchived_since_s: float) -> bool:
         since_s = min(self._unsaved_since_s(), unarchived_since_s)
         lost = [*losses, *(loss for loss in self._losses if loss.until_s >= since_s)]
+        lost = [loss for loss in lost if unarchived_since_s < math.inf or not loss.is_only_silent]
         gateways = [loss for loss in lost if loss.station == GATEWAY_ID]
         # A journal stands in for the nodes' memory of frames, but not of where a rolled-back log had got to.
         has_journal = self._is_journal_sound and unarchived_since_s == math.inf

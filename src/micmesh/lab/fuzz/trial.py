@@ -2,7 +2,8 @@
 
 Liveness is counted from the end of the last fault, or from its start if it is for good. Within `RECOVERY_S`, frames are
 on time and not degraded, whatever state the archive is in. Within `RECOVERY_S` and the length of the longest outage,
-new frames are being saved and no stream is behind.
+new frames are being saved and no stream is behind; but an old stream may wait `_PRESUMED_DEAD_S` more for a node that
+has gone for good, since it might be only cut off.
 """
 
 import math
@@ -38,6 +39,7 @@ _RECOVERED_FRAMES = 12  # in a row, on time and not degraded
 _CLOSING_S = 25.0
 _SOFTENED_S = 5.0
 _BEHIND_S = 3.0
+_PRESUMED_DEAD_S = 120.0
 
 
 @dataclass(frozen=True)
@@ -99,18 +101,21 @@ class Trial:
 
     def _wait_for_saving(self) -> None:
         """With a server dead for good, the gateway may refuse the other two and say so. That server is then mended."""
+        world, promises = self.world, self.promises
         calm_from_s = max(self._calm_from_s, self._archive_calm_from_s)
         dead = [strike for strike in self.archive.faults.struck if strike.until_s is None]
 
         def is_saving() -> bool:
-            if dead and self._leader.refuses_a_stale_log and self.world.now_s > calm_from_s + RECOVERY_S / 2:
+            if dead and self._leader.refuses_a_stale_log and world.now_s > calm_from_s + RECOVERY_S / 2:
                 self._note("saving has stopped with an alarm, so the dead server is brought back")
-                self.promises.counts.update(refused=1)
+                promises.counts.update(refused=1)
                 self.archive.faults.end(dead.pop())
-            is_whole = self.promises.complete_until_s() > self.world.now_s - _BEHIND_S
-            return is_whole and self.promises.saved_until > STARTED_AT + calm_from_s
+            return promises.saved_until > STARTED_AT + calm_from_s
 
-        self._wait("saving", calm_from_s + RECOVERY_S + self._longest_s - self.world.now_s, is_saving)
+        until_s = calm_from_s + RECOVERY_S + self._longest_s
+        self._wait("saving", until_s - world.now_s, is_saving)
+        until_s += _PRESUMED_DEAD_S * any(strike.until_s is None for strike in world.faults.struck)
+        self._wait("catching up", until_s - world.now_s, lambda: promises.complete_until_s() > world.now_s - _BEHIND_S)
 
     def _note(self, text: str) -> None:
         self._trace.append(f"{self.world.now_s:7.3f} {text}")
@@ -119,7 +124,7 @@ class Trial:
         give_up_at_s = self.world.now_s + limit_s
         while not self.promises.broken and not done():
             self.world.run_until(self.world.now_s + 0.1)
-            self.promises.require(self.world.now_s < give_up_at_s, "progress", f"no {what} within {limit_s:g} s")
+            self.promises.require(self.world.now_s < give_up_at_s, "progress", f"no {what} by {give_up_at_s:.0f} s")
 
     def _make_station(self, boot: Boot) -> Station:
         if boot.me < GATEWAY_ID:
