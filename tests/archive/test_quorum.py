@@ -153,6 +153,20 @@ def test_a_batch_that_only_a_silent_server_has_is_not_called_damaged() -> None:
     assert rig.archive.read_back("fir") == batches
 
 
+def test_the_writer_fills_a_hole_in_one_server_when_the_other_two_are_wiped() -> None:
+    rig, batches = Rig(), meeting("fir")
+    log = rig.archive.open("fir")
+    for position, batch in enumerate(batches):
+        rig.now_s += 2
+        rig.archive.servers[0].answers_from_s = math.inf if 10 <= position < 20 else -math.inf
+        at_once(log.exchange(AppendRequest(batch, position)))
+    rig.reboot(1, "empty")
+    rig.reboot(2, "empty")
+    assert len(rig.archive.batches("fir")) < len(batches)
+    at_once(Scrubber(rig.archive.open("fir"), log.spares).scrub(repair=True))
+    assert rig.archive.batches("fir") == batches
+
+
 def test_what_has_expired_is_a_gap_and_history_goes_on() -> None:
     rig, batches = Rig(), meeting("fir")
     rig.append(batches)

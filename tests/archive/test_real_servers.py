@@ -31,7 +31,7 @@ def batch(number: int, writer: str = "first") -> Batch:
 
 async def append(archive: RoomArchive, numbers: range) -> None:
     for number in numbers:
-        request = AppendRequest(batch(number), after=number)
+        request = AppendRequest(batch(number), after=number, confirmed=number)  # as a gateway does
         while (head := await settle(archive, request)).position == number:
             await asyncio.sleep(0.2)
         assert (head.position, head.batch) == (number + 1, request.batch)

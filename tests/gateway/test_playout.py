@@ -4,6 +4,8 @@ import math
 from unittest.mock import patch
 
 from micmesh.lab.emulation.channel import Reception
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.messages import Frame as HeadFrame
 from micmesh.protocol.messages import Topic
 from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.stories import delay_s, fault_at, frames_of, trial
@@ -94,3 +96,14 @@ def test_sound_heard_under_a_room_time_that_was_never_locked_is_forgotten() -> N
         fault_at(3.1, "kill", 5, 3.2),
     ]
     frames_of(trial(*faults))
+
+
+def test_a_frame_of_an_earlier_epoch_is_refused_even_if_it_passes_vetting() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(1)
+        assert room.gateway._term
+        (playout,) = room.gateway._term._streams.playouts.values()
+        at = playout._next
+        stale, current = (HeadFrame(playout.stream, at.slot, at.epoch - back, 0, (0,), (), b"") for back in (1, 0))
+        room.gateway._context.received.slots[at.slot].frames[playout.stream] = [(stale, 0.0), (current, 0.0)]
+        assert playout._versions() == [(current, 0.0)]

@@ -1,7 +1,7 @@
 """Random schedules of faults break no promise; and with any one safeguard taken out, the explorer says so."""
 
-from collections.abc import Callable
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from unittest.mock import patch
 
 import pytest
@@ -9,10 +9,12 @@ import pytest
 from micmesh.archive.quorum import QuorumLog
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.versions import Entry
+from micmesh.lab.fuzz import lasting
 from micmesh.lab.fuzz.schedule import draw
 from micmesh.lab.fuzz.trial import play
 from micmesh.node.coordinator import coordinator
 from micmesh.node.keeper.keeper import Keeper
+from micmesh.protocol.plan_follower import PlanFollower
 
 SCHEDULES = 24
 
@@ -28,12 +30,22 @@ def _follow_every_gateway(keeper: Keeper, term: int) -> bool:
     return True
 
 
+@contextmanager
+def _take_frames_of_any_epoch() -> Iterator[None]:
+    """Two checks refuse them, and in drawn schedules either is enough."""
+    with (
+        patch.object(StreamPlayout, "_follows_on", lambda *_: True),
+        patch.object(PlanFollower, "authorises", lambda *_: True),
+    ):
+        yield
+
+
 # Each safeguard, how to take it out, and what then goes wrong.
 SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = {
     "fencing": (lambda: patch.object(Keeper, "_follows", _follow_every_gateway), "two versions"),
     "compare-and-set": (lambda: patch.object(QuorumLog, "_ends_at", lambda *_: True), "out of turn"),
     "second copy": (lambda: patch.object(Entry, "is_durable", property(lambda it: it.synced_by)), "is on the disks of"),
-    "epoch rule": (lambda: patch.object(StreamPlayout, "_follows_on", lambda *_: True), "goes back in epoch"),
+    "epoch rule": (_take_frames_of_any_epoch, "goes back in epoch"),
     "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda old, *_: old + 1), "two groups"),
     "quorum": (lambda: patch.object(Entry, "has_quorum", True), "two versions"),
 }
@@ -44,6 +56,12 @@ def test_a_random_schedule_breaks_no_promise(seed: int) -> None:
     verdict = play(draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
     assert verdict.counts["frames"] > 30
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_nor_does_one_of_lasting_faults(seed: int) -> None:
+    verdict = play(lasting.draw(seed))
+    assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
 
 
 @pytest.mark.parametrize("safeguard", SABOTAGE)

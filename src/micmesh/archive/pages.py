@@ -1,6 +1,7 @@
 """Reads the log a page at a time from every replica, and tells the log's own entries from stale and damaged copies."""
 
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from micmesh.archive.entry import PAGE, Entry, position_of
@@ -17,7 +18,7 @@ class Page:
     copies: Copies
 
 
-async def read_page(log: QuorumLog, number: int) -> Page:
+async def read_page(log: QuorumLog, number: int, spares: Mapping[int, Entry] = {}) -> Page:
     """The log must have been settled. Raises ArchiveUnreachableError."""
     positions = range(max(number * PAGE, 1), min((number + 1) * PAGE, position_of(log.head) + 1))
     copies = await _read_copies(log, number)
@@ -27,6 +28,8 @@ async def read_page(log: QuorumLog, number: int) -> Page:
         found |= _by_position(log, await _read_copies(log, number + 1))
     entries: dict[int, Entry] = {}
     for position in positions:
+        if not found[position] and log.head and (spare := spares.get(position)) and spare.origin == log.head.origin:
+            found[position].append(spare)
         if log.head and position == log.head.position:
             candidates = [log.head, *(entry for entry in found[position] if entry.id == log.head.id)]
         else:  # a lone copy may be left from a write that never finished, but the next entry names the right one

@@ -26,6 +26,7 @@ Gather: TypeAlias = Callable[..., Awaitable[Any]]  # as `asyncio.gather`
 
 LOOK_EVERY_S = 1.5  # for tombstones, and for servers that have returned
 _TRIES = 3
+_MOST_SPARES = 1200  # five minutes
 _UNINFORMED = AppendRequest()
 
 
@@ -49,6 +50,7 @@ class QuorumLog:
         self.deleted = frozenset[Tombstone]()
         self.retention: tuple[float, float] | None = None
         self.refusal: ArchiveUnreachableError | None = None  # why the last exchange had no answer
+        self.spares: dict[int, Entry] = {}  # by position: what it wrote, until every replica has read it back
         self._gather = gather
         self._majority = len(replicas) // 2 + 1
         self._settled_at_s = -math.inf
@@ -103,6 +105,12 @@ class QuorumLog:
         if len(taken) < self._majority:
             return False
         self.head, self.views, self._settled_at_s = entry, taken, settled_at_s
+        self.spares[entry.position] = entry
+        verified = min(view.state.verified for view in taken.values()) if len(taken) == len(self.replicas) else 0
+        while (oldest := next(iter(self.spares))) < entry.position and (
+            oldest <= verified or len(self.spares) > _MOST_SPARES
+        ):
+            del self.spares[oldest]
         return True
 
     async def _write(self, entry: Entry, views: Mapping[int, View], to: Iterable[int]) -> dict[int, View]:

@@ -5,7 +5,7 @@ Catching a replica up, erasing and scrubbing are the same work, on different pag
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -34,7 +34,9 @@ class Findings:
 class Scrubber:
     """Every method raises ArchiveUnreachableError."""
 
-    def __init__(self, log: QuorumLog) -> None:
+    def __init__(self, log: QuorumLog, spares: Mapping[int, Entry] = {}) -> None:
+        """`spares` are the writer's own, for a hole in one replica when the others have just lost their disks."""
+        self._spares = spares
         self.findings = Findings()
         self.rot_found_at_s = -math.inf  # when the periodic scrub last found a copy gone bad
         self._log = log
@@ -108,7 +110,7 @@ class Scrubber:
     async def _check(self, number: int, *, repair: bool = True) -> tuple[Page, set[int]]:
         """Also returns the replicas on which the page is now as it should be."""
         log = self._log
-        page = await read_page(log, number)
+        page = await read_page(log, number, self._spares)
         mended = set(page.copies)
         await self._note_losses(number, page)
         for position, entry in page.entries.items():

@@ -19,16 +19,16 @@ _log = logging.getLogger(__name__)
 
 
 @asynccontextmanager
-async def scrubbing(archive: RoomArchive, alarms: Alarms) -> AsyncIterator[None]:
-    task = asyncio.create_task(_scrub(archive, alarms))
+async def scrubbing(archive: RoomArchive, writer: QuorumLog, alarms: Alarms) -> AsyncIterator[None]:
+    task = asyncio.create_task(_scrub(archive, Scrubber(archive.log, writer.spares), alarms))
     try:
         yield
     finally:
         task.cancel()
 
 
-async def _scrub(archive: RoomArchive, alarms: Alarms) -> None:
-    log, scrubber = archive.log, Scrubber(archive.log)
+async def _scrub(archive: RoomArchive, scrubber: Scrubber, alarms: Alarms) -> None:
+    log = archive.log
     rest_s = REST_S  # a gateway that has just started has more urgent work
     while True:
         await asyncio.sleep(rest_s)

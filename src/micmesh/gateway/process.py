@@ -76,7 +76,7 @@ async def serve(
         listening(protocol, access),
         open_archive() as archive,
         open_archive() as scrubbed,
-        archive_care.scrubbing(scrubbed, core.alarms),
+        archive_care.scrubbing(scrubbed, archive.log, core.alarms),
     ):
         gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
         await _Host(core, devices, archive, recent, monitor).run()

@@ -17,6 +17,7 @@ _MINORITY_SILENCE_S = 10.0
 class LeaderWatch:
     def __init__(self, context: GatewayContext, random: Random) -> None:
         self.replica_set: ReplicaSet | None = None  # the leader's last
+        self.term = 0  # of the last gateway that was heard
         self._context = context
         self._silence_s = _SILENCE_S + random.uniform(0, _JITTER_S)
         self._heard_at_s = -math.inf
@@ -24,7 +25,7 @@ class LeaderWatch:
 
     def receive(self, heard: Heard) -> None:
         if heard.sender == GATEWAY_ID and isinstance(heard.message, ReplicaSet | Replicate | RecoverRequest):
-            self._heard_at_s = heard.at_s
+            self._heard_at_s, self.term = heard.at_s, heard.message.term
             if isinstance(heard.message, ReplicaSet):
                 self.replica_set = heard.message
 

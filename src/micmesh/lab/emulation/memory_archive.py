@@ -136,7 +136,7 @@ class MemoryClient:
 
     def __init__(self, log: QuorumLog, scrubbed: QuorumLog, random: Random) -> None:
         self.log = log
-        self._scrubber = scrub.Scrubber(scrubbed)
+        self._scrubber = scrub.Scrubber(scrubbed, log.spares)
         self._scrub_at_s = log.unix_s() + scrub.REST_S
         self._random = random
 

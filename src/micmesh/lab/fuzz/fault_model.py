@@ -68,8 +68,12 @@ class FaultModel:
     def admits_archive_loss(self, servers: tuple[int, ...], since_s: float, now_s: float) -> bool:
         """Those servers lose what was written to them since then."""
         held = [server.entries(ROOM) for server in self._archive.servers]
-        safe = {entry.id for index, entries in enumerate(held) if index not in servers for entry in entries}
+        safe = {
+            entry.id: entry.position for index, entries in enumerate(held) if index not in servers for entry in entries
+        }
         lost = [it for index in servers for it in held[index] if it.id not in safe and it.at - STARTED_AT > since_s]
+        if any(entry.position < max(safe.values(), default=0) for entry in lost):
+            return False  # keepers refill only the end of a log
         lost_since_s = min((entry.earliest - STARTED_AT for entry in lost), default=math.inf)
         return now_s - lost_since_s < _REFILLED_S and self._admits([], min(lost_since_s, self._unarchived_since_s))
 

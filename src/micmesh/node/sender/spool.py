@@ -24,6 +24,7 @@ _BEHIND_SLOTS = round(6 / SLOT_S)  # a gateway that restarts is back sooner
 _APPEND_SLOTS = 32  # a power cut loses at most so many
 _SLOTS_A_STEP = 8  # so that starting to spool does not delay a head
 _CUT_LAG_SLOTS = 4
+_BEFORE_LOCK_SLOTS = 48  # a node records from its boot, and takes seconds to find room time
 _RELEASE_AFTER_S = 10.0  # the gateway may yet learn of a stream that was born out of its range
 _NO_TOKEN = -1
 
@@ -63,7 +64,7 @@ class AudioSpool:
         """`slot` is the present one. `code` gives a past slot's frame, if the capture buffer has it."""
         if self._time_base != self._time.time_base:
             self._time_base, self._unwritten = self._time.time_base, {}
-            self._needed_from_slot = self._next_slot = slot
+            self._needed_from_slot, self._next_slot = slot - _BEFORE_LOCK_SLOTS, 0
         if slot - self._needed_from_slot < _BEHIND_SLOTS:
             self._write()
             return
