@@ -160,7 +160,7 @@ class Gateway:
 
     def _seek_the_lead(self, now_s: float) -> float:
         watch = self._watch
-        is_committed = self._takeover and (self._takeover.has_fenced or self._takeover.claim.head or self._asker)
+        is_committed = bool(self._takeover and (self._takeover.has_fenced or self._takeover.claim.head or self._asker))
         if watch and self._takeover and watch.term > self._takeover.claim.term:
             is_committed = False  # or two standbys would outbid each other for as long as the archive is away
         if watch and not is_committed and not watch.is_leader_gone(now_s):

@@ -69,10 +69,10 @@ class Journal:
             text = "the gateway's disk is slow or failing: a power cut could lose the last frames"
             self._context.alarms.report(Alarm.GATEWAY_DISK, text, now_s)
 
-    def expire(self, now_s: float) -> None:
-        """Call it only while some gateway leads. The files found at boot are kept as if written at the first call."""
+    def expire(self, now_s: float, has_backlog: bool = False) -> None:
+        """Call it only while some gateway leads. The files found at boot begin to age once there is no backlog."""
         for number, opened_at_s in list(self._opened_at_s.items()):
-            self._opened_at_s[number] = min(opened_at_s, now_s)
+            self._opened_at_s[number] = opened_at_s if has_backlog else min(opened_at_s, now_s)
             if now_s - opened_at_s > _KEPT_S:
                 del self._opened_at_s[number]
                 self._segment += number == self._segment

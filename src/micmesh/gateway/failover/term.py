@@ -169,7 +169,7 @@ class Term:
             )
         is_behind = self._streams.is_catching_up or now_s > sound_ends_s
         self._keepers.broadcast(now_s, self.writer.release_before, progress, is_behind)
-        self._journal.expire(now_s)
+        self._journal.expire(now_s, self.has_backlog)
 
     def _recover_backlog(self, now_s: float) -> float:
         backlog = self._backlog
