@@ -278,3 +278,21 @@ def test_no_clock_is_steady_before_the_correction_has_begun() -> None:
     room.run_to(15)
     assert steady_s < 5
     assert first_ppm == pytest.approx(true_rate_ppm(room, 0, 10), abs=2)
+
+
+@pytest.mark.parametrize("kbps", [1500, 1900])
+def test_nodes_that_reboot_into_a_long_jam_have_no_room_time_until_it_is_confirmed(kbps: int) -> None:
+    """They once took half of a queue for the radio's delay, and its draining for drift, and ended up 14 ms apart."""
+    room = ClockRoom(1)
+    room.run_to(5)
+    room.impose(Radio(kbps=kbps, loss=0.1))
+    room.run_to(7)
+    for node in range(4, 8):
+        room.boot(node)
+    room.run_to(16)
+    room.impose()
+    room.run_to(21)
+    true_s = room.lives[GATEWAY_ID].readings
+    for node in range(4, 8):
+        assert room.lives[node].keeper.locked
+        assert max(abs(room_s - true_s[at_s]) for at_s, room_s in room.lives[node].readings.items()) < 2e-3

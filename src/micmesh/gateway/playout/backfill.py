@@ -17,6 +17,7 @@ _SENDER_ANSWERS_S = 0.1
 _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
 _TRIES_A_NODE = 4
+_MOST_PASSED_OVER = 3
 
 
 class Backfill:
@@ -31,6 +32,18 @@ class Backfill:
     def best_heard(self, slot: int, preferred: Sequence[int]) -> int | None:
         signals = self._received.slots[slot].signals
         return next((node for node in preferred if node in signals), min(signals, default=None))
+
+    def best_in_time(self, slot: int, preferred: Sequence[int], now_s: float) -> int | None:
+        """For a live slot: the best node heard, unless a burst of loss has taken too many better ones."""
+        node = self.best_heard(slot, preferred)
+        better = preferred[: preferred.index(node)] if node in preferred else preferred
+        return node if sum(self._received.sends_signals(it, now_s) for it in better) < _MOST_PASSED_OVER else None
+
+    def steadied(self, slot: int, node: int, current: int) -> int:
+        """Stays with the current microphone if the better one cannot go on: each change is a splice."""
+        if not self._budget.rtt.is_congested or current not in self._received.slots[slot].signals:
+            return node
+        return node if all(self.has_any(slot + ahead, [node]) for ahead in (1, 2)) else current
 
     def best_to_be_had(self, slot: int, preferred: Sequence[int], now_s: float) -> int | None:
         """The best node heard for a slot that is late anyway, or None while a better one is worth waiting for."""

@@ -200,9 +200,9 @@ class StreamPlayout:
         reference = members[:1] if age_s < timing.LIVE_AGE_S or self._next.reference in members[:1] else ()
         preferred = list(dict.fromkeys([*owed, *reference, *ranking, *members, *self._past_nodes]))
         if age_s < timing.LIVE_AGE_S and not owed:
-            node = self._backfill.best_heard(slot, preferred)
-        else:
-            node = self._backfill.best_to_be_had(slot, preferred, now_s)
+            node = self._backfill.best_in_time(slot, preferred, now_s)
+        elif (node := self._backfill.best_to_be_had(slot, preferred, now_s)) is not None:
+            node = self._backfill.steadied(slot, node, self._next.reference)
         heard = self._context.received.slots[slot]
         if node is not None:
             version = of_signal(self._blank(captured_at, now_s), node, heard.signals[node])
