@@ -1,5 +1,6 @@
 """Long outages and dead batteries cost no audio that a living node recorded, and keep no talker from being live."""
 
+import math
 from unittest.mock import patch
 
 import pytest
@@ -9,6 +10,8 @@ from micmesh.events import End
 from micmesh.gateway import receive_buffer
 from micmesh.gateway.playout import streams as playouts
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.fuzz.stubs import ScriptedTalker
+from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.sender import capture_buffer, spool
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Erase, ErasedSpan
@@ -21,7 +24,7 @@ def spooled(room: StubbedRoom) -> list[str]:
 
 
 def test_a_dead_battery_does_not_stall_the_room_after_a_blackout(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(receive_buffer, "_PRESUMED_DEAD_S", 13)
+    monkeypatch.setattr(receive_buffer, "PRESUMED_DEAD_S", 13)
     with StubbedRoom() as room:
         room.strike(do="kill", target=5)
         room.run(1)
@@ -108,3 +111,29 @@ def test_with_a_whole_group_dead_the_fallback_is_the_next_best_microphone_and_no
         room.run(3)
         frames = [it for it, _ in room.frames if it.stream == str(group.stream) and 0.2 < it.captured_at - since < 0.6]
         assert {frame.reference for frame in frames} == {rankings[group.stream][0]}
+
+
+@pytest.mark.parametrize("do", ["kill", "partition"])
+def test_a_talker_who_came_and_went_while_the_gateway_was_away_gets_a_stream(do: str) -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.cast.append(ScriptedTalker(3.2, 6, math.inf))
+        room.run(0.5)
+        (old,) = streams(room)
+        room.strike(do=do, target="gateway", for_s=6.5)
+        room.run(10)
+        times_s = [frame.captured_at - STARTED_AT for frame, _ in room.frames if frame.stream != old]
+        assert 3.2 < times_s[0] < 4 and 5.8 < times_s[-1] < 6.8
+        assert_all_is_saved(room)
+
+
+def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(receive_buffer, "PRESUMED_DEAD_S", 6)
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(1)
+        monkeypatch.setattr(room.node(3)._member, "_backfill", lambda *_: None)
+        room.strike(do="partition", target=3, for_s=1)
+        room.run(0.1)
+        for node in range(3):
+            room.strike(do="kill", target=node, for_s=0.3)
+        room.run(11)
+        assert any(frame.lost for frame, _ in room.frames) and room.recovery_s(room.now - 2) < 1

@@ -35,6 +35,9 @@ def test_when_a_standby_takes_over_the_proxy_cuts_its_clients_off_from_the_froze
             async with asyncio.timeout(10):
                 while not connection.abort.called:
                     await asyncio.sleep(0.01)
+            async with asyncio.timeout(10):
+                while not gateways.lacks_standby("aspen"):
+                    await asyncio.sleep(0.01)
             terms[0] = 5  # it wakes, and does not know yet
             await asyncio.sleep(0.3)
             assert gateways.url("aspen").port == second.port

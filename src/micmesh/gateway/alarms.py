@@ -24,6 +24,7 @@ class Alarm(StrEnum):
     ARCHIVE_SERVER_BEHIND = auto()
     ARCHIVE_DAMAGED = auto()
     SAVING_BEHIND = auto()
+    STANDBY_DOWN = auto()
     KEEPER_DISK = auto()
     GATEWAY_DISK = auto()
     FORGERY = auto()

@@ -17,7 +17,7 @@ _REACHABLE_S = 1.0
 _SENDING_S = 0.15
 _SENDER_REACHABLE_S = 0.3  # four signals; or its next sketches, if it has only stopped sending
 _PRESUMED_ALIVE_S = 15.0
-_PRESUMED_DEAD_S = 120.0
+PRESUMED_DEAD_S = 120.0
 _ROLL_CALL_S = 5.0  # of hearing, in which every node within reach has shown itself
 
 
@@ -74,7 +74,7 @@ class ReceiveBuffer:
         return {
             node
             for node, at_s in self.heard_at_s.items()
-            if now_s - max(at_s, self._first_heard_at_s) < _PRESUMED_DEAD_S
+            if now_s - max(at_s, self._first_heard_at_s) < PRESUMED_DEAD_S
         }
 
     def is_sending(self, node: int, now_s: float) -> bool:

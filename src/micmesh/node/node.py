@@ -12,6 +12,7 @@ from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.node.coordinator.election import Election
 from micmesh.node.head.head import Head
 from micmesh.node.keeper.keeper import Keeper
+from micmesh.node.keeper.unattended import UnattendedStreams
 from micmesh.node.listening import ListeningGate
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.node.sender.erasure import Eraser
@@ -48,6 +49,7 @@ class Node:
         self._plans = PlanFollower(self._link)
         self._election = Election(self._link, self._plans, random)
         self._keeper = Keeper(self._link, files)
+        self._unattended = UnattendedStreams(self._link, self._plans)
         self._snapshots: dict[int, bytes] = {}
         self._coordinator: Coordinator | None = None
         self._head: Head | None = None
@@ -68,6 +70,7 @@ class Node:
         wakes_s.append(self._process_audio(now_s) if self._time.locked else now_s + _UNTIMED_STEP_S)
         if self._coordinator:
             wakes_s.append(self._coordinator.step(now_s))
+        self._unattended.step(now_s)
         self.wake_at_s = min(wakes_s)
         self._reduce_wakeups(now_s)
         return [self._sealed(effect) if isinstance(effect, Append) else effect for effect in self._link.flush()]
@@ -112,6 +115,7 @@ class Node:
             roles = self._gate, self._coordinator, self._plans, self._time, self._keeper, self._member, self._head
             self._spool.receive(heard)
             self._eraser.receive(heard)
+            self._unattended.receive(heard)
             self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
             if isinstance(message, TrackSnapshot):
                 self._cache_snapshot(message)

@@ -24,6 +24,7 @@ class Gateways:
         self._urls = {room: [URL(url) for url in joined.split(",")] for room, joined in urls.items()}
         self._leaders = dict.fromkeys(urls, 0)
         self._terms = {room: [0] * len(its) for room, its in self._urls.items()}  # 0 if it stands by or is away
+        self._absent: set[tuple[str, int]] = set()
         self._connections: dict[str, list[asyncio.Transport]] = {room: [] for room in urls}
         self._secret = secret
         self._session = session
@@ -39,6 +40,9 @@ class Gateways:
     def leader(self, room: str) -> int:
         """Its place among the room's URLs."""
         return self._leaders[room]
+
+    def lacks_standby(self, room: str) -> bool:
+        return any(its_room == room for its_room, _ in self._absent)
 
     def tie(self, room: str, connection: asyncio.Transport) -> None:
         """Cuts the connection when another gateway takes over, since a frozen or vanished one never would."""
@@ -77,7 +81,9 @@ class Gateways:
     async def _poll(self, room: str, index: int) -> None:
         terms, url = self._terms[room], self._urls[room][index].joinpath("v1", "rooms", room, "term")
         while True:
-            terms[index] = await self._ask("GET", room, url, int) or 0
+            term = await self._ask("GET", room, url, int)
+            terms[index] = term or 0
+            (self._absent.add if term is None else self._absent.discard)((room, index))
             if terms[index] > terms[self._leaders[room]]:
                 self._leaders[room] = index
                 while self._connections[room]:

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 import aiohttp
+import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
@@ -182,6 +183,9 @@ class _Endpoints:
 
     async def _status(self, room: str) -> RoomStatus:
         status = await self._gateways.ask("GET", room, "status", RoomStatus)
+        if status and self._gateways.lacks_standby(room):
+            troubles = [*status.troubles, "the standby gateway does not answer"]
+            return msgspec.structs.replace(status, troubles=troubles, alarms=[*status.alarms, Alarm.STANDBY_DOWN])
         return status or RoomStatus(
             room=room, reachable=False, troubles=["the gateway does not answer"], alarms=[Alarm.GATEWAY_DOWN]
         )

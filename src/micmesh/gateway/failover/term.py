@@ -21,7 +21,7 @@ from micmesh.gateway.replication.replica_set import ReplicaSetManager
 from micmesh.gateway.replication.replicator import Replicator
 from micmesh.gateway.versions import Entry, frame_event
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import DurableAck, MemoryAck, Progress, ReplicaSet, Superseded
+from micmesh.protocol.messages import DurableAck, EndedUnattended, MemoryAck, Progress, ReplicaSet, Superseded
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Note
 
@@ -87,6 +87,8 @@ class Term:
         if isinstance(message, MemoryAck | DurableAck):
             if message.term == self.number and heard.sender in self._keepers:
                 self._on_ack(heard.sender, message, heard.at_s)
+        elif isinstance(message, EndedUnattended):
+            self._streams.absence.receive(heard)
         elif isinstance(message, ReplicaSet):
             self._superseded |= heard.sender == GATEWAY_ID and message.term > self.number
         elif isinstance(message, Superseded):

@@ -11,13 +11,14 @@ from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.playout.absence import Absence
 from micmesh.gateway.playout.opening import Opening
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.replication.checkpoint import Checkpoint
 from micmesh.gateway.replication.replicator import Replicator
 from micmesh.gateway.versions import Entry, Position
-from micmesh.protocol.messages import Closed, Outdated, Progress, inbox_topic
+from micmesh.protocol.messages import Closed, Lifetime, Outdated, Progress, inbox_topic
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import SILENCE_S
 from micmesh.protocol.station import Note
@@ -52,7 +53,7 @@ class Streams:
         self._writer = writer
         self._log = log
         self._now_slot = 0
-        self._unattended_from_slot: float = math.inf  # no gateway has led since then; the nodes have kept their audio
+        self.absence = Absence(0)
         self._unknown_before_slot: float | None = None  # see `Succession`
         self._closed_at_slot: dict[int, int] = {}  # streams of unknown past, which wait for the backlog
         self._first_slot: int | None = None  # of this term
@@ -75,7 +76,7 @@ class Streams:
         )
 
     def succeed(self, predecessor: Progress, unknown_before_slot: float | None) -> None:
-        self._unattended_from_slot, self._unknown_before_slot = predecessor.slot or math.inf, unknown_before_slot
+        self.absence, self._unknown_before_slot = Absence(predecessor.needed_from_slot), unknown_before_slot
         self._lengths = dict(predecessor.ended)
 
     def attach(
@@ -156,6 +157,10 @@ class Streams:
         self._noticed_at_s = {stream: self._noticed_at_s.get(stream, now_s) for stream in planned}
         left_out = self._context.listening.state.left_out  # still tracked, so that other streams can cancel them
         self._openings = {stream: it for stream, it in self._openings.items() if stream in planned - {*left_out}}
+        self.absence.attend(now_slot)
+        for lifetime in self.absence.take_ended() if self._unknown_before_slot is None else ():
+            if lifetime.stream not in left_out:
+                self._make_good(lifetime, plan.epoch, now_s)
         for group in plan.groups:
             if group.stream not in left_out:
                 self._follow(group, plan, now_s, now_slot)
@@ -233,9 +238,19 @@ class Streams:
             if abs(age_s) < _FRESH_S:
                 self._openings[group.stream] = Opening(group, plan.epoch, self._context, now_s)
             elif age_s < 0 or now_s - self._noticed_at_s[group.stream] >= _PROBATION_S:
-                was_unattended = self._unattended_from_slot <= group.born_slot <= (self._first_slot or 0)
-                goes_back = was_unattended or 0 < age_s < _BACK_TO_BIRTH_S
+                goes_back = self.absence.covers(group.born_slot) or 0 < age_s < _BACK_TO_BIRTH_S
                 self._begin(group, plan.epoch, group.born_slot if goes_back else now_slot, now_s)
+
+    def _make_good(self, lifetime: Lifetime, epoch: int, now_s: float) -> None:
+        """A stream ended while no gateway was there, and may have been born then too."""
+        stream = lifetime.stream
+        is_new = stream not in self.playouts and stream not in self._ended and stream not in self._lengths
+        lasted_s = (lifetime.ended_slot - lifetime.born_slot) * SLOT_S
+        if is_new and self.absence.covers(lifetime.born_slot) and lasted_s > _PROBATION_S:
+            self._begin(Group(stream, lifetime.born_slot, lifetime.nodes, None), epoch, lifetime.born_slot, now_s)
+            self.playouts[stream].is_detached = True
+        if stream in self.playouts and stream not in self._lengths:
+            self.playouts[stream].stop_by(lifetime.ended_slot)
 
     def _step_openings(self, now_s: float) -> list[float]:
         wakes_s = [opening.step(now_s) for opening in self._openings.values()]

@@ -29,8 +29,8 @@ class StubbedRoom(ExitStack):
         scenario = Scenario(seed=seed, duration_s=10**6, radio=Radio(loss=loss), room_tables=(room,))
         self._room = VirtualRoom(scenario, room, _make_node, ZigzagMicrophone, self._receive)
         self.world, self._name = self._room.world, room.name
-        cast = [ScriptedTalker(-math.inf, math.inf, math.inf)] * talkers
-        self.enter_context(stubbed_sound(cast, lambda: self.world.now_s))
+        self.cast = [ScriptedTalker(-math.inf, math.inf, math.inf)] * talkers
+        self.enter_context(stubbed_sound(self.cast, lambda: self.world.now_s))
         self.world.run_until(0)
 
     @property

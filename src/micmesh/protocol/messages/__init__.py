@@ -5,8 +5,10 @@ from typing import TypeAlias
 from micmesh.protocol.messages.audio import (
     LONGEST_GAP_SLOTS,
     BackfillFrame,
+    EndedUnattended,
     Frame,
     FrameRequest,
+    Lifetime,
     Rankings,
     Signal,
     SignalsRequest,
@@ -58,6 +60,7 @@ __all__ = [
     "Closed",
     "DurableAck",
     "Echo",
+    "EndedUnattended",
     "Erase",
     "ErasedSpan",
     "Frame",
@@ -65,6 +68,7 @@ __all__ = [
     "FrameVersion",
     "Heartbeat",
     "HighestEpoch",
+    "Lifetime",
     "Listening",
     "ListeningState",
     "MemoryAck",
@@ -124,6 +128,7 @@ Message: TypeAlias = (
     | Unrecorded
     | FrameRequest
     | Rankings
+    | EndedUnattended
     | ReplicaSet
     | Replicate
     | MemoryAck

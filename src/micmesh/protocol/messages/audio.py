@@ -2,7 +2,7 @@
 
 from typing import Annotated, TypeAlias
 
-from msgspec import Meta
+from msgspec import Meta, Struct
 
 from micmesh.protocol.messages.wire import Wire
 from micmesh.protocol.plan import NodeId, Serial, Slot
@@ -64,6 +64,19 @@ class FrameRequest(Wire, frozen=True, tag=24):
 
     stream: Serial
     slot: Slot
+
+
+class Lifetime(Struct, array_like=True, frozen=True):
+    stream: Serial
+    born_slot: Slot
+    ended_slot: Slot
+    nodes: tuple[NodeId, ...]  # its best, in the last plan that had it
+
+
+class EndedUnattended(Wire, frozen=True, tag=28):
+    """From a keeper: streams that plans ended while no gateway was there to hear of it."""
+
+    streams: tuple[Lifetime, ...]
 
 
 class Rankings(Wire, frozen=True, tag=29):

@@ -1,0 +1,43 @@
+"""What a gateway missed while it was away or deaf. The nodes have kept that audio, so no stream need lack it."""
+
+import math
+from collections import defaultdict
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import EndedUnattended, Lifetime
+
+_LEAST_SLOTS = round(2 / SLOT_S)
+_WITNESSES = 2  # so that no single node can make a stream up
+_MOST_REPORTS = 256
+
+
+class Absence:
+    def __init__(self, since_slot: int) -> None:
+        """`since_slot` is how far a predecessor had got, or 0."""
+        self._attended_slot: float = since_slot or math.inf
+        self._from_slot, self._until_slot = math.inf, 0
+        self._reports: defaultdict[Lifetime, set[int]] = defaultdict(set)
+
+    def attend(self, slot: int) -> None:
+        """Says that the gateway hears the coordinator now."""
+        if slot - self._attended_slot > _LEAST_SLOTS:
+            self._from_slot, self._until_slot = self._attended_slot, slot
+        self._attended_slot = slot
+
+    def covers(self, slot: int) -> bool:
+        return self._from_slot <= slot <= self._until_slot
+
+    def receive(self, heard: Heard) -> None:
+        if isinstance(heard.message, EndedUnattended):
+            for lifetime in heard.message.streams:
+                self._reports[lifetime].add(heard.sender)
+            while len(self._reports) > _MOST_REPORTS:
+                del self._reports[next(iter(self._reports))]
+
+    def take_ended(self) -> list[Lifetime]:
+        """The streams that ended meanwhile."""
+        confirmed = [lifetime for lifetime, nodes in self._reports.items() if len(nodes) >= _WITNESSES]
+        for lifetime in confirmed:
+            del self._reports[lifetime]
+        return [lifetime for lifetime in confirmed if lifetime.nodes and self.covers(lifetime.ended_slot)]
