@@ -49,13 +49,14 @@ def main(what: str, amount: int) -> None:
         room.run(20)
         print(f"recovery_s: {room.recovery_s(since):.1f}")
         while room.now < since + 3600 and _saved_until(room) < since:
-            room.run(10)
+            room.run(max(10, (room.now - since) / 10))
         print(f"all from before then was saved within {room.now - since:.0f} s")
         live = {(frame.stream, frame.seq): frame for frame, _ in room.frames}
         room.run(5)
         stored = {(it.stream, it.seq): it.digest for it in room.archived() if isinstance(it, Frame)}
         print(
             f"frames: {len(live)} in {len(Counter(stream for stream, _ in live))} streams;",
+            f"late since the recovery: {sum(it.late for it in live.values() if it.captured_at > since + 15)};",
             f"lost: {sum(frame.lost for frame in live.values())};",
             f"not archived: {len(live.keys() - stored.keys())};",
             f"changed: {sum(stored.get(key, frame.digest) != frame.digest for key, frame in live.items())};",

@@ -5,9 +5,10 @@ Each node first lists what it holds. Each version is then fetched from one node,
 
 import contextlib
 import math
-from collections import defaultdict
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -33,9 +34,10 @@ _ROUND_S = 0.06
 _LEAST_S = 0.2  # of hearing answers: a node that knows of newer keepers gets a few chances to say so
 _STREAMS_NAMED = 48
 _MOST_EXCUSED = 200
-_VERSIONS_A_REQUEST = 12
+_VERSIONS_A_REQUEST = 6
+_LOOK_AHEAD = 64
 _VERSION_BYTES = 500
-_PAGE_BYTES = 1300
+_PAGE_BYTES = 1100
 _ASKS_UNANSWERED = 8
 
 _Frame = tuple[int, int]  # stream, seq
@@ -47,6 +49,9 @@ class _Holdings:
     after: _Frame | None = None  # where its list has got to
     listed: bool = False
     was_keeper: bool = False
+    to_fetch: deque[_Frame] = field(default_factory=deque)
+    in_flight: set[_Frame] = field(default_factory=set)
+    ask_at_s: float = -math.inf  # at once after an answer, and otherwise when the last request has timed out
     unanswered: int = 0
 
 
@@ -115,32 +120,36 @@ class LogRecovery:
             if message.after != holdings.after:  # out of turn, so it might hide a page that never came
                 return
             self._holdings[heard.sender] = holdings
-            holdings.ranks.update({(stream, seq): (term, lsn) for stream, seq, term, lsn in message.versions})
-            holdings.after = max(holdings.ranks, default=None)
+            page = {(stream, seq): (term, lsn) for stream, seq, term, lsn in message.versions}
+            holdings.ranks |= page
+            holdings.to_fetch += page
+            holdings.after, holdings.ask_at_s = max(page, default=holdings.after), -math.inf
             holdings.was_keeper = message.was_keeper
             holdings.listed |= not message.more
             holdings.unanswered = 0
         elif isinstance(message, VersionsReply) and heard.sender in self._holdings:
             frame, version = (message.version.stream, message.version.seq), message.version
             self._retrieved[frame] = max(self._retrieved.get(frame, version), version, key=lambda it: it.rank)
-            self._holdings[heard.sender].unanswered = 0
+            holdings = self._holdings[heard.sender]
+            holdings.in_flight.discard(frame)
+            holdings.unanswered, holdings.ask_at_s = 0, holdings.ask_at_s if holdings.in_flight else -math.inf
             self._context.budget.spend(wal_records.size_on_air(version) - _VERSION_BYTES, heard.at_s)
 
     def step(self, now_s: float) -> float:
-        if now_s < self._round_at_s:
-            return self._round_at_s
+        if now_s >= self._round_at_s:
+            self._take_stock(now_s)
+        return min(self._round_at_s, self._ask(now_s))
+
+    def _take_stock(self, now_s: float) -> None:
         self._round_at_s = now_s + _ROUND_S + self._context.budget.rtt.timeout_s
         if not self._context.received.channel.hearing_for_s(now_s):
             self._answering_since_s = math.inf
         # A node that has stopped answering may have died, so it counts as unheard, and must start its list again.
         self._holdings = {node: it for node, it in self._holdings.items() if it.unanswered < _ASKS_UNANSWERED}
-        wanted = self._wanted()
-        self._is_fetched = not wanted and all(it.listed for it in self._holdings.values())
+        self._is_fetched = all(it.listed and not self._owes(it) for it in self._holdings.values())
         self.has_quorum = self._has_read_quorum() and self.has_waited(_LEAST_S, now_s)
         excused = tuple(self._holdings)[:_MOST_EXCUSED] if self._answering_since_s <= now_s else ()
         self._context.link.send(Topic.NEWS, replace(self._request, excused=excused))
-        self._ask(wanted, now_s)
-        return self._round_at_s
 
     def holders(self) -> frozenset[int]:
         """The nodes that may hold what a predecessor published and did not archive."""
@@ -166,31 +175,35 @@ class LogRecovery:
         self._unvouched = self.holders() - {node for node, it in self._holdings.items() if it.was_keeper}
         return self.holders() <= self._holdings.keys() or len(self._unvouched) < QUORUM
 
-    def _wanted(self) -> dict[int, list[_Frame]]:
-        """By node, the frames of which it has a higher version than any that has come."""
-        best = {frame: (version.rank, -1) for frame, version in self._retrieved.items()}
-        for node, holdings in self._holdings.items():
-            for frame, rank in holdings.ranks.items():
-                if frame not in best or rank > best[frame][0]:
-                    best[frame] = rank, node
-        wanted = defaultdict(list)
-        for frame, (_, node) in best.items():
-            if node >= 0:
-                wanted[node].append(frame)
-        return wanted
+    def _lacks(self, frame: _Frame, holdings: _Holdings) -> bool:
+        return frame not in self._retrieved or self._retrieved[frame].rank < holdings.ranks[frame]
 
-    def _ask(self, wanted: dict[int, list[_Frame]], now_s: float) -> None:
+    def _owes(self, holdings: _Holdings) -> bool:
+        """Whether that node has listed a higher version of some frame than any that has come."""
+        while holdings.to_fetch and not self._lacks(holdings.to_fetch[0], holdings):
+            holdings.to_fetch.popleft()
+        return bool(holdings.to_fetch)
+
+    def _ask(self, now_s: float) -> float:
+        """Keeps one request in flight to each node, as far as the spare air allows. Returns when to ask again."""
         link, budget = self._context.link, self._context.budget
-        for node, holdings in sorted(self._holdings.items(), key=lambda item: item[1].listed):
-            if now_s + _ROUND_S < budget.free_at_s:
+        busy = {node: it for node, it in self._holdings.items() if not it.listed or self._owes(it)}
+        for node, holdings in sorted(busy.items(), key=lambda item: item[1].ask_at_s):
+            if now_s < max(holdings.ask_at_s, budget.free_at_s):
                 break
+            holdings.ask_at_s, holdings.in_flight = now_s + _ROUND_S + budget.rtt.timeout_s, set()
+            asked = set[_Frame]().union(*(it.in_flight for it in busy.values()))
+            ahead = islice(holdings.to_fetch, _LOOK_AHEAD)
+            frames = [frame for frame in ahead if frame not in asked and self._lacks(frame, holdings)]
             if not holdings.listed:
                 link.send(inbox_topic(node), replace(self._request, after=holdings.after))
                 budget.spend(_PAGE_BYTES, now_s)
-            elif frames := tuple(wanted.get(node, ())[:_VERSIONS_A_REQUEST]):
-                link.send(inbox_topic(node), VersionsRequest(self._request.term, frames))
+            elif frames := frames[:_VERSIONS_A_REQUEST]:
+                link.send(inbox_topic(node), VersionsRequest(self._request.term, tuple(frames)))
                 budget.spend(len(frames) * _VERSION_BYTES, now_s)
-            holdings.unanswered += not holdings.listed or node in wanted
+                holdings.in_flight = set(frames)
+            holdings.unanswered += not holdings.listed or bool(frames)
+        return max(min((it.ask_at_s for it in busy.values()), default=math.inf), budget.free_at_s)
 
 
 def newest(*replica_sets: ReplicaSet | None) -> ReplicaSet | None:
