@@ -19,7 +19,7 @@ from micmesh.events import Event, Frame, Saved
 from micmesh.lab.emulation.equipment import Boot, SoundCard
 from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.rooms import render
-from micmesh.lab.scenario import parse
+from micmesh.lab.scenario import Scenario, parse
 from micmesh.lab.scene import Scene
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.node.node import Node
@@ -59,15 +59,15 @@ class Besieged:
 class Siege:
     """A whole room's run, with `count` datagrams from `forge` spread over its stations and its time."""
 
-    def __init__(self, scene: Scene) -> None:
+    def __init__(self, scene: Scene, scenario: Scenario = SCENARIO) -> None:
         self.events: list[Event] = []
         self.sent: list[bytes] = []
         self.forged = 0
         self.room = VirtualRoom(
-            SCENARIO,
-            SCENARIO.rooms[0],
+            scenario,
+            scenario.rooms[0],
             self._make_node,
-            lambda node, clock: SoundCard(LabMicrophone(scene, node, clock, SCENARIO.duration_s)),
+            lambda node, clock: SoundCard(LabMicrophone(scene, node, clock, scenario.duration_s)),
             lambda event, _: self.events.append(event),
         )
         self.room.world.before_effect.append(self._record)
@@ -123,6 +123,10 @@ class Insider:
         self._mouths = [Link(me, keys.of(me), random) for me in (*range(6), *[GATEWAY_ID] * 6)]
         self._read = 0
         self._overheard: defaultdict[str, list[Any]] = defaultdict(list)  # by the name of the field
+
+    def message(self, kind: kinds.Type) -> Any:
+        self._overhear()
+        return self._invent(kind, "")
 
     def forge(self, _: Sequence[bytes]) -> bytes:
         self._overhear()
