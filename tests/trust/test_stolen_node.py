@@ -9,13 +9,18 @@ from msgspec.structs import replace
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
-from micmesh.events import Groups
-from micmesh.protocol.link import Link
+from micmesh.events import Groups, Saved
+from micmesh.gateway.vetting import is_credible
+from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
+    Beacon,
     Frame,
     Heartbeat,
     Message,
     Outdated,
+    RateCorrection,
+    RecoverReply,
+    RecoverRequest,
     ReplicaSet,
     Signal,
     SignalsRequest,
@@ -51,7 +56,7 @@ class Thief:
         own = self.node._link
         name = self.me if name is None else name
         link = Link(name, own.keys, Random(0))
-        if name != GATEWAY_ID:  # or it would be taken for a second machine
+        if name != GATEWAY_ID and not isinstance(message, Beacon):  # or it would be taken for a second machine
             link._boot = self.room.node(name)._link._boot
         link._sent, link._authenticator = count + own._sent, own._authenticator
         link.keep_time(own._time_base, own._tick / 8)
@@ -108,6 +113,22 @@ def test_neither_a_head_nor_the_gateway_takes_a_signal_in_another_nodes_name(thi
             assert (heard is not None) == (name == thief.me)
 
 
+def test_a_node_cannot_make_up_what_the_last_gateway_left_with_it(thief: Thief) -> None:
+    room, keeper = thief.room, thief.node._keeper
+    genuine, gateway = keeper._replica_set, thief.room.gateway.link.keys
+    assert genuine
+    last = room.node(genuine.keepers[0])._keeper._wal.recover(RecoverRequest(TOP, {}))[-1]
+    for ahead in range(1, 16):
+        place = {"seq": last.seq + ahead, "slot": last.slot + ahead, "captured_at": last.captured_at + ahead * SLOT_S}
+        keeper._wal.put(replace(last, **place, lsn=2**40, digest=b"", coded=TONE))
+    room.strike(do="kill", target="gateway", for_s=0.1)
+    room.run(3)
+    assert room.recovery_s(room.now - 1.5) < 0.5 and max(abs(frame.waveform).max() for frame, _ in room.frames) < 0.5
+    for replica_set in (genuine, replace(genuine, keepers=(thief.me,))):
+        reply = Heard(thief.me, RecoverReply(1, None, replica_set, (), False, False), 0)
+        assert is_credible(reply, thief.node._plans, gateway) == (replica_set is genuine)
+
+
 def set_the_clock_to(count_s: float) -> Callable[[Thief], None]:
     return lambda thief: thief.node._time._begin_time_base(thief.node._time._stepped_s, count_s)
 
@@ -125,6 +146,21 @@ def answer_every_takeover(thief: Thief) -> None:
             thief.say(inbox_topic(GATEWAY_ID), Superseded(TOP))
 
 
+def correct_the_rate(thief: Thief) -> None:
+    """One beacon, in the name of a time master that has just died."""
+    thief.room.run(4)
+    time = thief.node._time
+    assert time._held and time._correction
+    thief.room.strike(do="kill", target=time._held.claim.station, for_s=3)
+    thief.room.run(0.05)
+    count_s = time._clock.count_s(thief.room.world.processes[thief.me].clock.local_s(thief.room.world.now_s))
+    thief.say(
+        Topic.TIME,
+        Beacon(count_s, time._held.claim.time_base, 0, 3000, RateCorrection(1000, 2000)),
+        time._held.claim.station,
+    )
+
+
 LIES: dict[str, Callable[[Thief], None]] = {
     "the last epoch": lambda thief: thief.claim(epoch=TOP),
     "the last epoch, as hearsay": lambda it: it.say(inbox_topic(it.plan.coordinator), Outdated(Plan(TOP, 0, it.me))),
@@ -134,6 +170,7 @@ LIES: dict[str, Callable[[Thief], None]] = {
     "every stream has ended": lambda thief: thief.claim(epoch=2**40, groups=(), ended=(thief.group.stream,)),
     "the end of time": set_the_clock_to(1e10 - 3),
     "the last time allowed": set_the_clock_to(1e9 - 3),
+    "a false rate": correct_the_rate,
     "the last count, in every name": shut_everyone_out,
 }
 
@@ -149,6 +186,9 @@ def test_no_lie_outlasts_the_liar(thief: Thief, lie: str) -> None:
     room.strike(do="kill", target="any", count=3, disk="empty", for_s=0.5)
     room.run(7)
     assert room.recovery_s(room.now - 2) < 0.5
-    assert {node._plans.newest for node in map(room.node, room.world.processes.keys() - {GATEWAY_ID})} == {room.plan}
+    nodes = [room.node(me) for me in room.world.processes if me != GATEWAY_ID]
+    assert {node._plans.newest for node in nodes} == {room.plan}
+    assert any(isinstance(event, Saved) and at > room.now - 1 for event, at in room.notices)
+    assert all(abs((it._time._correction or RateCorrection(0, 0)).ppm) < 100 for it in nodes)
     for groups in (event.groups for event, _ in room.notices if isinstance(event, Groups)):
         assert len({node for group in groups.values() for node in group}) == sum(map(len, groups.values()))

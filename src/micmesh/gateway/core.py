@@ -139,7 +139,7 @@ class Gateway:
         plans = self._context.plans
         for arrival in inputs:
             heard = self.link.open(arrival) if isinstance(arrival, Arrival) else None
-            if heard and is_credible(heard, plans) and self.listening.admits(heard):
+            if heard and is_credible(heard, plans, self.link.keys) and self.listening.admits(heard):
                 self._receive(heard)
             elif isinstance(arrival, Synced):
                 self._journal.synced(arrival, now_s)

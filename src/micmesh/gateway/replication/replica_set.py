@@ -8,7 +8,10 @@ import math
 from collections.abc import Callable
 from random import Random
 
+from msgspec.structs import replace
+
 from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.stamps import replica_set_stamp
 from micmesh.gateway.versions import QUORUM
 from micmesh.protocol.messages import DurableAck, Progress, ReplicaSet, Topic
 from micmesh.protocol.timing import REPLICA_SET_EVERY_S, REPORT_EVERY_S
@@ -77,7 +80,7 @@ class ReplicaSetManager:
         if overdue or changed or now_s - self._sent_at_s >= REPLICA_SET_EVERY_S:
             self._sent_at_s = now_s
             plan = self._context.plans.newest
-            self.replica_set = ReplicaSet(
+            unstamped = ReplicaSet(
                 term=self.replica_set.term,
                 number=self.replica_set.number + 1,
                 keepers=tuple(sorted(self._keepers)),
@@ -87,6 +90,7 @@ class ReplicaSetManager:
                 wants_air=wants_air,
                 progress=progress,
             )
+            self.replica_set = replace(unstamped, stamp=replica_set_stamp(unstamped, self._context.link.keys))
             self._context.link.send(Topic.NEWS if overdue or changed else Topic.HEARTBEATS, self.replica_set)
 
     def _silent(self, now_s: float) -> set[int]:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
+from micmesh.gateway.stamps import version_stamp
 from micmesh.gateway.versions import Entry
 from micmesh.protocol import timing, wal_records
 from micmesh.protocol.link import Link
@@ -169,6 +170,7 @@ class Replicator:
         entry.missed_by.clear()
         self._lsns[entry.lsn] = entry
         version = replace(entry.version, term=self._term, lsn=entry.lsn)
+        version = replace(version, stamp=version_stamp(version, self._link.keys))
         return (replace(version, coded=b""), wal_records.audio_hash(version.coded)) if by_hash else (version, 0)
 
     def _send(self, records: list[tuple[FrameVersion, int]], now_s: float) -> None:

@@ -30,6 +30,7 @@ class FrameVersion(Struct, array_like=True, frozen=True, gc=False):
     lsn: Serial = 0
     fragile_end: bool = False  # as in `Frame`
     active_percent: Percent = 100
+    stamp: bytes = b""  # see `gateway.stamps`
 
     @property
     def rank(self) -> tuple[int, int]:
@@ -61,6 +62,7 @@ class ReplicaSet(Wire, frozen=True, tag=30):
     release_before: UnixSeconds  # versions emitted before this Unix time have long been in the archive
     wants_air: bool = False  # it has more to fetch than the spare air will carry
     progress: Progress = Progress()
+    stamp: bytes = b""  # see `gateway.stamps`
 
 
 class Replicate(Wire, frozen=True, tag=31):

@@ -8,6 +8,8 @@ that were begun apart, the one that is ahead.
 import math
 from random import Random
 
+from msgspec.structs import replace
+
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Beacon, Echo, RateCorrection, TimeReply, TimeRequest, Topic, inbox_topic
@@ -144,18 +146,15 @@ class Timekeeper:
         elif abs(delay_s) > _STALE_S:  # a recording, or this station's own clock has jumped
             self._bootstrap.verify()
         elif not self._follower or self._follower.out_of_step or (self.locked and delay_s < -TOLERANCE_S):
-            self._start_following(beacon, claim, at_s)
+            self._start_following(replace(beacon, correction=self._correction or beacon.correction), claim, at_s)
         else:
             self._master = None
             self._link.keep_time(claim.time_base, count_s)
             self._follower.take(beacon, claim, at_s)
-            if (
-                beacon.correction != self._correction
-            ):  # heard of late only by a node that was away in its room's first seconds
-                self.generation += (
-                    self.locked and abs(corrected_s(count_s, beacon.correction) - self.room_s(at_s)) > TOLERANCE_S
-                )
-                self._correction = beacon.correction
+            if self._correction is None:
+                self._take_correction(beacon.correction, at_s)
+            elif beacon.correction != self._correction:  # it is chosen once, and any member can forge a beacon
+                self._bootstrap.verify()
 
     def _take_answer(self, answer: TimeReply, heard: Heard, asked_s: float) -> None:
         held, claim = self._held, Claim.of(heard.sender, answer.beacon)
@@ -171,6 +170,14 @@ class Timekeeper:
             self._follower.make_do_with(answer.beacon, heard.at_s)
         if self._follower and self._follower.claim == claim:
             self._follower.take_answer(asked_s, answer.arrived_s)
+            self._take_correction(answer.beacon.correction, heard.at_s)
+
+    def _take_correction(self, correction: RateCorrection | None, at_s: float) -> None:
+        """Room time steps only on a node that was away in its room's first seconds."""
+        if correction != self._correction:
+            step_s = corrected_s(self._clock.count_s(at_s), correction) - self.room_s(at_s)
+            self.generation += self.locked and abs(step_s) > TOLERANCE_S
+            self._correction = correction
 
     def _is_stranded(self, at_s: float) -> bool:
         """A gateway sends no beacons, so nodes that began a time base without it would never learn of its own."""
