@@ -153,8 +153,8 @@ class Timekeeper:
             self._follower.take(beacon, claim, at_s)
             if self._correction is None:
                 self._take_correction(beacon.correction, at_s)
-            elif beacon.correction != self._correction:  # it is chosen once, and any member can forge a beacon
-                self._bootstrap.verify()
+            elif beacon.correction != self._correction and count_s > self._correction.from_s:
+                self._bootstrap.verify()  # it is chosen once, and any member can forge a beacon
 
     def _take_answer(self, answer: TimeReply, heard: Heard, asked_s: float) -> None:
         held, claim = self._held, Claim.of(heard.sender, answer.beacon)
