@@ -15,6 +15,7 @@ from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.protocol import wal_records
 
 ON_TIME_S = 0.25
+_BACKLOG_AGE_S = 45.0  # an older frame is of a stream that is being finished behind the live ones
 _Key = tuple[str, int]
 
 
@@ -72,7 +73,8 @@ class Promises:
             self.require(honest, "order_emitted_at", f"{name} is backdated")
             self.require(frame.emitted_at - frame.captured_at < ON_TIME_S, "order_late", f"{name} is late")
         good = not frame.degraded and now_s - frame.captured_at <= ON_TIME_S
-        self.good_in_a_row = self.good_in_a_row + 1 if good else 0
+        if now_s - frame.captured_at < _BACKLOG_AGE_S:
+            self.good_in_a_row = self.good_in_a_row + 1 if good else 0
 
     def _see_degraded(self, frame: Frame) -> None:
         true_s = frame.captured_at - STARTED_AT
