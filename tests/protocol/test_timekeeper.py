@@ -88,6 +88,14 @@ def test_a_master_that_wakes_from_a_pause_disturbs_nobody() -> None:
     assert_agreed(room)
 
 
+def test_after_a_long_pause_it_follows_its_stand_in_and_does_not_take_the_room_back_to_its_own_clock() -> None:
+    room = settled_room(4)
+    room.lives[0].paused_until_s = 45
+    room.run_to(49)
+    assert 0 not in room.masters() and room.lives[0].keeper.locked
+    assert_in_step(room, 18, NODES[1:])
+
+
 @pytest.mark.parametrize("away_s", [0, 0.5, 5])
 def test_a_master_that_returns_wiped_takes_the_rooms_time(away_s: float) -> None:
     room = settled_room(5)

@@ -27,6 +27,8 @@ _CORRECTED_BY_S = _FIRST_COUNT_S + 6  # if there are nodes enough to set a rate 
 _YOUNG_FOR_S = 30.0  # while talkers are being found, any node may be needed at once
 _SILENCE_S = 3 * SLOT_S  # after which a master may be dead
 _STAND_IN_AFTER_S = 0.8
+_LONG_PAUSE_S = 20.0  # after which a master's clock and its stand-in's may be too far apart to slew
+_DEFERS_S = 0.5
 _STEER_EVERY_S = 0.2
 _STRANDED_S = 3.0
 _UNPROVEN_WAITS_S = 1.2
@@ -50,6 +52,7 @@ class Timekeeper:
         self._follower: Follower | None = None  # kept while standing in, for when the old master returns
         self._challenges: dict[int, tuple[int, float]] = {}  # to be answered, by asker, with when each came
         self._stepped_s = self._awake_since_s = self._steer_due_s = self._note_due_s = -math.inf
+        self._defers_until_s = -math.inf  # a master back from a long pause first listens for a stand-in
         self._reluctance_s = random.uniform(0, 1)
         link.keep_time(random.getrandbits(32), 0.0)  # a time base that nobody shares
         self._listen(densely=True)
@@ -98,11 +101,13 @@ class Timekeeper:
             self._start_over()
         if now_s - self._stepped_s > _STAND_IN_AFTER_S:
             self._awake_since_s = now_s  # what it did not hear while it was paused says nothing of the master
+        if self._master and now_s - self._stepped_s > _LONG_PAUSE_S:
+            self._defers_until_s = now_s + _DEFERS_S
         self._stepped_s = now_s
         if not self._held and self._bootstrap.may_begin(now_s, self._awake_since_s):
             self._begin_time_base(now_s, _FIRST_COUNT_S)
         due_s = self._follow(now_s, self._follower) if self._follower and not self._master else math.inf
-        if self._master:
+        if self._master and now_s >= self._defers_until_s:
             due_s = self._master.step(now_s, self._clock)
             self._correction = self._master.correction
         self._bootstrap.step(now_s, needy=not self.locked and (not self._follower or self._follower.needs_answer))
@@ -130,7 +135,7 @@ class Timekeeper:
         self._set(self._clock, locked=False)
         self._bootstrap = TimeBootstrap(self._link, self._random)
         self._master = self._follower = None
-        self._stepped_s = self._steer_due_s = self._note_due_s = -math.inf
+        self._stepped_s = self._steer_due_s = self._note_due_s = self._defers_until_s = -math.inf
 
     def _take_beacon(self, beacon: Beacon, claim: Claim, at_s: float) -> None:
         held = self._held
@@ -185,6 +190,8 @@ class Timekeeper:
         return self._link.me == GATEWAY_ID and at_s - silent_since_s > _STRANDED_S
 
     def _prevails(self, claim: Claim, held: TimeMaster | Follower, at_s: float) -> bool:
+        if at_s < self._defers_until_s and self._master:
+            return True
         return claim <= held.claim or (isinstance(held, Follower) and at_s - held.heard_at_s > 2 * _SILENCE_S)
 
     def _answer(self, now_s: float, held: TimeMaster | Follower) -> None:
