@@ -22,6 +22,7 @@ BATCH_EVERY_S = 0.25
 _LOOK_EVERY_S = 2.0
 _FRAMES_A_BATCH = 256  # half of the megabyte that a NATS message may hold
 _ENDED_REMEMBERED = 256
+_PLANS_QUEUED = 16  # one is told with each batch, so after a long outage the present one would come minutes late
 _KEEPERS_HOLD_S = 180.0  # after the archive has a frame, in case its servers lose their disks
 _GATEWAY_HOLDS_S = 300.0
 
@@ -108,7 +109,7 @@ class ArchiveWriter:
     def regroup(self, plan: Plan) -> None:
         last = self._plans[-1] if self._plans else self.checkpoint.plan
         if last is None or plan.epoch > last.epoch:
-            self._plans.append(plan)
+            self._plans = [*self._plans, plan][-_PLANS_QUEUED:]
 
     def due_at_s(self) -> float:
         if self._awaits_answer:

@@ -61,7 +61,8 @@ class FaultModel:
         """Rot, or a gateway's disk that is slow or full."""
         if station >= GATEWAY_ID:
             was_sound, self._is_journal_sound = self._is_journal_sound, False
-            self._is_journal_sound = was_sound and not (admitted := self._admits([], self._unarchived_since_s))
+            admitted = self._admits([], self._unarchived_since_s)
+            self._is_journal_sound = was_sound and not admitted
             return admitted
         return self._admits([_Loss(until_s, station, with_disk=True)], self._unarchived_since_s)
 
