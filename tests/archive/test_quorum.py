@@ -26,9 +26,11 @@ class Rig:
         self.now_s = 1_700_000_020.0
         self.archive = MemoryArchive(Random(seed), lambda: self.now_s)
 
-    def append(self, batches: list[Batch], confirmed: int | None = None) -> LogHead | NoAnswer:
+    def append(
+        self, batches: list[Batch], confirmed: int | None = None, may_be_new: bool = False
+    ) -> LogHead | NoAnswer:
         log = self.archive.open("fir")
-        head = at_once(log.exchange(AppendRequest(confirmed=confirmed)))
+        head = at_once(log.exchange(AppendRequest(confirmed=confirmed, may_be_new=may_be_new)))
         for batch in batches:
             if isinstance(head, LogHead):
                 head = at_once(log.exchange(AppendRequest(batch, head.position)))
@@ -120,7 +122,8 @@ def test_a_server_that_holds_an_older_log_of_the_room_is_left_untouched() -> Non
     rig.archive.stop(2)
     rig.reboot(0, "empty")
     rig.reboot(1, "empty")
-    rig.append(meeting("fir", rig.now_s))
+    assert rig.append([]) == NoAnswer()
+    assert isinstance(rig.append(meeting("fir", rig.now_s), may_be_new=True), LogHead)
     before = {page: dict(held) for page, held in rig.archive.servers[2].rooms["fir"].pages.items()}
     rig.reboot(2, "kept")
     rig.scrub_for(100)

@@ -58,3 +58,20 @@ def test_two_standbys_that_start_together_while_the_archive_is_away_do_not_outbi
     )
     played = Trial(Schedule(1, faults, 6, standby_gateway=True))
     assert min(frame.emitted_at for frame in frames_of(played, 4.5)) - STARTED_AT < 8
+
+
+def test_a_gateway_whose_successor_died_before_reaching_the_archive_learns_from_the_keepers_and_starts_anew() -> None:
+    faults = (
+        fault_at(1, "pause", "archive", 5, count=3),
+        fault_at(1.5, "pause", "gateway", 4),
+        ScheduledFault(4.5, Fault(at_s=4.5, do="kill", target="gateway")),
+    )
+    played = Trial(Schedule(1, faults, 6, standby_gateway=True))
+    frames_of(played)
+    assert played.promises.counts["takeovers"] == 3
+
+
+def test_a_new_room_can_begin_its_log_while_one_server_is_dead() -> None:
+    played = trial()
+    played.archive.set_paused(0, True)
+    frames_of(played)

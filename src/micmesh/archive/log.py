@@ -38,6 +38,7 @@ class AppendRequest:
     # If the writer knows it: the log reached this position, and the writer can append again whatever came after.
     confirmed: int | None = None
     is_hearsay: bool = False  # `confirmed` is from the nodes, so the log may have gone a little further
+    may_be_new: bool = False  # the nodes know of no log, so a majority with no trace of the room may begin one
 
 
 @dataclass(frozen=True, slots=True)

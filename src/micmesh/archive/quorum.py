@@ -154,7 +154,7 @@ class QuorumLog:
             raise StaleLogError(
                 f"the archive's log ends at {reach}, but {confirmed} was confirmed; all servers must answer"
             )
-        is_new_room = not any(view.revision or view.sequence for view in views.values())
+        is_new_room = request.may_be_new and not any(view.revision or view.sequence for view in views.values())
         if confirmed is None and votes < self._majority and not is_new_room:
             raise StaleLogError("archive servers have restarted and may be behind; all servers must answer")
 

@@ -50,7 +50,7 @@ class Term:
         self._first_seqs = {stream: position.seq for stream, (position, _) in succession.adoptions.items()}
         self._backlog_ends: list[Entry] = []  # the last of each stream's, until it is saved
         self._superseded = False
-        self._acked_at_s = -math.inf
+        self._acked_at_s = now_s
         self._notices: list[Event] = []
         blank = Checkpoint(claim.term, context.link.boot, replica_set=recovery.replica_set)
         head = claim.head if claim.head and not self._backlog else LogHead(0, blank.batch(now_s))
@@ -91,8 +91,8 @@ class Term:
             self._streams.absence.receive(heard)
         elif isinstance(message, ReplicaSet):
             self._superseded |= heard.sender == GATEWAY_ID and message.term > self.number
-        elif isinstance(message, Superseded):
-            self._superseded |= self._backlog is not None and message.term > self.number
+        elif isinstance(message, Superseded):  # believed only without acks, since one node may lie
+            self._superseded |= message.term > self.number and heard.at_s - self._acked_at_s > _SURELY_LEADS_S
         elif self._backlog:
             self._backlog.recovery.receive(heard)
 
@@ -123,7 +123,7 @@ class Term:
     def request(self, now_s: float) -> AppendRequest:
         if self._backlog:
             self._backlog.claim.confirmed = self._backlog.recovery.archived
-            return self._backlog.claim.request(now_s)
+            return dataclasses.replace(self._backlog.claim.request(now_s), may_be_new=self._inherited.archived is None)
         request = self.writer.request(now_s, self._keepers.replica_set, tuple(self._context.received.heard_at_s))
         # Without acks it may have been replaced, and a successor may have taken the log further.
         return request if now_s - self._acked_at_s < _SURELY_LEADS_S else dataclasses.replace(request, confirmed=None)

@@ -95,6 +95,8 @@ class Keeper:
                 self._store(message, heard.at_s)
             elif isinstance(message, ReplicaSet) and self._follows(message.term):
                 self._on_replica_set(message, heard.at_s)
+            elif isinstance(message, ReplicaSet) and self._link.me in message.keepers:
+                self._link.send(_TO_GATEWAY, Superseded(self._term))  # its successor may have left no other trace
             elif isinstance(message, Erase):
                 self._wal.erase(message.tombstones)
             elif isinstance(message, RecoverRequest):

@@ -135,7 +135,7 @@ class VersionsReply(Wire, frozen=True, tag=37):
 
 
 class Superseded(Wire, frozen=True, tag=38):
-    """Refuses a `RecoverRequest`: the node follows this higher term."""
+    """Refuses a `RecoverRequest` or a `ReplicaSet`: the node follows this higher term."""
 
     term: Serial
 
