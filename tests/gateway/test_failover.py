@@ -1,14 +1,17 @@
 """Live audio needs only nodes and one gateway: not the archive, a particular gateway, or its keepers' memory."""
 
+from functools import partial
 from typing import Any
 
 import pytest
 
-from micmesh.events import Frame, Saved
+from micmesh.events import End, Frame, Saved
 from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.failover import takeover
 from micmesh.gateway.failover.log_recovery import LogRecovery
+from micmesh.lab.emulation.faults import InjectedFault
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.scenario import Fault
 from micmesh.protocol.plan import GATEWAY_ID
 
 
@@ -110,3 +113,39 @@ def test_a_gateway_whose_disk_is_stuck_stays_live_and_says_so() -> None:
         room.run(7)
         assert room.recovery_s(room.now - 5) < 0.5
         assert Alarm.GATEWAY_DISK in room.gateway.alarms.current(room.now)
+
+
+def test_a_gateway_that_could_not_know_of_saved_frames_ends_those_streams_and_says_so() -> None:
+    """Beyond the fault model: the last leader had only a minority of the nodes, and the archive is away."""
+    with StubbedRoom(nodes=7, talkers=1, loss=0) as room:
+        room.run(2)
+        term = room.gateway._term
+        assert term
+        majority = set(term._keepers.replica_set.keepers)
+
+        def cut_off(nodes: set[int], for_s: float) -> None:
+            injected = InjectedFault(Fault(do="partition", for_s=for_s), room.world.now_s, "stubbed", tuple(nodes))
+            room.world.faults.begin(injected)
+            room.world.at(room.world.now_s + for_s, partial(room.world.faults.end, injected))
+
+        cut_off(majority, 2)
+        room.run(2)
+        saved = {(it.stream, it.seq): it.digest for it, _ in room.notices if isinstance(it, Saved)}
+        cut_off({*range(7)} - majority, 4)
+        room.strike(do="pause", target="archive", count=3, for_s=2)
+        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
+        room.run(3.9)
+        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)
+        room.run(4)
+        stored = [((it.stream, it.seq), it.digest) for it in room.archived() if isinstance(it, Frame)]
+        assert len(stored) == len(dict(stored)) and saved.items() <= dict(stored).items()
+        assert any(isinstance(it, End) for it, _ in room.notices) and room.recovery_s(room.now - 1.5) < 0.5
+
+
+def test_a_gateway_that_lost_its_disk_in_a_power_cut_says_that_the_last_frames_are_in_doubt() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(1)
+        room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
+        room.strike(do="kill", target="any", count=4, for_s=0.2)
+        room.run(3)
+        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)

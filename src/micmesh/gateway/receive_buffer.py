@@ -80,9 +80,6 @@ class ReceiveBuffer:
     def is_sending(self, node: int, now_s: float) -> bool:
         return self.reaches(node, now_s, _SENDING_S)
 
-    def sends_signals(self, node: int, now_s: float) -> bool:
-        return now_s - self._signalled_at_s.get(node, -math.inf) < _SENDING_S
-
     def may_answer(self, node: int, now_s: float) -> bool:
         """A node that was sending when it was last heard is missed sooner."""
         was_sending = self._signalled_at_s.get(node, -math.inf) > self.heard_at_s.get(node, math.inf) - 2 * SLOT_S

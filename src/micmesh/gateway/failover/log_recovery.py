@@ -151,6 +151,11 @@ class LogRecovery:
         excused = tuple(self._holdings)[:_MOST_EXCUSED] if self._answering_since_s <= now_s else ()
         self._context.link.send(Topic.NEWS, replace(self._request, excused=excused))
 
+    @property
+    def may_have_lost_frames(self) -> bool:
+        """So many holders have rebooted that the last published frames may be nowhere, and there is no journal."""
+        return len(self._unvouched) >= QUORUM and not self._journal
+
     def holders(self) -> frozenset[int]:
         """The nodes that may hold what a predecessor published and did not archive."""
         return frozenset((*self.replica_set.keepers, *self.replica_set.former) if self.replica_set else ())

@@ -48,6 +48,8 @@ class Term:
         self._inherited = recovery.replica_set.progress if recovery.replica_set else Progress()
         self._backlog = None if succession.unknown_before_slot is None else Backlog(claim, recovery)
         self._first_seqs = {stream: position.seq for stream, (position, _) in succession.adoptions.items()}
+        # From these on, the frames are this gateway's own choice.
+        self._own_seqs = {stream: it.seq + len(entries) for stream, (it, entries) in succession.adoptions.items()}
         self._backlog_ends: list[Entry] = []  # the last of each stream's, until it is saved
         self._superseded = False
         self._acked_at_s = now_s
@@ -60,6 +62,9 @@ class Term:
         self._streams = Streams(context, self._replicator, self.writer, self._log)
         self._streams.succeed(self._inherited, succession.unknown_before_slot)
         self._recall(self.writer.checkpoint)
+        if succession.adoptions and recovery.may_have_lost_frames:
+            text = "the last gateway's disk was lost as its keepers rebooted, so its last frames may be saved otherwise"
+            context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
         for keeper in recovery.keepers():
             self._keepers.enlist(keeper, now_s)
         for stream, (position, entries) in succession.adoptions.items():
@@ -131,6 +136,7 @@ class Term:
     def answered(self, answer: LogHead | NoAnswer, now_s: float) -> None:
         if self._backlog:
             self._backlog.claim.answered(answer, now_s)
+            self._stop_the_contradicted(self._backlog.claim.head, now_s)
         elif notices := self.writer.answered(answer, now_s):
             self._notices += notices
             saved = self.writer.checkpoint.positions
@@ -203,9 +209,20 @@ class Term:
         self._streams.attach(checkpoint, adoption.after_the_archive(checkpoint, recovered), diverged, now_s)
         self._recall(checkpoint)
         for stream in diverged:
-            text = f"stream {stream} was sent live in a version that the archive contradicts, and has been ended"
-            self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
+            self._report_diverged(stream, now_s)
         self._context.link.emit(Note("backlog", {"frames": len(in_time_order), "diverged": sorted(map(str, diverged))}))
+
+    def _stop_the_contradicted(self, head: LogHead | None, now_s: float) -> None:
+        """At once, since the backlog may take long. `_attach` then writes their ends."""
+        for stream, archived in Checkpoint.at(head).positions.items() if head else ():
+            playout, own_seq = self._streams.playouts.get(stream), self._own_seqs.get(stream, 0)
+            if playout and playout.published.seq > own_seq and (archived.ended or archived.seq > own_seq):
+                self._streams.abandon(stream)
+                self._report_diverged(stream, now_s)
+
+    def _report_diverged(self, stream: int, now_s: float) -> None:
+        text = f"stream {stream} was sent live in a version that the archive contradicts, and has been ended"
+        self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
 
     def _recall(self, checkpoint: Checkpoint) -> None:
         self._context.received.know_of(checkpoint.nodes)

@@ -18,7 +18,7 @@ _SENDER_ANSWERS_S = 0.1
 _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
 _TRIES_A_NODE = 4
-_MOST_PASSED_OVER = 3
+_MOST_PASSED_OVER = 5
 
 
 class Backfill:
@@ -37,10 +37,10 @@ class Backfill:
         return next((node for node in preferred if node in signals), min(signals, default=None))
 
     def best_in_time(self, slot: int, preferred: Sequence[int], now_s: float) -> int | None:
-        """For a live slot: the best node heard, unless a burst of loss has taken too many better ones."""
+        """For a live slot: the best node heard, unless many better ones may yet answer."""
         node = self.best_heard(slot, preferred)
         better = preferred[: preferred.index(node)] if node in preferred else preferred
-        return node if sum(self._received.sends_signals(it, now_s) for it in better) < _MOST_PASSED_OVER else None
+        return node if sum(self._received.may_answer(it, now_s) for it in better) < _MOST_PASSED_OVER else None
 
     def steadied(self, slot: int, node: int, current: int) -> int:
         """Stays with the current microphone if the better one cannot go on: each change is a splice."""

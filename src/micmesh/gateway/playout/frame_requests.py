@@ -41,6 +41,10 @@ class FrameRequester:
         self._nacks = NackScheduler[int](context.link)  # by stream: only one slot is awaited at a time
         self._misses = 0  # in a row
 
+    @property
+    def keeps_missing(self) -> bool:
+        return self._misses >= _HEADLESS_SLOTS
+
     def on_frame(self, age_s: float) -> None:
         """The frame came at that age. Uneven steps make the usual age settle at a quantile."""
         self._usual_age_s += 0.002 * (_USUAL_SHARE if age_s > self._usual_age_s else _USUAL_SHARE - 1)

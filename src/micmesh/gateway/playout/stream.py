@@ -196,8 +196,9 @@ class StreamPlayout:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
         owed = [self._next.reference] if self._next.fragile_end else []  # the microphone that must go on
         members, ranking = group.nodes if group else (), self._context.received.rankings.get(self.stream, ())
-        # The plan's reference comes first if the stream is live or is on it now: a change of microphone is a splice.
-        reference = members[:1] if age_s < timing.LIVE_AGE_S or self._next.reference in members[:1] else ()
+        # A change of microphone is a splice, so a stream stays on its reference, unless its head keeps failing it.
+        is_failing = age_s < timing.LIVE_AGE_S and self._requester.keeps_missing
+        reference = members[:1] if self._next.reference in members[:1] and not is_failing else ()
         preferred = list(dict.fromkeys([*owed, *reference, *ranking, *members, *self._past_nodes]))
         if age_s < timing.LIVE_AGE_S and not owed:
             node = self._backfill.best_in_time(slot, preferred, now_s)

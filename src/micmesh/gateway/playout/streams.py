@@ -87,10 +87,8 @@ class Streams:
         now_s: float,
     ) -> None:
         """The backlog has come. The streams that this gateway could not go on with are finished now."""
-        for stream in diverged & self.playouts.keys():
-            self.playouts.pop(stream).close()
         for stream in diverged:
-            self._ended.add(stream)
+            self.abandon(stream)
             if not (stream in checkpoint.positions and checkpoint.positions[stream].ended):
                 self._writer.end(stream)
         for stream in sorted(adoptions.keys() - self.playouts.keys() - self._ended):
@@ -100,6 +98,12 @@ class Streams:
         self._ended |= {stream for stream, position in checkpoint.positions.items() if position.ended}
         self._ended |= self._closed_at_slot.keys()
         self._unknown_before_slot = None
+
+    def abandon(self, stream: int) -> None:
+        """Publishes no more of it. Its talker gets a new stream."""
+        if playout := self.playouts.pop(stream, None):
+            playout.close()
+        self._ended.add(stream)
 
     def progress(self, now_s: float) -> Progress:
         playouts, received = self.playouts.values(), self._context.received
