@@ -51,6 +51,7 @@ class StreamPlayout:
         self._requester = FrameRequester(stream, context, self._backfill, self._speculative)
         self._pending: deque[Entry] = deque()
         self._next = position
+        self._ranking: Sequence[int] = ()  # the last that was heard: a coordinator that has rebooted has none
         self._past_nodes = [position.reference]  # nodes that have served this stream, the latest first
         self._grace_until_slot = position.slot + _GRACE_SLOTS
         self._awaited = -1, -math.inf  # a slot and a time: until then, only the coming of its frame changes anything
@@ -79,6 +80,7 @@ class StreamPlayout:
         self._withdraw_pending()
 
     def regroup(self, group: Group) -> None:
+        self._ranking = self._context.received.rankings.get(self.stream) or self._ranking
         if group.nodes:
             self.group = group
             self._past_nodes = list(dict.fromkeys([*group.nodes, *self._past_nodes]))[:8]
@@ -195,11 +197,11 @@ class StreamPlayout:
     def _fall_back(self, captured_at: float, now_s: float) -> float:
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
         owed = [self._next.reference] if self._next.fragile_end else []  # the microphone that must go on
-        members, ranking = group.nodes if group else (), self._context.received.rankings.get(self.stream, ())
+        members = group.nodes if group else ()
         # A change of microphone is a splice, so a stream stays on its reference, unless its head keeps failing it.
         is_failing = age_s < timing.LIVE_AGE_S and self._requester.keeps_missing
         reference = members[:1] if self._next.reference in members[:1] and not is_failing else ()
-        preferred = list(dict.fromkeys([*owed, *reference, *ranking, *members, *self._past_nodes]))
+        preferred = list(dict.fromkeys([*owed, *reference, *self._ranking, *members, *self._past_nodes]))
         if age_s < timing.LIVE_AGE_S and not owed:
             node = self._backfill.best_in_time(slot, preferred, now_s)
         elif (node := self._backfill.best_to_be_had(slot, preferred, now_s)) is not None:
