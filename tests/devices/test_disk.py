@@ -1,5 +1,6 @@
 """The folder disk."""
 
+import os
 import select
 from pathlib import Path
 
@@ -34,3 +35,13 @@ def test_a_failed_write_is_reported_and_is_not_shown_as_synced(tmp_path: Path) -
     disk.append(Append("a", b"lost", 1))
     assert wait_for(disk, 1) == [Synced(1, False)]
     assert shown == []
+
+
+def test_a_result_may_be_taken_before_its_wake_up_has_been_written(tmp_path: Path) -> None:
+    """An event loop makes the pipe non-blocking, and reading it then crashed the gateway."""
+    disk = FolderDisk(tmp_path)
+    disk.append(Append("a", b"one", 1))
+    select.select([disk], [], [])
+    os.set_blocking(disk.fileno(), False)
+    os.read(disk.fileno(), 1)
+    assert disk.finished() == [Synced(1, True)]

@@ -67,6 +67,22 @@ class ScriptedRoom:
         self.recent.extend(stored_groups[-1:], self.now)
         self._publish([event for event in self._unstored if isinstance(event, Frame)])
 
+    def restart_without_the_archive(self) -> None:
+        """A new gateway knows only the last frames."""
+        self.recent, self.archive_is_up = Recent(), False
+        self.now += 0.001
+        self.recent.open(Tail(), self.now)
+        self._publish([*[event for event in self.history if isinstance(event, Frame)][-4:]])
+
+    def regain_the_archive(self) -> None:
+        self.archive_is_up = True
+        self.recent.catch_up(Tail(self.archive[-TAIL_BATCHES:]), self.now)
+        self.recent.extend(
+            [it for batch in self.archive for it in batch.events if isinstance(it, Groups)][-1:], self.now
+        )
+        self.store()
+        self.recent.mark_whole(self.now)
+
     def begin(self, stream: str) -> None:
         self._next_seq[stream] = 0
         self.regroup()

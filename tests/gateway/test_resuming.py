@@ -324,3 +324,31 @@ def test_a_new_client_of_a_new_gateway_is_told_once_which_streams_are_one_talker
         assert of_kind(received, SameTalker) == of_kind(room.history, SameTalker)
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("names_streams", [True, False])
+def test_a_client_of_a_gateway_without_the_archive_is_live_and_later_gets_nothing_stale(names_streams: bool) -> None:
+    async def story() -> list[Event]:
+        room.restart_without_the_archive()
+        async with connected(room, {"from": "1:32,2:8" if names_streams else ""}) as received:
+            room.advance(4)
+            await drain()
+            assert not names_streams or seqs(received, "1") == [32, 33, 34, 35]
+            room.regain_the_archive()
+            await drain()
+            room.advance(4)
+        return received
+
+    room = ScriptedRoom()
+    room.begin("1")
+    room.advance(8)
+    room.begin("2")
+    room.advance(8)
+    room.end("2")
+    room.advance(16)  # so that a later batch shows the end to have been told
+    received = asyncio.run(story())
+    assert seqs(received, "1") == [*range(32 * names_streams, 40)]
+    assert seqs(received, "2") == ([] if names_streams else [*range(8)])
+    assert len(of_kind(received, End)) == (not names_streams)
+    epochs = [event.epoch for event in received if isinstance(event, Groups)]
+    assert epochs == [3] if names_streams else epochs == sorted(epochs) and epochs[-1] == 3

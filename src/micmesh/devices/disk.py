@@ -20,6 +20,7 @@ class FolderDisk:
         self._jobs: SimpleQueue[Append | Remove] = SimpleQueue()
         self._results: deque[list[Synced]] = deque()
         self._wake_reader, self._wake_writer = os.pipe()
+        os.set_blocking(self._wake_reader, False)
         self._writer: threading.Thread | None = None  # most nodes never write, and so never pay for a thread
         self._listed: set[str] = set()  # files whose entry in the folder is known to be synced
 
@@ -37,8 +38,10 @@ class FolderDisk:
 
     def finished(self) -> list[Synced]:
         finished: list[Synced] = []
+        if self._writer is not None:
+            with suppress(BlockingIOError):  # a result is queued before its byte is written
+                os.read(self._wake_reader, 4096)
         while self._results:
-            os.read(self._wake_reader, 1)
             finished += self._results.popleft()
         return finished
 

@@ -110,6 +110,11 @@ class Cursor:
         if named_frame or (isinstance(event, Frame) and not self.named) or len(self._undecided) > _MOST_UNDECIDED:
             self._settle()
 
+    def forgo_groups_before(self, epoch: int) -> None:
+        """Before older history is shown to a client that is already live. Unless it said, it may have had any plan."""
+        if not self._told_epoch and not self._holds_groups:
+            self._epoch = max(self._epoch, epoch - 1)
+
     def reach_present(self) -> None:
         """Says that all that has happened so far has been shown. Raises GapError."""
         self._settle()

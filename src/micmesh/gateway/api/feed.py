@@ -10,7 +10,7 @@ from typing import Protocol
 
 from micmesh.archive.jetstream import ArchiveUnreachableError
 from micmesh.archive.log import Batch
-from micmesh.events import Event
+from micmesh.events import End, Event
 from micmesh.gateway.api.cursor import YOUNG_S, Cursor, GapError
 from micmesh.gateway.api.recent import Recent
 
@@ -78,6 +78,8 @@ class Feed:
         held: Batch | None = None
         while (whole_at := self._recent.whole_at) is None:
             await self._recent.changed()
+        if self._recent.groups:
+            self._cursor.forgo_groups_before(self._recent.groups.epoch)
         async for batch in self._past.batches(since if math.isfinite(since) else None):
             if held is not None:
                 yield self._show_batch(held, batch.at)
@@ -95,7 +97,12 @@ class Feed:
     async def _from_memory(self, since: float) -> AsyncGenerator[list[Event], None]:
         async for entries in self._recent.follow(self._recent.position_at(since)):
             for published_at, event in entries:
-                self._cursor.show(event, published_at)
+                self._cursor.show(
+                    event,
+                    self._recent.ends_told_by.get(event.stream, published_at)
+                    if isinstance(event, End)
+                    else published_at,
+                )
             if not entries:
                 self._cursor.reach_present()
             yield self._take()

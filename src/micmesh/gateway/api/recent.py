@@ -7,6 +7,7 @@ import asyncio
 import math
 from bisect import bisect_left
 from collections.abc import AsyncGenerator, Iterable
+from itertools import pairwise
 from operator import itemgetter
 from typing import TypeAlias
 
@@ -53,6 +54,7 @@ class Recent:
         self._entries: list[Entry] = []
         self._trimmed = 0
         self._lacks_the_past = False
+        self.ends_told_by: dict[str, float] = {}  # of those that are told again here, when a predecessor had done so
         self._saves_trimmed: dict[str, int] = {}
         self._changed = asyncio.Event()
         self._deleted: list[Tombstone] = []
@@ -82,9 +84,11 @@ class Recent:
         if batches:
             self.extents = {stream: _at_earliest(it) for stream, it in batches[-1].streams.items()} | self.extents
             self.links = list(batches[-1].links)
-        self.extend(
-            (event for batch in tail.batches for event in batch.events if not isinstance(event, Frame | Gap)), now
-        )
+        for batch, next_batch in pairwise(tail.batches):
+            self.ends_told_by |= {event.stream: next_batch.at for event in batch.events if isinstance(event, End)}
+        # Of the plans, the gateway tells only the last: a client may have had any of them.
+        events = (event for batch in tail.batches for event in batch.events)
+        self.extend((event for event in events if not isinstance(event, Frame | Gap | Groups)), now)
 
     def mark_whole(self, now: float) -> None:
         if self._lacks_the_past and self.opened_at is not None:
