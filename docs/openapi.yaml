@@ -201,11 +201,34 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, properties: { name: { type: string, maxLength: 80 }, left_out: { type: boolean } } }
+            schema: { type: object, properties: { name: { type: string, maxLength: 80 }, channel: { type: integer, minimum: 1, maximum: 16 }, left_out: { type: boolean } } }
       responses: *the_meeting
     delete:
       summary: Erase all that a talker said in the meeting.
       responses: *the_meeting
+  /v1/rooms/{room}/outputs:
+    parameters: [*room]
+    get:
+      summary: For each stream of the open meeting, the sources that carry it besides the mix.
+      responses: { "200": { description: '`{"streams": {STREAM: [SOURCE]}}`', content: { application/json: {} } }, default: *refused }
+  /v1/rooms/{room}/outputs/{source}.ogg:
+    parameters:
+      - *room
+      - &source { name: source, in: path, required: true, description: "`mix`, `talker-N` or `channel-N`.", schema: { type: string } }
+    get:
+      summary: A source as endless Ogg/Opus.
+      responses: { "200": { description: The stream., content: { audio/ogg: {} } }, default: *refused }
+  /v1/rooms/{room}/outputs/{source}/whep:
+    parameters: [*room, *source]
+    post:
+      summary: A source over WebRTC (WHEP).
+      requestBody: { required: true, content: { application/sdp: {} } }
+      responses: { "201": { description: The answer. `Location` names the session., content: { application/sdp: {} } }, default: *refused }
+  /v1/rooms/{room}/outputs/{source}/whep/{session}:
+    parameters: [*room, *source, { name: session, in: path, required: true, schema: { type: string } }]
+    delete:
+      summary: End a WebRTC session.
+      responses: { "200": { description: It has ended. }, default: *refused }
   /v1/lab/faults:
     get:
       summary: The faults that have struck. Lab only.

@@ -23,6 +23,8 @@ MAY = {
     "GET rooms/aspen/captions": "captions audio operate",
     "GET rooms/aspen/live": "audio archive operate",
     "GET rooms/aspen/streams/1/pcm": "audio operate",
+    "GET rooms/aspen/outputs/none.ogg": "audio operate",
+    "POST rooms/aspen/outputs/mix/whep": "audio operate",
     "GET rooms/aspen/nodes/1/pcm": "operate",
     "GET rooms/aspen/status": "audio archive operate",
     "GET rooms/aspen/meetings/0/export": "archive",

@@ -35,12 +35,15 @@ COMMANDS = {
     "meeting": "open, mute, close, find, export and erase meetings",
     "archive": "list, export, verify and delete what has been saved",
     "listen": "write one talker's stream to standard output as PCM",
+    "rtp": "send a room to a mixing desk as RTP, with an SDP file",
+    "outputs": "encode a room's Ogg/Opus and WebRTC outputs, for the proxy",
 }
 # The extra that brings each command's libraries. A command that is not listed needs the lab.
 _EXTRAS = dict.fromkeys(
-    ("gateway", "door", "host", "archive", "archive-server", "listen", "meeting", "token"), "gateway"
+    ("gateway", "door", "host", "archive", "archive-server", "listen", "meeting", "token", "rtp"), "gateway"
 ) | {
     "captions": "captions",
+    "outputs": "outputs",
     "train-filter": "train",
     "train-guard": "train",
     "train-speaker": "train",

@@ -32,6 +32,7 @@ _ACTIONS = {
     "show": "print a meeting and its talkers",
     "invite": "print the address and the QR code of the meeting's captions",
     "name": "name a talker",
+    "channel": "put a talker on a numbered channel of the outputs",
     "leave-out": "publish and save nothing more of a talker",
     "take-in": "undo leave-out, from now on",
     "find": "list the meetings whose title, room, date or talkers have all of these words",
@@ -50,7 +51,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("words", nargs="*", metavar="WORD")
         else:
             add("room", metavar="ROOM")
-        if action in ("name", "leave-out", "take-in", "erase"):
+        if action in ("name", "channel", "leave-out", "take-in", "erase"):
             add("talker", metavar="TALKER")
         if action in ("show", "name", "export", "erase", "delete"):
             add("--id", help="of the meeting (default: the one that is open)")
@@ -62,6 +63,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("--hours", type=float, default=12, help="after which it closes by itself (default: %(default)g)")
         elif action == "name":
             add("name", metavar="NAME")
+        elif action == "channel":
+            add("channel", type=int, metavar="N")
         elif action == "export":
             add("--out", type=Path, required=True, metavar="FILE.zip", help="a new file")
         add_client_arguments(sub)
@@ -96,8 +99,8 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
             return await client.request("POST", *path[:-1], body=body)
         case "show":
             return await client.request("GET", *path)
-        case "name":
-            return await client.request("PATCH", *path, *talker, body={"name": arguments.name})
+        case "name" | "channel" as key:
+            return await client.request("PATCH", *path, *talker, body={key: getattr(arguments, key)})
         case "leave-out" | "take-in":
             return await client.request("PATCH", *path, *talker, body={"left_out": arguments.action == "leave-out"})
         case "erase" | "delete":
@@ -127,7 +130,7 @@ def _show(meeting: dict[str, Any]) -> None:
     print(_line(meeting))
     for number, talker in meeting["talkers"].items():
         fate = "erased" if talker.get("erased") else "left out" if talker.get("left_out") else ""
-        print(f"  talker {number}\t{talker.get('name', '')}\t{fate}".rstrip())
+        print(f"  talker {number}\tchannel {talker.get('channel', '-')}\t{talker.get('name', '')}\t{fate}".rstrip())
     if not meeting["confirmed"]:
         print("The room's gateway has not confirmed this yet, so its nodes may still be listening.", file=sys.stderr)
     if nodes := meeting["unmuted_nodes"]:

@@ -13,6 +13,7 @@ from yarl import URL
 from micmesh.common import InputError
 from micmesh.gateway.api.access import RefusalError
 from micmesh.gateway.api.web import json_response, read_json
+from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy import tokens
 from micmesh.proxy.admission import GRANT
 from micmesh.proxy.gateways import Gateways
@@ -31,6 +32,7 @@ class _Opening(Struct, forbid_unknown_fields=True):
 
 class _TalkerChange(Struct, forbid_unknown_fields=True):
     name: Annotated[str, Meta(max_length=80)] | None = None
+    channel: Annotated[int, Meta(ge=1, le=CHANNELS)] | None = None
     left_out: bool | None = None
 
 
@@ -109,6 +111,8 @@ class MeetingApi:
         talker = _talker(meeting, request.match_info["talker"])
         if change.name is not None:
             talker.name = change.name.strip()
+        if change.channel is not None:
+            meeting.put_on_channel(talker, change.channel)
         if change.left_out is not None:
             if meeting.state == "closed":
                 raise RefusalError(409, "the meeting has ended, so its talkers can only be erased")

@@ -5,6 +5,7 @@ import math
 import os
 import secrets
 import time
+from collections.abc import Collection
 from pathlib import Path
 from typing import Literal
 
@@ -13,6 +14,7 @@ from msgspec import Struct
 
 from micmesh.common import InputError
 from micmesh.gateway.api.access import RefusalError
+from micmesh.outputs.desk import CHANNELS
 from micmesh.protocol.messages import MOST_LEFT_OUT, ListeningState
 
 DAY_S = 86_400
@@ -22,6 +24,7 @@ _PROMPT_S = 1.0  # a gateway that confirms a mute later than this may have saved
 class Talker(Struct, omit_defaults=True):
     streams: list[str]  # more than one if a stream turned out to go on from an earlier one
     name: str = ""
+    channel: int | None = None  # of the outputs
     left_out: bool = False
     erased: bool = False
 
@@ -75,8 +78,26 @@ class Meeting(Struct):
         if first.left_out and not second.left_out:  # it was published until the voice was recognised
             self.erasures += [Erasure(self.opened_at, None, each) for each in second.streams]
         first.streams += second.streams
+        first.channel = first.channel or second.channel
         first.name, first.left_out = first.name or second.name, first.left_out or second.left_out
         self.talkers = {number: talker for number, talker in self.talkers.items() if talker is not second}
+
+    def assign_channels(self, live_streams: Collection[str]) -> None:
+        """A talker keeps their channel. Only when none is free does a newcomer take that of one who has no stream."""
+        present = [talker for talker in self.talkers.values() if any(it in live_streams for it in talker.streams)]
+        for talker in (talker for talker in present if talker.channel is None):
+            held = {other.channel for other in self.talkers.values()}
+            free = (channel for channel in range(1, CHANNELS + 1) if channel not in held)
+            idle = (other.channel for other in self.talkers.values() if other.channel and other not in present)
+            if channel := next(free, None) or next(idle, None):
+                self.put_on_channel(talker, channel)
+
+    def put_on_channel(self, talker: Talker, channel: int) -> None:
+        """Whoever had it gets this talker's old one."""
+        for other in self.talkers.values():
+            if other.channel == channel:
+                other.channel = talker.channel
+        talker.channel = channel
 
     def erase(self, talker: Talker) -> None:
         talker.name, talker.left_out, talker.erased = "", True, True

@@ -7,7 +7,10 @@ import sys
 from asyncio.subprocess import DEVNULL, PIPE, Process
 from collections.abc import AsyncIterator, Mapping, Sequence
 
+from micmesh.proxy import tokens
+
 MICMESH = [sys.executable, "-m", "micmesh"]
+_TOKEN_S = 366 * 86_400
 
 
 @contextlib.asynccontextmanager
@@ -27,3 +30,18 @@ async def child(
         with contextlib.suppress(ProcessLookupError):
             process.kill()
         await process.wait()
+
+
+class ChildClients:
+    """Starts commands that are clients of this proxy like any other, each with an audio token for one room."""
+
+    url: str  # on loopback, and with no TLS
+
+    def __init__(self, secret: str | None) -> None:
+        self._secret = secret
+
+    def start(
+        self, command: str, room: str, options: Sequence[str], niceness: int
+    ) -> contextlib.AbstractAsyncContextManager[Process]:
+        token = self._secret and tokens.issue(self._secret, f"the proxy's {command}", "audio", room, _TOKEN_S)
+        return child([command, "--url", self.url, *options, "--", room], {"MICMESH_TOKEN": token or ""}, niceness)

@@ -54,6 +54,7 @@ class Reconciler:
             for stream, earlier in report.same_talker.items():
                 if earlier in meeting.names:
                     meeting.link(stream, earlier)
+            meeting.assign_channels([stream for stream, has_ended in report.streams.items() if not has_ended])
         return report.revision == self._meetings.listening(room).revision
 
     async def erase(self, meeting: Meeting) -> None:

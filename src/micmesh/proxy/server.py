@@ -4,7 +4,6 @@ import asyncio
 import gc
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -19,7 +18,6 @@ from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.api.access import Access, RefusalError
 from micmesh.gateway.api.status import RoomStatus
 from micmesh.gateway.api.web import http_protocol, json_response, listening
-from micmesh.proxy import tokens
 from micmesh.proxy.admission import GRANT, AccessLog, Admission
 from micmesh.proxy.captioning import Captioning
 from micmesh.proxy.exporting import Exporter
@@ -28,7 +26,8 @@ from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meeting_api import MeetingApi
 from micmesh.proxy.meetings import Meetings
 from micmesh.proxy.metrics import exposition
-from micmesh.proxy.programs import child
+from micmesh.proxy.output_api import OutputApi
+from micmesh.proxy.programs import ChildClients
 from micmesh.proxy.reconciler import Reconciler
 from micmesh.proxy.router import Router
 
@@ -37,7 +36,6 @@ _PAGES = {"/": "index.html", "/captions": "captions.html", "/meetings": "meeting
 _PAGE_HEADERS = {"Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'"}
 _LAB_WITHIN = aiohttp.ClientTimeout(total=5)
 _STATUS_FRESH_S = 0.5
-_CHILD_TOKEN_S = 366 * 86_400
 _RECOGNISER_NICENESS = 15  # the rooms' own processes come first
 
 
@@ -63,15 +61,18 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
         gateways = Gateways(venue.gateways, access.token, session)
         reconciler = Reconciler(meetings, gateways, Servers(venue.archive_urls, venue.archive_token).delete, access_log)
         meeting_api = MeetingApi(meetings, reconciler, gateways, access.token)
-        endpoints = _Endpoints(venue, access.token, session, gateways, admission, meetings, meeting_api)
+        clients = ChildClients(access.token)
+        endpoints = _Endpoints(venue, access.token, session, gateways, admission, meetings, meeting_api, clients)
+        output_api = OutputApi(gateways, meetings, reconciler, admission, clients)
+        routes = [*endpoints.routes(), *meeting_api.routes(), *output_api.routes()]
 
         def router() -> Router:
             return Router(gateways, admission, own)
 
         async with (
-            http_protocol([*endpoints.routes(), *meeting_api.routes()], access, admission.admit_request) as own,
+            http_protocol(routes, access, admission.admit_request) as own,
             listening(router, access),
-            listening(router, Access(port=0)) as endpoints.local_url,
+            listening(router, Access(port=0)) as clients.url,
             asyncio.TaskGroup() as tasks,
         ):
             gc.freeze()
@@ -82,8 +83,6 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
 
 
 class _Endpoints:
-    local_url: str  # where the proxy's own child processes reach it, as clients like any other
-
     def __init__(
         self,
         venue: Venue,
@@ -93,9 +92,12 @@ class _Endpoints:
         admission: Admission,
         meetings: Meetings,
         meeting_api: MeetingApi,
+        clients: ChildClients,
     ) -> None:
+        options = ["--json", *(["--recogniser", venue.recogniser] if venue.recogniser else [])]
+        recogniser = partial(clients.start, "captions", options=options, niceness=_RECOGNISER_NICENESS)
         self.captioning = {
-            room: Captioning(partial(meetings.current, room), partial(self._recogniser, room)) for room in gateways
+            room: Captioning(partial(meetings.current, room), partial(recogniser, room)) for room in gateways
         }
         self._venue = venue
         self._secret = secret
@@ -152,14 +154,6 @@ class _Endpoints:
         meeting = self._meeting_api.find(request)
         await self._meeting_api.settle(meeting)
         return await self._exporter.send(request, meeting, self._meetings.path_of(meeting))
-
-    def _recogniser(self, room: str) -> AbstractAsyncContextManager[asyncio.subprocess.Process]:
-        chosen = ["--recogniser", self._venue.recogniser] if self._venue.recogniser else []
-        words = ["captions", "--url", self.local_url, "--json", *chosen, "--", room]
-        return child(words, self._child_token("recogniser", room), _RECOGNISER_NICENESS)
-
-    def _child_token(self, who: str, room: str) -> dict[str, str]:
-        return {"MICMESH_TOKEN": tokens.issue(self._secret, who, "audio", room, _CHILD_TOKEN_S)} if self._secret else {}
 
     async def _lab(self, request: web.Request) -> web.StreamResponse:
         if self._venue.lab_url is None:

@@ -14,7 +14,7 @@ from micmesh.protocol.messages import ListeningState
 class ListeningReport(Struct, frozen=True):
     revision: int  # that the gateway now holds
     unmuted_nodes: list[int]
-    streams: list[str]  # of the latest span of listening, oldest first
+    streams: dict[str, bool]  # of the latest span of listening, oldest first, with whether each has ended
     same_talker: dict[str, str]  # those of them that go on from an earlier stream
 
 
@@ -25,7 +25,7 @@ def listening_routes(
         require_room(request, room)
         announcer.set(await read_json(request, ListeningState), unix_s())
         state = announcer.state
-        streams = [stream for stream, extent in recent.extents.items() if time_of(extent.frames, extent) > state.start]
+        streams = {stream: it.ended for stream, it in recent.extents.items() if time_of(it.frames, it) > state.start}
         links = {link.stream: link.earlier for link in recent.links if link.stream in streams}
         return json_response(ListeningReport(state.revision, announcer.unmuted_nodes(unix_s()), streams, links))
 

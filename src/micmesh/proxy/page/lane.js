@@ -31,13 +31,14 @@ export class Lane {
     for (const button of this.item.querySelectorAll("[data-hear]")) button.onclick = () => onHear(button.dataset.hear);
   }
 
-  update({ colour, talker: [number, { name, left_out }], nodes, stream, hearing }) {
+  update({ colour, talker: [number, { name, channel, left_out }], nodes, stream, hearing }) {
     this.item.style.setProperty("--colour", (this.#colour = colour));
     this.#name.placeholder = `Talker ${number}`;
     this.#leaveOut.ariaPressed = Boolean(left_out);
     this.#name.title = `stream ${stream}`;
     if (document.activeElement !== this.#name) this.#name.value = name ?? "";
-    this.item.querySelector("small").textContent = nodes.length ? `nodes ${nodes.join(" ")}` : "no node left";
+    const served = nodes.length ? `nodes ${nodes.join(" ")}` : "no node left";
+    this.item.querySelector("small").textContent = [channel && `ch ${channel}`, served].filter(Boolean).join(" · ");
     for (const button of this.item.querySelectorAll("[data-hear]")) button.ariaPressed = button.dataset.hear === hearing;
   }
 

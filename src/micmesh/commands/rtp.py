@@ -1,0 +1,70 @@
+"""Sends a room to a mixing desk as RTP: 24-bit PCM at 48 kHz, with up to eight sources as its channels.
+
+A SOURCE is mix, talker-N, or channel-1 to channel-16; the default is the first eight channels. The receiver opens the
+SDP file. This is not yet AES67, which needs PTP. docs/outputs.md is the guide.
+
+examples:
+  micmesh rtp aspen --to 239.69.0.1:5004 --sdp aspen.sdp
+  micmesh rtp aspen mix talker-2 --to 127.0.0.1:5004 --sdp aspen.sdp
+"""
+
+import argparse
+import asyncio
+import contextlib
+import socket
+from collections.abc import Sequence
+from pathlib import Path
+
+import uvloop
+
+from micmesh.client import Client
+from micmesh.commands.connecting import add_client_arguments, client_from
+from micmesh.common import InputError
+from micmesh.outputs.desk import Desk, require_source
+from micmesh.outputs.rtp import MOST_CHANNELS, MULTICAST_TTL, Packetiser, describe
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("room", metavar="ROOM")
+    add("sources", nargs="*", metavar="SOURCE", default=[f"channel-{n + 1}" for n in range(MOST_CHANNELS)])
+    add("--to", required=True, metavar="HOST:PORT", help="an IPv4 host or multicast group, and an even port")
+    add("--sdp", type=Path, required=True, metavar="FILE", help="a new file, or the one from an earlier start")
+    add_client_arguments(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    sources, client = list(map(require_source, arguments.sources)), client_from(arguments)
+    if len(sources) > MOST_CHANNELS:
+        raise InputError(f"one RTP stream carries {MOST_CHANNELS} sources; start a second for the rest")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        host, _, port = arguments.to.rpartition(":")
+        try:
+            sender.connect((host, int(port)))
+        except (OSError, ValueError, OverflowError) as error:
+            raise InputError(f"cannot send to {arguments.to!r} ({error}); write --to as HOST:PORT") from None
+        sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_TTL, MULTICAST_TTL)
+        sender.setblocking(False)
+        if arguments.sdp.exists() and b"s=micmesh " not in arguments.sdp.read_bytes():
+            raise InputError(f"{arguments.sdp} exists, and micmesh did not write it; choose another --sdp")
+        uvloop.run(client.request("GET", "rooms", arguments.room, "outputs"))  # a wrong room or token leaves no file
+        arguments.sdp.write_text(describe(arguments.room, sources, sender.getsockname()[0], *sender.getpeername()))
+        uvloop.run(_serve(client, arguments.room, sources, sender))
+    return 0
+
+
+async def _serve(client: Client, room: str, sources: Sequence[str], sender: socket.socket) -> None:
+    async def send() -> None:
+        packetiser = Packetiser(len(sources))
+        with desk.tap(sources) as blocks:
+            while True:
+                for packet in packetiser.packets(await blocks.get()):
+                    with contextlib.suppress(OSError):  # the receiver may come and go
+                        sender.send(packet)
+
+    desk = Desk(client, room)
+    sending = asyncio.create_task(send())
+    try:
+        await desk.run()
+    finally:
+        sending.cancel()

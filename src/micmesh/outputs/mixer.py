@@ -1,0 +1,123 @@
+"""A playout buffer and an automatic gain control: a room's frames go in, and aligned 20 ms blocks come out on time.
+
+Each stream is placed on one timeline of samples by its `captured_at`, and played a fixed latency after its capture.
+The timeline follows the room's clock, so nothing is resampled or dropped however long it runs. There is no I/O here.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from micmesh.common import RATE_HZ, Samples
+from micmesh.events import Frame
+
+BLOCK = RATE_HZ // 50
+LATENCY_S = 0.3  # the 250 ms by which a frame is on time, and 50 for the way here
+
+_WINDOW_S = 4.0  # the quickest frame in this span sets the clock
+_STEP_BEYOND_S = 0.04  # a smaller error of the clock is slewed away
+_SLEW_S = 1e-5  # a block: 500 ppm
+_SPEECH_RMS = 10 ** (-23 / 20)
+_MOST_GAIN = 100.0
+_LEVEL_FRAMES = 80  # about 5 s of speech
+_PAUSE_BELOW = 10 ** (-20 / 10)
+_KNEE = 0.7
+
+
+class Leveller:
+    """Brings one talker's speech to -23 dBFS. It learns only while they speak, so it does not raise their pauses."""
+
+    def __init__(self) -> None:
+        self._power = 0.0
+        self._frames = 0
+        self._gain: float | None = None
+
+    def apply(self, waveform: Samples, active: float) -> Samples:
+        if active >= 0.5 and (power := float(np.mean(waveform**2))) > _PAUSE_BELOW * self._power:
+            self._frames = min(self._frames + 1, _LEVEL_FRAMES)
+            self._power += (power - self._power) / self._frames
+        if not self._power:
+            return waveform
+        gain = min(_SPEECH_RMS / math.sqrt(self._power), _MOST_GAIN, 1 / max(float(np.abs(waveform).max()), 1e-9))
+        ramp, self._gain = np.linspace(self._gain or gain, gain, len(waveform), dtype=np.float32), gain
+        return waveform * ramp
+
+
+def soft_clip(samples: Samples) -> Samples:
+    """Leaves all below the knee alone, and never exceeds full scale."""
+    excess = np.maximum(np.abs(samples) - _KNEE, 0)
+    return np.asarray(samples + np.sign(samples) * ((1 - _KNEE) * np.tanh(excess / (1 - _KNEE)) - excess), np.float32)
+
+
+@dataclass
+class _Stream:
+    leveller: Leveller = field(default_factory=Leveller)
+    frames: deque[tuple[int, Samples]] = field(default_factory=deque)  # each with its first sample's place
+    next_seq: int = -1
+    next_place: int = 0
+
+
+class Mixer:
+    def __init__(self, now_s: float) -> None:
+        self._streams: dict[str, _Stream] = {}
+        self._anchor: tuple[float, int] | None = None  # the newest frame's `captured_at` and place
+        self._position = 0  # of the next block
+        self._zero_s = now_s  # when place 0 is due
+        self._estimates = deque[tuple[float, float]]()  # of `_zero_s`, with when each was made; a rising sequence
+
+    @property
+    def due_at_s(self) -> float:
+        return self._zero_s + self._position / RATE_HZ
+
+    def receive(self, frame: Frame, now_s: float) -> None:
+        stream = self._streams.setdefault(frame.stream, _Stream())
+        at, anchor = self._anchor or (frame.captured_at, 0)
+        place = (
+            stream.next_place if frame.seq == stream.next_seq else anchor + round((frame.captured_at - at) * RATE_HZ)
+        )
+        stream.next_seq, stream.next_place = frame.seq + 1, place + frame.samples
+        if frame.audio:
+            stream.frames.append((place, stream.leveller.apply(frame.waveform, frame.active)))
+        if frame.captured_at >= at:
+            self._anchor = frame.captured_at, place
+            self._estimate(now_s - (frame.emitted_at - frame.captured_at) + LATENCY_S - place / RATE_HZ, now_s)
+
+    def end(self, stream: str) -> None:
+        if stream in self._streams:
+            self._streams[stream].next_seq = -1
+
+    def read(self) -> dict[str, Samples]:
+        """The block that is due, of each stream that has sound in it. A frame that came too late is silence."""
+        self._steer()
+        start, stop = self._position, self._position + BLOCK
+        blocks: dict[str, Samples] = {}
+        for name, stream in list(self._streams.items()):
+            while stream.frames and stream.frames[0][0] + len(stream.frames[0][1]) <= start:
+                stream.frames.popleft()
+            for place, samples in stream.frames:
+                if place >= stop:
+                    break
+                piece, offset = samples[max(start - place, 0) : stop - place], max(place - start, 0)
+                blocks.setdefault(name, np.zeros(BLOCK, np.float32))[offset : offset + len(piece)] = piece
+            if stream.next_seq < 0 and not stream.frames:
+                del self._streams[name]
+        self._position = stop
+        return blocks
+
+    def _estimate(self, zero_s: float, now_s: float) -> None:
+        """A sliding minimum."""
+        while self._estimates and self._estimates[-1][1] >= zero_s:
+            self._estimates.pop()
+        self._estimates.append((now_s, zero_s))
+        while self._estimates[0][0] < now_s - _WINDOW_S:
+            self._estimates.popleft()
+
+    def _steer(self) -> None:
+        error_s = self._estimates[0][1] - self._zero_s if self._estimates else 0.0
+        if abs(error_s) > _STEP_BEYOND_S:  # the blocks keep their beat, and it is the content that jumps
+            self._position -= (skip := round(error_s * RATE_HZ))
+            self._zero_s += skip / RATE_HZ
+        else:
+            self._zero_s += min(max(error_s, -_SLEW_S), _SLEW_S)

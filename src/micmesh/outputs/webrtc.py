@@ -1,0 +1,71 @@
+"""One WebRTC session that sends a source, as WHEP's offer and answer set it up."""
+
+import asyncio
+import contextlib
+import re
+from collections.abc import AsyncIterator
+
+import aioice.ice
+import av
+from aiortc import MediaStreamTrack, RTCConfiguration, RTCPeerConnection, RTCSessionDescription
+
+from micmesh.common import InputError, Samples
+from micmesh.outputs.ogg import audio_frame
+
+_CONNECT_WITHIN_S = 20.0
+_CANDIDATES = re.compile(r"^a=(candidate:|end-of-candidates).*\n", re.MULTILINE)
+_gathering = asyncio.Lock()
+
+
+class _Track(MediaStreamTrack):
+    kind = "audio"
+
+    def __init__(self, blocks: asyncio.Queue[Samples]) -> None:
+        super().__init__()
+        self._blocks = blocks
+        self._samples = 0
+
+    async def recv(self) -> av.AudioFrame:
+        while not self._samples and self._blocks.qsize() > 1:  # what piled up during the handshake would only be delay
+            self._blocks.get_nowait()
+        frame = audio_frame(await self._blocks.get(), self._samples)
+        self._samples += frame.samples
+        return frame
+
+
+@contextlib.asynccontextmanager
+async def session(offer: str, address: str, blocks: asyncio.Queue[Samples]) -> AsyncIterator[tuple[str, asyncio.Event]]:
+    """The answer, and an event that is set when the peer has gone. The media leave from `address`.
+
+    The peer's candidates are dropped, so that nobody can have this host probe an address: it answers whoever knocks
+    with the session's password.
+    """
+    peer, ended = RTCPeerConnection(RTCConfiguration(iceServers=[])), asyncio.Event()
+    timeout = asyncio.get_running_loop().call_later(_CONNECT_WITHIN_S, ended.set)
+
+    def on_change() -> None:
+        if peer.connectionState == "connected":
+            timeout.cancel()
+        elif peer.connectionState in ("failed", "closed"):
+            ended.set()
+
+    peer.add_listener("connectionstatechange", on_change)
+    try:
+        yield await _answer(peer, _CANDIDATES.sub("", offer), address, _Track(blocks)), ended
+    finally:
+        timeout.cancel()
+        await asyncio.shield(peer.close())
+
+
+async def _answer(peer: RTCPeerConnection, offer: str, address: str, track: _Track) -> str:
+    try:
+        await peer.setRemoteDescription(RTCSessionDescription(offer, "offer"))
+        if not any(transceiver.kind == "audio" for transceiver in peer.getTransceivers()):
+            raise ValueError("it asks for no audio")
+        peer.addTrack(track)
+        async with _gathering:  # aioice has no setting for the address, and would never choose loopback
+            aioice.ice.get_host_addresses = lambda use_ipv4, use_ipv6: [address]
+            await peer.setLocalDescription()
+    except Exception as error:  # aiortc's parser raises whatever it stumbles on
+        raise InputError(f"cannot answer this SDP offer: {error or 'it is malformed'}") from None
+    return peer.localDescription.sdp

@@ -1,0 +1,82 @@
+"""The mixer keeps streams aligned, whole and level, whatever the network and the clocks do."""
+
+import heapq
+from collections.abc import Iterable
+from random import Random
+
+import numpy as np
+import pytest
+
+from micmesh.common import RATE_HZ, Samples
+from micmesh.events import Frame, to_audio
+from micmesh.outputs.mixer import BLOCK, LATENCY_S, Mixer, soft_clip
+from micmesh.proxy.meetings import Meeting
+
+SLOT_S = 0.064
+
+
+def frame(stream: str, seq: int, slot: int, level: float = 0.01, age_s: float = 0.14, slot_s: float = SLOT_S) -> Frame:
+    tone = level * np.sin(2 * np.pi * 310 * np.arange(1024 * slot, 1024 * (slot + 1)) / RATE_HZ)
+    at = 1e9 + slot * slot_s
+    return Frame("aspen", stream, seq, 1, (0,), (), 0, False, False, 1024, "", at, at + age_s, to_audio(tone))
+
+
+def play(arrivals: Iterable[tuple[float, Frame]], seconds: float) -> dict[str, Samples]:
+    """Arrival times count from the capture of slot 0."""
+    mixer, waiting = Mixer(0), [(at_s, number, each) for number, (at_s, each) in enumerate(arrivals)]
+    heapq.heapify(waiting)
+    blocks = []
+    while mixer.due_at_s < seconds:
+        while waiting and waiting[0][0] <= mixer.due_at_s:
+            at_s, _, each = heapq.heappop(waiting)
+            mixer.receive(each, at_s)
+        blocks.append(mixer.read())
+    silence, streams = np.zeros(BLOCK, np.float32), {stream for block in blocks for stream in block}
+    return {stream: np.concatenate([block.get(stream, silence) for block in blocks]) for stream in streams}
+
+
+def on_time(frames: Iterable[Frame]) -> list[tuple[float, Frame]]:
+    return [(each.emitted_at - 1e9, each) for each in frames]
+
+
+def test_talkers_30_db_apart_come_out_aligned_and_equally_loud() -> None:
+    loud = [frame("1", slot, slot, 0.1) for slot in range(50)]
+    quiet = [frame("2", slot - 20, slot, 0.003, age_s=0.24) for slot in range(20, 50)]
+    out = play(on_time(loud + quiet), 3)
+    assert np.flatnonzero(out["1"])[0] / RATE_HZ == pytest.approx(LATENCY_S, abs=0.002)
+    assert 20 * np.log10(out["1"][-8000:].std()) == pytest.approx(-23, abs=0.2)
+    assert np.abs(out["1"] - out["2"])[-8000:].max() < 0.002
+
+
+@pytest.mark.parametrize("drift_ppm", [-300, 300])
+def test_a_drifting_room_and_a_jittery_network_cause_no_click(drift_ppm: float) -> None:
+    random, slot_s = Random(0), SLOT_S * (1 + drift_ppm * 1e-6)
+    frames = [frame("1", slot, slot, age_s=random.uniform(0.13, 0.25), slot_s=slot_s) for slot in range(4000)]
+    arrivals = np.maximum.accumulate([each.emitted_at - 1e9 + random.uniform(0, 0.03) for each in frames])
+    out = play(zip(arrivals.tolist(), frames, strict=True), 250)["1"][RATE_HZ:]
+    assert np.abs(np.diff(out, 2)).max() < 0.002  # a sample dropped or repeated would make 0.012
+
+
+def test_a_backlog_after_an_outage_is_skipped_and_adds_no_delay() -> None:
+    ages_s = [0.14 + max(0, (60 - slot) * SLOT_S / 1.1) * (slot >= 20) for slot in range(80)]
+    out = play(on_time(frame("1", slot, slot, age_s=age_s) for slot, age_s in enumerate(ages_s)), 6)["1"]
+    assert not out[round(1.6 * RATE_HZ) : round(3.7 * RATE_HZ)].any()
+    assert np.flatnonzero(out)[-1] / RATE_HZ == pytest.approx(80 * SLOT_S + LATENCY_S, abs=0.002)
+
+
+def test_a_loud_mix_never_clips_and_a_quiet_one_is_untouched() -> None:
+    samples = np.linspace(-3, 3, 601, dtype=np.float32)
+    assert np.abs(clipped := soft_clip(samples)).max() <= 1.000001 and (np.diff(clipped) > -1e-6).all()
+    assert np.array_equal(clipped[240:360], samples[240:360])
+
+
+def test_a_talker_keeps_their_channel_until_all_are_taken() -> None:
+    meeting, streams = Meeting("m", "aspen", "", 0, 1), list(map(str, range(100, 118)))
+    for stream in streams:
+        meeting.talker_of(stream)
+    meeting.assign_channels(streams[:2])
+    meeting.link("102", "100")
+    meeting.assign_channels(streams[2:4])
+    assert [meeting.talker_of(stream).channel for stream in streams[:4]] == [1, 2, 1, 3]
+    meeting.assign_channels(streams[2:])
+    assert [meeting.talker_of(stream).channel for stream in ("101", "102", "116", "117")] == [None, 1, 16, 2]
