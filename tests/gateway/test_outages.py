@@ -4,6 +4,7 @@ import math
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End
@@ -137,3 +138,16 @@ def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkey
             room.strike(do="kill", target=node, for_s=0.3)
         room.run(11)
         assert any(frame.lost for frame, _ in room.frames) and room.recovery_s(room.now - 2) < 1
+
+
+def test_a_stream_that_began_long_ago_is_dated_by_one_that_was_open_then_and_not_by_a_young_clock() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(1)
+        assert room.gateway._term
+        open_streams = room.gateway._term._streams
+        (playout,) = open_streams.playouts.values()
+        slot = playout.published.slot - 10_000
+        by_the_clock = open_streams._captured_at(slot)
+        reached_at = by_the_clock + 0.06  # 94 ppm
+        playout.published = replace(playout.published, slot=slot + 1, reached_at=reached_at)
+        assert open_streams._captured_at(slot) == pytest.approx(reached_at, abs=1e-3)

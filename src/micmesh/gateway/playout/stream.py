@@ -23,7 +23,7 @@ WINDOW = 32  # at most this many of a stream's versions are announced and not ye
 _GRACE_SLOTS = 8  # a new stream starts with its head's first frame, if that is no later than this
 _FETCH_AHEAD = 24
 _BREAK_S, _MOST_SHIFT_S = 0.25, 0.0005
-_MOST_DRIFT = 200e-6  # of room time against Unix time
+MOST_DRIFT = 200e-6  # of room time against Unix time
 _SOUND_NEEDED_SLOTS = 1.75  # from a frame's start: the frame, its half slot of look-ahead, and a margin
 
 
@@ -132,7 +132,7 @@ class StreamPlayout:
         anchor_slot = max(slot, int(time.room_s(now_s - 1) / SLOT_S))
         slots = anchor_slot + 1 - slot
         shift_s = time.local_s(frame_start_s(anchor_slot)) - reached_at - slots * SLOT_S
-        if abs(shift_s) > _BREAK_S + _MOST_DRIFT * slots * SLOT_S:
+        if abs(shift_s) > _BREAK_S + MOST_DRIFT * slots * SLOT_S:
             return None
         if slots == 1:
             return time.local_s(frame_start_s(slot))

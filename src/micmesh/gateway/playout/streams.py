@@ -13,7 +13,7 @@ from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.absence import Absence
 from micmesh.gateway.playout.opening import Opening
-from micmesh.gateway.playout.stream import StreamPlayout
+from micmesh.gateway.playout.stream import MOST_DRIFT, StreamPlayout
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.replication.checkpoint import Checkpoint
 from micmesh.gateway.replication.replicator import Replicator
@@ -263,10 +263,20 @@ class Streams:
                 self._begin(self._openings.pop(stream).group, opening.epoch, opening.first_slot, now_s)
         return wakes_s
 
+    def _captured_at(self, slot: int) -> float:
+        """A clock that was just set is a poor guide to the far past. A stream that was open then shows its error."""
+        time, now_slot = self._context.time, self._now_slot
+        known = [it.published for it in self.playouts.values() if it.published.seq]
+        anchor = min(known, key=lambda it: abs(it.slot - slot), default=None)
+        if anchor is None or min(now_slot - slot, now_slot - anchor.slot) * SLOT_S < _BACK_TO_BIRTH_S:
+            return time.local_s(frame_start_s(slot))
+        error_s_a_slot = (anchor.reached_at - time.local_s(frame_start_s(anchor.slot - 1))) / (now_slot - anchor.slot)
+        is_drift = abs(error_s_a_slot) < MOST_DRIFT * SLOT_S  # or that stream is of another time base
+        return time.local_s(frame_start_s(slot)) + is_drift * error_s_a_slot * (now_slot - slot)
+
     def _begin(self, group: Group, epoch: int, slot: int, now_s: float) -> None:
         slot = max(slot, self._context.listening.first_slot)
         if in_force := self._context.plans.at(slot):
             epoch = min(epoch, in_force.epoch)
-        reached_at = self._context.time.local_s(frame_start_s(slot - 1))
-        position = Position(0, slot, epoch, group.reference, reached_at=reached_at)
+        position = Position(0, slot, epoch, group.reference, reached_at=self._captured_at(slot - 1))
         self.open(group.stream, position, [], now_s).regroup(group)
