@@ -38,3 +38,16 @@ def test_a_torn_or_damaged_append_costs_only_itself() -> None:
     for cut in range(len(second)):
         flipped = second[:cut] + bytes([second[cut] ^ 4]) + second[cut + 1 :]
         assert cipher.open(first + second[:cut] + third) == cipher.open(first + flipped + third) == b"onethree"
+
+
+def test_a_moved_node_brings_none_of_its_old_rooms_speech_into_the_new_rooms_archive() -> None:
+    with StubbedRoom(seed=1) as old:
+        old.run(2)
+    with StubbedRoom(seed=2) as new:
+        new.strike(do="kill", target="any", count=6, for_s=0.5)
+        new.strike(do="kill", target="gateway", for_s=1)
+        for node in range(6):
+            new.world.disks[node].files = old.world.disks[node].files
+        new.run(12)
+    old_streams = {frame.stream for frame, _ in old.frames}
+    assert new.recovery_s(new.now - 2) < 0.5 and old_streams.isdisjoint(frame.stream for frame, _ in new.frames)
