@@ -2,8 +2,8 @@
 
     python -m benchmarks.seat_changes OUT --speech DIR --first-seed N [--rooms 8] [--words]
 
-In each room two talkers swap seats, and a third leaves theirs to a newcomer. A talker has a stream of their own if, of
-their turns from 5 s of speech after the change, nine tenths are carried by streams that the checker gives to them.
+In each room two talkers swap seats, and a third leaves theirs to a newcomer. Each of the four has a stream of their
+own if nine tenths of their turns, less the first 5 s in each seat, are in streams that the checker gives to them.
 """
 
 import argparse
@@ -25,7 +25,7 @@ from micmesh.lab.check.report import check_run
 from micmesh.lab.check.run import Run
 from micmesh.lab.check.truth import Truth
 
-CHANGE_S, MOVERS = 80, (0, 1, 3)
+CHANGE_S, MOVERS = 80, range(4)
 FIGURES = "gain_db", "stream_changes", "unlinked_stream_changes", "wrong_same_talker", "wer", "caption_wer"
 
 
@@ -54,11 +54,13 @@ def carried(folder: Path) -> tuple[int, list[float]]:
     with next(folder.glob("detail/*.csv")).open() as file:
         rows = [row for row in csv.DictReader(file) if row["silent"] == "0"]
     for talker in MOVERS:
-        slots = np.arange(int(CHANGE_S / SLOT_S), int(run.scenario.duration_s / SLOT_S))
+        slots = np.arange(int(run.scenario.duration_s / SLOT_S))
         slots = slots[truth.in_turn(talker, slots * float(BLOCK))]
         own = [round(float(row["true_sample"]) / BLOCK) for row in rows if row["talker"] == str(talker)]
         is_carried = np.isin(slots, np.add.outer(own, range(-4, 5)))  # a stream is silent between words
-        owners += len(later := is_carried[5 * RATE_HZ // BLOCK :]) > 0 and bool(later.mean() >= 0.9)
+        by_seat = np.split(is_carried, [int(np.searchsorted(slots, CHANGE_S / SLOT_S))])
+        settled = np.concatenate([each[5 * RATE_HZ // BLOCK :] for each in by_seat])
+        owners += bool(settled.sum() >= 0.9 * len(settled))
         lost_s.append(float(np.sum(~is_carried) * SLOT_S))
     return owners, lost_s
 

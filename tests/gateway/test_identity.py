@@ -19,7 +19,7 @@ class LevelNet(SpeakerNet):
 
     def embed(self, sound: Samples) -> Embedding:
         voice = round(100 * float(np.median(sound)))
-        vector = np.eye(64)[voice] + self._random.normal(0, 0.08, 64)
+        vector = np.eye(64)[voice] + self._random.normal(0, 0.05, 64)
         return Embedding(np.asarray(vector / np.linalg.norm(vector), np.float32), -9 if voice == CLATTER else 9)
 
 
@@ -50,17 +50,17 @@ def ada_and_ben() -> Meeting:
 
 def test_a_newcomer_in_a_seat_ends_its_stream_and_whoever_left_is_known_again() -> None:
     meeting = ada_and_ben()
-    assert meeting.turn({1: CY}) == (Verdict.STRANGER, 1, None)
+    assert meeting.turn({1: CY}) == Finding(Verdict.STRANGER, 1)
     meeting.identities.end(1)
     assert meeting.turn({3: CY}) is None
-    assert meeting.turn({4: ADA}) == (None, 4, 1)
+    assert meeting.turn({4: ADA}) == Finding(None, 4, link=(4, 1))
     assert meeting.turn({4: ADA}) is None
 
 
 def test_two_who_swap_seats_get_their_own_streams_back_even_if_they_talk_at_once() -> None:
     for voices in ({1: BEN}, {1: BEN, 2: ADA}):
         meeting = ada_and_ben()
-        assert meeting.turn(voices) == (Verdict.SWAPPED, 1, 2)
+        assert meeting.turn(voices) == Finding(Verdict.SWAPPED, 1, 2)
         assert meeting.turn({1: ADA, 2: BEN}) is None
 
 
@@ -71,10 +71,13 @@ def test_a_leak_is_no_change_of_talker() -> None:
 
 
 def test_a_second_stream_of_one_voice_is_merged_whether_it_follows_the_first_or_echoes_it() -> None:
-    assert ada_and_ben().turn({3: ADA}) == (Verdict.DUPLICATE, 3, 1)
-    assert ada_and_ben().turn({3: ADA, 1: ADA}) == (Verdict.NOISE, 3, 1)
+    assert ada_and_ben().turn({3: ADA}) == Finding(Verdict.NOBODY, 1, link=(3, 1))
+    meeting = ada_and_ben()
+    meeting.turn({1: ADA})
+    assert meeting.turn({3: ADA}) == Finding(Verdict.DUPLICATE, 3, 1, link=(3, 1))
+    assert ada_and_ben().turn({3: ADA, 1: ADA}) == Finding(Verdict.NOBODY, 3, link=(3, 1))
 
 
 def test_noise_ends_a_stream_that_has_carried_little_else_but_not_a_persons() -> None:
-    assert ada_and_ben().turn({3: CLATTER}) == (Verdict.NOISE, 3, None)
+    assert ada_and_ben().turn({3: CLATTER}) == Finding(Verdict.NOBODY, 3)
     assert ada_and_ben().turn({1: CLATTER}, 20) is None

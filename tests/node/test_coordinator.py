@@ -10,7 +10,7 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Closed, Sketches, SnapshotRequest, Topic, inbox_topic
+from micmesh.protocol.messages import Closed, Relabel, Sketches, SnapshotRequest, Topic, Verdict, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
@@ -99,3 +99,27 @@ def test_a_talker_whose_stream_the_gateway_closed_gets_another_at_once(room: Toy
     hear(coordinator, room, 40)
     (after,) = plans.newest.groups
     assert (plans.newest.ended, after.reference) == ((before.stream,), before.reference)
+
+
+@pytest.mark.parametrize("verdict", list(Verdict))
+def test_it_acts_once_on_what_the_gateway_heard_in_a_stream(verdict: Verdict) -> None:
+    room, link, other_seat = ToyRoom(9), BareLink(ME), (4.0, 3.0)
+    room.talk(0.3, 4.5, SEAT)
+    room.talk(0.3, 4.5, other_seat, voice=1)
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), {}, 0)
+    for slot in range(60):
+        hear(coordinator, room, slot)
+    assert plans.newest
+    one, two = plans.newest.groups
+    assert 0 < one.lead_slots <= one.born_slot + 8
+    for slot in (60, 61):
+        coordinator.receive(Heard(GATEWAY_ID, Relabel(5, verdict, one.stream, two.stream), slot * SLOT_S))
+        hear(coordinator, room, slot)
+    known = {one.stream: "one", two.stream: "two"}
+    assert {known.get(group.stream, "new"): group.reference for group in plans.newest.groups} == {
+        Verdict.STRANGER: {"new": one.reference, "two": two.reference},
+        Verdict.SWAPPED: {"one": two.reference, "two": one.reference},
+        Verdict.DUPLICATE: {"two": one.reference},
+        Verdict.NOBODY: {"two": two.reference},
+    }[verdict]

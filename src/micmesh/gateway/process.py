@@ -14,6 +14,7 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, LogHead, NoAnswer, Tail
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
+from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.gateway import archive_care
 from micmesh.gateway.api.access import Access
 from micmesh.gateway.api.fleet import FleetApi, Lobby
@@ -51,7 +52,7 @@ async def serve(
         finally:
             await asyncio.shield(archive.close())  # a client that hangs up cancels its feed
 
-    core = Gateway(room, keys, SystemRandom(), devices.disk.load(), standby)
+    core = Gateway(room, keys, SystemRandom(), devices.disk.load(), standby, trained_net())
     if closing_at is not None:
         core.close(closing_at)
     recent = Recent()

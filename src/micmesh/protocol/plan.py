@@ -32,6 +32,7 @@ class Group(Struct, array_like=True, frozen=True):
     head: NodeId | None  # filters and emits the stream; another group's head while the standby head learns
     standby: NodeId | None = None  # filters without emitting, until it has learned enough to be head
     moves: Annotated[int, Meta(ge=0, le=255)] = 0  # changes when its talker turns up elsewhere, and must be relearned
+    lead_slots: Annotated[int, Meta(ge=0, le=255)] = 0  # how long before `born_slot` its talker was first heard
 
     @property
     def reference(self) -> int:

@@ -11,7 +11,7 @@ import numpy as np
 from micmesh.dsp.primitives.units import Floats, Samples
 
 SEGMENT_FRAMES = 16  # of speech for each embedding: about a second
-_WEIGHTS = np.array([20.0, -8.0, 0.0, 0.0, 0.0, 0.0])
+_WEIGHTS = np.array([29.26, -21.45, -15.01, 13.74])
 
 
 @dataclass(frozen=True)
@@ -40,4 +40,4 @@ class Voiceprint:
 
 def score_features(one: Voiceprint, other: Voiceprint) -> Floats:
     cosine, shortness = float(one.direction @ other.direction), 1 / one.segments + 1 / other.segments
-    return np.outer([1, shortness, shortness**0.5], [cosine, 1]).ravel()
+    return np.outer([1, shortness**0.5], [cosine, 1]).ravel()

@@ -15,7 +15,8 @@ from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.protocol.plan import Group
 
-_LEAD_SLOTS = 24
+_ONSET_SLOTS = 4  # a word begins this long before the tracker can hear it
+_MOST_LEAD_SLOTS = 30  # with the wait for a first filtered frame, backfill must stay under 3 s
 _FETCH_S = 0.5
 _REFUSED_S = 2.0  # a coordinator that keeps a refused stream for longer is obeyed
 _POLL_S = 0.01
@@ -26,7 +27,9 @@ class Opening:
         self.group = group
         self.epoch = epoch
         self.first_slot: int | None = None  # once the stream may start
-        earliest = max(group.born_slot - _LEAD_SLOTS, context.listening.first_slot)
+        earliest = max(
+            group.born_slot - min(group.lead_slots + _ONSET_SLOTS, _MOST_LEAD_SLOTS), context.listening.first_slot
+        )
         self.slots = range(earliest, group.born_slot - 1)  # the rest come unasked
         self._context = context
         self._backfill = Backfill(context.link, context.received, context.budget)

@@ -17,18 +17,20 @@ from micmesh.protocol.messages import Verdict
 _AGAINST_CHANGE = 7.0  # at the start of a turn
 _AGAINST_MID_TURN = 2.0  # more, at any other point
 _AGAINST_NAMING = 3.0  # more, for saying whose the new voice is
-_AGAINST_MERGING = 8.0
-_AGAINST_RETURNING = 4.0  # less: an ended stream's talker is expected back, and a wrong link costs no sound
+_AGAINST_MERGING = 4.2
+_AGAINST_RETURNING = 2.5  # less: an ended stream's talker is expected back, and a wrong link costs no sound
 _NOISE_SEGMENTS = 4  # for each segment of speech, and one more
-_ECHO_SEGMENTS = 5
+_LEAST_LINKED_SEGMENTS = 4
+_HANDED_BACK_RATIO = 4  # of the old stream's speech to the new one's
 _SETTLING_S = 0.5  # from a finding until the plan that acts on it
 _ENDED_REMEMBERED = 64
 
 
 class Finding(NamedTuple):
-    verdict: Verdict | None  # what the coordinator should do; None if `other` has ended, so that only a link is due
+    verdict: Verdict | None  # for the coordinator, with the streams that it concerns
     stream: int
     other: int | None = None
+    link: tuple[int, int] | None = None  # for clients: a stream, and the earlier one that it goes on from
 
 
 class Identities:
@@ -65,7 +67,7 @@ class Identities:
     def _find_noise(self, stream: int) -> Finding | None:
         history = self._live[stream]
         is_noise = history.noise_segments >= _NOISE_SEGMENTS * (history.voiceprint.segments + 1)
-        return Finding(Verdict.NOISE, stream) if is_noise else None
+        return Finding(Verdict.NOBODY, stream) if is_noise else None
 
     def _find_change(self, stream: int) -> Finding | None:
         log_odds, segments, other = max(self.changes(stream), key=lambda change: change[0], default=(0, 0, None))
@@ -97,22 +99,27 @@ class Identities:
 
     def _find_link(self, stream: int) -> Finding | None:
         log_odds, other = max(self.links(stream), default=(0, 0))
-        if log_odds <= 0 or stream in self._linked or self._live[stream].voiceprint.segments < 2:
+        if log_odds <= 0 or stream in self._linked:
             return None
         self._linked.add(stream)
-        return Finding(Verdict.DUPLICATE if other in self._live else None, stream, other)
+        if other not in self._live:
+            return Finding(None, stream, link=(stream, other))
+        # Going back is one more change of stream and restarts the filter, which only a long-standing stream is worth.
+        if self._live[other].voiceprint.segments >= _HANDED_BACK_RATIO * self._live[stream].voiceprint.segments:
+            return Finding(Verdict.DUPLICATE, stream, other, (stream, other))
+        return Finding(Verdict.NOBODY, other, link=(stream, other))
 
     def _find_echo(self, stream: int) -> Finding | None:
         """A stream that has only ever said what an older one was saying follows a loudspeaker or a reflection."""
         history = self._live[stream]
-        if not _ECHO_SEGMENTS <= history.voiceprint.segments <= len(history.recent):
+        if not _LEAST_LINKED_SEGMENTS < history.voiceprint.segments <= len(history.recent):
             return None
         for each, other in self._live.items():
             shared = _meanwhile(history, other.recent) if other.began_at < history.began_at else None
             if shared and shared.segments >= history.voiceprint.segments - 1:  # the last may be unmatched as yet
                 alike = _meanwhile(other, history.recent).log_likelihood_ratio(shared)
                 if alike > _AGAINST_MERGING:
-                    return Finding(Verdict.NOISE, stream, each)
+                    return Finding(Verdict.NOBODY, stream, link=(stream, each))
         return None
 
     def links(self, stream: int) -> Iterator[tuple[float, int]]:
@@ -120,7 +127,8 @@ class Identities:
         history = self._live[stream]
         for streams, against in (self._live, _AGAINST_MERGING), (self._ended, _AGAINST_RETURNING):
             for each, other in streams.items():
-                if other.began_at < history.began_at and other.last_segment_at < history.first_segment_at:
+                is_earlier = other.began_at < history.began_at and other.last_segment_at < history.first_segment_at
+                if is_earlier and min(other.voiceprint.segments, history.voiceprint.segments) >= _LEAST_LINKED_SEGMENTS:
                     yield other.voiceprint.log_likelihood_ratio(history.voiceprint) - against, each
 
 

@@ -48,7 +48,7 @@ class VoiceMonitor:
     def rejects(self, stream: int, first_sound: Samples, now_s: float) -> bool:
         """Whether a stream that is not yet published is only a noise. If so, the coordinator is told."""
         if is_noise := bool(self._net and self._net.embed(first_sound).speech_log_odds < _NOISE_LOG_ODDS):
-            self._act(Finding(Verdict.NOISE, stream), now_s)
+            self._act(Finding(Verdict.NOBODY, stream), now_s)
         return is_noise
 
     def take_links(self) -> list[tuple[int, int]]:
@@ -70,12 +70,12 @@ class VoiceMonitor:
         return min((due_s for due_s, _ in self._unsent), default=math.inf)
 
     def _act(self, finding: Finding, now_s: float) -> None:
-        verdict, stream, other = finding
-        if other is not None and verdict is not Verdict.SWAPPED:
-            self._links.append((stream, other))
+        verdict, stream, other, link = finding
+        if link:
+            self._links.append(link)
         if verdict is not None:
             self._number = max(self._number + 1, int(1000 * now_s))
             relabel = Relabel(self._number, verdict, stream, other)
             self._unsent += [(now_s + copy * SLOT_S, relabel) for copy in range(_COPIES)]
         name = verdict.name.lower() if verdict else "returned"
-        self._link.emit(Note("voice", {"verdict": name, "stream": stream, "other": other}))
+        self._link.emit(Note("voice", {"verdict": name, "stream": stream, "other": other, "link": link}))

@@ -14,6 +14,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
+from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.events import Event, Frame
 from micmesh.lab import scenario as scenarios
 from micmesh.lab.emulation.clocks import Clock
@@ -83,7 +84,7 @@ def play(
             voices[event.stream] = Voice(samples, first_sample)
         _place(event, voices[event.stream])
 
-    rig = VirtualRoom(scenario, scenario.rooms[0], make_node, make_microphone, receive)
+    rig = VirtualRoom(scenario, scenario.rooms[0], make_node, make_microphone, receive, trained_net())
     seconds = math.floor(scenario.duration_s)
     with threadpool_limits(1):
         for second in range(1, seconds + 1):

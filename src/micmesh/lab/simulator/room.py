@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from micmesh.devices.protocols import Microphone
+from micmesh.dsp.speaker.embedding import SpeakerNet
 from micmesh.events import Event
 from micmesh.gateway.core import Gateway
 from micmesh.gateway.versions import as_sent
@@ -26,12 +27,14 @@ class VirtualRoom:
         make_node: Callable[[Boot], Station],
         make_microphone: Callable[[int, Clock], Microphone] | None,
         receive: Callable[[Event, float], None],
+        speaker_net: SpeakerNet | None = None,
     ) -> None:
         """`receive` gets what the client does, with the Unix time of receipt."""
         self.world = World(scenario, room, self._make_station, make_microphone)
         self.archive = VirtualArchive(self.world, scenario)
         self._gateways: dict[int, HostedGateway] = {}  # by process
         self._has_standby = room.standby_gateway
+        self._speaker_net = speaker_net
         self._name = room.name
         self._duration_s = scenario.duration_s
         self._make_node = make_node
@@ -52,7 +55,7 @@ class VirtualRoom:
     def _make_station(self, boot: Boot) -> Station:
         if boot.me < GATEWAY_ID:
             return self._make_node(boot)
-        core = Gateway(self._name, boot.key, boot.random, boot.files, self._has_standby)
+        core = Gateway(self._name, boot.key, boot.random, boot.files, self._has_standby, self._speaker_net)
         core.close(STARTED_AT + self._duration_s)
         hosted = self._gateways[boot.me] = HostedGateway(
             core, boot.me, self._name, self.world, self.archive.memory, self._client

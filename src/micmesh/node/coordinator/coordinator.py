@@ -13,7 +13,18 @@ from micmesh.node.coordinator.membership import Membership
 from micmesh.node.coordinator.node_status import node_status_reports
 from micmesh.node.coordinator.talker_tracker import TalkerTracker
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Closed, Heartbeat, Outdated, Rankings, Ready, Sketches, Topic, signal_topic
+from micmesh.protocol.messages import (
+    Closed,
+    Heartbeat,
+    Outdated,
+    Rankings,
+    Ready,
+    Relabel,
+    Sketches,
+    Topic,
+    Verdict,
+    signal_topic,
+)
 from micmesh.protocol.plan import Group, Plan, next_serial
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import RateController
@@ -26,7 +37,7 @@ _NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is 
 _IMPROVE_EVERY_S = 6.0
 _REPORT_EVERY_S = 2.0
 _RANKED_NODES = 40  # so many that some are left on either side of a partition
-_ENDED_REMEMBERED = 12
+_ENDED_REMEMBERED = _RELABELS_REMEMBERED = 12
 
 
 class Coordinator:
@@ -45,6 +56,7 @@ class Coordinator:
         self._groups: dict[int, Group] = {}
         self._ended = deque[int](maxlen=_ENDED_REMEMBERED)
         self._ready: set[tuple[int, int]] = set()
+        self._relabelled = deque[int](maxlen=_RELABELS_REMEMBERED)
         self._outbid = True  # whether a new plan is due even if the groups stay as they are
         self._has_new_scores = False
         self._news = 0  # how many more beats must wake their hearers
@@ -70,6 +82,9 @@ class Coordinator:
             case Closed(stream=stream):
                 self._tracker.relabel({stream: self._new_serial()} if stream in self._tracker.talkers else {})
                 self._handover.orphaned_since_s.pop(stream, None)
+            case Relabel(number=number) as relabel if number not in self._relabelled:
+                self._relabelled.append(number)
+                self._relabel(relabel.verdict, relabel.stream, relabel.other)
 
     def step(self, now_s: float) -> float:
         slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
@@ -108,6 +123,22 @@ class Coordinator:
         if self._tracker.doubts != doubts:
             self._beat_at_s = now_s
 
+    def _relabel(self, verdict: Verdict, stream: int, other: int | None) -> None:
+        """The gateway has heard whose voice a stream carries."""
+        live = self._tracker.talkers.keys() & self._groups.keys()
+        if stream not in live:
+            return
+        if verdict in (Verdict.STRANGER, Verdict.NOBODY):
+            self._tracker.relabel({stream: self._new_serial() if verdict is Verdict.STRANGER else None})
+        elif other is not None and other in live - {stream}:
+            moving = {stream: other, other: stream if verdict is Verdict.SWAPPED else None}
+            self._tracker.relabel(moving)
+            self._groups |= {
+                new: _moved(self._groups[new], self._groups[old]) for old, new in moving.items() if new is not None
+            }
+            self._handover.tell_heads(new for new in moving.values() if new is not None)
+            self._outbid = True
+
     def _new_serial(self) -> int:
         self._serial = next_serial(self._serial, self._link.me, self._link.boot)
         return self._serial
@@ -142,7 +173,13 @@ class Coordinator:
         """The groups as they are, less those of talkers who have gone, plus empty ones for talkers just found."""
         talkers, orphaned = self._tracker.talkers, self._handover.orphaned_since_s
         kept = [group for stream, group in self._groups.items() if stream in talkers or stream in orphaned]
-        return (*kept, *(Group(stream, from_slot, (), None) for stream in talkers if stream not in self._groups))
+        leads = {
+            stream: from_slot - it.first_heard_slot for stream, it in talkers.items() if stream not in self._groups
+        }
+        return (
+            *kept,
+            *(Group(it, from_slot, (), None, lead_slots=min(max(lead, 0), 255)) for it, lead in leads.items()),
+        )
 
     def _situation(self, now_s: float) -> grouping.Situation:
         scores_db = {stream: talker.scores for stream, talker in self._tracker.talkers.items()}
@@ -186,3 +223,8 @@ class Coordinator:
                 self._link.send(Topic.REPORTS, report)
             rankings = {stream: talker.ranking[:_RANKED_NODES] for stream, talker in self._tracker.talkers.items()}
             self._link.send(Topic.REPORTS, Rankings(rankings))
+
+
+def _moved(group: Group, place: Group) -> Group:
+    """A stream on the nodes that served another."""
+    return replace(group, nodes=place.nodes, head=place.head, standby=place.standby, moves=(group.moves + 1) % 256)

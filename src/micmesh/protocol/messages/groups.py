@@ -95,7 +95,7 @@ class Verdict(IntEnum):
     STRANGER = 1  # another person's voice: the track gets a new stream
     SWAPPED = 2  # the other stream's voice: their tracks exchange streams
     DUPLICATE = 3  # the other stream's voice, and never any other: the track takes over that stream
-    NOISE = 4  # no voice of its own: the track loses its stream
+    NOBODY = 4  # a noise, an echo, or a place that its talker has left: the track loses its stream
 
 
 class Relabel(Wire, frozen=True, tag=18):
