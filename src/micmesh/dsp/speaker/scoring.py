@@ -11,6 +11,7 @@ import numpy as np
 from micmesh.dsp.primitives.units import Floats, Samples
 
 SEGMENT_FRAMES = 16  # of speech for each embedding: about a second
+_SAME_WITHIN = 0.5  # of the scatter
 _WEIGHTS = np.array([29.26, -21.45, -15.01, 13.74])
 
 
@@ -32,6 +33,18 @@ class Voiceprint:
     @property
     def direction(self) -> Samples:
         return np.asarray(self.total / np.linalg.norm(self.total))
+
+    @property
+    def scatter(self) -> float:
+        """The variance of its segments' embeddings, summed over dimensions."""
+        return 1 - float(self.total @ self.total) / self.segments**2
+
+    def coincides_with(self, other: "Voiceprint") -> bool:
+        """Whether the two are as close as their own scatter leads one to expect of one voice.
+
+        The calibration cannot know of voices that the net hardly tells apart, such as a synthesiser's. This can.
+        """
+        return 1 - float(self.direction @ other.direction) < _SAME_WITHIN * min(self.scatter, other.scatter)
 
     def log_likelihood_ratio(self, other: "Voiceprint") -> float:
         """That the two are one person's rather than two people's. It is 0 if either is empty."""

@@ -5,6 +5,7 @@ follows that point is the same voice, a leak from whoever else was speaking, ano
 Thresholds are the prior odds against each finding and the cost of being wrong, as natural logarithms.
 """
 
+import math
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -112,14 +113,15 @@ class Identities:
     def _find_echo(self, stream: int) -> Finding | None:
         """A stream that has only ever said what an older one was saying follows a loudspeaker or a reflection."""
         history = self._live[stream]
-        if not _LEAST_LINKED_SEGMENTS < history.voiceprint.segments <= len(history.recent):
+        turns = sum(segment.starts_turn for segment in history.recent)
+        if turns < 2 or history.voiceprint.segments > len(history.recent):  # two people may well share one turn
             return None
         for each, other in self._live.items():
-            shared = _meanwhile(history, other.recent) if other.began_at < history.began_at else None
-            if shared and shared.segments >= history.voiceprint.segments - 1:  # the last may be unmatched as yet
-                alike = _meanwhile(other, history.recent).log_likelihood_ratio(shared)
-                if alike > _AGAINST_MERGING:
-                    return Finding(Verdict.NOBODY, stream, link=(stream, each))
+            shared = _meanwhile(history, other.recent)
+            # The other stream may not have completed its last segment yet.
+            is_in_step = other.began_at < history.began_at and shared.segments >= history.voiceprint.segments - 1
+            if is_in_step and _likeness(_meanwhile(other, history.recent), shared) > _AGAINST_MERGING:
+                return Finding(Verdict.NOBODY, stream, link=(stream, each))
         return None
 
     def links(self, stream: int) -> Iterator[tuple[float, int]]:
@@ -128,8 +130,14 @@ class Identities:
         for streams, against in (self._live, _AGAINST_MERGING), (self._ended, _AGAINST_RETURNING):
             for each, other in streams.items():
                 is_earlier = other.began_at < history.began_at and other.last_segment_at < history.first_segment_at
-                if is_earlier and min(other.voiceprint.segments, history.voiceprint.segments) >= _LEAST_LINKED_SEGMENTS:
-                    yield other.voiceprint.log_likelihood_ratio(history.voiceprint) - against, each
+                if is_earlier:
+                    yield _likeness(other.voiceprint, history.voiceprint) - against, each
+
+
+def _likeness(one: Voiceprint, other: Voiceprint) -> float:
+    """The log-likelihood ratio, where there is enough to link two streams by."""
+    is_sound = min(one.segments, other.segments) >= _LEAST_LINKED_SEGMENTS and one.coincides_with(other)
+    return one.log_likelihood_ratio(other) if is_sound else -math.inf
 
 
 def _meanwhile(other: VoiceHistory, segments: Iterable[Segment]) -> Voiceprint:
