@@ -14,7 +14,7 @@ from micmesh.events import Frame
 
 RECENT_SEGMENTS = 12  # how far back a change of voice is looked for
 _LEAST_ACTIVE = 0.7
-_LEAST_ENROLLED = 2  # segments
+_LEAST_ENROLLED = 3  # segments: a stream's first, made before its filter has adapted, may hold anyone
 _PAUSE_S = 1.5
 
 

@@ -16,8 +16,9 @@ from micmesh.gateway.voices.history import Segment, VoiceHistory
 from micmesh.protocol.messages import Verdict
 
 _AGAINST_CHANGE = 7.0  # at the start of a turn
+_PER_SEGMENT, _LONG_SEGMENTS = 0.5, 7  # less, the more speech on both sides: one odd second then counts for little
 _AGAINST_MID_TURN = 2.0  # more, at any other point
-_AGAINST_NAMING = 3.0  # more, for saying whose the new voice is
+_AGAINST_NAMING = 2.0  # more, for saying whose the new voice is
 _AGAINST_MERGING = 4.2
 _AGAINST_RETURNING = 2.5  # less: an ended stream's talker is expected back, and a wrong link costs no sound
 _NOISE_SEGMENTS = 4  # for each segment of speech, and one more
@@ -91,6 +92,7 @@ class Identities:
             meanwhile = {each: _meanwhile(other, since) for each, other in others.items()}
             leaks = [it.log_likelihood_ratio(tail) for it in meanwhile.values() if 2 * it.segments >= segments]
             log_odds = -max([own, *(leak for leak in leaks if leak > 0)]) - _AGAINST_CHANGE
+            log_odds += _PER_SEGMENT * (min(segments, history.voiceprint.segments - segments, _LONG_SEGMENTS) - 1)
             log_odds -= 0 if since[0].starts_turn else _AGAINST_MID_TURN
             yield log_odds, segments, None
             for each, other in others.items():
