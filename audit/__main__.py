@@ -1,7 +1,6 @@
 """Renders new rooms, runs micmesh on them through new faults, listens, and holds the record against the promises."""
 
 import argparse
-import asyncio
 import json
 import secrets
 import sys
@@ -17,7 +16,7 @@ from threadpoolctl import threadpool_limits
 from audit import system
 from audit.record import Record
 from audit.rooms import Room, draw_room, render
-from audit.schedule import Table, draw_faults, write_scenario
+from audit.schedule import Table, draw_faults, has_standby, write_scenario
 from audit.truth import Truth
 from audit.verdict import Verdict, judge
 
@@ -32,14 +31,16 @@ def main() -> int:
         if not (out / "scenario.toml").exists():
             folders = [out / name for name in names]
             list(pool.map(render, rooms, repeat(options.speech), repeat(options.seconds), folders))
-            faults = [] if options.calm else draw_faults(names, options.seconds, options.seed)
+            nodes = {room.name: room.nodes for room in rooms}
+            faults = [] if options.calm else draw_faults(nodes, options.seconds, options.seed)
+            tables = [_room_table(room, has_standby(index), out) for index, room in enumerate(rooms)]
             settings: Table = {"seed": options.seed, "duration_s": options.seconds}
-            write_scenario(out / "scenario.toml", settings, [_room_table(room, out) for room in rooms], faults)
+            write_scenario(out / "scenario.toml", settings, tables, faults)
         if not (out / "run").exists():
             if options.virtual:
                 system.run_on_virtual_time(out)
             else:
-                asyncio.run(system.run_and_listen(out, names, options.seconds))
+                system.run_and_listen(out, names, options.seconds, options.seed, chaired=not options.calm)
         verdicts = dict(zip(names, pool.map(_judge_room, repeat(out), names), strict=True))
     (out / "verdict.json").write_text(json.dumps({name: asdict(v) for name, v in verdicts.items()}, indent=1))
     _print(verdicts)
@@ -51,15 +52,16 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--speech", type=Path, required=True, help="speech in LibriSpeech layout")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6), help="of rooms and faults (default: new)")
     parser.add_argument("--out", type=Path, help="default: runs/audit-SEED; a run found there is only judged again")
-    parser.add_argument("--rooms", type=int, default=5, help="each takes about 2 cores and 0.7 GB of disk")
-    parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--rooms", type=int, default=4, help="each takes about 2 cores and 1.5 GB of disk")
+    parser.add_argument("--seconds", type=int, default=180)
     parser.add_argument("--calm", action="store_true", help="no faults")
     parser.add_argument("--virtual", action="store_true", help="on virtual time, so without the audit's own clients")
     return parser.parse_args()
 
 
-def _room_table(room: Room, out: Path) -> Table:
-    return {"name": room.name, "nodes": room.nodes, "recording": str(out / room.name / "mics")}
+def _room_table(room: Room, standby: bool, out: Path) -> Table:
+    recording = str(out / room.name / "mics")
+    return {"name": room.name, "nodes": room.nodes, "recording": recording, "standby_gateway": standby}
 
 
 def _judge_room(out: Path, room: str) -> Verdict:

@@ -21,23 +21,27 @@ class Habit:
     joins_after: float = 0.0  # as a share of the run
     from_start: bool = True
     restless: bool = False
+    exact: bool = False  # also says which `saved` and `groups` it has
 
 
 HABITS = (
     Habit("steady"),
     Habit("restless", restless=True),
+    Habit("exact", restless=True, exact=True),
     Habit("latecomer", joins_after=0.4, from_start=False),
-    Habit("historian", joins_after=0.8),
+    Habit("historian", joins_after=0.88),
 )
 
 
 class Listener:
-    """Follows one room until it closes, and resumes with `?from=` alone."""
+    """Follows one room until it closes, and resumes wherever it was."""
 
     def __init__(self, url: str, habit: Habit, log: TextIO, seed: str) -> None:
         self._url, self._habit, self._log = url, habit, log
         self._random = random.Random(seed)
         self._next_seq: dict[str, int] = {}
+        self._next_saved: dict[str, int] = {}
+        self._epoch = 0
 
     async def follow(self, session: aiohttp.ClientSession, duration_s: float) -> None:
         settles_at = time.time() + duration_s - 12 if self._habit.restless else 0
@@ -55,7 +59,9 @@ class Listener:
         """The server's close code, or None if it was this client that left."""
         url = self._url
         if self._next_seq or self._habit.from_start:
-            url += "?from=" + ",".join(f"{stream}:{seq}" for stream, seq in self._next_seq.items())
+            url += f"?from={_positions(self._next_seq)}"
+        if self._habit.exact:
+            url += f"&saved={_positions(dict.fromkeys(self._next_seq, 0) | self._next_saved)}&epoch={self._epoch}"
         self._note({"type": "asked", "url": url})
         async with session.ws_connect(url, heartbeat=2) as socket:
             self._note({"type": "connected"})
@@ -71,7 +77,15 @@ class Listener:
 
     def _take(self, data: object) -> None:
         if isinstance(data, str):
-            self._note(json.loads(data))
+            event = json.loads(data)
+            self._note(event)
+            if event["type"] == "saved":
+                self._next_saved[event["stream"]] = event["seq"] + 1
+            elif event["type"] == "groups":
+                self._epoch = event["epoch"]
+            elif event["type"] == "gap":
+                for positions in (self._next_seq, self._next_saved):
+                    positions[event["stream"]] = max(positions.get(event["stream"], 0), event["last"] + 1)
         elif isinstance(data, bytes):
             header, _, audio = data.partition(b"\n")
             frame = json.loads(header)
@@ -82,8 +96,12 @@ class Listener:
         self._log.write(json.dumps(event | {"received_at": time.time()}) + "\n")
 
 
+def _positions(next_seq: dict[str, int]) -> str:
+    return ",".join(f"{stream}:{seq}" for stream, seq in next_seq.items())
+
+
 async def listen(port: int, room: str, habit: Habit, duration_s: float, folder: Path) -> None:
     url = f"ws://127.0.0.1:{port}/v1/rooms/{room}/live"
     async with aiohttp.ClientSession() as session:
-        with (folder / f"{habit.name}.jsonl").open("w") as log:
+        with (folder / f"{habit.name}.jsonl").open("w", buffering=1) as log:
             await Listener(url, habit, log, seed=str(folder)).follow(session, duration_s)

@@ -7,6 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from audit.placing import Placed
+from audit.privacy import Orders
 from audit.record import Breach, Record
 from audit.truth import RATE_HZ, Truth, decibels, energy
 
@@ -44,10 +45,22 @@ def check_times(stream: list[Placed], record: Record, first_got_at: dict[str, fl
         marked = frame.degraded or frame.late
         if not frame.degraded and emitted_s > DEADLINE_S:
             yield Breach("order_late", ages)
-        elif not marked and got_s > _LATEST_UNMARKED_S:
-            yield Breach("order_unmarked", ages)
-        elif not marked and got_s > max(DEADLINE_S, emitted_s + _DELIVERY_S):
+        elif not marked and max(DEADLINE_S, emitted_s + _DELIVERY_S) < got_s <= _LATEST_UNMARKED_S:
             yield Breach("order_emitted_at", ages)
+
+
+def check_marks(stream: list[Placed], record: Record) -> Iterator[Breach]:
+    """`late` is decided for each client, so each client's own arrivals are held against it."""
+    true_at = {(p.frame.stream, p.frame.seq): record.started_at + p.start / RATE_HZ for p in stream}
+    for reading in record.live:
+        for frame in reading.frames:
+            if (at := true_at.get((frame.stream, frame.seq))) is not None:
+                age_s = frame.received_at - at
+                got = f"{reading.name} got {frame}, of {at - record.started_at:.2f} s, at age {age_s * 1e3:.0f} ms"
+                if not frame.late and age_s > _LATEST_UNMARKED_S:
+                    yield Breach("labels_late" if frame.degraded else "order_unmarked", f"{got}, not marked late")
+                elif frame.late and age_s < DEADLINE_S - 2 * _STAMP_S:
+                    yield Breach("labels_late", f"{got}, marked late")
 
 
 def check_single_microphones(stream: list[Placed], truth: Truth) -> Iterator[Breach]:
@@ -59,9 +72,9 @@ def check_single_microphones(stream: list[Placed], truth: Truth) -> Iterator[Bre
             yield Breach(promise, f"{_at(placed)} matches node {frame.reference} by {match_db:.1f} dB")
 
 
-def check_lost(stream: list[Placed], record: Record, truth: Truth) -> Iterator[Breach]:
+def check_lost(stream: list[Placed], record: Record, truth: Truth, orders: Orders) -> Iterator[Breach]:
     for placed in stream:
-        if placed.frame.lost and _in_the_run(placed, truth):
+        if placed.frame.lost and _in_the_run(placed, truth) and not orders.nodes_may_lack(placed.frame):
             since = record.started_at + placed.start / RATE_HZ - _BOOT_S
             excused = {
                 node

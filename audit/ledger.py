@@ -4,24 +4,28 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
+from audit.privacy import Orders
 from audit.record import Breach, Frame, Reading, Record
 
 _LONGEST_FRAME = 2048
 _SURELY_YOUNG_S = 9  # a fresh client is owed all of a stream that is under 10 s old
 
 
-def check_ledger(record: Record) -> Iterator[Breach]:
+def check_ledger(record: Record, orders: Orders) -> Iterator[Breach]:
+    erasable = {str(frame) for reading in record.live for frame in reading.frames if orders.may_erase(frame)}
     for frame in record.live[0].frames:
         yield from _labels(frame)
     for reading in (*record.live, record.archive):
-        yield from _order(reading)
+        yield from _order(reading, erasable if reading is record.archive else set())
     for reading in record.live:
-        yield from _saved(reading, record)
+        yield from _saved(reading, record, erasable)
         yield from _notices_in_order(reading)
-        yield from _nothing_missed(reading, record)
+        yield from _nothing_missed(reading, record, orders)
+        yield from _gaps(reading, record, orders)
+        yield from _links(reading, record)
     yield from _one_group_a_node(record)
     yield from _own_group(record)
-    yield from _one_content(record)
+    yield from _one_content(record, erasable)
 
 
 def _labels(frame: Frame) -> Iterator[Breach]:
@@ -32,23 +36,25 @@ def _labels(frame: Frame) -> Iterator[Breach]:
         yield Breach("labels_reference", named)
     if not frame.lost and frame.degraded and len(frame.contributors) != 1:
         yield Breach("order_degraded", named)
-    right = frame.stream.isdigit() and 0 <= frame.epoch < 2**53
+    right = frame.stream.isdigit() and 0 <= frame.epoch < 2**53 and 0 <= frame.active <= 1
     right &= len(frame.contributors) == len(frame.nodes) + len(frame.borrowed)
     if not right or not 0 < frame.samples <= _LONGEST_FRAME or len(frame.pcm) != 2 * frame.samples:
         yield Breach("labels_missing", named)
 
 
-def _order(reading: Reading) -> Iterator[Breach]:
-    for frames in reading.streams().values():
-        if reading.from_start and frames[0].seq != 0:
+def _order(reading: Reading, erased: set[str]) -> Iterator[Breach]:
+    for stream, frames in reading.streams().items():
+        skipped = reading.skipped(stream)
+        skipped |= {seq for seq in range(frames[-1].seq) if f"{stream}:{seq}" in erased}
+        if reading.from_start and not skipped.issuperset(range(frames[0].seq)):
             yield Breach("order_gap", f"{reading.name} began with {frames[0]}")
         for before, frame in pairwise(frames):
-            if frame.seq != before.seq + 1:
+            if frame.seq <= before.seq or not skipped.issuperset(range(before.seq + 1, frame.seq)):
                 name = "order_gap" if frame.seq > before.seq else "order_repeat"
                 yield Breach(name, f"{reading.name} got {frame} after {before}")
             elif frame.epoch < before.epoch:
                 yield Breach("labels_epoch_down", f"{reading.name}: the epoch fell at {frame}")
-            elif frame.lost and frame.reference != before.reference:
+            elif frame.lost and frame.seq == before.seq + 1 and frame.reference != before.reference:
                 yield Breach("order_lost", f"{reading.name}: {frame} is lost, and has not the last reference")
     for earlier, later in pairwise(reading.of("groups")):
         if later["epoch"] < earlier["epoch"]:
@@ -60,13 +66,44 @@ def _notices_in_order(reading: Reading) -> Iterator[Breach]:
     next_seq: dict[str, int] = {}
     for saved in reading.of("saved"):
         stream, seq = saved["stream"], int(saved["seq"])
-        if seq > (due := next_seq.get(stream, seq)):
+        due = next_seq.get(stream, seq)
+        if seq < due and reading.exact:
+            yield Breach(
+                "resume_repeat", f"{reading.name} said that it had `saved` of {stream}:{seq}, and got it again"
+            )
+        if seq > due and not reading.skipped(stream).issuperset(range(due, seq)):
             yield Breach("saved_out_of_order", f"{reading.name} was told of {stream}:{seq} before {due}")
         next_seq[stream] = max(due, seq + 1)
     got_at = {(frame.stream, frame.seq): frame.received_at for frame in reading.frames}
     for end in reading.of("end"):
         if (last_at := got_at.get((end["stream"], end["seq"]))) and last_at > end["received_at"]:
             yield Breach("order_repeat", f"{reading.name} got the end of {end['stream']} before its last frame")
+        if (end["stream"], end["seq"] + 1) in got_at:
+            yield Breach("order_repeat", f"{reading.name}: {end['stream']} went on after its end, {end['seq']}")
+
+
+def _gaps(reading: Reading, record: Record, orders: Orders) -> Iterator[Breach]:
+    """Nothing expires or rots in a run, so a `gap` may stand only for what the chair had erased."""
+    for gap in reading.of("gap"):
+        known = (frame for other in (*record.live, record.archive) for frame in other.frames)
+        inside = [f for f in known if f.stream == gap["stream"] and gap["first"] <= f.seq <= gap["last"]]
+        if gap["why"] != "deleted" or not orders.any_erasure or not all(map(orders.may_erase, inside)):
+            yield Breach("order_gap", f"{reading.name} got {gap}, though nobody erased that")
+
+
+def _links(reading: Reading, record: Record) -> Iterator[Breach]:
+    """A stream has at most one `same_talker`, to another stream that exists, and every reader gets it."""
+    earlier = {link["stream"]: link["as"] for other in record.live for link in other.of("same_talker")}
+    known = {frame.stream for other in record.live for frame in other.frames}
+    known |= {gap["stream"] for other in record.live for gap in other.of("gap")}
+    for link in reading.of("same_talker"):
+        chain = [link["stream"]]
+        while chain[-1] in earlier and len(chain) <= len(earlier) + 1:
+            chain.append(earlier[chain[-1]])
+        if earlier[link["stream"]] != link["as"] or link["as"] not in known or len(set(chain)) < len(chain):
+            yield Breach("labels_same_talker", f"{reading.name} got {link['stream']} as {link['as']}; all got {chain}")
+    if missed := earlier.keys() - {link["stream"] for link in reading.of("same_talker")}:
+        yield Breach("resume_incomplete", f"{reading.name} lacks the `same_talker` of {sorted(missed)}")
 
 
 def _own_group(record: Record) -> Iterator[Breach]:
@@ -90,11 +127,12 @@ def _one_group_a_node(record: Record) -> Iterator[Breach]:
             yield Breach("labels_two_groups", f"node {node} is in {sorted(streams)} in epoch {epoch}")
 
 
-def _one_content(record: Record) -> Iterator[Breach]:
+def _one_content(record: Record, erasable: set[str]) -> Iterator[Breach]:
     archived = {str(frame): frame for frame in record.archive.frames}
     for reading in (*record.live, record.archive):
         for frame in reading.frames:
-            kept = archived.get(str(frame))
+            # An erased frame is held against its first reading instead.
+            kept = archived.setdefault(str(frame), frame) if str(frame) in erasable else archived.get(str(frame))
             if frame.digest != frame.true_digest():
                 yield Breach("saved_content", f"{reading.name}: {frame} is not what its digest says")
             if kept is None:
@@ -103,11 +141,12 @@ def _one_content(record: Record) -> Iterator[Breach]:
                 yield Breach("saved_changed", f"{reading.name}: {frame} differs from the archive's")
 
 
-def _saved(reading: Reading, record: Record) -> Iterator[Breach]:
+def _saved(reading: Reading, record: Record, erasable: set[str]) -> Iterator[Breach]:
     synced_at: dict[tuple[int, str, int, str], float] = {}
     for sync in record.syncs:
         synced_at.setdefault((sync["node"], sync["stream"], sync["seq"], sync["digest"]), sync["at"])
-    archived = {str(frame): frame.digest for frame in record.archive.frames}
+    archived = {str(frame): frame.digest for other in record.live for frame in other.frames if str(frame) in erasable}
+    archived |= {str(frame): frame.digest for frame in record.archive.frames}
     first_said: dict[str, list[int]] = {}
     for saved in reading.of("saved"):
         name, now = f"{saved['stream']}:{saved['seq']}", saved["received_at"]
@@ -122,23 +161,28 @@ def _saved(reading: Reading, record: Record) -> Iterator[Breach]:
             yield Breach("saved_repeat_differs", f"{reading.name} got two different `saved` for {name}")
 
 
-def _nothing_missed(reading: Reading, record: Record) -> Iterator[Breach]:
+def _nothing_missed(reading: Reading, record: Record, orders: Orders) -> Iterator[Breach]:
     """A reader is owed all that anyone got, from the point at which it joined."""
     if not reading.finished:
         yield Breach("resume_incomplete", f"{reading.name} was never told that the room had closed")
-    streams = reading.streams()
+    streams, steady = reading.streams(), record.live[0].streams()
     saved = {(event["stream"], event["seq"]) for event in reading.of("saved")}
     ends = {(event["stream"], event["seq"]) for event in reading.of("end")}
     joined_at = min((frame.received_at for frame in reading.frames), default=0)
-    for stream, whole in record.archive.streams().items():
-        frames = streams.get(stream, [])
+    for stream, archived in record.archive.streams().items():
+        frames, skipped = streams.get(stream, []), reading.skipped(stream)
+        whole = archived + [f for f in steady.get(stream, []) if f.seq > archived[-1].seq and orders.may_erase(f)]
         if not frames and not reading.from_start and whole[-1].emitted_at < joined_at:
             continue
-        if not frames or frames[-1].seq != whole[-1].seq or {s for t, s in ends if t == stream} != {whole[-1].seq}:
-            yield Breach("resume_incomplete", f"{reading.name} lacks the end of {stream}, which is {whole[-1].seq}")
-        if frames and frames[0].seq and whole[0].captured_at > joined_at - _SURELY_YOUNG_S:
+        last = max([whole[-1].seq, *record.live[0].skipped(stream)])
+        had = skipped | {frame.seq for frame in frames}
+        if max(had, default=None) != last or {seq for ended, seq in ends if ended == stream} != {last}:
+            yield Breach("resume_incomplete", f"{reading.name} lacks the end of {stream}, which is {last}")
+        if frames and 0 not in had and whole[0].captured_at > joined_at - _SURELY_YOUNG_S:
             yield Breach("resume_incomplete", f"{reading.name} joined a young stream at {frames[0]}")
-        if unsaved := [frame.seq for frame in frames if (stream, frame.seq) not in saved]:
+        if unsaved := [
+            frame.seq for frame in frames if (stream, frame.seq) not in saved and not orders.may_erase(frame)
+        ]:
             yield Breach(
                 "resume_incomplete", f"{reading.name} lacks {len(unsaved)} `saved` of {stream}, from {unsaved[0]}"
             )

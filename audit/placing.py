@@ -1,6 +1,7 @@
 """Finds from its audio when each frame of a stream was really captured, and whose voice the stream is."""
 
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +11,7 @@ from audit.record import Frame
 from audit.truth import RATE_HZ, Sound, Truth, decibels, energy, in_band
 
 _SEARCH = 2400  # samples to either side of the time that a frame claims
+_NEAR = RATE_HZ  # samples, over which a clock drifts by under the two that a frame may be moved
 _TAPS = np.arange(-15, 17)
 _FINER = 4
 _RINGING = 10  # samples from either end, within which `resample_poly` overshoots
@@ -60,8 +62,8 @@ class Placed:
 
 def place(frames: list[Frame], truth: Truth, started_at: float) -> list[Placed]:
     whole = np.frombuffer(b"".join(frame.pcm for frame in frames), "<i2").astype(np.float32) / 32768
-    firsts = np.cumsum([0] + [frame.samples for frame in frames[:-1]])
-    sounds = np.split(in_band(whole), firsts[1:])
+    sounds = np.split(in_band(whole), np.cumsum([frame.samples for frame in frames[:-1]]))
+    firsts = np.cumsum([0] + [before.samples * max(1, after.seq - before.seq) for before, after in pairwise(frames)])
     claimed = np.array([(frame.captured_at - started_at) * RATE_HZ for frame in frames])
     found = np.array(
         [
@@ -74,6 +76,13 @@ def place(frames: list[Frame], truth: Truth, started_at: float) -> list[Placed]:
     if sure.sum() > 1:
         leads = (found - firsts)[sure]
         starts = firsts + np.interp(firsts, firsts[sure], leads)
+        # A change of reference shifts the stream, so a frame's own reference places it wherever that is possible.
+        spells = np.cumsum([0] + [before.reference != after.reference for before, after in pairwise(frames)])
+        for spell in np.unique(spells[sure]):
+            inside, anchors = spells == spell, spells[sure] == spell
+            first, last = firsts[sure][anchors][[0, -1]]
+            near = inside & (firsts > first - _NEAR) & (firsts < last + _NEAR)
+            starts[near] = firsts[near] + np.interp(firsts[near], firsts[sure][anchors], leads[anchors])
         apart = min(30, len(leads) - 1)
         drift = float(np.median((leads[apart:] - leads[:-apart]) / (firsts[sure][apart:] - firsts[sure][:-apart])))
     step = 1 + float(np.clip(drift, -3e-4, 3e-4))

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -11,7 +12,7 @@ from typing import Any, NamedTuple
 import msgspec
 import soundfile
 
-from audit.clients import HABITS, ROOM_CLOSED
+from audit.clients import HABITS, ROOM_CLOSED, Habit
 
 Json = dict[str, Any]
 
@@ -36,6 +37,7 @@ class Frame(msgspec.Struct, frozen=True):
     borrowed: tuple[int, ...] = ()
     lost: bool = False
     late: bool = False
+    active: float = math.nan
     audio: bytes = b""
 
     def __str__(self) -> str:
@@ -64,6 +66,7 @@ class Reading:
     events: list[Json] = field(default_factory=list)
     from_start: bool = True
     finished: bool = True
+    exact: bool = False
 
     def of(self, kind: str) -> list[Json]:
         return [event for event in self.events if event["type"] == kind]
@@ -74,6 +77,11 @@ class Reading:
             streams[frame.stream].append(frame)
         return streams
 
+    def skipped(self, stream: str) -> set[int]:
+        """The seqs that `gap` events stood for."""
+        gaps = (gap for gap in self.of("gap") if gap["stream"] == stream)
+        return {seq for gap in gaps for seq in range(gap["first"], gap["last"] + 1)}
+
 
 @dataclass
 class Record:
@@ -83,11 +91,17 @@ class Record:
     plans: list[Json]
     syncs: list[Json]
     faults: list[Json]
+    minutes: list[Json] = field(default_factory=list)  # the chair's orders and their answers
+    access_log: list[Json] = field(default_factory=list)
+    token_trials: list[Json] = field(default_factory=list)
+    duration_s: float = 0.0
+    crashes: list[object] = field(default_factory=list)
 
     @classmethod
     def load(cls, run: Path, room: str, folder: Path) -> "Record":
         about = json.loads((run / "run.json").read_text())
-        logs = [] if about["virtual"] else [(folder / f"{habit.name}.jsonl", habit.from_start) for habit in HABITS]
+        logs = [] if about["virtual"] else [(folder / f"{habit.name}.jsonl", habit) for habit in HABITS]
+        chaired = (folder / "chair.jsonl").exists()
         return cls(
             started_at=about["started_at"],
             live=[*(_client_reading(*log) for log in logs), _recorder_reading(run, room)],
@@ -95,19 +109,25 @@ class Record:
             plans=list(_lines(run / "plans.jsonl", room)),
             syncs=list(_lines(run / "syncs.jsonl", room)),
             faults=[fault for fault in about["faults"] if fault["room"] in (room, None)],
+            minutes=list(_lines(folder / "chair.jsonl")) if chaired else [],
+            access_log=list(_lines(run / "proxy" / "access.jsonl", room)) if chaired else [],
+            token_trials=[line for path in folder.glob("tokens.jsonl") for line in _lines(path)],
+            duration_s=about["scenario"]["duration_s"],
+            crashes=[crash for crash in about["crashes"] if room in crash["who"] or " of " not in crash["who"]],
         )
 
 
 def _lines(path: Path, room: str | None = None) -> Iterator[Json]:
     with path.open("rb") as file:
-        yield from (line for line in map(msgspec.json.decode, file) if room is None or line["room"] == room)
+        yield from (line for line in map(msgspec.json.decode, file) if room is None or line.get("room") == room)
 
 
-def _client_reading(path: Path, from_start: bool) -> Reading:
+def _client_reading(path: Path, habit: Habit) -> Reading:
     lines = list(_lines(path))
     frames = [msgspec.convert(line, Frame) for line in lines if line["type"] == "frame"]
     finished = bool(lines) and lines[-1].get("code") == ROOM_CLOSED
-    return Reading(path.stem, frames, [line for line in lines if line["type"] != "frame"], from_start, finished)
+    events = [line for line in lines if line["type"] != "frame"]
+    return Reading(habit.name, frames, events, habit.from_start, finished, habit.exact)
 
 
 def _recorder_reading(run: Path, room: str) -> Reading:

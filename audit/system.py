@@ -1,12 +1,19 @@
 """Drives the system under audit through its command line, and nothing else."""
 
 import asyncio
+import multiprocessing
 import socket
 import subprocess
 import sys
+import time
+from collections.abc import Callable, Coroutine
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 
+from audit.chair import draw_orders, preside
 from audit.clients import HABITS, listen
+from audit.schedule import QUIET_END_S
+from audit.tokens import visit
 
 _MICMESH = str(Path(sys.executable).with_name("micmesh"))
 
@@ -15,21 +22,30 @@ def run_on_virtual_time(out: Path) -> None:
     subprocess.run([_MICMESH, "run", out / "scenario.toml", "--out", out / "run", "--virtual"], check=True)
 
 
-async def run_and_listen(out: Path, rooms: list[str], duration_s: float) -> None:
+def run_and_listen(out: Path, rooms: list[str], duration_s: float, seed: int, chaired: bool) -> None:
+    """Each client is a process of its own, so that one that reads history cannot make another's frames late."""
     port = _free_port()
-    arguments = ("run", out / "scenario.toml", "--out", out / "run", "--port", str(port))
-    process = await asyncio.create_subprocess_exec(_MICMESH, *arguments)
-    while process.returncode is None and not _is_open(port):
-        await asyncio.sleep(0.1)
-    listeners = [
-        asyncio.create_task(listen(port, room, habit, duration_s, out / room)) for room in rooms for habit in HABITS
-    ]
-    if status := await process.wait():
-        raise SystemExit(f"micmesh run exited with {status}")
-    for listener in listeners:
-        if listener.done():
-            listener.result()
-        listener.cancel()
+    lab = subprocess.Popen([_MICMESH, "run", out / "scenario.toml", "--out", out / "run", "--port", str(port)])
+    while lab.poll() is None and not _is_open(port):
+        time.sleep(0.1)
+    clients = [_start(listen, port, room, habit, duration_s, out / room) for room in rooms for habit in HABITS]
+    for index, room in enumerate(rooms if chaired else ()):
+        clients.append(_start(preside, port, room, draw_orders(index, duration_s, seed), out / room))
+    calm_s = duration_s - QUIET_END_S + 8
+    clients.append(_start(visit, _MICMESH, out / "run", _free_port(), rooms[0], calm_s, out / rooms[0]))
+    status = lab.wait()
+    failed = [client for client in clients if client.exitcode]
+    for client in clients:
+        client.join(0.2)
+        client.kill()
+    if status or failed:
+        raise SystemExit(f"micmesh run exited with {status}, and {len(failed)} of the audit's clients failed")
+
+
+def _start(client: Callable[..., Coroutine[None, None, None]], *arguments: object) -> BaseProcess:
+    process = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(client(*arguments)), daemon=True)
+    process.start()
+    return process
 
 
 def export_archive(run: Path, room: str, folder: Path) -> None:

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from itertools import takewhile
 
 import numpy as np
 
@@ -9,8 +10,13 @@ from audit import hearing
 from audit.gain import gain_db
 from audit.ledger import check_ledger
 from audit.placing import Placed, place, talker_of
-from audit.record import Breach, Record
+from audit.privacy import Orders, check_privacy
+from audit.record import Breach, Frame, Record
+from audit.tokens import check_tokens
 from audit.truth import RATE_HZ, Truth
+
+_RECOVERED_S = 12
+_BACKFILL_S = 3
 
 
 @dataclass(frozen=True)
@@ -28,7 +34,9 @@ def judge(record: Record, truth: Truth) -> Verdict:
             first_got_at[str(frame)] = min(frame.received_at, first_got_at.get(str(frame), math.inf))
 
     steady = record.live[0]
-    breaches = list(check_ledger(record))
+    orders = Orders(record)
+    breaches = [*check_ledger(record, orders), *check_privacy(record, orders), *check_tokens(record.token_trials)]
+    breaches += [Breach("crashed", str(crash)) for crash in record.crashes]
     streams_of: dict[int | None, list[list[Placed]]] = {talker: [] for talker in (None, *range(len(truth.images)))}
     snr_checked = 0
     for frames in steady.streams().values():
@@ -40,7 +48,8 @@ def judge(record: Record, truth: Truth) -> Verdict:
         breaches += hearing.check_continuity(stream, truth)
         breaches += hearing.check_times(stream, record, first_got_at)
         breaches += hearing.check_single_microphones(stream, truth)
-        breaches += hearing.check_lost(stream, record, truth)
+        breaches += hearing.check_lost(stream, record, truth, orders)
+        breaches += hearing.check_marks(stream, record)
         breaches += hearing.check_never_worse(margins)
     if not snr_checked:
         breaches.append(Breach("nothing_checked", "no talker got a frame that was not degraded"))
@@ -57,6 +66,14 @@ def judge(record: Record, truth: Truth) -> Verdict:
         return [round(gain, 1) for gain in each if gain is not None]
 
     everything = [placed for streams in streams_of.values() for stream in streams for placed in stream]
+    if record.duration_s and not any(
+        is_on_time(p) and not p.frame.degraded and p.start / RATE_HZ > record.duration_s - _RECOVERED_S
+        for p in everything
+    ):
+        breaches.append(Breach("progress", f"no frame of the last {_RECOVERED_S} s was on time and not degraded"))
+    talker_by_stream = {stream[0].frame.stream: t for t, streams in streams_of.items() for stream in streams}
+    links = {(link["stream"], link["as"]) for link in steady.of("same_talker")}
+    linked = [{talker_by_stream.get(stream) for stream in link} - {None} for link in links]
     counts = {
         "faults": len(record.faults),
         "connections": sum(len(reading.of("connected")) for reading in record.live),
@@ -68,6 +85,30 @@ def judge(record: Record, truth: Truth) -> Verdict:
         "late": int(np.sum([not is_on_time(placed) for placed in everything])),
         "degraded": sum(frame.degraded for frame in steady.frames),
         "lost": sum(frame.lost for frame in steady.frames),
+        "backfill": sum(_backfill(frames) for frames in steady.streams().values()),
+        "links": len(links),
+        "wrong_links": sum(len(talkers) > 1 for talkers in linked),
+        "gaps": sum(len(reading.of("gap")) for reading in record.live),
+        "orders": len(orders.given),
+        "token_trials": len(record.token_trials),
+        "token_frames": sum(len(line.get("captured_at", ())) for line in record.token_trials),
+        "left_out_heard": _heard_again(streams_of, orders),
         "snr_checked": snr_checked,
     }
     return Verdict(breaches, counts, gains(late_too=False), gains(late_too=True))
+
+
+def _backfill(frames: list[Frame]) -> int:
+    """How many degraded frames open the stream from before it was first heard of."""
+    found_at = min(frames[0].emitted_at, frames[0].captured_at + _BACKFILL_S)
+    return len(list(takewhile(lambda frame: frame.degraded and frame.captured_at < found_at, frames)))
+
+
+def _heard_again(streams_of: dict[int | None, list[list[Placed]]], orders: Orders) -> int:
+    """Audible frames of a left-out talker, in later streams that were never recognised as theirs."""
+    heard = 0
+    for talker, streams in streams_of.items():
+        frames = [placed.frame for stream in streams for placed in stream if talker is not None]
+        since = min((orders.left_out.get(frame.stream, math.inf) for frame in frames), default=math.inf)
+        heard += sum(f.captured_at > since and any(f.pcm) and f.stream not in orders.erased for f in frames)
+    return heard

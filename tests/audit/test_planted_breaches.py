@@ -31,7 +31,7 @@ def cut(sound: Sound, seq: int, shift: int = 0) -> bytes:
 def honest_frame(seq: int) -> Frame:
     at = (FIRST + seq * SAMPLES) / RATE_HZ
     nodes, audio = ((0,), cut(MICS[0], seq)) if seq == PLAIN else ((0, 1), cut(IMAGES[0], seq))
-    return Frame("7", seq, 5, nodes, 0, seq == PLAIN, SAMPLES, "", at, at + 0.2, at + 0.201, audio=audio)
+    return Frame("7", seq, 5, nodes, 0, seq == PLAIN, SAMPLES, "", at, at + 0.2, at + 0.201, active=1, audio=audio)
 
 
 def record_with(changes: dict[int, dict[str, Any]]) -> Record:
@@ -77,6 +77,9 @@ BAD_FRAMES: list[tuple[str, dict[int, dict[str, Any]]]] = [
     ("order_emitted_at", {6: {"received_at": _AT + 0.34}}),
     ("order_late", {6: {"emitted_at": _AT + 0.252, "received_at": _AT + 0.253, "late": True}}),
     ("order_unmarked", {6: {"received_at": _AT + 2}}),
+    ("labels_late", {PLAIN: {"received_at": _AT + 2}}),
+    ("labels_late", {6: {"late": True}}),
+    ("labels_missing", {6: {"active": 1.5}}),
     ("order_degraded", {PLAIN: {"audio": cut(MICS[1], PLAIN)}}),
     ("order_degraded", {PLAIN: {"audio": b""}}),
     ("labels_single_node", {6: {"nodes": (0,), "audio": cut(MICS[0] / 2, 6)}}),
@@ -100,6 +103,32 @@ def _join_late(reading: Reading) -> None:
     reading.from_start, reading.frames = False, reading.frames[6:]
 
 
+def _delay(reading: Reading) -> None:
+    reading.frames[6] = replace(reading.frames[6], received_at=_AT + 0.36)
+
+
+def _admit_a_gap(reading: Reading) -> None:
+    del reading.frames[6]
+    reading.events.append({"type": "gap", "stream": "7", "first": 6, "last": 6, "why": "deleted"})
+
+
+def _repeat_when_told(reading: Reading) -> None:
+    reading.exact = True
+    reading.events.append(reading.events[3])
+
+
+def _order(record: Record, do: str, at: float, confirmed: bool = True) -> None:
+    answer = {"confirmed": confirmed, "talkers": {"1": {"streams": ["7"]}}}
+    times = {"sent_at": at, "received_at": at + 0.01}
+    record.minutes.append({"type": do, "path": f"/{do}", "streams": ["7"], "status": 200, "answer": answer} | times)
+
+
+def _link(record: Record, earlier: str) -> None:
+    record.live[0].events.append({"type": "same_talker", "stream": "7", "as": earlier})
+
+
+_STAY = {"type": "stay", "role": "audio", "asked_at": 5, "issued_by": 5, "ended_at": 6, "captured_at": [5.1]}
+_REQUEST = {"type": "request", "request": "WS R/live", "token": "captions", "status": 101}
 BAD_WITNESSES: list[tuple[str, Callable[[Record], object]]] = [
     ("order_gap", lambda record: record.live[1].frames.pop(0)),
     ("order_gap", lambda record: record.live[1].frames.pop(6)),
@@ -121,6 +150,22 @@ BAD_WITNESSES: list[tuple[str, Callable[[Record], object]]] = [
     ("resume_incomplete", lambda record: record.live[1].events.pop(-2)),
     ("resume_incomplete", lambda record: record.live[1].events.pop()),
     ("resume_incomplete", lambda record: record.live[1].frames.pop()),
+    ("resume_incomplete", lambda record: _link(record, "6")),
+    ("resume_repeat", lambda record: _repeat_when_told(record.live[1])),
+    ("labels_same_talker", lambda record: _link(record, "7")),
+    ("order_unmarked", lambda record: _delay(record.live[1])),
+    ("order_gap", lambda record: _admit_a_gap(record.live[1])),
+    ("order_repeat", lambda record: record.live[1].events.append(record.live[1].events[-1] | {"seq": 6})),
+    ("progress", lambda record: setattr(record, "duration_s", 60)),
+    ("muted_but_heard", lambda record: _order(record, "mute", 1.5)),
+    ("muted_but_kept", lambda record: _order(record, "mute", 1.5, confirmed=False)),
+    ("left_out_but_heard", lambda record: _order(record, "leave_out", 1.5)),
+    ("erased_but_kept", lambda record: _order(record, "erase", 9)),
+    ("erased_but_served", lambda record: _order(record, "erase", -9)),
+    ("access_unlogged", lambda record: _order(record, "mute", 9)),
+    ("token_role", lambda record: record.token_trials.append(_REQUEST)),
+    ("token_history", lambda record: record.token_trials.append(_STAY | {"captured_at": [4.9]})),
+    ("token_expiry", lambda record: record.token_trials.append(_STAY | {"ended_at": 15})),
 ]
 
 
@@ -129,6 +174,16 @@ def test_witnesses_that_disagree_are_caught(promise: str, plant: Callable[[Recor
     record = record_with({})
     plant(record)
     assert promise in broken(record)
+
+
+def test_the_archive_may_lack_only_what_was_erased() -> None:
+    record = record_with({})
+    record.access_log.append({"path": "/mute"})
+    _order(record, "mute", honest_frame(20).captured_at, confirmed=False)
+    del record.archive.frames[20:]
+    assert not broken(record)
+    del record.archive.frames[16:]
+    assert "saved_not_archived" in broken(record)
 
 
 def test_a_held_note_is_not_found_at_the_edge_of_the_search() -> None:

@@ -1,0 +1,80 @@
+"""A meeting's chair, who mutes the room and has talkers left out or erased, whatever faults are striking just then."""
+
+import asyncio
+import json
+import random
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TextIO
+
+import aiohttp
+
+from audit.schedule import QUIET_END_S
+
+_POLL_S = 0.25
+
+
+@dataclass(frozen=True)
+class Order:
+    at_s: float
+    do: str  # mute, unmute, leave_out or erase
+
+
+def draw_orders(index: int, duration_s: float, seed: int) -> list[Order]:
+    """Every other room is muted three times, and has one talker erased or left out. The rest are left alone."""
+    if index % 2 == 0:
+        return []
+    draw = random.Random(f"{seed} {index}")
+    third_s = (duration_s - QUIET_END_S - 15) / 3
+    orders = [Order(15 + draw.uniform(1, 3) * third_s, ("erase", "leave_out")[(index // 2 + seed) % 2])]
+    for third in range(3):
+        at_s = 15 + (third + draw.uniform(0, 0.7)) * third_s
+        orders += [Order(at_s, "mute"), Order(at_s + draw.choice([0.02, 0.1, 0.2]) * third_s, "unmute")]
+    return sorted(orders, key=lambda order: order.at_s)
+
+
+class Chair:
+    """Writes down each order with its answer, and the meeting whenever it changes."""
+
+    def __init__(self, url: str, session: aiohttp.ClientSession, log: TextIO) -> None:
+        self._url, self._session, self._log = url, session, log
+        self._meeting: dict[str, Any] = {"talkers": {}}
+
+    async def give(self, order: Order) -> None:
+        talkers = self._meeting["talkers"]
+        talker = max(talkers, key=lambda name: len(talkers[name]["streams"]), default="1")
+        method, path, body = {
+            "mute": ("POST", "/mute", None),
+            "unmute": ("POST", "/unmute", None),
+            "leave_out": ("PATCH", f"/talkers/{talker}", {"left_out": True}),
+            "erase": ("DELETE", f"/talkers/{talker}", None),
+        }[order.do]
+        line = {"type": order.do, "talker": talker, "path": path, "sent_at": time.time()}
+        line["streams"] = talkers.get(talker, {}).get("streams", [])
+        async with self._session.request(method, self._url + path, json=body) as answer:
+            self._note(line | {"status": answer.status, "answer": await answer.json()})
+
+    async def look(self) -> None:
+        try:
+            async with self._session.get(self._url) as answer:
+                if answer.ok and (meeting := await answer.json()) != self._meeting:
+                    self._meeting = meeting
+                    self._note({"type": "meeting", "answer": meeting})
+        except aiohttp.ClientError:
+            pass  # the run is over
+
+    def _note(self, line: dict[str, Any]) -> None:
+        self._log.write(json.dumps(line | {"received_at": time.time()}) + "\n")
+
+
+async def preside(port: int, room: str, orders: list[Order], folder: Path) -> None:
+    began_at = time.time()
+    async with aiohttp.ClientSession() as session:
+        with (folder / "chair.jsonl").open("w", buffering=1) as log:
+            chair = Chair(f"http://127.0.0.1:{port}/v1/rooms/{room}/meetings/current", session, log)
+            while True:
+                await chair.look()
+                if orders and time.time() - began_at > orders[0].at_s:
+                    await chair.give(orders.pop(0))
+                await asyncio.sleep(_POLL_S)

@@ -1,0 +1,111 @@
+"""What the chair's orders promise: a muted room is not heard, and an erased or left-out talker is not kept."""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from audit.record import Breach, Frame, Json, Record
+from audit.truth import RATE_HZ
+
+_STAMP_S = 0.010  # how wrong `captured_at` may be
+_FRAME_S = 0.128
+_FORGETTING_S = 5  # the documents' 2 s, after 3 s in which to reach the archive again
+
+
+class Mute(NamedTuple):
+    ordered_at: float
+    answered_at: float
+    confirmed_at: float  # infinite if no gateway ever confirmed it
+    lifted_at: float
+    resumed_at: float  # when the unmute was confirmed
+
+
+class Orders:
+    """The chair's minutes, as spans of time and sets of streams."""
+
+    def __init__(self, record: Record) -> None:
+        self._minutes = record.minutes
+        self.given = [line for line in record.minutes if line["type"] != "meeting" and line["status"] != 404]
+        self.mutes = [self._mute(order) for order in self.given if order["type"] == "mute"]
+        self.erased: dict[str, float] = {}  # stream: when the meeting first showed it as due to go
+        self.left_out: dict[str, float] = {}  # stream: when the gateway had confirmed that
+        self._erasures_at: list[float] = []
+        for order in self.given:
+            if order["type"] in ("erase", "leave_out"):
+                self._follow_talker(order)
+
+    @property
+    def any_erasure(self) -> bool:
+        return bool(self.erased or self.mutes)
+
+    def may_erase(self, frame: Frame) -> bool:
+        """Whether some order lets the archive be without this frame."""
+        return frame.stream in self.erased or any(_touches(frame, m.ordered_at, m.lifted_at) for m in self.mutes)
+
+    def nodes_may_lack(self, frame: Frame) -> bool:
+        """Nodes record nothing while muted. An erasure takes their sound so far, whichever stream it names."""
+        return any(_touches(frame, mute.ordered_at, mute.resumed_at) for mute in self.mutes) or any(
+            frame.captured_at < at + _FRAME_S and at < frame.emitted_at + 1 for at in self._erasures_at
+        )
+
+    def _mute(self, order: Json) -> Mute:
+        unmutes = (line for line in self.given if line["type"] == "unmute" and line["sent_at"] > order["sent_at"])
+        unmute = next(unmutes, None)
+        lifted_at, resumed_at = (unmute["sent_at"], self._confirmed_at(unmute)) if unmute else (math.inf, math.inf)
+        return Mute(order["sent_at"], order["received_at"], self._confirmed_at(order), lifted_at, resumed_at)
+
+    def _confirmed_at(self, order: Json) -> float:
+        later = (line for line in self._minutes if line["received_at"] >= order["received_at"])
+        return next((float(line["received_at"]) for line in later if line["answer"].get("confirmed")), math.inf)
+
+    def _follow_talker(self, order: Json) -> None:
+        """A stream that is recognised as theirs only later is erased, even if they were only left out."""
+        spared = set(order["streams"]) if order["type"] == "leave_out" else set()
+        self.left_out |= dict.fromkeys(order["streams"], self._confirmed_at(order))
+        for line in self._minutes:
+            if line["received_at"] >= order["received_at"]:
+                talkers = line["answer"].get("talkers", {}).values()
+                theirs = {
+                    s for talker in talkers if {*talker["streams"]} & {*order["streams"]} for s in talker["streams"]
+                }
+                for stream in theirs - spared - self.erased.keys():
+                    self.erased[stream] = line["received_at"]
+                    self._erasures_at.append(line["received_at"])
+
+
+def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
+    for reading in (*record.live, record.archive):
+        kept = reading is record.archive
+        for frame in reading.frames:
+            if not any(frame.pcm):
+                continue
+            name = f"{reading.name} has {frame}, of {frame.captured_at - record.started_at:.2f} s"
+            for mute in orders.mutes:
+                since = mute.answered_at if kept else mute.confirmed_at
+                if _touches(frame, since + _STAMP_S, mute.lifted_at - _STAMP_S, slack_s=0):
+                    span = f"{since - record.started_at:.2f} to {mute.lifted_at - record.started_at:.2f} s"
+                    yield Breach("muted_but_kept" if kept else "muted_but_heard", f"{name}; muted from {span}")
+            if frame.captured_at > orders.left_out.get(frame.stream, math.inf) + _STAMP_S:
+                yield Breach("left_out_but_heard", name)
+            if frame.stream in orders.erased:
+                if kept:
+                    yield Breach("erased_but_kept", name)
+                elif frame.received_at > _reachable_at(orders.erased[frame.stream], record) + _FORGETTING_S:
+                    yield Breach("erased_but_served", f"{name}, at {frame.received_at - record.started_at:.2f} s")
+    logged = [line["path"] for line in record.access_log]
+    for path in {order["path"] for order in orders.given}:
+        if sum(line.endswith(path) for line in logged) < sum(order["path"] == path for order in orders.given):
+            yield Breach("access_unlogged", f"the access log lacks a request for {path}")
+
+
+def _touches(frame: Frame, start: float, stop: float, slack_s: float = _FRAME_S) -> bool:
+    ends_at = frame.captured_at + frame.samples / RATE_HZ
+    return start < stop and frame.captured_at < stop + slack_s and ends_at > start - slack_s
+
+
+def _reachable_at(at: float, record: Record) -> float:
+    """From `at` on, the start of the first spell in which no fault of the gateway or the archive delays an erasure."""
+    for fault in sorted(record.faults, key=lambda fault: fault["at"]):
+        if fault["target"] in ("gateway", "archive") and fault["at"] < at + _FORGETTING_S:
+            at = max(at, fault["until"] or fault["at"])
+    return at
