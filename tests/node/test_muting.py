@@ -3,13 +3,17 @@
 from collections.abc import Callable
 from functools import partial
 from random import Random
+from typing import Any
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import End, Event, Frame
 from micmesh.gateway.listening import ListeningAnnouncer
+from micmesh.gateway.stamps import listening_stamp
 from micmesh.lab.emulation.equipment import SoundCard
 from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.rooms import render
@@ -22,9 +26,10 @@ from micmesh.node.listening import LEASE_S, ListeningGate
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Listening, ListeningState
+from micmesh.protocol.messages import Listening, ListeningReply, ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.station import Append, Capture, Effect, Send
+from micmesh.protocol.station import Append, Capture, Effect, Note, Send
+from tests.gateway.stories import fault_at, frames_of, trial
 from tests.protocol.bare_link import keys_of
 
 SCENARIO = parse(
@@ -61,8 +66,8 @@ class Room:
         assert isinstance(gateway, HostedGateway)
         return gateway.core.listening
 
-    def tell(self, at_s: float, revision: int, start_s: float, stop_s: float | None) -> None:
-        state = ListeningState(revision, "m", STARTED_AT + start_s, stop_s and STARTED_AT + stop_s)
+    def tell(self, at_s: float, revision: int, start_s: float, stop_s: float | None, **changes: Any) -> None:
+        state = replace(ListeningState(revision, "m", STARTED_AT + start_s, stop_s and STARTED_AT + stop_s), **changes)
         self.world.at(at_s, lambda: self.announcer.set(state, STARTED_AT + at_s))
 
     def strike(self, fault: Fault) -> None:
@@ -102,7 +107,6 @@ def test_a_phrase_spoken_while_muted_changes_no_byte_on_the_radio_a_disk_the_arc
     def reboot(room: Room) -> None:
         room.strike(Fault(at_s=MUTED_S + 0.5, do="kill", target="gateway", for_s=0.5))
         room.strike(Fault(at_s=MUTED_S + 0.5, do="kill", target=1, for_s=0.5, disk="empty"))
-        room.tell(UNMUTED_S - 0.5, 2, 0, MUTED_S)  # the new gateway has known nothing until now
 
     quiet, spoken = (played(scene, phrase_s, reboot) for phrase_s in (None, MUTED_S + 1.8))
     assert (spoken.sent, spoken.written, spoken.events) == (quiet.sent, quiet.written, quiet.events)
@@ -141,6 +145,43 @@ def test_a_stream_that_is_left_out_ends_and_does_not_come_back(scene: Scene) -> 
     room.world.run_until(7)
     assert not room.frames(3.3, 99)
     assert [event.stream for event in room.events if isinstance(event, End)] == [stream]
+
+
+def test_a_talker_who_is_left_out_stays_out_after_a_mute_and_a_new_gateway_and_is_forgotten_with_the_meeting(
+    scene: Scene,
+) -> None:
+    room, plans = Room(scene, None), list[Any]()
+    room.world.before_effect.append(lambda _, it: plans.append(it.fields) if isinstance(it, Note) else None)
+    room.world.run_until(3)
+    left_out = (int(room.frames(0, 99)[-1].stream),)
+    room.tell(3, 11, 0, None, left_out=left_out)
+    room.tell(4, 12, 0, 4, left_out=left_out)
+    room.tell(8, 13, 8, None, left_out=left_out)
+    room.strike(Fault(at_s=9, do="kill", target="gateway", for_s=0.5, disk="empty"))
+    room.tell(13, 14, 8, 13, meeting="")
+    room.world.run_until(13)
+    assert [plan["groups"] for plan in plans if "groups" in plan][-1].keys() == {str(left_out[0])}
+    room.world.run_until(20)
+    assert not room.frames(3.3, 99)
+    assert not [plan["groups"] for plan in plans if "groups" in plan][-1]
+
+
+def test_the_labs_nodes_listen_for_as_long_as_they_hear_any_gateway(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("micmesh.node.listening.LEASE_S", 4)
+    assert not any(frame.lost for frame in frames_of(trial(fault_at(8, "kill", "any", 1)), 6, 8))
+
+
+def test_a_nodes_word_can_neither_be_forged_nor_switch_other_nodes_on() -> None:
+    link, state = Link(GATEWAY_ID, keys_of(GATEWAY_ID), Random(0)), ListeningState(5, "m", 1)
+    announcer = ListeningAnnouncer(link, Mock(locked=True))
+    announcer.receive(Heard(3, ListeningReply(state, listening_stamp(state, keys_of(3))), 2))
+    assert announcer.state == ListeningState()
+    announcer.receive(Heard(3, ListeningReply(state, listening_stamp(state, link.keys)), 2))
+    announcer.step(2)
+    assert (announcer.state, link.flush()) == (state, [])
+    announcer.set(state, 3)
+    announcer.step(3)
+    assert link.flush()
 
 
 class Gate:

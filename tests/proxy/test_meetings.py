@@ -72,6 +72,9 @@ def test_a_room_listens_only_in_an_open_meeting_whatever_restarts(tmp_path: Path
             backup = (tmp_path / "meetings" / f"{meeting['id']}.json").read_bytes()
             assert (await client.request("POST", *CURRENT, "mute"))["state"] == "muted"
             muted = room.listening.state
+            with pytest.raises(InputError, match="'aspen' is muted"):
+                await client.request("GET", "rooms", "aspen", "nodes", "1", "pcm")
+            assert await asyncio.to_thread(main, ["listen", "aspen", "--url", access.url]) == 2
         room.restart()
         async with venue(room, state=tmp_path, lab_opens_at=None):
             await until(lambda: room.listening.state.revision)

@@ -11,7 +11,7 @@ import argparse
 import asyncio
 import os
 import sys
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 import uvloop
 
@@ -34,6 +34,11 @@ def run(arguments: argparse.Namespace) -> int:
 
 async def _listen(client: Client, room: str, stream: str | None) -> None:
     live = {entry["stream"]: entry["nodes"] for entry in (await client.status(room))["streams"]}
+    meetings = {room: {"state": "open"}}
+    with suppress(InputError):  # a gateway's own address has no list of rooms
+        meetings = (await client.request("GET", "rooms"))["meetings"]
+    if room not in meetings or meetings[room]["state"] == "muted":
+        raise InputError(f"room {room!r} is muted" if room in meetings else f"no meeting is open in room {room!r}")
     if stream is None:
         for name, nodes in live.items():
             print(f"{name}\tnodes {' '.join(map(str, nodes))}")

@@ -4,8 +4,18 @@ import math
 from collections.abc import Callable
 
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.gateway.stamps import listening_stamp
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import BackfillFrame, Frame, Listening, ListeningState, Signal, Sketches, Topic
+from micmesh.protocol.messages import (
+    BackfillFrame,
+    Frame,
+    Listening,
+    ListeningReply,
+    ListeningState,
+    Signal,
+    Sketches,
+    Topic,
+)
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
@@ -22,6 +32,7 @@ class ListeningAnnouncer:
         self._link = link
         self._time = time
         self._started_at_s = 0.0
+        self._may_announce = False
         self._urgent_repeats = 0
         self._sent_at_s = -math.inf
         self._unmuted_at_s: dict[int, float] = {}  # when each node last sent sound that it should not have had
@@ -31,15 +42,17 @@ class ListeningAnnouncer:
         """No frame may be from before this slot. It needs room time."""
         return max(math.ceil(self._time.room_s(self._started_at_s) / SLOT_S), 0) if self._started_at_s else 0
 
-    def set(self, state: ListeningState, now_s: float) -> None:
-        """Ignores all but a higher revision."""
+    def set(self, state: ListeningState, now_s: float, *, is_hearsay: bool = False) -> None:
+        """Ignores a lower revision. A node's word may be stale, so it is obeyed but can never switch other nodes on."""
         before = self.state
+        if state.revision > before.revision or (state.revision == before.revision > 0 and not is_hearsay):
+            self._may_announce = not is_hearsay or state.stop is not None
         if state.revision <= before.revision:
             return
         self.state, self._urgent_repeats, self._sent_at_s = state, _URGENT_REPEATS, -math.inf
         self._started_at_s = min(state.start, now_s)
         self.stopped_at_s = math.inf if state.stop is None else min(state.stop, now_s)
-        if not state.meeting or before.meeting not in ("", state.meeting):
+        if state.ends(before.meeting):
             for hook in self.meeting_ended:
                 hook()
 
@@ -47,9 +60,12 @@ class ListeningAnnouncer:
         return sorted(node for node, at_s in self._unmuted_at_s.items() if now_s - at_s < _UNMUTED_SHOWN_S)
 
     def receive(self, heard: Heard) -> None:
-        """A standby learns the state from the leader."""
-        if isinstance(heard.message, Listening) and heard.sender == GATEWAY_ID:
-            self.set(heard.message.state, heard.at_s)
+        """A standby learns the state from the leader, and a successor from the nodes."""
+        match heard.message:
+            case Listening(state=state) if heard.sender == GATEWAY_ID:
+                self.set(state, heard.at_s)
+            case ListeningReply(state=state, stamp=stamp) if stamp == listening_stamp(state, self._link.keys):
+                self.set(state, heard.at_s, is_hearsay=True)
 
     def admits(self, heard: Heard) -> bool:
         """False for sound from outside the latest span of listening. A node that still sends it is told again."""
@@ -70,10 +86,11 @@ class ListeningAnnouncer:
         return False
 
     def step(self, now_s: float) -> float:
-        if not (self.state.revision and self._time.locked):
+        if not (self._may_announce and self._time.locked):
             return math.inf
         if now_s >= self._due_at_s():
-            self._link.send(Topic.NEWS if self._urgent_repeats else Topic.HEARTBEATS, Listening(self.state, now_s))
+            message = Listening(self.state, now_s, listening_stamp(self.state, self._link.keys))
+            self._link.send(Topic.NEWS if self._urgent_repeats else Topic.HEARTBEATS, message)
             self._urgent_repeats, self._sent_at_s = max(self._urgent_repeats - 1, 0), now_s
         return self._due_at_s()
 

@@ -1,4 +1,4 @@
-"""A gateway leaves its replica sets and frame versions with the nodes, and its successor asks for them back.
+"""A gateway leaves its replica sets, frame versions and listening state with the nodes, for its successor.
 
 Each carries a MAC under a key that only the room's gateways have, so that no node can make one up.
 """
@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from micmesh.protocol.keyring import Keyring
-from micmesh.protocol.messages import FrameVersion, ReplicaSet
+from micmesh.protocol.messages import FrameVersion, ListeningState, ReplicaSet
 from micmesh.protocol.plan import GATEWAY_ID
 
 _MAC_BYTES = 4
@@ -21,6 +21,10 @@ def replica_set_stamp(replica_set: ReplicaSet, keys: Keyring) -> bytes:
     return _mac(
         replace(replica_set, release_before=float(replica_set.release_before), progress=progress, stamp=b""), keys
     )
+
+
+def listening_stamp(state: ListeningState, keys: Keyring) -> bytes:
+    return _mac(replace(state, start=float(state.start), stop=None if state.stop is None else float(state.stop)), keys)
 
 
 def version_stamp(version: FrameVersion, keys: Keyring) -> bytes:

@@ -5,11 +5,13 @@ from collections.abc import Callable
 
 from micmesh.dsp.primitives.units import RATE_HZ
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Listening
+from micmesh.protocol.messages import Listening, ListeningReply, RecoverRequest, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Capture, Note
 
 LEASE_S = 40 * 60.0  # a room outlasts a dead gateway for 30 minutes; a node that was carried away stops
+_REPLY_EVERY_S = 1.0
+_DRAINED_S = 1.5  # sketches and snapshots that were on their way as a meeting ended have come by then
 
 
 class ListeningGate:
@@ -21,7 +23,10 @@ class ListeningGate:
         self._link = link
         self._erase = erase
         self._forget_talkers = forget_talkers
-        self._revision = 0
+        self._revision, self._meeting = 0, ""
+        self._reply: ListeningReply | None = None
+        self._replied_at_s = -math.inf
+        self._forget_again_at_s = math.inf
         self._start_s, self._stop_s = -math.inf, math.inf if is_open else -math.inf
         self._confirmed_at_s = -math.inf  # when a gateway last repeated this very revision
         self._lease_ends_s: float | None = None
@@ -47,6 +52,12 @@ class ListeningGate:
         revision = message.state.revision if isinstance(message, Listening) else 0
         if isinstance(message, Listening) and revision > self._revision:
             self._adopt(message, heard.at_s)
+        if isinstance(message, RecoverRequest) and self._reply and heard.at_s > self._replied_at_s + _REPLY_EVERY_S:
+            self._replied_at_s = heard.at_s
+            self._link.send(inbox_topic(GATEWAY_ID), self._reply)
+        if heard.at_s > self._forget_again_at_s:
+            self._forget_again_at_s = math.inf
+            self._forget_talkers()
         is_current = revision == self._revision
         if is_current:
             self._confirmed_at_s = heard.at_s
@@ -63,6 +74,9 @@ class ListeningGate:
             self._erase(self._confirmed_at_s, start_s)
         if was_open and state.stop is not None:
             self._erase(stop_s, math.inf)
+        if state.ends(self._meeting):  # through a mute the talkers keep their tracks, so one who is left out stays out
             self._forget_talkers()
+        self._meeting, self._forget_again_at_s = state.meeting, math.inf if state.meeting else at_s + _DRAINED_S
         self._revision, self._start_s, self._stop_s = state.revision, start_s, stop_s
+        self._reply = ListeningReply(state, message.stamp)
         self._link.emit(Note("listening", {"meeting": state.meeting, "is_on": state.stop is None}))

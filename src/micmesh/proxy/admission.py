@@ -136,6 +136,10 @@ class Admission:
         if grant.meeting and not ((meeting := self._meetings.current(grant.room)) and meeting.id == grant.meeting):
             raise RefusalError(401, "the meeting that your token is for has ended")
 
+    def require_listening(self, room: str) -> None:
+        if (meeting := self._meetings.current(room)) is None or meeting.state == "muted":
+            raise RefusalError(409, f"room {room!r} is muted" if meeting else f"no meeting is open in room {room!r}")
+
     def history_from(self, grant: Grant | None, room: str) -> float:
         """The oldest sound that a client may have. Only an archivist gets more than they could have heard live."""
         if grant is None or grant.role == "archive":

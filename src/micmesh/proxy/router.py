@@ -73,6 +73,9 @@ class Router(asyncio.Protocol):
         address = (self._transport.get_extra_info("peername") or [""])[0]
         try:
             grant = self._admission.admit(Attempt(route, url.path, room, address, headers, url.query))
+            if resource.endswith(b"/pcm"):  # the other two wait for the room to listen
+                self._gateways.url(room)
+                self._admission.require_listening(room)
             upstream = await self._connect(room)
         except RefusalError as refusal:
             self._refuse(refusal)

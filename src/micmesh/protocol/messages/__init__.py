@@ -31,7 +31,7 @@ from micmesh.protocol.messages.groups import (
     TrackSnapshot,
     Verdict,
 )
-from micmesh.protocol.messages.listening import MOST_LEFT_OUT, Listening, ListeningState
+from micmesh.protocol.messages.listening import MOST_LEFT_OUT, Listening, ListeningReply, ListeningState
 from micmesh.protocol.messages.replication import (
     DurableAck,
     Erase,
@@ -70,6 +70,7 @@ __all__ = [
     "HighestEpoch",
     "Lifetime",
     "Listening",
+    "ListeningReply",
     "ListeningState",
     "MemoryAck",
     "Message",
@@ -121,6 +122,7 @@ Message: TypeAlias = (
     | Closed
     | Relabel
     | Listening
+    | ListeningReply
     | Signal
     | BackfillFrame
     | Frame

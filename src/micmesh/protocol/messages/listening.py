@@ -1,4 +1,4 @@
-"""Whether a room may listen: tag 60. docs/meetings.md describes the protocol."""
+"""Whether a room may listen: tags 60 and 61. docs/meetings.md describes the protocol."""
 
 from typing import Annotated, TypeAlias
 
@@ -21,9 +21,21 @@ class ListeningState(Struct, frozen=True):
     stop: UnixTime | None = None  # None while that span lasts
     left_out: Annotated[tuple[Serial, ...], Meta(max_length=MOST_LEFT_OUT)] = ()  # streams not to publish or save
 
+    def ends(self, meeting: str) -> bool:
+        """Whether a station that last knew this meeting, or none, must now forget its talkers."""
+        return not self.meeting or meeting not in ("", self.meeting)
+
 
 class Listening(Wire, frozen=True, tag=60):
     """A gateway repeats the state, once it has been told one."""
 
     state: ListeningState
     sent_at: UnixTime  # lets a node map the state's times to its own clock
+    stamp: bytes = b""  # of the state; see `gateway.stamps`
+
+
+class ListeningReply(Wire, frozen=True, tag=61):
+    """A node hands the state back to a gateway that is taking over, so that it knows before it publishes anything."""
+
+    state: ListeningState
+    stamp: bytes

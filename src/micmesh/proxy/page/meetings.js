@@ -43,6 +43,7 @@ function card(meeting) {
   item.querySelector("h2").textContent = meeting.title;
   item.querySelector(".facts").textContent = facts(meeting);
   item.querySelector("ul").append(...Object.entries(meeting.talkers).map((entry) => talkerRow(path, ...entry)));
+  item.querySelector("[data-do=delete]").hidden = meeting.state !== "closed";
   item.querySelector("[data-do=export]").onclick = ({ target }) => download(path, meeting, target);
   item.querySelector("[data-do=delete]").onclick = () => confirm(`Delete “${meeting.title}” for good?`) && change(path, "DELETE");
   return item;
