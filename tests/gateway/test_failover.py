@@ -149,3 +149,12 @@ def test_a_gateway_that_lost_its_disk_in_a_power_cut_says_that_the_last_frames_a
         room.strike(do="kill", target="any", count=4, for_s=0.2)
         room.run(3)
         assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)
+
+
+def test_where_every_node_sends_the_keepers_are_neither_heads_nor_the_coordinator() -> None:
+    """A coordinator that was a keeper once died with another keeper and the gateway, and took the last copies along."""
+    with StubbedRoom(nodes=7, loss=0) as room:
+        room.run(6)
+        plan, term = room.gateway._context.plans.newest, room.gateway._term
+        assert plan and term and len({*plan.senders, plan.coordinator}) == 7
+        assert {plan.coordinator, *plan.filterers}.isdisjoint(term._keepers.replica_set.keepers)

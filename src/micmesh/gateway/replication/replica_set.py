@@ -65,7 +65,8 @@ class ReplicaSetManager:
             self._retired_at_s.pop(node, None)
             del self._reported_at_s[node]
         unfit, self._unfit = self._unfit & self._keepers | self._blocking_the_quorum(now_s), set()
-        busy = self._keepers & self._busy() if now_s - self._changed_at_s > _SETTLED_S else set()
+        is_settled = now_s - self._changed_at_s > _SETTLED_S
+        busy = {node for node in self._keepers if self._load(node)} if is_settled else set()
         if unfit or busy or len(self._keepers) < KEEPERS:
             self._recruit(unfit, busy, now_s)
         return silent
@@ -107,28 +108,35 @@ class ReplicaSetManager:
         quiet = {node for node in self._keepers if not received.reaches(node, now_s, patience_s)}
         return quiet if len(self._keepers - quiet) < QUORUM else set()
 
-    def _busy(self) -> set[int]:
-        plan = self._context.plans.newest
-        return {*plan.senders, plan.coordinator} if plan else set()
+    def _load(self, node: int) -> int:
+        """Keepers are apart from the other roles as far as can be, so that losing a role does not lose a copy too."""
+        if (plan := self._context.plans.newest) is None:
+            return 0
+        return 3 if node == plan.coordinator else 2 if node in plan.filterers else int(node in plan.senders)
 
     def _recruit(self, unfit: set[int], busy: set[int], now_s: float) -> None:
         """An unfit keeper stays if nobody is better, since it may still acknowledge. Busy ones go one at a time."""
-        received, all_busy = self._context.received, self._busy()
+        received = self._context.received
         suspects = self._relied_on() - self._reported_at_s.keys()  # as keepers again, they would hide a reboot
 
-        def drawbacks(node: int) -> tuple[bool, bool, bool]:
+        def drawbacks(node: int) -> tuple[bool, bool, int]:
             failed_lately = node in suspects or now_s - self._failed_at_s.get(node, -math.inf) < _BACKOFF_S
-            return not received.reaches(node, now_s, _QUIET_S), failed_lately, node in all_busy
+            return not received.reaches(node, now_s, _QUIET_S), failed_lately, self._load(node)
 
         candidates = [
             node for node in received.heard_at_s if node not in self._keepers and received.reaches(node, now_s)
         ]
         self._random.shuffle(candidates)
-        relievable = sorted(unfit or busy)[: KEEPERS if unfit else 1]
+        relievable = sorted(unfit) or [max(sorted(busy), key=self._load)] if unfit or busy else []
         for node in sorted(candidates, key=drawbacks):
-            out_of_touch, failed_lately, is_busy = drawbacks(node)
+            out_of_touch, failed_lately, load = drawbacks(node)
             if len(self._keepers) >= KEEPERS:
-                if not relievable or out_of_touch or failed_lately or (is_busy and not unfit):
+                if (
+                    not relievable
+                    or out_of_touch
+                    or failed_lately
+                    or (not unfit and load >= self._load(relievable[-1]))
+                ):
                     break
                 self._keepers.remove(relieved := relievable.pop())
                 self._retired_at_s[relieved] = now_s
