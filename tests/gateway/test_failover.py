@@ -158,3 +158,21 @@ def test_where_every_node_sends_the_keepers_are_neither_heads_nor_the_coordinato
         plan, term = room.gateway._context.plans.newest, room.gateway._term
         assert plan and term and len({*plan.senders, plan.coordinator}) == 7
         assert {plan.coordinator, *plan.filterers}.isdisjoint(term._keepers.replica_set.keepers)
+
+
+def test_a_standby_that_knows_of_frames_that_are_gone_ends_the_stream_and_puts_no_others_in_their_place() -> None:
+    with StubbedRoom(nodes=7, talkers=1, standby_gateway=True, loss=0) as room:
+        room.run(2)
+        room.strike(do="pause", target="archive", count=3, for_s=2.5)
+        room.run(2)
+        term = room.gateway._term
+        assert term
+        for node in {*term._keepers.replica_set.keepers, *term._keepers.replica_set.former}:
+            room.strike(do="kill", target=node, for_s=0.1, disk="empty")
+        room.strike(do="kill", target="gateway")
+        live = {(frame.stream, frame.seq): frame.digest for frame, _ in room.frames}
+        room.run(6)
+        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now) and len(streams(room)) == 2
+        assert all(
+            live.get((it.stream, it.seq), it.digest) == it.digest for it in room.archived() if isinstance(it, Frame)
+        )

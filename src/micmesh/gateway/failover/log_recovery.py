@@ -153,8 +153,9 @@ class LogRecovery:
 
     @property
     def may_have_lost_frames(self) -> bool:
-        """So many holders have rebooted that the last published frames may be nowhere, and there is no journal."""
-        return len(self._unvouched) >= QUORUM and not self._journal
+        """So many holders have rebooted that the last published frames may be only in another gateway's journal."""
+        term = self.replica_set.term if self.replica_set else 0
+        return len(self._unvouched) >= QUORUM and not any(version.term >= term for version in self._journal)
 
     def holders(self) -> frozenset[int]:
         """The nodes that may hold what a predecessor published and did not archive."""

@@ -13,6 +13,7 @@ from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.failover import adoption
 from micmesh.gateway.failover.backlog import Backlog
 from micmesh.gateway.failover.journal import Journal
+from micmesh.gateway.failover.log_recovery import LogRecovery
 from micmesh.gateway.failover.takeover import Succession, Takeover
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter, groups_event
@@ -62,13 +63,11 @@ class Term:
         self._streams = Streams(context, self._replicator, self.writer, self._log)
         self._streams.succeed(self._inherited, succession.unknown_before_slot)
         self._recall(self.writer.checkpoint)
-        if succession.adoptions and recovery.may_have_lost_frames:
-            text = "the last gateway's disk was lost as its keepers rebooted, so its last frames may be saved otherwise"
-            context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
         for keeper in recovery.keepers():
             self._keepers.enlist(keeper, now_s)
         for stream, (position, entries) in succession.adoptions.items():
             self._streams.open(stream, position, entries, now_s)
+        self._check_for_losses(succession.adoptions, recovery, now_s)
 
     @property
     def idle(self) -> bool:
@@ -187,12 +186,12 @@ class Term:
         if not backlog.is_recovered(now_s):
             return wake_at_s
         self._backlog = None
-        self._attach(backlog.claim.head, backlog.recovery.versions(), now_s)
+        self._attach(backlog.claim.head, backlog.recovery, now_s)
         return now_s
 
-    def _attach(self, head: LogHead, recovered: list[Entry], now_s: float) -> None:
+    def _attach(self, head: LogHead, recovery: LogRecovery, now_s: float) -> None:
         """Puts the backlog before this gateway's own frames, and finishes the streams that it could not go on with."""
-        checkpoint = Checkpoint.at(head)
+        checkpoint, recovered = Checkpoint.at(head), recovery.versions()
         found = adoption.by_stream(recovered, checkpoint)
         backlog = {
             stream: [entry for entry in found[stream] if entry.version.seq < seq]
@@ -206,11 +205,31 @@ class Term:
             key=lambda it: it.version.slot,
         )
         self._replicator.copy(in_time_order)
-        self._streams.attach(checkpoint, adoption.after_the_archive(checkpoint, recovered), diverged, now_s)
+        unfinished = adoption.after_the_archive(checkpoint, recovered)
+        self._streams.attach(checkpoint, unfinished, diverged, now_s)
+        self._check_for_losses(
+            {key: it for key, it in unfinished.items() if key not in self._first_seqs}, recovery, now_s
+        )
         self._recall(checkpoint)
         for stream in diverged:
             self._report_diverged(stream, now_s)
         self._context.link.emit(Note("backlog", {"frames": len(in_time_order), "diverged": sorted(map(str, diverged))}))
+
+    def _check_for_losses(self, adoptions: adoption.Adoptions, recovery: LogRecovery, now_s: float) -> None:
+        """Beyond the fault model, published frames may be gone. Where that is certain, no others go in their place."""
+        is_in_doubt = bool(adoptions) and recovery.may_have_lost_frames
+        published = recovery.replica_set.progress.published if recovery.replica_set else {}
+        for stream, (position, entries) in adoptions.items():
+            playout = self._streams.playouts.get(stream)
+            if playout and position.seq + len(entries) < published.get(stream, 0):
+                playout.is_detached, playout.stop_slot, is_in_doubt = True, 0, True
+        for stream in published.keys() - self._streams.playouts.keys() if self._backlog is None else ():
+            if published[stream] and stream not in self.writer.checkpoint.positions and stream not in self._first_seqs:
+                self._streams.abandon(stream)
+                is_in_doubt = True
+        if is_in_doubt:
+            text = "a gateway and its keepers were lost together, so the archive may lack frames that were live"
+            self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
 
     def _stop_the_contradicted(self, head: LogHead | None, now_s: float) -> None:
         """At once, since the backlog may take long. `_attach` then writes their ends."""

@@ -28,6 +28,7 @@ from micmesh.protocol.send_schedule import signal_offsets_s
 _STEP_PER_FLOOR = 0.7
 _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
 _FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has no estimate of its floor yet
+_UNSETTLED_STEP_PER_RMS = 0.2
 _FLOOR_SETTLING_SLOTS = round(12 / SLOT_S)  # nobody talks for so long without a breath
 _RETRANSMIT_EVERY_S = 0.008
 _BACKFILLING_S = 1.0
@@ -95,11 +96,14 @@ class Member:
 
     def _code_for_the_spool(self, slot: int) -> bytes | None:
         block = self._capture.replay(slot)
-        return (
-            None
-            if block is None
-            else codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, BITRATE_PROFILES[0].signal_bytes)
-        )
+        return None if block is None else self._code_frame(block, BITRATE_PROFILES[0].signal_bytes)
+
+    def _code_frame(self, frame: Samples, target_bytes: int) -> bytes:
+        """A node that has just booted into speech takes that for its noise floor, and would code it too coarsely."""
+        step = _STEP_PER_FLOOR * self._floor.rms
+        if self._slots_captured < _FLOOR_SETTLING_SLOTS:
+            step = min(step, _UNSETTLED_STEP_PER_RMS * float(frame.std()))
+        return codec.encode(frame, step, target_bytes)
 
     def _has_recorded(self, slot: int) -> bool:
         return self._spool.get(slot) is not None or self._capture.replay(slot) is not None
@@ -109,7 +113,8 @@ class Member:
         reported_until = 0
         for slot in slots:
             if (block := self._capture.replay(slot)) is not None:
-                self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, self._code(slot, block).coded))
+                target_bytes = BITRATE_PROFILES[self._plans.congestion_level].signal_bytes
+                self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, self._code_frame(block, target_bytes)))
             elif (coded := self._spool.get(slot)) is not None:
                 self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, coded))
             elif reported_until <= slot < cut_before:
