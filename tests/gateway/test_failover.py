@@ -99,6 +99,19 @@ def test_a_standby_takes_over_within_two_seconds_and_the_old_leader_then_stands_
         assert_all_is_saved(room)
 
 
+@pytest.mark.parametrize("fault", [{"do": "kill", "disk": "empty"}, {"do": "pause"}, {"do": "partition"}])
+def test_a_standby_is_as_quick_on_a_lossy_radio(fault: dict[str, Any]) -> None:
+    """It times the first good frame, since any burst of loss would restart a good second."""
+    with StubbedRoom(standby_gateway=True) as room:
+        room.run(2)
+        struck = room.now
+        room.strike(target="gateway", for_s=2.5, **fault)
+        room.run(3.5)
+        good = [it for it, _ in room.frames if it.captured_at > struck and not it.degraded and not it.late]
+        assert len({it.stream for it in good if it.captured_at < struck + 2}) == len(streams(room)) == 2
+        assert_all_is_saved(room)
+
+
 def test_a_power_cut_of_the_gateway_and_every_node_loses_no_frame_that_was_heard() -> None:
     with StubbedRoom() as room:
         room.run(1)

@@ -148,14 +148,16 @@ def test_a_roster_that_its_gateway_did_not_sign_is_refused() -> None:
     assert room_of(node) == "aspen"
 
 
-def test_revoking_a_sender_changes_the_room_key_and_breaks_no_stream() -> None:
+@pytest.mark.parametrize("lossy", [False, True])
+def test_revoking_a_sender_changes_the_room_key_and_breaks_no_stream(lossy: bool) -> None:
     with StubbedRoom(nodes=8) as room:
         venue, world = Lobby(), room.world
         registrar = venue.stations["gateway"] = Registrar(room.gateway.link.keys, Random(0))
         for me in range(8):
             keys = world.processes[me].station._link.keys  # type: ignore[attr-defined]
             venue.node(f"node-{me}", registrar.signed_roster, keys.identity).seat = me, keys
-        room.strike(do="radio", loss=0)  # so that any degraded frame is the revocation's fault
+        if not lossy:
+            room.strike(do="radio", loss=0)  # so that any degraded frame is the revocation's fault
         room.run(1)
         since, salt, stolen = room.now, registrar.roster.salt, room.frames[-1][0].nodes[-1]
         del venue.stations[f"node-{stolen}"]  # it goes on as before, with the old key
@@ -166,5 +168,6 @@ def test_revoking_a_sender_changes_the_room_key_and_breaks_no_stream() -> None:
     frames = [frame for frame, _ in room.frames if frame.captured_at > since]
     assert registrar.roster.salt != salt and len(room.gateway.link.keys.ciphers) == 1
     assert len({frame.stream for frame in frames}) == 2 and len(frames) > 2 * 10.5 / 0.064
-    assert not any(frame.degraded or frame.late for frame in frames)
+    assert not any(frame.lost for frame in frames)
+    assert sum(frame.degraded or frame.late for frame in frames) <= (0.02 * len(frames) if lossy else 0)
     assert not any(stolen in frame.nodes for frame in frames[-20:])
