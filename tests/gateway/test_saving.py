@@ -71,6 +71,7 @@ def test_an_archive_that_loses_everything_is_refilled_by_the_gateway() -> None:
 
 def test_or_by_the_keepers_if_the_gateway_is_lost_with_it() -> None:
     played = trial(fault_at(1, "kill", "gateway", 0.5, disk="empty"))
+    played.world.at(1.2, partial(setattr, played.promises, "may_save_anew", True))
     for server in played.archive.memory.servers:
         played.world.at(1.2, partial(server.lose_power, "empty"))
     frames_of(played)

@@ -70,3 +70,8 @@ def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
     take_out, symptom = SABOTAGE[safeguard]
     with take_out():
         assert any(symptom in line for seed in range(100) for line in play(draw(seed)).broken)
+
+
+def test_lasting_schedules_catch_a_log_that_goes_on_from_a_stale_quorum() -> None:
+    with patch.object(QuorumLog, "_refuse_if_stale", lambda *_: None):
+        assert any("saved twice" in line for seed in range(2, 20) for line in play(lasting.draw(seed)).broken)

@@ -36,6 +36,10 @@ class FaultModel:
         self._unarchived_since_s = math.inf  # the archive has lost what it had confirmed from then on
         self._is_journal_sound = True
 
+    @property
+    def has_lost_batches(self) -> bool:
+        return self._unarchived_since_s < math.inf
+
     def admits(self, strike: InjectedFault) -> bool:
         """If so, the fault is taken to have struck."""
         fault, until_s = strike.fault, strike.until_s or math.inf

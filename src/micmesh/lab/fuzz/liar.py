@@ -13,8 +13,8 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Message, Superseded, Topic, inbox_topic
-from micmesh.protocol.plan import GATEWAY_ID, Plan
+from micmesh.protocol.messages import Beacon, Frame, Heartbeat, Message, Superseded, Topic, inbox_topic
+from micmesh.protocol.plan import GATEWAY_ID, Plan, next_serial
 from micmesh.protocol.station import Arrival
 from micmesh.protocol.vetting import GATEWAY_ONLY
 
@@ -37,6 +37,13 @@ def make_lie(link: Link, random: Random) -> Callable[[], None]:
         if heard and isinstance(heard.message, GATEWAY_ONLY) and random.random() < _SHARE:
             send(Topic.NEWS, _distorted(heard.message, random))
             send(inbox_topic(GATEWAY_ID), Superseded(random.choice(_WILD_INTEGERS)))
+        elif heard and isinstance(beat := heard.message, Heartbeat) and random.random() < 3 * _SHARE:
+            epoch = random.choice(
+                (0, 2**53 - 1, next_serial(beat.plan.epoch << random.randint(1, 20), link.me, 0) % 2**53)
+            )
+            send(Topic.NEWS, replace(beat, plan=replace(beat.plan, coordinator=link.me, epoch=epoch)))
+        elif heard and isinstance(heard.message, Beacon | Frame) and random.random() < _SHARE / 4:
+            send(Topic.TIME if isinstance(heard.message, Beacon) else Topic.FRAMES, _distorted(heard.message, random))
         return heard
 
     patcher = patch.multiple(link, send=send_twice, open=open_and_mimic)

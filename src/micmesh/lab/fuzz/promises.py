@@ -31,6 +31,8 @@ class Promises:
     good_in_a_row: int = 0  # frames that came on time and not degraded
     saved_until: float = -math.inf  # the latest time of capture of a frame that was called saved
     highest_epoch: int = 0  # of any `groups` event
+    may_save_anew: bool = False  # every archive server has lost a batch, so its frames may be saved on other nodes
+    _saves: dict[_Key, Saved] = field(default_factory=dict)
     _reached: dict[str, float] = field(default_factory=dict)  # by open stream, its last frame's time of capture
     _ends: dict[str, int] = field(default_factory=dict)
     _seats: dict[tuple[int, int], str] = field(default_factory=dict)  # by (epoch, node), its stream
@@ -90,6 +92,8 @@ class Promises:
     def see_saved(self, saved: Saved) -> None:
         if frame := self.unsaved.pop((saved.stream, saved.seq), None):
             self.saved_until = max(self.saved_until, frame.captured_at)
+        first = self._saves.setdefault((saved.stream, saved.seq), saved)
+        self.require(first == saved or self.may_save_anew, "saved_repeat_differs", f"{_name(saved)} was saved twice")
         synced = {node for node in saved.on if (node, saved.stream, saved.seq, saved.digest) in self._synced}
         self.require(
             len(synced) == 2, "saved_not_synced", f"{_name(saved)} is on the disks of {synced}, not of {saved.on}"

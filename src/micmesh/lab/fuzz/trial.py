@@ -190,6 +190,7 @@ class Trial:
         details = {"kill": fault.disk, "partition": "one way" * fault.one_way, "radio": fault.radio_changes}
         length = f"{fault.for_s:.2f} s" if fault.for_s else "good"
         self._note(f"{fault.do} {fault.target} {list(strike.victims)} {details.get(fault.do, '')} for {length}")
+        self.promises.may_save_anew = self._model.has_lost_batches
         faults.begin(strike)
         if strike.until_s is not None:
             self.world.at(strike.until_s, partial(faults.end, strike))
