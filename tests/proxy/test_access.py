@@ -22,7 +22,7 @@ MEETING = "rooms/aspen/meetings/current"
 MAY = {
     "GET rooms/aspen/captions": "captions audio operate",
     "GET rooms/aspen/live": "audio archive operate",
-    "GET rooms/aspen/streams/1/pcm": "audio operate",
+    "GET rooms/aspen/streams/1/pcm": "audio archive operate",
     "GET rooms/aspen/outputs/none.ogg": "audio operate",
     "POST rooms/aspen/outputs/mix/whep": "audio operate",
     "GET rooms/aspen/nodes/1/pcm": "operate",

@@ -30,7 +30,7 @@ _RULES: dict[str, tuple[tuple[Role, ...], str | None]] = {
     f"GET {_ROOM}/status": (("audio", *_STAFF), None),
     f"GET {_ROOM}/captions": (("captions", *_LISTENERS), "read captions"),
     f"GET {_ROOM}/live": (("archive", *_LISTENERS), "listen"),
-    f"GET {_ROOM}/streams/{{stream}}/pcm": (_LISTENERS, "listen"),
+    f"GET {_ROOM}/streams/{{stream}}/pcm": (("archive", *_LISTENERS), "listen"),
     f"GET {_ROOM}/nodes/{{node}}/pcm": (("operate",), "listen to a microphone"),
     f"GET {_ROOM}/outputs": (_LISTENERS, None),
     f"GET {_ROOM}/outputs/{{source}}.ogg": (_LISTENERS, "listen"),

@@ -1,6 +1,7 @@
 """Access tokens: JSON Web Tokens (RFC 7519), signed with a key that is derived from the venue's secret."""
 
 import hmac
+import math
 import time
 from typing import Literal, TypeAlias
 
@@ -17,7 +18,7 @@ class Grant(Struct, frozen=True, omit_defaults=True):
     who: str = field(name="sub")
     role: Role
     room: str
-    issued_at: int = field(name="iat")
+    issued_at: float = field(name="iat")
     expires_at: int = field(name="exp")
     meeting: str | None = None  # if set, the token is good only while that meeting is open
 
@@ -27,7 +28,7 @@ class Grant(Struct, frozen=True, omit_defaults=True):
 
 def issue(secret: str, who: str, role: Role, room: str, for_s: float, meeting: str | None = None) -> str:
     now = time.time()
-    grant = Grant(who, role, room, int(now), round(now + for_s), meeting)
+    grant = Grant(who, role, room, math.ceil(1000 * now) / 1000, round(now + for_s), meeting)
     return jwt.encode(msgspec.to_builtins(grant), _signing_key(secret), "HS256", headers={"typ": None})
 
 
