@@ -2,11 +2,16 @@
 
 import asyncio
 import json
+import subprocess
+import sys
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import aiohttp
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -195,5 +200,31 @@ def test_the_command_finds_meetings_and_answers_bad_input_in_one_line(
                 printed = capsys.readouterr()
                 assert answer in (printed.err if code else printed.out) and printed.err.count("\n") <= 1
             assert "Panel" not in printed.out and not archive.tombstones
+
+    asyncio.run(story())
+
+
+def test_a_child_process_does_not_outlive_a_proxy_that_is_killed(tmp_path: Path) -> None:
+    async def story() -> None:
+        room, inner, outer = ScriptedRoom(), free_access(), free_access()
+        words = ["door", f"aspen={inner.url}", "--port", str(outer.port), "--archive", "nats://127.0.0.1:1"]
+        command = [sys.executable, "-m", "micmesh", *words, "--state", str(tmp_path)]
+        async with room.serving(inner), aiohttp.ClientSession(outer.url) as session:
+            with psutil.Popen(command, stderr=subprocess.DEVNULL) as door:
+                try:
+                    await until(lambda: room.listening.state.revision)
+                    async with session.get("/v1/rooms/aspen/outputs/mix.ogg") as output:
+                        assert await output.content.readexactly(4) == b"OggS"
+                        (encoder,) = door.children()
+                        door.kill()
+                finally:
+                    with suppress(psutil.NoSuchProcess):
+                        door.kill()
+            await until(lambda: not is_alive(encoder))
+
+    def is_alive(process: psutil.Process) -> bool:
+        with suppress(psutil.NoSuchProcess):
+            return process.status() != psutil.STATUS_ZOMBIE
+        return False
 
     asyncio.run(story())

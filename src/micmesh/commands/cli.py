@@ -2,11 +2,13 @@
 
 import argparse
 import importlib
+import os
 import sys
 from collections.abc import Sequence
 
 from micmesh import __version__
 from micmesh.common import InputError
+from micmesh.orphans import PARENT_PID, die_with_parent
 
 # A command's module is imported only when it is asked for, so that a node never loads the room simulator.
 COMMANDS = {
@@ -53,6 +55,8 @@ _MODULE_EXTRAS = {"onnxruntime": "captions"}
 
 
 def main(argv: Sequence[str] | None = None) -> int:
+    if parent_pid := os.environ.pop(PARENT_PID, None):
+        die_with_parent(int(parent_pid))
     words = list(sys.argv[1:] if argv is None else argv)
     try:
         arguments = _parser(words[:1]).parse_args(words or ["--help"])

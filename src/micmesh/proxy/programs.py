@@ -7,6 +7,7 @@ import sys
 from asyncio.subprocess import DEVNULL, PIPE, Process
 from collections.abc import AsyncIterator, Mapping, Sequence
 
+from micmesh.orphans import PARENT_PID
 from micmesh.proxy import tokens
 
 MICMESH = [sys.executable, "-m", "micmesh"]
@@ -17,8 +18,9 @@ _TOKEN_S = 366 * 86_400
 async def child(
     words: Sequence[str], secrets: Mapping[str, str], niceness: int, *, stderr: int | None = None
 ) -> AsyncIterator[Process]:
-    """Runs a micmesh command, with no secret but those given. It is killed on leaving."""
+    """Runs a micmesh command, with no secret but those given. It is killed on leaving, or if the proxy is."""
     environment = {name: value for name, value in os.environ.items() if not name.endswith("_TOKEN")} | dict(secrets)
+    environment[PARENT_PID] = str(os.getpid())
     process = await asyncio.create_subprocess_exec(
         *MICMESH, *words, stdin=DEVNULL, stdout=PIPE, stderr=stderr, env=environment
     )

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from micmesh.common import InputError
 from micmesh.lab.bench.trial import BASELINES, CAUTIONS, BenchRoom, Result, try_baseline, try_mesh
-from micmesh.lab.orphans import die_with_parent
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import Scenario
+from micmesh.orphans import die_with_parent
 
 
 def stages_of(name: str, scenario: Scenario, speech: Path | None) -> list[BenchRoom]:

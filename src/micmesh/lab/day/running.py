@@ -20,11 +20,11 @@ from micmesh.lab import scenario as scenarios
 from micmesh.lab.check.report import check_run
 from micmesh.lab.day import results
 from micmesh.lab.day.results import Conditions, RoomResult, exhibit_path, room_name
-from micmesh.lab.orphans import die_with_parent
 from micmesh.lab.rooms import render
 from micmesh.lab.runs.run_folder import Job
 from micmesh.lab.simulator.run import run_virtual
 from micmesh.node.settings import NodeSettings
+from micmesh.orphans import die_with_parent
 
 
 class DrawnRoom(NamedTuple):

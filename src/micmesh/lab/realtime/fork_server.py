@@ -17,7 +17,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
-from micmesh.lab.orphans import die_with_parent
+from micmesh.orphans import die_with_parent
 
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 # Or glibc hands a head's working arrays back to the kernel after every frame, and faults them in again for the next.

@@ -18,7 +18,6 @@ from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import Boot, SoundCard, open_sound
 from micmesh.lab.emulation.microphone import LabMicrophone
-from micmesh.lab.orphans import die_with_parent
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.runs import run_folder
 from micmesh.lab.runs.logs import RoomLogs
@@ -29,6 +28,7 @@ from micmesh.lab.simulator.footprint import footprints
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT, World
 from micmesh.node.node import Node
+from micmesh.orphans import die_with_parent
 from micmesh.protocol.station import Effect, Note
 
 _FOOTPRINT_EVERY_S = 300

@@ -1,9 +1,11 @@
-"""No process of a run outlives the one that started it, however that one dies."""
+"""No child process outlives the one that started it, however that one dies."""
 
 import ctypes
 import os
 import signal
 import sys
+
+PARENT_PID = "MICMESH_PARENT_PID"  # a command that finds this in its environment dies with that process
 
 _PR_SET_PDEATHSIG = 1
 
