@@ -1,8 +1,12 @@
 """Hand-written schedules for the small rooms of the fault explorer."""
 
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any
+from unittest.mock import patch
 
 from micmesh.events import Frame
+from micmesh.lab.emulation.channel import Reception
 from micmesh.lab.fuzz.schedule import Moment, Schedule, ScheduledFault
 from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
@@ -26,6 +30,17 @@ def frames_of(played: Trial, start_s: float = -9, stop_s: float = 99) -> list[Fr
     frames = [frame for frame in played.promises.live.values() if start_s <= frame.captured_at - STARTED_AT < stop_s]
     assert frames
     return frames
+
+
+def gateway_missing(played: Trial, misses: Callable[[int, int, float], bool]) -> AbstractContextManager[object]:
+    """`misses` picks datagrams by sender, topic and time."""
+    transmit = played.world.channel.transmit
+
+    def lossy(sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
+        lost = misses(sender, topic, at_s)
+        return [it for it in transmit(sender, topic, size, at_s) if not (lost and it[0] == GATEWAY_ID)]
+
+    return patch.object(played.world.channel, "transmit", lossy)
 
 
 def keepers(played: Trial) -> list[int]:

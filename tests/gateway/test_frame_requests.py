@@ -17,19 +17,20 @@ from micmesh.gateway.replication.replicator import Replicator
 from micmesh.gateway.versions import Entry
 from micmesh.gateway.voices.monitor import VoiceMonitor
 from micmesh.lab.fuzz import stubs
+from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import FrameVersion, Ready, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Group
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.station import Send
 from micmesh.protocol.timesync.timekeeper import Timekeeper
-from tests.gateway.stories import delay_s, fault_at, frames_of, trial
+from tests.gateway.stories import delay_s, fault_at, frames_of, gateway_missing, trial
 from tests.protocol.bare_link import keys_of
 
 HEAD, FALLBACK = 1, 2
 
 
-def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None) -> list[int]:
+def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None, until_ms: int = 222) -> list[int]:
     """The ages at which a node is asked for a frame that never comes, on a channel that is busy but for a while."""
     link = Link(GATEWAY_ID, keys_of(GATEWAY_ID), Random(0))
     time, plans = Timekeeper(link, Random(0)), PlanFollower(link)
@@ -38,7 +39,7 @@ def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None) -> l
     speculative = SpeculativeVersion(Replicator(link, context.received, context.budget, 1))
     requester = FrameRequester(7, context, Backfill(link, context.received, context.budget), speculative)
     blank, ages_ms = FrameVersion(7, 1, 1, 1, 0, (), (), False, 0, 0, b"", b""), []
-    for age_ms in range(246):
+    for age_ms in range(until_ms):
         if age_ms not in quiet_ms:
             context.received.receive(Heard(FALLBACK, Ready(0), age_ms / 1000))
         requester.request(blank, HEAD, [FALLBACK], 0.246, age_ms / 1000)
@@ -53,6 +54,11 @@ def test_a_frame_that_may_only_be_queued_is_not_asked_for() -> None:
 def test_one_that_was_missed_in_a_spell_of_deafness_is_asked_for_as_that_ends_and_no_fallback_with_it() -> None:
     assert asks_ms(HEAD, quiet_ms=range(140, 190)) == [190]
     assert asks_ms(FALLBACK, quiet_ms=range(140, 190)) == []
+
+
+def test_just_before_the_deadline_it_asks_whether_or_not_it_hears_anything() -> None:
+    assert asks_ms(HEAD, range(0), until_ms=246) == [226]
+    assert asks_ms(HEAD, range(140, 246), until_ms=246) == [226, 232]
 
 
 def test_a_queue_that_has_passed_does_not_stop_it_from_asking() -> None:
@@ -107,3 +113,16 @@ def test_acknowledgements_of_a_speculative_version_count_only_for_the_head_of_th
     chosen = Entry(FrameVersion(7, 1, 1, epoch, 0, (0,), (), degraded, 0, 0, b"digest", b""))
     speculative.settle(chosen)
     assert chosen.has_quorum == counted
+
+
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_gateway_that_goes_deaf_before_a_frame_comes_publishes_its_reserve_on_time(dies: bool) -> None:
+    calm = frames_of(trial(fault_at(2, "pause", "any", 0.01), loss=0), 1)
+    speech = {(frame.stream, frame.seq): frame for frame in calm if frame.audio}
+    place = next((stream, seq) for stream, seq in speech if (stream, seq - 1) in speech)
+    start_s = speech[place].captured_at - STARTED_AT
+    end = fault_at(start_s + 0.25, "kill", "gateway", 0.5, disk="empty") if dies else fault_at(2, "pause", "any", 0.01)
+    played = trial(end, loss=0)
+    with gateway_missing(played, lambda _, __, at_s: 0.122 < at_s - start_s < 0.3):
+        (frame,) = [it for it in frames_of(played) if (it.stream, it.seq) == place]
+    assert frame.degraded and frame.reference == speech[place].reference and delay_s(frame) < 0.25

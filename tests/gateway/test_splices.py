@@ -1,7 +1,6 @@
 """A fragile frame is never left beside another microphone, silence or the stream's end, and pays little for that."""
 
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
 from itertools import pairwise
 from random import Random
 from statistics import median
@@ -12,14 +11,13 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.events import Frame
-from micmesh.lab.emulation.channel import Reception
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.schedule import ScheduledFault, draw
-from micmesh.lab.fuzz.trial import Trial, play
+from micmesh.lab.fuzz.trial import play
 from micmesh.protocol import messages
 from micmesh.protocol.messages import inbox_topic, signal_topic
 from micmesh.protocol.plan import GATEWAY_ID
-from tests.gateway.stories import delay_s, fault_at, frames_of, trial
+from tests.gateway.stories import delay_s, fault_at, frames_of, gateway_missing, trial
 
 
 @pytest.fixture(autouse=True)
@@ -30,17 +28,6 @@ def all_that_sounds_is_fragile() -> Iterator[None]:
 
     with patch.object(stubs, "Frame", fragile):
         yield
-
-
-def gateway_missing(played: Trial, misses: Callable[[int, int, float], bool]) -> AbstractContextManager[object]:
-    """`misses` picks datagrams by sender, topic and time."""
-    transmit = played.world.channel.transmit
-
-    def lossy(sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
-        lost = misses(sender, topic, at_s)
-        return [it for it in transmit(sender, topic, size, at_s) if not (lost and it[0] == GATEWAY_ID)]
-
-    return patch.object(played.world.channel, "transmit", lossy)
 
 
 def streams_of(frames: list[Frame]) -> list[list[Frame]]:

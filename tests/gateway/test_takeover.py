@@ -115,8 +115,15 @@ def test_a_frame_that_a_dead_gateway_had_only_replicated_reaches_the_client_mark
     with StubbedRoom() as room:
         kills = [{"do": "kill", "target": "gateway", "for_s": 0.5, "disk": "empty"}]
 
+        def is_a_heads_frame(effect: Effect) -> bool:
+            term = room.gateway._term
+            sent = [entry.version for entry in term._replicator._unacked if entry.lsn] if term else []
+            return (
+                isinstance(effect, Send) and effect.topic == Topic.REPLICATION and any(not it.degraded for it in sent)
+            )
+
         def kill_before_the_acks(station: int, effect: Effect) -> None:
-            if kills and room.world.now_s > 1 and isinstance(effect, Send) and effect.topic == Topic.REPLICATION:
+            if kills and room.world.now_s > 1 and is_a_heads_frame(effect):
                 room.world.at(room.world.now_s + 0.001, partial(room.strike, **kills.pop()))
 
         room.world.before_effect.append(kill_before_the_acks)

@@ -10,6 +10,7 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Signal, SignalsRequest, inbox_topic
+from micmesh.protocol.timing import HEAD_DUE_S
 from tests.protocol.bare_link import BareLink
 
 NODES = range(1, 16)
@@ -107,7 +108,17 @@ def test_a_block_that_came_too_late_for_one_window_is_fetched_for_the_next() -> 
 
 
 def test_the_streams_own_reference_is_waited_for_longest_but_not_past_the_frames_deadline() -> None:
-    assert Air().play(dead=[2]).waited_s + 0.015 < Air().play(dead=[2], vital=[2]).waited_s < 0.08
+    assert Air().play(dead=[2]).waited_s + 0.015 < Air().play(dead=[2], vital=[2]).waited_s < HEAD_DUE_S - 0.015
+
+
+def test_a_head_whose_talker_is_silent_asks_and_waits_only_for_the_reference() -> None:
+    air = Air()
+    for _ in range(8):
+        air.jitter_buffer.note_speech(False)
+    assert air.play(lost=[3, 8], vital=[1]).waited_s < 0.03
+    assert {node for node, _ in air.play(deaf_s=0.04, vital=[1]).asks} == {1}
+    air.jitter_buffer.note_speech(True)
+    assert air.play(lost=[3, 8], vital=[1]).got == {*NODES}
 
 
 def test_a_dead_node_is_soon_neither_waited_for_nor_asked() -> None:

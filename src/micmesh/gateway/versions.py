@@ -57,6 +57,7 @@ class Entry:
 
     version: FrameVersion
     overheard: bool = False  # the keepers have probably heard its audio already
+    speculative: bool = False  # not chosen yet, and so not worth sending twice
     adopted: bool = False  # a predecessor may have published it, so it can never be revised
     acked_by: set[int] = field(default_factory=set)  # the keepers that have echoed it
     synced_by: set[int] = field(default_factory=set)  # those that have synced it, and have not fallen silent since

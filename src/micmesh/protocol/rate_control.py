@@ -36,7 +36,7 @@ BITRATE_PROFILES = (
 )
 
 _UPDATE_EVERY_S = 2 * SLOT_S
-_CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.0055, 0.008, 0.02, 0.06  # of queue
+_CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.004, 0.006, 0.02, 0.06  # of queue
 _BUSY_LEVEL = 3  # the highest level for a channel that only lacks room for retransmissions
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
 _PROBATION_S = 5.0  # a queue this soon after a probe shows that the channel is still narrow

@@ -49,15 +49,19 @@ class ChannelSensor:
 
     def __init__(self) -> None:
         self.heard_at_s = -math.inf
-        self._idle_ended_s = -math.inf
+        self._drained_until_s = -math.inf
         self._hearing_since_s = math.inf
 
     def observe(self, at_s: float) -> None:
         if at_s - self.heard_at_s > _IDLE_S:
-            self._idle_ended_s = at_s
+            self.observe_sent(at_s)
         if at_s - self.heard_at_s > _DEAF_S:
             self._hearing_since_s = at_s
         self.heard_at_s = max(at_s, self.heard_at_s)
+
+    def observe_sent(self, sent_at_s: float) -> None:
+        """A datagram that was sent then has come. The channel is first in, first out, so no earlier one is queued."""
+        self._drained_until_s = max(self._drained_until_s, sent_at_s)
 
     def has_heard(self, since_s: float) -> bool:
         """If not, this station may be in a burst of loss, and every answer would be lost too."""
@@ -67,9 +71,9 @@ class ChannelSensor:
         """How long it has heard somebody. Only in that time does a node's silence say anything about that node."""
         return now_s - self._hearing_since_s if now_s - self.heard_at_s < _DEAF_S else 0.0
 
-    def was_idle(self, since_s: float, now_s: float) -> bool:
+    def has_drained(self, since_s: float, now_s: float) -> bool:
         """If not, what has not come may still be queued, and a NACK would only lengthen the queue."""
-        return self._idle_ended_s > since_s or now_s - self.heard_at_s > _IDLE_S
+        return self._drained_until_s > since_s or now_s - self.heard_at_s > _IDLE_S
 
 
 @dataclass(slots=True)

@@ -8,13 +8,15 @@ frames, their acks and the beacons.
 
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
-from itertools import zip_longest
+from itertools import accumulate, zip_longest
 
 from micmesh.protocol.plan import Plan
 
 BATCH_SLOTS = 4  # a node sends its sketches once in this many slots
-_SPACING_S = 0.00075  # just under a signal's time on a channel of 4 Mbps
-_SKETCHES_FROM_S, _SKETCHES_FOR_S = 0.018, 0.014
+_BYTES_A_SECOND = 500_000
+_SIGNAL_BYTES, _FINE_BYTES = 400, 600  # on the air, with one MAC
+_MAC_BYTES = 4
+_SKETCHES_FROM_S, _SKETCHES_FOR_S = 0.023, 0.018
 _GOLDEN_RATIO = 0.618034  # its multiples spread evenly, however many of them there are
 
 
@@ -27,8 +29,11 @@ def by_rank(plan: Plan, depth: int | None = None) -> Sequence[int]:
 
 @lru_cache(maxsize=8)
 def signal_offsets_s(plan: Plan) -> Mapping[int, float]:
-    """How long after a slot's end each sender sends its block."""
-    return {node: turn * _SPACING_S for turn, node in enumerate(by_rank(plan))}
+    """How long after a slot's end each sender sends its block. A turn is as long as its signal takes at 4 Mbps."""
+    fine = {group.reference for group in plan.groups if group.nodes and group.reference != group.head}
+    macs_bytes = _MAC_BYTES * len(plan.filterers)
+    turns_s = [((_FINE_BYTES if it in fine else _SIGNAL_BYTES) + macs_bytes) / _BYTES_A_SECOND for it in by_rank(plan)]
+    return dict(zip(by_rank(plan), accumulate(turns_s, initial=0.0), strict=False))
 
 
 def sketch_offset(node: int) -> tuple[int, float]:

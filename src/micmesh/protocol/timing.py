@@ -21,7 +21,7 @@ RTT_S = 0.012  # over a clear channel of 4 Mbps; stations measure the real one, 
 TIMEOUT_RTTS = 1.4  # an answer comes within this, unless it is lost or queues behind a slot's signals
 FILTER_S = 0.018  # a head's usual work on a slot
 _CLIENT_S = 0.004  # from the gateway to a client
-_SIGNALS_S = 0.022  # for which a slot's signals fill the channel
+_REFERENCES_S = 0.016  # after a slot's end, by when the references' signals have come
 _TIMEOUT_S = TIMEOUT_RTTS * RTT_S
 
 RECORDED_AGE_S = 2 * SLOT_S - FRAME_OFFSET / RATE_HZ
@@ -37,13 +37,15 @@ LATEST_NACK_AGE_S = FALLBACK_AGES_S[1] - _TIMEOUT_S - RTT_S  # for the first NAC
 # With a silent head it does so sooner, to have its acknowledgements before the signals after next fill the channel.
 HEADLESS_DUE_S = NEXT_RECORDED_AGE_S + SLOT_S - _TIMEOUT_S
 HEADLESS_AGES_S = (RECORDED_AGE_S + FILTER_S + 2 * RTT_S, HEADLESS_DUE_S - _TIMEOUT_S)
-# Silent frames share a datagram, sent just before or just after the next signals.
-SILENCE_AGES_S = (NEXT_RECORDED_AGE_S - RTT_S - 0.002, NEXT_RECORDED_AGE_S + _SIGNALS_S)
+# Silent frames share a datagram, sent just before the next signals or with the next reserves.
+SILENCE_AGES_S = (NEXT_RECORDED_AGE_S - RTT_S - 0.002, NEXT_RECORDED_AGE_S + _REFERENCES_S)
+# From when to when a fallback is replicated as a reserve, ahead of the head's frame.
+RESERVE_AGES_S = (RECORDED_AGE_S + _REFERENCES_S, RECORDED_AGE_S + _REFERENCES_S + RTT_S)
 
 # A frame with a splice-sensitive end waits for its microphone's next frame. Between the last two of these ages there is
 # time to have a degraded frame acknowledged instead.
-SPLICE_GIVE_UP_AGE_S, SPLICE_TOO_LATE_AGE_S = EMIT_BY_S - 3 * RTT_S, EMIT_BY_S - 2 * RTT_S
-SPLICE_NACK_AGE_S = SPLICE_GIVE_UP_AGE_S - _TIMEOUT_S - RTT_S / 4
+SPLICE_GIVE_UP_AGE_S, SPLICE_TOO_LATE_AGE_S = EMIT_BY_S - 2.3 * RTT_S, EMIT_BY_S - 1.7 * RTT_S
+SPLICE_NACK_AGE_S = SPLICE_GIVE_UP_AGE_S - _TIMEOUT_S - RTT_S
 
 # A head counts from the end of the frame's last block. Its budget covers waiting for signals, and the frame's three
 # hops: to the gateway, to the keepers and back. The rest is left for the gateway's own repairs.
@@ -51,8 +53,11 @@ HEAD_BUDGET_S = EMIT_BY_S - RECORDED_AGE_S - FILTER_S - 2.5 * RTT_S
 HEAD_DUE_S = EMIT_BY_S - RECORDED_AGE_S - 3 * RTT_S  # a later frame has no time left for a busy radio or gateway
 HEAD_STALE_S = FALLBACK_AGES_S[1] - RECORDED_AGE_S - RTT_S / 2  # a later one could not be on time, so it is skipped
 
+LAST_CALL_EVERY_S = RTT_S / 3
+
 _IN_ORDER_S = (
     RECORDED_AGE_S,
+    *RESERVE_AGES_S,
     HEADLESS_AGES_S[0],
     SILENCE_AGES_S[0],
     NEXT_RECORDED_AGE_S,
@@ -73,3 +78,8 @@ _IN_ORDER_S = (
     LIVE_AGE_S,
 )
 assert all(earlier < later for earlier, later in pairwise(_IN_ORDER_S)), "the latency budget is out of order"
+
+
+def last_calls_s(captured_at: float, round_trip_s: float) -> tuple[float, float]:
+    """From when to when a gateway that may be deaf asks blind, so that some answer comes just before the deadline."""
+    return captured_at + EMIT_BY_S - 1.7 * round_trip_s, captured_at + EMIT_BY_S - 0.7 * round_trip_s

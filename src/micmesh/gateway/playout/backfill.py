@@ -10,6 +10,7 @@ from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import SignalsRequest, inbox_topic
 from micmesh.protocol.retransmit import NackScheduler
+from micmesh.protocol.timing import RTT_S
 
 _SLOTS_AN_ASK = 6
 _ENVELOPE_BYTES = 70
@@ -53,7 +54,8 @@ class Backfill:
         heard = self._received.slots[slot]
         if self._budget.rtt.is_congested and heard.signals:  # a request for a better one would only add to the queue
             return self.best_heard(slot, preferred)
-        settling = self._received.channel.hearing_for_s(now_s) < _SPARE_ANSWERS_S  # until then, not all have spoken
+        channel = self._received.channel  # a node's silence says nothing while the gateway is deaf, or just after
+        settling = not channel.has_heard(now_s - _SETTLE_S) or channel.hearing_for_s(now_s) < _SPARE_ANSWERS_S
         for node in preferred:
             if node in heard.signals:
                 return node
@@ -97,6 +99,8 @@ class Backfill:
         channel = self._received.channel
         if channel.hearing_for_s(now_s) < _SETTLE_S or not channel.has_heard(now_s - _SETTLE_S):
             return now_s + _SETTLE_S / 3  # an ask made while deaf would only use up the best node's tries
+        if not channel.has_heard(now_s - RTT_S):  # perhaps a burst of loss; later frames wait behind these
+            return now_s + RTT_S / 4
         if now_s < self._budget.free_at_s:
             return self._budget.free_at_s
         missing = [slot for slot in slots if self.best_to_be_had(slot, preferred, now_s) is None]

@@ -1,7 +1,7 @@
 """Sends a NACK for a head's frame that is overdue, and says when to give the frame up.
 
 The channel is one queue with little to spare. A NACK for a frame that is only queued has it sent twice, which makes
-the next slot's frames overdue too. So the gateway first waits for an idle channel, which shows that the queue is empty.
+the next slot's frames overdue too. So the gateway first waits for an idle channel, or for something sent later.
 
 Each age is counted from the capture of a frame's first sample.
 """
@@ -21,7 +21,7 @@ from micmesh.protocol.retransmit import NackScheduler
 
 _HEADLESS_SLOTS = 2
 _SPECULATE_MISSES, _EAGER_MISSES = 2, 3  # after so many in a row it chooses nothing unseen; and asks only once a slot
-_QUICK_ANSWER, _ASK_ARRIVES, _LAST_CALL, _ASK_EVERY = 0.9, 0.7, 1.4, 1.8  # round trips over a clear channel
+_ASK_ARRIVES, _LAST_CALL, _ASK_EVERY = 0.7, 1.7, 1.5  # round trips over a clear channel
 _HEARING_S, LISTEN_EVERY_S = 0.005, 0.003
 _USUAL_SHARE, _OVERDUE_S = 0.8, 0.005  # a frame is overdue so long after that share of frames would have come
 _USUAL_SPREAD_S = 0.015
@@ -65,35 +65,49 @@ class FrameRequester:
         return _within(timing.FALLBACK_AGES_S, timing.FALLBACK_DUE_S - patience_s)
 
     def request(
-        self, blank: FrameVersion, head: int | None, fallback_nodes: Sequence[int], needed_by_s: float, now_s: float
+        self,
+        blank: FrameVersion,
+        head: int | None,
+        fallback_nodes: Sequence[int],
+        needed_by_s: float,
+        now_s: float,
     ) -> float:
-        """Returns when to call again. `blank` has only the frame's place, and the least epoch that it may have."""
+        """Returns when to call again. `blank` has only the frame's place, and the least epoch that it may have.
+
+        A stream that was silent has no `fallback_nodes`: it is worth less air.
+        """
         received, round_trip_s = self._context.received, self._context.budget.rtt.clear_s
-        if now_s + _QUICK_ANSWER * round_trip_s > needed_by_s or self._context.budget.rtt.is_congested:
+        if now_s + _ASK_ARRIVES * round_trip_s > needed_by_s or self._context.budget.rtt.is_congested:
             return math.inf  # it would only delay the fallback
         usual_at_s = blank.captured_at + min(self._usual_age_s, timing.LATEST_NACK_AGE_S - _OVERDUE_S)
-        # Asking hard gets through a spell of loss, but only adds to the trouble of a dead head.
-        again_at_s = self._nacks.due_at_s(
-            self._stream, _ASK_EVERY * round_trip_s if self._misses < _EAGER_MISSES else SLOT_S
-        )
-        if now_s < (ask_at_s := max(usual_at_s + _OVERDUE_S, again_at_s)):
-            return ask_at_s
+        if now_s < usual_at_s + _OVERDUE_S:
+            return usual_at_s + _OVERDUE_S
+        is_deaf = not received.channel.has_heard(now_s - _HEARING_S)
+        is_last_call = bool(fallback_nodes) and now_s >= needed_by_s - _LAST_CALL * round_trip_s
+        # Asking hard gets through a burst of loss, but only adds to the trouble of a dead head.
+        every_s = 1.5 * timing.LAST_CALL_EVERY_S if is_last_call and is_deaf else _ASK_EVERY * round_trip_s
+        if now_s < (again_at_s := self._nacks.due_at_s(self._stream, every_s if self._is_eager else SLOT_S)):
+            return min(again_at_s, now_s + LISTEN_EVERY_S) if self._is_eager else again_at_s
         sent_at_s = max(usual_at_s - _USUAL_SPREAD_S, self._nacks.due_at_s(self._stream, _ASK_ARRIVES * round_trip_s))
-        if not received.channel.was_idle(sent_at_s, now_s):
+        next_signals_came = bool(received.slots[blank.slot + 1].signals)  # they were sent after a punctual frame
+        is_lost = next_signals_came and sent_at_s < blank.captured_at + timing.NEXT_RECORDED_AGE_S
+        if not (is_lost or is_last_call or received.channel.has_drained(sent_at_s, now_s)):
             return now_s + LISTEN_EVERY_S
         plan = self._context.plans.at(blank.slot)
         if plan and plan.epoch >= blank.epoch and blank.seq and self._misses < _SPECULATE_MISSES:
             self._speculative.send(replace(blank, epoch=plan.epoch), now_s)
-        # While the gateway is deaf every head's answer would be lost, so it asks blind only at the last call.
-        last_call_s = needed_by_s - _LAST_CALL * round_trip_s
-        if now_s < last_call_s and not received.channel.has_heard(now_s - _HEARING_S):
-            return min(now_s + LISTEN_EVERY_S, last_call_s)
+        if is_deaf and not is_last_call:  # every head's answer would be lost
+            return now_s + LISTEN_EVERY_S
         first_failed = self._nacks.last_node(self._stream) is not None  # one NACK nearly always brings the frame
         if head is not None:
             self._nacks.send(head, FrameRequest(self._stream, blank.slot), [self._stream], now_s)
-        if self._misses >= _HEADLESS_SLOTS or first_failed or head is None:
+        if self._misses >= _HEADLESS_SLOTS or (first_failed and not is_deaf) or head is None:
             self._backfill.ask_unless_heard(blank.slot, fallback_nodes, now_s)
-        return now_s + (SLOT_S if head is None else _ASK_EVERY * round_trip_s)
+        return now_s + (SLOT_S if head is None else LISTEN_EVERY_S)
+
+    @property
+    def _is_eager(self) -> bool:
+        return self._misses < _EAGER_MISSES
 
     def _is_headless(self, slot: int) -> bool:
         slots = self._context.received.slots

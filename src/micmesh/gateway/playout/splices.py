@@ -90,7 +90,7 @@ class SplicePoints:
         missing = node not in self._context.received.slots[slot].signals
         if (
             missing
-            and now_s >= self._nacks.due_at_s(node, self._context.budget.rtt.timeout_s)
+            and now_s >= self._nacks.due_at_s(node, self._context.budget.rtt.clear_s)
             and self._context.received.is_sending(node, now_s)
         ):
             self._nacks.send(node, SignalsRequest((slot,)), [node], now_s)

@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from micmesh.gateway.replication.replicator import Replicator
 from micmesh.gateway.versions import Entry, Position, of_frame, of_signal, with_digest
 from micmesh.protocol import timing
 from micmesh.protocol.messages import Frame, FrameVersion
+from micmesh.protocol.messages.audio import SPEECH_PERCENT
 from micmesh.protocol.plan import Group
 
 WINDOW = 32  # at most this many of a stream's versions are announced and not yet published
@@ -159,6 +161,7 @@ class StreamPlayout:
             ask_at_s = self._request(
                 captured_at, captured_at + timing.EMIT_BY_S if speculating else fall_back_at_s, now_s
             )
+            ask_at_s = min(ask_at_s, self._reserve(captured_at, now_s))
             self._awaited = slot, min(ask_at_s, now_s + LISTEN_EVERY_S if last_chance else fall_back_at_s)
             return self._awaited[1]
         if self._next.seq == 0 and age_s < timing.LIVE_AGE_S and slot < self._grace_until_slot:
@@ -189,12 +192,31 @@ class StreamPlayout:
         )  # not worth the air, if it is to replace silence
         return self._requester.request(blank, group.head if group else None, fallback_nodes, needed_by_s, now_s)
 
+    def _reserve(self, captured_at: float, now_s: float) -> float:
+        """Replicates a fallback ahead of need, for a talker who is speaking. Returns when to try again."""
+        at, (from_s, to_s) = self._next, (captured_at + age_s for age_s in timing.RESERVE_AGES_S)
+        has_speech = not at.silent and at.active_percent >= SPEECH_PERCENT and not self._requester.keeps_missing
+        has_air = self._context.budget.has_spare_air and not self._context.plans.congestion_level
+        if not (has_speech and has_air) or now_s > to_s or self._speculative.is_sent:
+            return math.inf
+        if now_s < from_s:
+            return from_s
+        coded = self._context.received.slots[at.slot].signals.get(at.reference)
+        if coded and at.reference in self._fallback_nodes()[:1]:
+            with suppress(ValueError):
+                version = of_signal(self._blank(captured_at, now_s), at.reference, coded)
+                self._speculative.send(with_digest(version), now_s)
+        return math.inf
+
     def _fallback_nodes(self) -> Sequence[int]:
         if self._next.fragile_end:
             return [self._next.reference]
         return group.nodes if (group := self._group_in_force()) else ()
 
     def _fall_back(self, captured_at: float, now_s: float) -> float:
+        if (reserve := self._speculative.reserve) and self._push(reserve, True, now_s):
+            self._requester.on_miss()
+            return now_s
         slot, age_s, group = self._next.slot, now_s - captured_at, self._group_in_force()
         owed = [self._next.reference] if self._next.fragile_end else []  # the microphone that must go on
         members = group.nodes if group else ()

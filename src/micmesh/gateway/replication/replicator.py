@@ -24,6 +24,7 @@ _COALESCE_S = 0.02  # a frame that is late anyway waits this long for others to 
 # A silent frame waits to share a datagram until one of these ages. In between, its acks would queue behind the signals.
 _SPECULATIVE_COALESCE_S = 0.008  # frames are lost together, so their speculative versions can share a datagram too
 _POLL_S = 0.007
+_LAST_CALLS = 24  # polls in a row, after which the keepers are out of reach rather than unheard
 _SPACING_S = 0.002  # versions this close together share a datagram, and its acks
 _TRIES_WITHOUT_AUDIO = 3
 _COPY_AGAIN_S = 0.5
@@ -60,7 +61,7 @@ class Replicator:
             self._unacked[entry] = now_s
         else:
             times_s = (version.captured_at + age_s for age_s in timing.SILENCE_AGES_S)
-            self._unacked[entry] = next((at_s for at_s in times_s if at_s > now_s), now_s)
+            self._unacked[entry] = next((at_s for at_s in times_s if at_s > now_s), now_s + _POLL_S)
 
     @property
     def last_lsn(self) -> int:
@@ -79,6 +80,7 @@ class Replicator:
         datagram, sent_at_s = self._datagrams.get(ack.newest, (range(0), None))
         if sent_at_s is not None:
             self._budget.rtt.observe(at_s - sent_at_s)
+            self._received.channel.observe_sent(sent_at_s)
         for entry in self._newly_acked(keeper, ack, ack.mask):
             entry.acked_by.add(keeper)
             if entry in self._unacked and entry.has_quorum:
@@ -92,7 +94,7 @@ class Replicator:
                     entry.overheard = False
                 # The other keepers' acks may well be enough, and about to come.
                 wait_s = self._budget.rtt.timeout_s / 2 if len(entry.missed_by) < 3 else 0.0
-                self._unacked[entry] = min(due_s, at_s + wait_s) if entry.version.digest else math.inf
+                self._unacked[entry] = math.inf if entry.speculative else min(due_s, at_s + wait_s)
 
     def on_durable_ack(self, keeper: int, ack: DurableAck, at_s: float) -> None:
         for entry in self._newly_acked(keeper, ack, int.from_bytes(ack.mask, "little")):
@@ -124,24 +126,42 @@ class Replicator:
                 self._unsynced.setdefault(entry, now_s)
         if self._next_due_s(now_s) <= now_s:
             self._send(list(self._due(now_s)), now_s)
-        if now_s >= self._poll_at_s:
+        if now_s >= self._last_call_at_s(now_s):
+            self._send_poll(now_s)
+        elif now_s >= self._poll_at_s:
             self._poll(now_s)
-        return min(self._next_due_s(now_s), self._poll_at_s)
+        return min(self._next_due_s(now_s), self._poll_at_s, self._last_call_at_s(now_s))
+
+    def _last_call_at_s(self, now_s: float) -> float:
+        """Only an ack that comes after a burst of loss is heard, so polls are densest just before a frame is due."""
+        rtt = self._budget.rtt
+        if rtt.is_congested or self._polls > _LAST_CALLS:
+            return math.inf
+        at_s = max(self._sent_at_s + (timing.LAST_CALL_EVERY_S if self._polls else rtt.clear_s), now_s)
+        windows_s = (
+            timing.last_calls_s(entry.version.captured_at, rtt.clear_s)
+            for entry in self._unacked
+            if entry.lsn and len(entry.missed_by) < 3
+        )
+        return min((max(from_s, at_s) for from_s, to_s in windows_s if at_s < to_s), default=math.inf)
 
     def _poll(self, now_s: float) -> None:
         """An ack is far more often lost than a record, and cheaper to ask for again."""
         if not any(entry.lsn and len(entry.missed_by) < 3 for entry in self._unacked):
             self._poll_at_s = math.inf
         elif (
-            self._received.channel.was_idle(self._sent_at_s, now_s)
+            self._received.channel.has_drained(self._sent_at_s, now_s)
             or now_s - self._sent_at_s > 2 * self._budget.rtt.timeout_s
         ):
-            self._last_lsn += 1  # so that its answers can be told from those that were lost
-            self._transmit((), now_s)
-            self._polls += 1
-            self._poll_at_s = now_s + min(max(_POLL_S, self._budget.rtt.timeout_s / 2) * max(1, self._polls - 4), 0.2)
+            self._send_poll(now_s)
         else:
             self._poll_at_s = now_s + _POLL_S / 2
+
+    def _send_poll(self, now_s: float) -> None:
+        self._last_lsn += 1  # so that its answers can be told from those that were lost
+        self._transmit((), now_s)
+        self._polls += 1
+        self._poll_at_s = now_s + min(max(_POLL_S, self._budget.rtt.timeout_s / 2) * max(1, self._polls - 12), 0.2)
 
     def _next_due_s(self, now_s: float) -> float:
         free_at_s = self._budget.free_at_s
@@ -187,7 +207,9 @@ class Replicator:
 
     def _transmit(self, records: Sequence[tuple[FrameVersion, int]], now_s: float) -> None:
         last_lsn = records[-1][0].lsn if records else self._last_lsn
-        self._link.send(Topic.REPLICATION, Replicate(self._term, last_lsn, tuple(records)))
+        speculative = {entry.lsn for entry in self._unacked if entry.speculative}
+        reserves = tuple(version.lsn for version, _ in records if version.degraded and version.lsn in speculative)
+        self._link.send(Topic.REPLICATION, Replicate(self._term, last_lsn, tuple(records), reserves))
         self._sent_at_s = now_s
         self._datagrams[last_lsn] = range(last_lsn + 1 - len(records), last_lsn + 1), now_s
         for by_lsn in (self._lsns, self._datagrams):

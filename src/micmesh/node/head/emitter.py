@@ -82,6 +82,7 @@ class Emitter:
 
     def move_on(self, slot: int) -> None:
         self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - _KEPT_SLOTS}
+        self._jitter_buffer.note_speech(any(frame.has_speech for frame in self._emitted.values()))
 
     def _forget_the_moved(self, plan: Plan) -> None:
         before, self._moves = self._moves, {group.stream: group.moves for group in plan.groups}

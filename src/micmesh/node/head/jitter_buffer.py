@@ -3,7 +3,6 @@
 Times are counted from the end of the slot, except for `room_s` and those named `at_s`.
 """
 
-import math
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence, Set
 
@@ -13,7 +12,7 @@ from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Signal, SignalsRequest, signal_topic
 from micmesh.protocol.retransmit import ChannelSensor, NackScheduler
-from micmesh.protocol.timing import FILTER_S, HEAD_BUDGET_S
+from micmesh.protocol.timing import FILTER_S, HEAD_BUDGET_S, HEAD_DUE_S
 
 # The references and the head's own group, and one more for each stream that it stands in for.
 _MAJOR_NODES = 9  # each of the rest is worth under 0.1 dB
@@ -21,6 +20,7 @@ _FEW_NODES, _MANY_NODES = 2, 4
 _LOOK_EVERY_S = 0.003
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
 _REPAIRS_SAVED = 32
+_HANGOVER_SLOTS = 8
 _LEAST_S = 0.003
 _OVERDUE_SPREADS = 6.0
 
@@ -78,7 +78,7 @@ class JitterBuffer:
         self._repairs = float(_REPAIRS_SAVED)
         self._nacks = NackScheduler[int](link)  # by node
         self._channel = ChannelSensor()
-        self._repaired_at_s = -math.inf
+        self._silent_slots = 0
 
     def tune(self, turns_s: Mapping[int, float]) -> None:
         """Listens to these nodes, each with its turn."""
@@ -92,9 +92,7 @@ class JitterBuffer:
             self._signals[signal.slot][node] = signal
             if signal.slot >= self._newest.get(node, signal).slot:
                 self._newest[node] = signal
-            if signal.repeated:
-                self._repaired_at_s = room_s
-            else:
+            if not signal.repeated:
                 self._arrivals.note(node, room_s - (signal.slot + 1) * SLOT_S)
 
     def wait(self, slot: int, nodes: Sequence[int], vital: Collection[int], room_s: float) -> float | None:
@@ -105,24 +103,31 @@ class JitterBuffer:
         missing = {node: slots for node in nodes if (slots := self._missing(node, slot))}
         if not missing:
             return None
-        arrivals, end_s, major = self._arrivals, (slot + 1) * SLOT_S, nodes[: _MAJOR_NODES + max(len(vital) - 1, 0)]
+        arrivals, end_s, is_talking = self._arrivals, (slot + 1) * SLOT_S, self._silent_slots < _HANGOVER_SLOTS
+        major = nodes[: _MAJOR_NODES + max(len(vital) - 1, 0)] if is_talking else vital
         since_s = room_s - end_s
         give_up_s = self._give_up_s(missing.keys(), major, vital)
         usual_s, due_s = arrivals.usual_s, since_s - arrivals.margin_s
         late = {node: slots if usual_s[node] < due_s else slots[: slots[0] < slot] for node, slots in missing.items()}
         overdue = {node: slots for node, slots in late.items() if slots}
-        if sum(usual_s[node] < since_s for node in missing) > _MANY_NODES:  # so many answers would delay every frame
+        # Many answers at once would delay every frame.
+        if not is_talking or sum(usual_s[node] < since_s for node in missing) > _MANY_NODES:
             overdue = {node: slots for node, slots in overdue.items() if node in major}
-        self._ask(overdue, end_s, room_s)  # even if it goes ahead now, since the next window needs them too
+        lost_at_s = end_s + max((usual_s[node] for node in overdue if usual_s[node] < due_s), default=0)
+        self._ask(overdue, vital, lost_at_s, room_s)  # even if it goes ahead now, since the next window needs them too
 
         spent = self._repairs < 1 and room_s > self._nacks.last_sent_at_s + arrivals.round_trip_s
         if since_s >= give_up_s or (spent and all(usual_s[node] < due_s for node in missing)):
             # Where loss is heavy the major nodes need every repair, and many answers at once would hold up the frames.
-            can_spare = self._repairs > _REPAIRS_SAVED / 2 and len(missing) <= _MANY_NODES
+            can_spare = is_talking and self._repairs > _REPAIRS_SAVED / 2 and len(missing) <= _MANY_NODES
             self._lacking = {(node, slot) for node in missing if node in major or can_spare}
             return None
         likely_s = max(usual_s[node] for node in missing) + arrivals.spread_s
         return end_s + min(max(since_s + max(_LOOK_EVERY_S, arrivals.spread_s), likely_s), give_up_s) + 1e-4
+
+    def note_speech(self, has_speech: bool) -> None:
+        """Once a slot. A head whose talkers are silent asks only for their references, and leaves the air to others."""
+        self._silent_slots = 0 if has_speech else self._silent_slots + 1
 
     def worked(self, for_s: float) -> None:
         self._work_s += (min(for_s, SLOT_S) - self._work_s) / 16
@@ -151,6 +156,8 @@ class JitterBuffer:
         arrivals = self._arrivals
         if missing.isdisjoint(major):
             return arrivals.all_in_s + (arrivals.spread_s if len(missing) <= _FEW_NODES else arrivals.margin_s)
+        if vital and missing >= {*vital}:  # there is no frame to lose
+            return HEAD_DUE_S - max(self._work_s, FILTER_S)
         budget_s = HEAD_BUDGET_S - max(self._work_s - FILTER_S, 0)  # a slow head has that much less
         least_s = min(arrivals.all_in_s + 4.5 * arrivals.spread_s, budget_s - arrivals.transit_s)
         patience = min(0.5 + self._repairs / _REPAIRS_SAVED * 2, 1)  # repairs run low where loss is heavy
@@ -166,12 +173,14 @@ class JitterBuffer:
         needed = (slot - 1, slot) if (node, slot - 1) in self._lacking else (slot,)
         return tuple(each for each in needed if node not in self._signals[each])
 
-    def _ask(self, overdue: dict[int, tuple[int, ...]], end_s: float, room_s: float) -> None:
-        """Losses come in spells, and whatever is sent to a deaf node only delays the others' frames."""
-        again_s = self._arrivals.round_trip_s
-        deaf = self._channel.heard_at_s < max(end_s, self._nacks.last_sent_at_s)
-        answers_are_coming = room_s < self._repaired_at_s + again_s / 3  # so the rest are queued, not lost
-        for node in list(overdue)[: 1 if deaf else None]:
-            if room_s >= self._nacks.due_at_s(node, again_s * (1 + answers_are_coming)) and self._repairs >= 1:
+    def _ask(
+        self, overdue: dict[int, tuple[int, ...]], vital: Collection[int], lost_at_s: float, room_s: float
+    ) -> None:
+        """Losses come in bursts. Until it has heard something since, a head only probes for the node it needs most."""
+        round_trip_s = self._arrivals.round_trip_s
+        deaf = self._channel.heard_at_s < max(lost_at_s, self._nacks.last_sent_at_s)
+        for place, node in enumerate(list(overdue)[: 1 if deaf else None]):
+            again_s = round_trip_s * (1 if place == 0 or node in vital else 2)  # the rest queue behind the first
+            if room_s >= self._nacks.due_at_s(node, again_s) and self._repairs >= 1:
                 self._nacks.send(node, SignalsRequest(overdue[node]), [node], room_s)
                 self._repairs -= len(overdue[node])

@@ -42,6 +42,7 @@ _QUARANTINE_S = 2.4 * REPLICA_SET_EVERY_S  # after a boot: its disk may have for
 _LAPSE_S = 20.0  # long enough to be at work still when a gateway comes back
 _OVERHEARD = 1500  # slots of one reference: ten seconds or more
 _PAGE = 28
+_RESERVE_WAITS_S = 0.1  # so it is on disk before a gateway could publish it
 _RECOVERY_LASTS_S = 10.0  # a gateway that already leads may still be fetching its backlog
 _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 
@@ -69,6 +70,7 @@ class Keeper:
     def __init__(self, link: Link, files: Mapping[str, bytes]) -> None:
         self._link = link
         self._wal = WriteAheadLog(link, files)
+        self._reserves: list[tuple[FrameVersion, float]] = []  # with when each is to be written
         self._enter(self._wal.highest_term)
         self._replica_set: ReplicaSet | None = None
         self._overheard: dict[tuple[int, int], list[bytes]] = {}  # by slot and reference
@@ -117,7 +119,8 @@ class Keeper:
         if self._ack_owed:
             self._ack_owed = False
             self._link.send(Topic.ACKS, MemoryAck(self._term, self._held.newest, self._held.mask))
-        wake_at_s = self._wal.step(now_s)
+        self._write_reserves(now_s)
+        wake_at_s = min(self._wal.step(now_s), self._reserves[0][1] if self._reserves else math.inf)
         self._listen(self.is_named(now_s))
         if now_s >= self._reports_until_s:
             return wake_at_s
@@ -136,6 +139,7 @@ class Keeper:
         return term == self._term
 
     def _enter(self, term: int) -> None:
+        self._write_reserves(math.inf)
         self._term = term
         self._held, self._on_disk = _AckWindow(32), _AckWindow(128)
         self._recovered: list[FrameVersion] | None = None
@@ -179,8 +183,21 @@ class Keeper:
         self._held.reach(message.last_lsn)
         self._ack_owed = True
         for version, audio_hash in message.versions:
-            if (whole := self._complete(version, audio_hash)) and self._wal.put(whole):
+            if (whole := self._complete(version, audio_hash)) and self._hold(whole, message, at_s):
                 self._held.add(version.lsn)
+
+    def _hold(self, version: FrameVersion, message: Replicate, at_s: float) -> bool:
+        """A reserve is nearly always replaced within a slot, so it is written only if that has not happened."""
+        if version.lsn in message.reserves and self._wal.is_healthy(at_s):
+            self._reserves.append((version, at_s + _RESERVE_WAITS_S))
+        elif not self._wal.put(version):
+            return False
+        self._reserves = [it for it in self._reserves if _frame(it[0]) != _frame(version) or it[0].lsn >= version.lsn]
+        return True
+
+    def _write_reserves(self, due_by_s: float) -> None:
+        while self._reserves and self._reserves[0][1] <= due_by_s:
+            self._wal.put(self._reserves.pop(0)[0], acknowledged=True)
 
     def _complete(self, version: FrameVersion, audio_hash: int) -> FrameVersion | None:
         """Fills in what the gateway left out, if it was overheard."""

@@ -69,9 +69,9 @@ class WriteAheadLog:
         stuck = bool(self._syncing) and now_s - self._appended_at_s > _STUCK_AFTER_S
         return not stuck and now_s - self._failed_at_s > _RETRY_AFTER_S and self._bytes < CAPACITY_BYTES
 
-    def put(self, version: FrameVersion) -> bool:
-        """False if the log is full. Nothing is ever pushed out to make room."""
-        if self._bytes >= CAPACITY_BYTES:
+    def put(self, version: FrameVersion, acknowledged: bool = False) -> bool:
+        """False if the log is full, unless the version is `acknowledged` already. Nothing is ever pushed out."""
+        if self._bytes >= CAPACITY_BYTES and not acknowledged:
             return False
         is_near = version.captured_at < self._deleted_until
         record = wal_records.pack(_redacted(version, self._deleted) if is_near else version)

@@ -8,6 +8,7 @@ from micmesh.protocol.messages.wire import Wire
 from micmesh.protocol.plan import NodeId, Serial, Slot
 
 LONGEST_GAP_SLOTS = 256
+SPEECH_PERCENT = 20
 
 Percent: TypeAlias = Annotated[int, Meta(ge=0, le=100)]
 
@@ -44,6 +45,11 @@ class Frame(Wire, frozen=True, tag=21):
     fragile_end: bool = False  # and likewise the frame after
     faint: bool = False  # it would break that promise by being rounded to 16 bits
     active_percent: Percent = 100  # the chance that the stream's talker is speaking in it
+
+    @property
+    def has_speech(self) -> bool:
+        """Airtime for repairs goes to the streams that have."""
+        return bool(self.coded) and self.active_percent >= SPEECH_PERCENT
 
 
 class SignalsRequest(Wire, frozen=True, tag=22):

@@ -75,6 +75,7 @@ class Replicate(Wire, frozen=True, tag=31):
     term: Serial
     last_lsn: Serial
     versions: tuple[tuple[FrameVersion, int], ...]
+    reserves: tuple[Serial, ...] = ()  # the LSNs of fallbacks that a head's frame will most likely replace
 
 
 class MemoryAck(Wire, frozen=True, tag=32):
