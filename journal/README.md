@@ -29,6 +29,7 @@ they were measured on; the current ones are in the [README](../README.md).
 | [lateness.md](lateness.md) | The gateway asks again only once the queue has drained, and jams and outages end sooner. |
 | [saving.md](saving.md) | Four keepers overhear and sync every frame, ahead of an archive on JetStream. |
 | [security.md](security.md) | Every datagram is sealed and bound to room time, which a station takes only from a fresh challenge. |
+| [trust.md](trust.md) | A MAC for each listener on frequent messages and a signature on rare ones, for 6% of airtime and of CPU; and the gateway's signed roster as the only register of nodes. |
 
 ## Running it
 
@@ -39,6 +40,7 @@ they were measured on; the current ones are in the [README](../README.md).
 | [scale.md](scale.md) | 1,800 nodes on 16 machines: rooms share only the door and the archive, and what would break first at 300. |
 | [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
+| [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
 | [outside-the-lab.md](outside-the-lab.md) | A multicast socket for each topic, and a sample clock fitted to the times at which sound arrives. |
 
 ## Measuring it

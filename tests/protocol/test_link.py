@@ -5,11 +5,13 @@ from random import Random
 
 import pytest
 
+from micmesh.dsp.codec import MAX_BYTES
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.anti_replay import ReplayFilter
 from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Echo, Message, Signal, TimeRequest
+from micmesh.protocol.messages import Echo, FrameVersion, Message, ReplicaSet, Replicate, Signal, TimeRequest, Topic
+from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Arrival, Note, Send
 from tests.protocol.bare_link import keys_of
 
@@ -127,3 +129,14 @@ def test_a_stamped_message_can_be_sealed_again_as_it_leaves_under_a_new_nonce() 
 @pytest.mark.parametrize("message", [Signal(-1, b""), Signal(2**40, b""), Echo(math.nan, False), Echo(1e300, False)])
 def test_an_authentic_message_with_an_absurd_field_is_refused(message: Message) -> None:
     assert not hears(booted(2), seal(booted(1), message))
+
+
+def test_the_largest_version_can_be_replicated_just_after_the_keepers_have_changed() -> None:
+    gateway = booted(GATEWAY_ID)
+    for keepers in ((1, 2, 3, 4), (5, 6, 7, 8)):
+        seal(gateway, ReplicaSet(1, 1, keepers, (), (), 0.0))
+    labels = 2**40, 10**5, 10**7, 2**40, 5, tuple(range(6)), tuple(range(18))
+    version = FrameVersion(*labels, False, 2e9, 2e9, bytes(16), bytes(MAX_BYTES), 2**51, 10**6, stamp=bytes(8))
+    gateway.send(Topic.REPLICATION, Replicate(2**51, 10**6, ((version, 0),)))
+    (send,) = gateway.flush()
+    assert isinstance(send, Send) and hears(booted(8), send.datagram) and not hears(booted(1), send.datagram)

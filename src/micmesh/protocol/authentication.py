@@ -60,11 +60,8 @@ class Authenticator:
         self._me = me
         self._keys = keys
         self._heads, self._keepers, self._coordinators = _Role(), _Role(), _Role()
-        self._roles = {
-            Topic.FRAMES: self._keepers,
-            Topic.REPLICATION: self._keepers,
-            Topic.SKETCHES: self._coordinators,
-        }
+        self._roles = {Topic.FRAMES: self._keepers, Topic.SKETCHES: self._coordinators}
+        self._own_keepers: tuple[int, ...] = ()  # a gateway's: its full datagrams have no room for former ones' MACs
         # Others overhear these too, but use only their timing, or audio that the gateway names by its hash.
         self._acted_on_by = {Signal: self._heads, Frame: self._keepers, Sketches: self._coordinators}
         self._acted_on_by[BackfillFrame] = _Role()
@@ -82,6 +79,8 @@ class Authenticator:
         """The form and the proof. MACs cover the `datagram`; a signature covers the `statement`, which repeats."""
         if isinstance(message, _ANONYMOUS):
             return 0, b""
+        if isinstance(message, ReplicaSet):
+            self._own_keepers = message.keepers
         if (listeners := self._listeners(topic)) is None:
             last = self._signatures.get((self._me, type(message)))
             if last is None or last[1] != statement:
@@ -111,6 +110,8 @@ class Authenticator:
             return [topic - inbox_topic(0)]
         if topic >= signal_topic(0):
             return [*self._heads.holders, GATEWAY_ID]
+        if topic == Topic.REPLICATION:
+            return [*self._own_keepers, GATEWAY_ID]
         if topic in (Topic.ACKS, Topic.REPORTS):
             return [GATEWAY_ID]
         role = self._roles.get(Topic(topic))
