@@ -54,6 +54,7 @@ they were measured on; the current ones are in the [README](../README.md).
 | [checker.md](checker.md) | Frames are placed in true time by a curve through anchors, so that a fit cannot explain errors away. |
 | [stricter-checker.md](stricter-checker.md) | Three more breaches are caught, and where a figure can be read in two ways, both are shown. |
 | [day.md](day.md) | The benchmark is a day of 100 drawn rooms. The mesh of 0.2 gains 8.7 dB on a tidy day, and loses 1.7 on a real one. |
+| [live-path.md](live-path.md) | A gateway leads from the nodes alone, journals its last seconds, and finishes a stream that is far behind in the background. |
 | [peers.md](peers.md) | The peers get perfect clocks, no loss and the truth's help, and each was tuned before it was compared. |
 | [versions.md](versions.md) | The first whole version beside the present one, and the long runs. |
 | [audit.md](audit.md) | A second checker, with rooms and clients of its own, was written from the documents alone. |
