@@ -13,7 +13,6 @@ FLAGS = [f"-DLANES={LANES}", "-O3", "-fno-math-errno", "-fno-trapping-math", "-f
 SOURCES = {
     "micmesh.dsp.primitives._samples": "src/micmesh/dsp/primitives/_samples.c",
     "micmesh.dsp.mwf._spatial": "src/micmesh/dsp/mwf/_spatial.c",
-    "micmesh.dsp.mwf._cues": "src/micmesh/dsp/mwf/_cues.c",
 }
 
 HEADERS = ["src/micmesh/dsp/mwf/_kernel.h"]

@@ -9,7 +9,8 @@ import numpy as np
 import pytest
 
 from micmesh.commands.cli import main
-from micmesh.dsp.mwf.separator import Channel, Estimate, Separator
+from micmesh.dsp.mwf.estimate import Channel, Estimate
+from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import Samples
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Message, Signal

@@ -1,76 +1,69 @@
-"""The guard passes a clean microphone untouched, filters a noisy one, mutes other voices, and ignores level."""
+"""The guard passes a clean microphone untouched, filters a noisy one, and mutes other voices."""
 
 from dataclasses import replace
 
 import numpy as np
 import pytest
 from scipy import signal
+from scipy.special import logit
 
 from micmesh.common import to_pcm16
 from micmesh.dsp.guard import Guard, GuardDecision
-from micmesh.dsp.guard.features import Observer
 from micmesh.dsp.guard.fragility import fragile_ends, is_faint
-from micmesh.dsp.guard.policy import PLAIN, SILENCE, Opinion, choose, error_costs
-from micmesh.dsp.mwf.estimate import Estimate, Evidence
-from micmesh.dsp.mwf.residual import RESIDUAL_FEATURES
+from micmesh.dsp.mwf.estimate import Estimate, Outlook
 from micmesh.dsp.primitives.highpass import highpass
-from micmesh.dsp.primitives.stft import BINS
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ
 
-ONE = np.ones(1)
+
+def outlook_of(errors: list[float], risks: list[float]) -> Outlook:
+    return Outlook(logit(risks)[:, None], np.log(errors))
 
 
-def estimate_at(level: float, seed: int) -> Estimate:
+def estimate_at(level: float, seed: int, risk: float = 1e-9) -> Estimate:
     voice, noise = level * np.random.default_rng(seed).standard_normal((2, BLOCK), np.float32)
-    powers, classes = np.full(4, level**2), np.array([0.9, 0.5, 0, 0.1])
-    error, origins = np.full(BINS, level**2 / 9), np.zeros((RESIDUAL_FEATURES, 2))
-    evidence = Evidence(
-        error, 2 * powers, powers, powers, classes, classes, 99 * classes, origins, np.ones(3), 0, 50, 50
-    )
-    return Estimate(voice, voice + noise, ((1, 0), (2, 0)), level / 3, False, evidence)
+    outlook = outlook_of([0.02, 0.05, 0.15, 0.5, 0.5], [risk, risk, risk, 0.99])
+    return Estimate(voice, voice + noise, ((1, 0), (2, 0)), 1.0, BLOCK * level**2, outlook)
 
 
-def test_features_do_not_depend_on_the_level() -> None:
-    loud, quiet = Observer(), Observer()
-    for seed in range(20):
-        expected = loud.look(estimate_at(0.3, seed)).features
-        np.testing.assert_allclose(quiet.look(estimate_at(3e-4, seed)).features, expected, atol=1e-3)
+def between_turns() -> Estimate:
+    outlook = outlook_of([1e-4, 0.04, 0.2, 1e-4, 1], [1e-7] * 4)
+    return replace(estimate_at(0.1, 0), active=1e-4, outlook=outlook)
 
 
-@pytest.mark.parametrize(("risk", "caution", "option"), [(1e-9, 1, 0), (1e-2, 1, PLAIN), (1e-2, 1e-4, 0)])
-def test_gain_is_given_up_as_risk_and_caution_rise(risk: float, caution: float, option: int) -> None:
-    opinion = Opinion(np.ones((1, 12)), np.array([[0.02, 0.05, 0.15, 0.5, 0.5]]), np.array([[risk, risk, risk, 1, 0]]))
-    assert choose(error_costs(opinion, ONE, np.array([True])), opinion.risks, ONE, np.array([False]), caution) == [
-        option
-    ]
+@pytest.mark.parametrize(("risk", "caution", "filtered"), [(1e-9, 1, True), (0.1, 1, False), (0.1, 1e-4, True)])
+def test_gain_is_given_up_as_risk_and_caution_rise(risk: float, caution: float, filtered: bool) -> None:
+    assert Guard(caution).decide(estimate_at(0.1, 0, risk)).filtered == filtered
 
 
-def test_one_node_alone_is_never_filtered() -> None:
-    opinion = Opinion(np.ones((1, 12)), np.array([[0, 0, 0, 0.4, 0.6]]), np.zeros((1, 5)))
-    assert choose(error_costs(opinion, ONE, np.array([False])), opinion.risks, ONE, np.array([False]), 1) == [SILENCE]
-    alone = replace(estimate_at(0.1, 0), channels=((1, 0), (1, 1)))
-    assert not any(Guard(caution).judge(alone).filtered for caution in (0, 1))
-
-
-@pytest.mark.parametrize(("resting", "option"), [(False, PLAIN), (True, SILENCE)])
-def test_a_slight_doubt_opens_a_stream_within_a_turn_but_not_between_turns(resting: bool, option: int) -> None:
-    opinion = Opinion(np.ones((1, 12)), np.array([[1, 1, 1, 1e-3, 1]]), np.array([[1, 1, 1, 2e-3, 0]]))
-    costs = error_costs(opinion, ONE, np.array([False]))
-    assert choose(costs, opinion.risks, ONE, np.array([resting]), 1) == [option]
+def test_a_pause_is_filtered_and_only_a_longer_silence_is_muted() -> None:
+    guard = Guard(1)
+    guard.decide(estimate_at(0.1, 0))
+    decisions = [guard.decide(between_turns()) for _ in range(40)]
+    assert decisions[0].filtered
+    assert decisions[-1].samples is None
 
 
 def test_a_resting_stream_is_not_muted_while_its_talker_may_be_speaking_elsewhere() -> None:
-    guard, heard = Guard(1e-6), estimate_at(0.1, 0)
-    assert heard.evidence
-    others = np.array([0, 1, 0, 0.1])
-    quiet = replace(heard, voice=0 * heard.voice, evidence=replace(heard.evidence, audible=others, activity=others))
-    assert [guard.judge(quiet) for _ in range(40)][-1].samples is not quiet.reference
-    assert guard.judge(quiet, elsewhere=True).samples is quiet.reference
+    guard, quiet = Guard(1e-6), between_turns()
+    assert [guard.decide(quiet) for _ in range(40)][-1].samples is not quiet.reference
+    assert guard.decide(quiet, elsewhere=True).samples is quiet.reference
 
 
-def test_with_no_evidence_the_reference_goes_out_as_it_is() -> None:
-    estimate = replace(estimate_at(0.1, 0), evidence=None)
-    assert Guard(1).judge(estimate).samples is estimate.reference
+def test_a_blend_fades_from_one_depth_to_the_next() -> None:
+    guard, estimate = Guard(1), estimate_at(0.1, 0)
+    assert estimate.reference is not None
+    guard.decide(estimate)
+    shallow = guard.decide(replace(estimate, outlook=outlook_of([0.02, 0.05, 0.15, 0.5, 0.5], [0.1, 0.1, 1e-9, 0.99])))
+    assert shallow.samples is not None
+    depths = (shallow.samples - estimate.reference) / (estimate.voice - estimate.reference)
+    assert depths[0] == pytest.approx(1, abs=0.01)
+    assert depths[-1] < 0.7
+    assert abs(np.diff(depths)).max() < 0.02
+
+
+def test_with_no_outlook_the_reference_goes_out_as_it_is() -> None:
+    estimate = replace(estimate_at(0.1, 0), outlook=None)
+    assert Guard(1).decide(estimate).samples is estimate.reference
 
 
 def test_rumble_goes_and_the_voice_keeps_its_phase() -> None:
@@ -92,9 +85,9 @@ def test_an_end_is_fragile_if_a_cut_there_would_ring_through_the_frames_margin(s
 
 @pytest.mark.parametrize(("noise_dbfs", "spoiled"), [(-88, False), (-96, True)])
 def test_a_plain_frame_is_faint_if_rounding_it_would_cost_a_decibel(noise_dbfs: float, spoiled: bool) -> None:
-    estimate = replace(estimate_at(10 ** (noise_dbfs / 20) / 2**0.5, 0), evidence=None)
+    estimate = replace(estimate_at(10 ** (noise_dbfs / 20) / 2**0.5, 0), outlook=None)
     guard = Guard(1)
-    verdict = guard.judge(estimate)
-    assert verdict.samples is not None
-    rounding = to_pcm16(verdict.samples) / 32768 - verdict.samples
-    assert (rounding.var() > 0.26 * verdict.samples.var()) == spoiled == is_faint(verdict, guard.floor_rms)
+    decision = guard.decide(estimate)
+    assert decision.samples is not None
+    rounding = to_pcm16(decision.samples) / 32768 - decision.samples
+    assert (rounding.var() > 0.26 * decision.samples.var()) == spoiled == is_faint(decision, guard.floor_rms)

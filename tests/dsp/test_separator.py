@@ -5,9 +5,9 @@ from functools import cache
 
 import numpy as np
 import pytest
-from numpy.typing import NDArray
 
-from micmesh.dsp.mwf.separator import Channel, Estimate, Separator
+from micmesh.dsp.mwf.estimate import Channel, Estimate
+from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.stft import OVERLAP, analyse, synthesise
 from micmesh.dsp.primitives.units import BLOCK, Samples
 from tests.dsp.toy_room import LATE, SLOTS, Room, frames_of, room
@@ -64,52 +64,37 @@ def test_a_talker_among_three_is_much_cleaner_than_at_the_reference() -> None:
     assert gain_db(undisturbed(), room()) > 12
 
 
+def foretold_error(estimate: Estimate) -> float:
+    assert estimate.outlook and estimate.reference is not None
+    return float(np.exp(estimate.outlook.log_errors[0]) * estimate.reference.var())
+
+
 def test_the_predicted_error_is_near_the_true_one() -> None:
-    predicted = np.mean([estimate.error_rms**2 for estimate in undisturbed()[LATE]])
+    predicted = np.mean([foretold_error(estimate) for estimate in undisturbed()[LATE]])
     actual = np.mean(np.square(voices(undisturbed())[LATE] - room().voice[LATE]))
     assert abs(10 * np.log10(predicted / actual)) < 8
 
 
-def test_it_dozes_while_others_talk_and_never_through_its_own_talker() -> None:
-    dozing = np.array([estimate.dozing for estimate in undisturbed()])
+def test_it_knows_when_its_talker_speaks() -> None:
+    active = np.array([estimate.active for estimate in undisturbed()])
     energy = np.square(room().voice[:-1]).sum(1)
-    assert dozing[55:105].mean() > 0.4
-    assert not dozing[energy > 0.01 * energy[LATE].mean()].any()
-    assert not voices(undisturbed())[dozing].any()
+    assert np.median(active[55:105]) < 0.05
+    assert np.median(active[energy > 0.01 * energy[LATE].mean()]) > 0.9
 
 
-def asleep(estimates: list[Estimate]) -> NDArray[np.bool_]:
-    return np.array([estimate.dozing and estimate.evidence is None for estimate in estimates])
+def test_one_node_alone_is_never_filtered() -> None:
+    separator = Separator()
+    separator.arrange([(0, 0), (0, 1)], references(1), [100])
+    for slot in range(4):
+        estimate = separator.push({(0, mic): room().mics[mic, slot] for mic in range(2)}, {})[100]
+    assert estimate.outlook is None
 
 
-def monologue() -> Samples:
-    """Talker 0 has a turn, and then talker 1 goes on for long enough to be known."""
-    mics = room(3, 12).mics
-    return np.concatenate([mics[:, :76], mics[:, 44:76], mics[:, 44:76]], axis=1)
+def test_a_frame_that_straddles_a_change_of_reference_is_not_filtered() -> None:
+    def move(separator: Separator, slot: int, _: dict[Channel, Samples]) -> None:
+        separator.arrange(channels(6), references(3) | {100: (3 if slot >= 20 else 0, 0)}, [100])
 
-
-def test_between_turns_it_sleeps_through_many_frames_unless_told_to_stay_up() -> None:
-    assert asleep(run(monologue()))[85:].mean() > 0.3
-    assert not asleep(run(monologue(), meddle=lambda separator, *_: separator.stay_up())).any()
-
-
-def test_it_never_sleeps_without_its_talkers_path() -> None:
-    def unaim(separator: Separator, *_: object) -> None:
-        separator.aim({stream: path for stream, path in room(3, 12).paths.items() if stream != 100})
-
-    assert not asleep(run(monologue(), meddle=unaim)).any()
-
-
-@pytest.mark.parametrize("moved", [False, True])
-def test_it_does_not_sleep_through_the_first_frame_of_a_turn(moved: bool) -> None:
-    """If the talker has moved, neither its shape nor its path fits, and only its reference hears it."""
-    slots = np.flatnonzero(asleep(run(monologue()))) + 1
-    for slot in slots[:: len(slots) // 3]:
-        mics, burst = monologue()[:, : slot + 1], monologue()[:, 10:40].reshape(12, -1, 2, BLOCK)
-        burst = burst[:, burst[0].std((1, 2)).argmax()]
-        heard = slice(1 if moved else None)
-        mics[heard, slot - 1 :] += burst[heard]
-        assert not asleep(run(mics))[-1]
+    assert [each.outlook is None for each in run(room().mics[:, :22], meddle=move)[18:]] == [False, True, False]
 
 
 @pytest.mark.parametrize("scale", [2**-12, 2**15])
@@ -152,9 +137,10 @@ def test_reordering_channels_and_talkers_keeps_all_that_was_learned() -> None:
     assert gain_db(run(room().mics[:, :140], meddle=reorder), room(), soon) > gain_db(undisturbed(), room(), soon) - 1
 
 
-def test_channels_that_were_dropped_for_seconds_are_useful_at_once_when_they_return() -> None:
+def test_channels_that_were_unheard_for_seconds_are_useful_at_once_when_they_return() -> None:
     def drop(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
-        separator.arrange(channels(3 if 110 <= slot < 140 else 6), references(3), [100])
+        for channel in channels(6)[3:] if 110 <= slot < 140 else ():
+            del blocks[channel]
 
     soon = slice(142, 150)
     assert gain_db(run(room().mics[:, :152], meddle=drop), room(), soon) > gain_db(undisturbed(), room(), soon) - 3
@@ -197,13 +183,13 @@ def test_it_separates_with_no_paths_too() -> None:
     assert gain_db(run(room().mics, meddle=lambda separator, slot, blocks: separator.aim({})), room()) > 9
 
 
-def test_a_channel_that_never_arrives_does_not_swell_in_the_shapes() -> None:
+def test_a_channel_that_never_arrives_does_not_swell_in_the_covariances() -> None:
     separator = Separator()
     separator.arrange(channels(7), references(3), [100])
     for slot in range(4 * SLOTS):
         separator.push(dict(zip(channels(6), room().mics[:, slot % SLOTS], strict=True)), {})
-    for band in separator._filter.bands:
-        assert 1e-3 < np.median(band.shapes._shape[:3, :, -1]) < 10
+    for band in separator.filter.model.bands:
+        assert 1e-3 < np.median(band.covariances.levels[:3, -1]) < 10
 
 
 def test_the_plain_reference_spans_the_same_samples_as_the_voice() -> None:
@@ -226,15 +212,13 @@ def test_after_a_gap_nothing_from_before_it_is_heard() -> None:
     first, second = run(room().mics[:, :22], meddle=gap)[19:]
     assert first.reference is None
     assert not first.voice.any()
-    assert (
-        np.square(second.voice - room().voice[20])[OVERLAP:].sum() < 0.1 * np.square(room().voice[20, OVERLAP:]).sum()
-    )
+    assert np.square(second.voice - room().voice[20]).sum() < 0.1 * np.square(room().voice[20]).sum()
 
 
 def test_a_model_that_has_overflowed_heals() -> None:
     def spoil(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
         if slot == 5:
-            separator._filter.bands[0].shapes._shape[0] = np.inf
+            separator.filter.model.bands[0].covariances._matrices[0] = np.inf
 
     estimates = run(room().mics, meddle=spoil)
     assert np.isfinite(voices(estimates)).all()
@@ -262,7 +246,7 @@ def test_a_stream_is_mature_only_once_its_own_talker_has_spoken() -> None:
 def test_a_forgotten_talker_is_learned_afresh_and_the_others_are_kept() -> None:
     def meddle(separator: Separator, slot: int, _: dict[Channel, Samples]) -> None:
         if slot == 60:  # talker 1 is speaking
-            assert [separator.may_be_sounding(stream) for stream in (101, 102, 999)] == [True, False, True]
+            assert [separator.speaking_chance(stream) > 0.1 for stream in (101, 102, 999)] == [True, False, True]
         if slot == 160:
             separator.forget(101)
             separator.arrange(channels(6), references(3), [100])

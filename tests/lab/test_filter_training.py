@@ -1,68 +1,88 @@
-"""The filter's training: its hand-written slopes are the true ones, and following them helps."""
+"""Training follows the very filter that a node runs. These tests need the `train` extra."""
 
+import json
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
-from micmesh.dsp.mwf.covariances import UNKNOWN_SOURCE
-from micmesh.dsp.mwf.filter import WienerFilter, nets_from
-from micmesh.dsp.mwf.observation import observe, power_of
-from micmesh.dsp.mwf.steering import SteeringVectors
-from micmesh.dsp.primitives.stft import BINS, analyse
-from micmesh.dsp.primitives.units import BLOCK, Floats
-from micmesh.lab.rooms import render
-from micmesh.lab.scenario import parse
-from micmesh.lab.scene import Scene
-from micmesh.lab.training.filter.losses import error_slope
-from micmesh.lab.training.filter.material import Material, load_material, save_material
-from micmesh.lab.training.filter.training import fresh_weights, train
+from micmesh.dsp.mwf.grid import analyse
+from micmesh.dsp.mwf.network import Network, trained_weights
+from micmesh.dsp.mwf.separator import Separator
+from tests.dsp.toy_room import room
 
+torch = pytest.importorskip("torch")
+trainable = pytest.importorskip("micmesh.lab.training.filter.trainable")
 
-def started(weights: Floats | None, talkers: int, mics: int) -> WienerFilter:
-    wiener = WienerFilter(None if weights is None else nets_from(weights))
-    wiener.rearrange([None] * talkers, [None] * mics, range(0, mics, mics // talkers))
-    wiener.aim(*np.zeros((2, talkers, mics)))
-    return wiener
-
-
-def test_the_slope_of_the_voices_error_is_what_a_small_change_of_powers_shows() -> None:
-    random, wiener = np.random.default_rng(0), started(None, talkers=2, mics=4)
-    for _ in range(3):
-        frame = random.normal(size=(4, 2 * BINS)).astype(np.float32).view(np.complex64)
-        wiener.separate(frame, np.ones(4, bool), [0, 1])
-    band, classes = wiener.bands[0], np.arange(4, dtype=np.int32)
-    band.guess(observe(frame, np.ones(4, bool), SteeringVectors(*np.zeros((2, 4, 4), np.float32)), None), classes)
-    band.shapes.start(0, band.frame)
-    truth, usual, doubt = band.frame[1::2], np.full(2, 100, np.float32), np.zeros(4, np.float32)
-    power, trim, change = random.uniform(0.5, 1, (3, 4, band.frame.shape[1])).astype(np.float32)
-    trims = np.array([trim - 0.8, np.zeros_like(trim)])
-    change *= 0.02 * np.array([[1], [-1], [0.5], [0]], np.float32)
-
-    def loss(power: Floats) -> float:
-        error = power_of(
-            (band.shapes.fit(band.frame, doubt, classes, power).voices * (1 + trims[0]))[:UNKNOWN_SOURCE] - truth
-        ).sum(1)
-        return float(np.sum(0.5 * np.log(error + 0.001 * usual) + 2.5 * np.log(0.03 * usual + 0.2 * error)))
-
-    measured = (loss(power * np.exp(change)) - loss(power * np.exp(-change))) / 2
-    band.fit = band.shapes.fit(band.frame, doubt, classes, power)
-    assert np.isclose(np.sum(error_slope(band, band.fit, trims, truth, usual)[0] * change), measured, rtol=0.03)
+RECIPE = """
+seed = 1
+[[stage]]
+first_seed = 3
+rooms = 1
+duration_s = 6
+tidy_share = 1
+oracle_share = 1
+synthetic_share = 1
+steps = 3
+frames_per_step = 2
+learning_rate = 1e-3
+loss = { promise = 0.3, margin = 0.3, powers = 0.3, activity = 0.5, risk = 0.3 }
+"""
 
 
-def error_db(weights: Floats, material: Material) -> float:
-    talkers, members, samples = material.signals.shape
-    wiener, error = started(weights, talkers, talkers * members), 0.0
-    for start in range(0, samples - BLOCK, BLOCK):
-        frame = analyse(material.signals[..., start : start + 2 * BLOCK]).reshape(-1, BINS)
-        voices = wiener.separate(frame, np.ones(len(frame), bool), [*range(talkers)]).voices[:talkers]
-        error += power_of(voices - analyse(material.voices[:, start : start + 2 * BLOCK])).sum()
-    return float(10 * np.log10(error))
+def warmed_up(network: Network) -> Separator:
+    separator, channels = Separator(network), [(node, 0) for node in range(6)]
+    separator.arrange(channels, {100 + talker: (talker, 0) for talker in range(3)}, [100])
+    for slot in range(120, 130):
+        separator.push(dict(zip(channels, room().mics[:, slot], strict=True)), {})
+    return separator
 
 
-def test_a_little_training_beats_none(tmp_path: Path) -> None:
-    room = {"name": "school", "layout": "boardroom", "size_m": [8, 5, 3], "rt60_s": 0.3, "nodes": 6, "talkers": 2}
-    (folder,) = render(parse({"duration_s": 20, "room": [room | {"at_once": 1.5}]})).values()
-    save_material(Scene.load(folder), np.random.default_rng(0), tmp_path)
-    material, fresh = load_material(tmp_path), fresh_weights(np.random.default_rng(0))
-    assert material.paths[-1, :, :, :, 1].any(axis=(1, 2)).all()
-    assert error_db(train(fresh, [tmp_path], frames=600, jobs=1), material) < error_db(fresh, material) - 0.5
+def last_voice(network: Network) -> tuple[Separator, np.ndarray]:
+    separator = warmed_up(network)
+    found = separator.filter.separate(analyse(room().mics[:, 129:131].reshape(6, -1)), np.ones(6, bool), [0])
+    assert separator.filter.trace
+    return separator, found.voices / separator.filter.trace.seen.amplitude
+
+
+@pytest.mark.parametrize("layer", ["powers.out", "mic_noise.out", "gains.out"])
+def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(layer: str) -> None:
+    weights = {name: torch.tensor(array, requires_grad=True) for name, array in trained_weights().items()}
+    network = trainable.TrainableNetwork(weights)
+    separator, _ = last_voice(network)
+    head = layer.partition(".")[0]
+    voices = trainable.voices_of(
+        separator.filter, network.outputs, trainable.powers_of(separator.filter, network.outputs)
+    )
+    np.testing.assert_allclose(voices.detach().numpy(), last_voice(Network())[1], atol=0.03)
+    (slopes,) = torch.autograd.grad(voices.abs().square().sum(), network.outputs[head])
+
+    class Nudged(Network):
+        frames, by = 0, 0.0
+
+        def _output(self, name: str, values: np.ndarray) -> np.ndarray:
+            self.frames += name == "powers"
+            if self.frames == 10 and name in (head, "gains"):  # no gradient is taken through the post-filter's features
+                values = np.asarray(network.outputs[name].detach())
+                return values + self.by * np.asarray(slopes.sign()) if name == head else values
+            return values
+
+    def energy(by: float) -> float:
+        nudged = Nudged()
+        nudged.by = by
+        return float(np.square(abs(last_voice(nudged)[1])).sum(dtype=float))
+
+    assert (energy(0.01) - energy(-0.01)) / 0.02 == pytest.approx(float(slopes.abs().sum()), rel=0.03)
+
+
+def test_the_same_recipe_gives_the_same_weights_and_they_say_how_they_were_made(tmp_path: Path) -> None:
+    (tmp_path / "recipe.toml").write_text(RECIPE)
+    command = [sys.executable, "-m", "micmesh", "train-filter", "--recipe", "recipe.toml", "--examples", "rooms"]
+    for name in "ab":
+        subprocess.run([*command, "--jobs", "2", "--commit", "abc", "--out", f"{name}.npz"], cwd=tmp_path, check=True)
+    first, second = (np.load(tmp_path / f"{name}.npz") for name in "ab")
+    assert all(np.array_equal(first[name], second[name]) for name in first)
+    assert json.loads(str(first["provenance"]))[0]["commit"] == "abc"
+    assert not np.array_equal(first["powers.out.bias"], 0 * first["powers.out.bias"])

@@ -1,41 +1,65 @@
-"""Trains the Wiener filter's nets again: renders the training rooms, learns in them, and writes the weights.
+"""Trains the network of the Wiener filter and the guard: builds the training rooms, learns in them, writes the weights.
 
-The filter loads dsp/mwf/weights.npz. With new ones there, the guard must be trained again too.
+    micmesh train-filter --speech voices --noises noises --examples /big/disk --out src/micmesh/dsp/mwf/weights.npz
 
-    micmesh train-filter --speech LibriSpeech --out weights.npz
+On several machines, start the same command on each with its own --machine. Machine 0 writes the weights.
+A step's batch grows with the number of workers, which the weights record. A room takes about 0.2 GB of disk.
 """
 
 import argparse
-import os
-import tempfile
+import json
 from pathlib import Path
 
+import msgspec
 import numpy as np
+import torch
 
-from micmesh.lab.rooms import render
-from micmesh.lab.scene import Scene
-from micmesh.lab.training.curriculum import scenario_for
-from micmesh.lab.training.filter.material import save_material
-from micmesh.lab.training.filter.training import fresh_weights, train
-
-_FIRST_SEED = 500
-_SYNTHETIC_EVERY = 10  # one room in ten has the synthetic voices that the demo uses
+from micmesh.common import log_as_json
+from micmesh.dsp.mwf.network import load_weights
+from micmesh.lab.rooms.workers import job_limit
+from micmesh.lab.training.filter.dataset import Dataset, Sounds
+from micmesh.lab.training.filter.recipe import DEFAULT_RECIPE, load_recipe
+from micmesh.lab.training.filter.trainable import first_weights
+from micmesh.lab.training.filter.training import Machines, train
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--speech", type=Path, required=True, help="a folder in LibriSpeech layout")
-    parser.add_argument("--out", type=Path, required=True, help="the .npz file to write")
-    parser.add_argument("--rooms", type=int, default=48, help="each takes about 0.6 GB of disk")
-    parser.add_argument("--frames", type=int, default=800_000, help="each takes about 7 ms of one core")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    add = parser.add_argument
+    add("--out", type=Path, required=True, help="the .npz file to write")
+    add("--examples", type=Path, required=True, metavar="DIR", help="where the rooms are kept, and found again")
+    add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
+    add("--noises", type=Path, metavar="DIR", help="recorded noises (default: made-up ones)")
+    add("--responses", type=Path, metavar="FILE.npy", help="measured responses, to cut microphones' filters from")
+    add("--recipe", type=Path, default=DEFAULT_RECIPE, metavar="FILE.toml")
+    add("--stage", type=int, metavar="N", help="only this stage, counted from 0, starting from the weights in --resume")
+    add("--resume", type=Path, metavar="FILE.npz")
+    add("--commit", default="", help="of the code, to record in the weights")
+    add("--jobs", type=int, default=job_limit(), metavar="N", help="workers on this machine")
+    add("--machines", type=int, default=1, metavar="N")
+    add("--machine", type=int, default=0, metavar="N", help="which of them this is, counted from 0")
+    add("--first", default="127.0.0.1:8790", metavar="HOST:PORT", help="where machine 0 listens")
 
 
 def run(arguments: argparse.Namespace) -> int:
-    with tempfile.TemporaryDirectory() as scratch:
-        folders = {seed: Path(scratch, str(seed)) for seed in range(_FIRST_SEED, _FIRST_SEED + arguments.rooms)}
-        for seed, folder in folders.items():
-            (room,) = render(scenario_for(seed), arguments.speech if seed % _SYNTHETIC_EVERY else None).values()
-            save_material(Scene.load(room), np.random.default_rng(seed), folder)
-        weights = train(fresh_weights(np.random.default_rng(0)), [*folders.values()], arguments.frames, arguments.jobs)
-    np.savez(arguments.out, weights=weights)
+    log_as_json()
+    torch.set_num_threads(1)
+    recipe = load_recipe(arguments.recipe)
+    weights, history = first_weights(recipe.seed), []
+    if arguments.resume:
+        history = json.loads(str(np.load(arguments.resume)["provenance"]))
+        weights = {name: torch.tensor(array) for name, array in load_weights(arguments.resume).items()}
+    machines = Machines(arguments.first, arguments.machines, arguments.machine, arguments.jobs)
+    machines.join()
+    sounds = Sounds(arguments.speech, arguments.noises, arguments.responses)
+
+    def save() -> None:
+        arrays = {name: tensor.detach().numpy().astype(np.float16) for name, tensor in weights.items()}
+        np.savez_compressed(arguments.out, allow_pickle=False, provenance=json.dumps(history), **arrays)
+
+    for stage in recipe.stage if arguments.stage is None else [recipe.stage[arguments.stage]]:
+        readers = sorted(path.name for path in sounds.speech.iterdir() if path.is_dir()) if sounds.speech else []
+        workers = {"machines": machines.total, "workers_each": machines.workers, "torch": str(torch.__version__)}
+        history.append({"commit": arguments.commit, "seed": recipe.seed, "readers": readers, **workers})
+        history[-1] |= msgspec.to_builtins(stage)
+        train(weights, stage, Dataset(arguments.examples, sounds, stage), machines, recipe.seed, save)
     return 0

@@ -6,7 +6,6 @@ from random import Random
 
 from msgspec.structs import replace
 
-from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.node.coordinator.election import Election
@@ -25,7 +24,7 @@ from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link, Role
 from micmesh.protocol.messages import Beacon, Signal, SnapshotRequest, Topic, TrackSnapshot, inbox_topic
 from micmesh.protocol.plan_follower import PlanFollower
-from micmesh.protocol.station import Append, Arrival, Capture, Effect, Input, Note, Overslept, Synced
+from micmesh.protocol.station import Append, Arrival, Capture, Effect, Input, Overslept, Synced
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _UNTIMED_STEP_S = 0.1
@@ -182,9 +181,6 @@ class Node:
         self._sketcher.push_block(slot, block)
         if self._head:
             self._head.hear(slot, block)
-        if self._settings.explain:
-            start_s, stop_s = (self._time.local_s(frame_start_s(each)) for each in (slot, slot + 1))
-            self._link.emit(Note("span", {"slot": slot, "start_s": start_s, "stop_s": stop_s}))
 
     def _update_head_role(self, slot: int) -> None:
         me, lately, newest = self._link.me, self._plans.at(slot - 3), self._plans.newest

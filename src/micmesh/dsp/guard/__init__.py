@@ -1,6 +1,7 @@
-"""The guard: sends as much of the filter's work as is safe, and else the plain reference, or silence.
+"""The guard: sends as much of the filter's work as is safe, and else the reference passthrough, or silence.
 
-No blind filter is never worse than its best microphone, so the 1 dB promise is kept by judging every block.
+No blind filter is never worse than its best microphone, so the 1 dB promise is kept by a decision on every frame.
+`policy.py` makes it, from the outlook of the network's risk head.
 """
 
 import math
@@ -9,25 +10,15 @@ from dataclasses import dataclass
 import numpy as np
 
 from micmesh.dsp.codec import NoiseFloor
-from micmesh.dsp.guard.features import BAND_WIDTHS, Observer
-from micmesh.dsp.guard.policy import (
-    DEPTHS,
-    MEAN_COST_RATE,
-    PLAIN,
-    SILENCE,
-    choose,
-    error_costs,
-    trained_policy,
-    trouble,
-)
-from micmesh.dsp.mwf.estimate import Estimate
-from micmesh.dsp.primitives.fft import idct
+from micmesh.dsp.guard.policy import Policy
+from micmesh.dsp.mwf.estimate import PASSTHROUGH, SILENCE, Estimate
+from micmesh.dsp.mwf.network import DEPTHS
 from micmesh.dsp.primitives.units import BLOCK, Samples
 
 _STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
 _STEP_PER_FLOOR = 0.6
-_FIRST_MEAN_COST = 10.0
 _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest block so far may be loud
+_FADE = np.minimum(np.arange(BLOCK, dtype=np.float32) / 192, 1)  # from one depth to the next
 
 
 @dataclass(frozen=True)
@@ -40,11 +31,10 @@ class GuardDecision:
 
 class Guard:
     def __init__(self, caution: float) -> None:
-        self._caution = caution
-        self._observer = Observer()
+        self._policy = Policy(caution)
         self._floor = NoiseFloor()
         self._blocks = 0
-        self._mean_cost = np.full(1, _FIRST_MEAN_COST)
+        self._depth = 1.0
 
     @property
     def floor_rms(self) -> float:
@@ -54,36 +44,22 @@ class Guard:
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
 
-    def judge(self, estimate: Estimate, elsewhere: bool = False) -> GuardDecision:
+    def decide(self, estimate: Estimate, elsewhere: bool = False) -> GuardDecision:
         """`elsewhere` says that the talker may be speaking from a place that the filter takes for another's."""
-        reference = estimate.reference
+        reference, outlook = estimate.reference, estimate.outlook
         assert reference is not None
         self._floor.update(reference)
         self._blocks += 1
-        plain_step = _STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
-        if estimate.evidence is None and estimate.dozing:
-            return GuardDecision(None)
-        if estimate.evidence is None:
-            return GuardDecision(reference, plain_step, noise_power=self._floor.rms**2)
-        if not self._caution and estimate.joint:
-            return GuardDecision(
-                estimate.voice, max(_STEP_PER_ERROR * estimate.error_rms, plain_step / 4), filtered=True
-            )
-        if not self._caution:
-            return GuardDecision(None if estimate.dozing else reference, plain_step)
-
-        look = self._observer.look(estimate)
-        opinion = trained_policy().consider(look.features[None])
-        costs = error_costs(opinion, np.array([look.heard / look.level]), np.array([estimate.joint]))
-        self._mean_cost += MEAN_COST_RATE * (trouble(costs, opinion.risks) - self._mean_cost)
-        option = int(choose(costs, opinion.risks, self._mean_cost, np.array([look.resting]), self._caution)[0])
-        if elsewhere and look.resting:
-            option = PLAIN
-        step = _STEP_PER_ERROR * float(np.sqrt(opinion.errors[0, option] * look.heard / BLOCK))
-        noise_power = float(opinion.errors[0, PLAIN] * look.heard / BLOCK)
+        power = float(np.dot(reference, reference)) / BLOCK
+        option = self._policy.choose(outlook, estimate.active, power * BLOCK / estimate.usual_energy, elsewhere)
+        errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
+        step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])
         if option == SILENCE:
+            self._depth = 1.0
             return GuardDecision(None)
-        if option == PLAIN:
+        if option == PASSTHROUGH:
+            self._depth = DEPTHS[-1]
+            plain_step = _STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
             return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)
-        removed = idct(DEPTHS[option] * np.repeat(opinion.gains[0], BAND_WIDTHS) * look.removed)
-        return GuardDecision((reference - removed).astype(np.float32), step, filtered=True, noise_power=noise_power)
+        depth, self._depth = self._depth + (DEPTHS[option] - self._depth) * _FADE, DEPTHS[option]
+        return GuardDecision(reference + depth * (estimate.voice - reference), step, True, noise_power)

@@ -11,17 +11,17 @@ _ROUNDING_RMS = 2.0**-15 / 12**0.5  # of a stream's 16 bits: -101 dBFS
 _FAINT_RMS = 2.8 * _ROUNDING_RMS  # at which rounding takes half of the 1 dB
 
 
-def fragile_ends(verdict: GuardDecision) -> tuple[bool, bool]:
+def fragile_ends(decision: GuardDecision) -> tuple[bool, bool]:
     """Whether its start and its end are far above the noise. A filtered frame has a margin, and so bears more."""
-    if verdict.samples is None:
+    if decision.samples is None:
         return False, False
-    most = _EDGE * verdict.noise_power * (_FILTERED_LOUD if verdict.filtered else _PLAIN_LOUD)
-    start, end = verdict.samples[:_EDGE], verdict.samples[-_EDGE:]
+    most = _EDGE * decision.noise_power * (_FILTERED_LOUD if decision.filtered else _PLAIN_LOUD)
+    start, end = decision.samples[:_EDGE], decision.samples[-_EDGE:]
     return bool(np.dot(start, start) > most), bool(np.dot(end, end) > most)
 
 
-def is_faint(verdict: GuardDecision, floor_rms: float) -> bool:
+def is_faint(decision: GuardDecision, floor_rms: float) -> bool:
     """Whether its microphone has so little noise that rounding to 16 bits would add a good part to it."""
-    if verdict.samples is None or floor_rms > _FAINT_RMS:
+    if decision.samples is None or floor_rms > _FAINT_RMS:
         return False
-    return not verdict.filtered or verdict.noise_power < _FAINT_RMS**2
+    return not decision.filtered or decision.noise_power < _FAINT_RMS**2

@@ -1,96 +1,48 @@
-"""The guard's choice, from features alone: the option with the least expected error plus the price of its risk.
+"""Chooses how to send a frame: the option with the least expected error, plus the price of its risk.
 
-One net says how much of what the filter removed should really come out of each band. A jury of others then predicts,
-for each option, the error that it leaves and the chance that it breaks the 1 dB promise.
+`gain_db` is a mean of logarithms, so an error is counted against the stream's usual error, and not against its voice.
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass
-from functools import cache
-from pathlib import Path
-from typing import NamedTuple, Self
-
 import numpy as np
-from numpy.typing import NDArray
 from scipy.special import expit
 
-from micmesh.dsp.guard.net import Layer, activations
-from micmesh.dsp.primitives.units import Floats
+from micmesh.dsp.mwf.estimate import PASSTHROUGH, SILENCE, Outlook
 
-WEIGHTS = Path(__file__).with_name("weights.npz")
-
-DEPTHS = np.array([1.0, 0.75, 0.5])  # options 0 to 2 remove this share of what the gains say
-SILENCE, PLAIN = len(DEPTHS), len(DEPTHS) + 1  # the plain reference, last, is the one option with no risk
-OPTIONS = PLAIN + 1
-MARGINS_DB = np.array([-0.8, 0.5, 2.0, 4.0])  # misses are rare, so the jury also learns from near misses
-
-MEAN_COST_RATE = 0.04  # a frame
-
-# Of a broken promise, by option. Between turns the alternative to silence is other people's words, in the captions.
-_PRICES = np.array([1e3, 1e3, 1e3, 3e3, 0])
-_PRICES_AT_REST = np.array([1e3, 1e3, 1e3, 500, 0])
-_TROUBLE_PRICE = 1e4
-_USUAL_ERROR = 0.02  # of a filtered frame, over the talker's mean power
-_LOUDEST = 5.0  # beyond this, it is likelier that the mean is wrong than that so much is at stake
+_PRICE = 400.0  # of a broken promise, in usual errors
+_SWITCH_COST = 0.4
+_SILENCE_SAVING = 0.01
+_LEAK_WEIGHT = 2.0
+_FIRST_ERROR, _FIRST_FRAMES, _ERROR_KEEP = 0.05, 20, 0.998
+_MAYBE_SPEAKING = 0.01
+_PAUSE_FRAMES = 12  # within a turn, a pause is filtered rather than muted
 
 
-class Opinion(NamedTuple):
-    gains: Floats  # (frame, band)
-    errors: Floats  # (frame, option), over the energy of the reference
-    risks: Floats  # (frame, option)
-
-
-@dataclass(frozen=True)
 class Policy:
-    blender: Sequence[Layer]
-    jury: Sequence[Layer]
+    """For one stream. `caution` scales the price of risk, and 0 turns the guard off."""
 
-    @classmethod
-    def load(cls, file: Path) -> Self:
-        with np.load(file) as stored:
-            arrays = [stored[name].astype(np.float32) for name in stored.files]
-        layers = [Layer(*pair) for pair in zip(arrays[::2], arrays[1::2], strict=True)]
-        return cls(layers[: len(layers) // 2], layers[len(layers) // 2 :])
+    def __init__(self, caution: float) -> None:
+        self._price = _PRICE * caution
+        self._option = SILENCE
+        self._quiet_frames = 0
+        self._error, self._frames = _FIRST_ERROR * _FIRST_FRAMES, float(_FIRST_FRAMES)
 
-    def save(self, file: Path) -> None:
-        np.savez_compressed(file, *(part.astype(np.float16) for layer in (*self.blender, *self.jury) for part in layer))
-
-    def consider(self, features: Floats) -> Opinion:
-        votes = activations(self.jury, features)[-1]
-        risks = expit(votes[..., OPTIONS :: len(MARGINS_DB)]).mean(0)
-        return Opinion(
-            gains=gains_from(activations(self.blender, features)[-1][0]),
-            errors=np.exp(votes[..., :OPTIONS].mean(0)),
-            risks=np.concatenate([risks, np.zeros((len(risks), 1))], axis=1),
-        )
-
-
-@cache
-def trained_policy() -> Policy:
-    return Policy.load(WEIGHTS)
-
-
-def gains_from(outputs: Floats) -> Floats:
-    gains: Floats = 1.5 * expit(outputs + 0.7)
-    return gains
-
-
-def error_costs(opinion: Opinion, loudness: Floats, joint: NDArray[np.bool_]) -> Floats:
-    """(frame, option), in frames of usual error. `loudness` is the reference's energy over the talker's mean."""
-    costs = opinion.errors * np.minimum(loudness, _LOUDEST)[:, None] / _USUAL_ERROR
-    costs[~joint, :SILENCE] = np.inf  # a frame that names one node must be that node's signal, or silence
-    return costs
-
-
-def trouble(costs: Floats, risks: Floats) -> Floats:
-    """How bad each frame's best option is."""
-    return np.asarray(np.minimum((costs + _TROUBLE_PRICE * risks).min(1), 100))
-
-
-def choose(costs: Floats, risks: Floats, worry: Floats, resting: NDArray[np.bool_], caution: float) -> NDArray[np.intp]:
-    """An option for each frame. `worry` is the running mean of `trouble`.
-
-    Gain is a ratio, so where errors are already large, one more costs little, and is not worth a risk.
-    """
-    prices = caution * np.where(resting[:, None], _PRICES_AT_REST, _PRICES)
-    return np.asarray((np.log1p(costs / (0.3 + worry[:, None])) + prices * risks).argmin(1))
+    def choose(self, outlook: Outlook | None, active: float, energy: float, elsewhere: bool = False) -> int:
+        """`energy` is the reference's, over the talker's usual energy there."""
+        self._quiet_frames = 0 if active > 0.5 else self._quiet_frames + 1
+        is_resting = self._quiet_frames > _PAUSE_FRAMES
+        if outlook is None:
+            self._option = SILENCE if is_resting and active < _MAYBE_SPEAKING else PASSTHROUGH
+        elif elsewhere and is_resting:
+            self._option = PASSTHROUGH
+        else:
+            errors = np.exp(outlook.log_errors) * energy
+            costs = errors * (self._frames / self._error) * (_LEAK_WEIGHT if is_resting else 1)
+            costs[:PASSTHROUGH] += self._price * expit(outlook.margin_logits[:, 0])
+            costs[SILENCE] += -_SILENCE_SAVING if is_resting else np.inf
+            was_plain = self._option == PASSTHROUGH
+            costs[PASSTHROUGH] += -_SWITCH_COST if was_plain and not is_resting else _SWITCH_COST
+            self._option = int(costs.argmin())
+            if not is_resting:
+                self._error = _ERROR_KEEP * self._error + min(errors[self._option], 3)
+                self._frames = _ERROR_KEEP * self._frames + 1
+        return self._option

@@ -1,4 +1,4 @@
-/* What the filter's native loops share: vectors of neighbouring bins, and the checking of arrays from Python. */
+/* What the filter's native loops are made of: vectors of neighbouring bins, and the checking of arrays from Python. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <math.h>
@@ -57,9 +57,6 @@ INLINE void write_bins(void *spectra, int tile, Complex value) {
 /* A signature has a word for each array, with a letter or a digit for each axis; a leading * marks complex numbers.
  * Axes with the same letter must be equally long, and a loop finds that length at n['letter'].
  * Some are fixed: `l` is LANES, `b` is bins, `t` is their tiles, and `p` is the packed square of `m`. */
-#ifndef FIXED_AXES /* a module may fix more */
-#define FIXED_AXES
-#endif
 typedef const int *Sizes;
 typedef void Loop(Sizes n, void **arrays, Real *work);
 enum { MOST_ARRAYS = 20 };
@@ -80,7 +77,7 @@ static int matches(int *n, const Py_buffer *view, const char *word) {
 static PyObject *call(Loop *loop, const char *signature, size_t (*work_vectors)(Sizes), PyObject *arguments) {
     Py_buffer views[MOST_ARRAYS];
     void *arrays[MOST_ARRAYS];
-    int n[128] = {['l'] = LANES, FIXED_AXES}, held = 0, fits = 1;
+    int n[128] = {['l'] = LANES}, held = 0, fits = 1;
     for (const char *word = signature; fits && *word; word += strcspn(word, " "), word += *word == ' ') {
         fits = held < PyTuple_Size(arguments) &&
                !PyObject_GetBuffer(PyTuple_GetItem(arguments, held), views + held, PyBUF_CONTIG);
@@ -101,7 +98,7 @@ static PyObject *call(Loop *loop, const char *signature, size_t (*work_vectors)(
 }
 
 /* Begins the definition of a loop that Python can call, which is given so many vectors to work in.
- * Its `arrays` are its twin's arguments, in order. */
+ * Its `arrays` are the arguments of its numpy reference, in order. */
 #define LOOP(name, signature, vectors) \
     PER_CPU static void name(Sizes n, void **arrays, Real *work); \
     static size_t name##_work(Sizes n) { return vectors; } \

@@ -8,7 +8,7 @@
 
 typedef struct { Complex at[2][2]; } Block;
 enum { PLAIN, ADJOINT };
-enum { AT_ONCE = 4 }; /* classes whose traces are summed together */
+enum { AT_ONCE = 4 }; /* SCMs whose traces are summed together */
 
 #define ENTRIES(i, j) UNROLLED(i, 2) UNROLLED(j, 2)
 #define LOWER(i, j) ((i) * ((i) + 1) / 2 + (j))
@@ -146,9 +146,9 @@ INLINE void apply(const Real *packed, const Complex *x, int m, Complex *out) {
     }
 }
 
-/* u^H R u and the trace of Q R, for AT_ONCE shapes. */
-INLINE void traces(const Real **shapes, const Real *precision, const Complex *u, int m, Real *seen, Real *expected,
-                   Ahead *ahead) {
+/* u^H R u and the trace of Q R, for AT_ONCE SCMs. */
+INLINE void traces(const Real **covariances, const Real *precision, const Complex *u, int m, Real *observed,
+                   Real *expected, Ahead *ahead) {
     Real with_u[AT_ONCE] = {0}, with_q[AT_ONCE] = {0};
     EACH(i, m) {
         EACH(j, i) {
@@ -156,72 +156,63 @@ INLINE void traces(const Real **shapes, const Real *precision, const Complex *u,
             const Complex outer = product(u[i], conjugate(u[j]));
             if (j % 2) fetch(ahead);
             UNROLLED(c, AT_ONCE) {
-                with_u[c] = with_u[c] + shapes[c][k] * outer.re + shapes[c][k + 1] * outer.im;
-                with_q[c] = with_q[c] + shapes[c][k] * precision[k] + shapes[c][k + 1] * precision[k + 1];
+                with_u[c] = with_u[c] + covariances[c][k] * outer.re + covariances[c][k + 1] * outer.im;
+                with_q[c] = with_q[c] + covariances[c][k] * precision[k] + covariances[c][k + 1] * precision[k + 1];
             }
         }
         const int k = i * i + 2 * i; /* the diagonal counts once, and the rest twice */
         const Real outer = power_of(u[i]) / 2, own = precision[k] / 2;
-        UNROLLED(c, AT_ONCE) with_u[c] += shapes[c][k] * outer, with_q[c] += shapes[c][k] * own;
+        UNROLLED(c, AT_ONCE) with_u[c] += covariances[c][k] * outer, with_q[c] += covariances[c][k] * own;
     }
-    UNROLLED(c, AT_ONCE) seen[c] = 2 * with_u[c], expected[c] = 2 * with_q[c];
+    UNROLLED(c, AT_ONCE) observed[c] = 2 * with_u[c], expected[c] = 2 * with_q[c];
 }
 
-LOOP(fit, "stpl c c cb *mb m kpl *mb *cb 6cb", 4 * SQUARE_VECTORS + 3 * (n['c'] + AT_ONCE)) {
+LOOP(fit, "stpl c c cb mb *mb kpl *mb mb *cb 3cb", 4 * SQUARE_VECTORS + 3 * (n['c'] + AT_ONCE)) {
     const uint32_t *places = arrays[1], *references = arrays[2];
-    const float *doubt = arrays[5];
-    const int m = n['m'], half = (m + 1) / 2, classes = n['c'], tiles = n['t'], each = classes * tiles;
-    const Real zero = {0}, tiny = zero + 1e-9f, *shapes[classes + AT_ONCE];
-    Real *explained = arrays[9], *due = explained + each, *voiced = due + each, *error = voiced + each;
-    Real *level = error + each, *posterior = level + each;
-    Real *power = work, *seen = power + classes, *expected = seen + classes + AT_ONCE;
-    Complex *x = (Complex *)(expected + classes + AT_ONCE), *u = x + m;
+    const int m = n['m'], half = (m + 1) / 2, sources = n['c'], tiles = n['t'], each = sources * tiles;
+    const Real *covariances[sources + AT_ONCE], *diagonal = arrays[4];
+    Real *precision_diagonal = arrays[8], *observed = arrays[10], *expected = observed + each, *reach = expected + each;
+    Real *power = work, *with_u = power + sources, *with_q = with_u + sources + AT_ONCE;
+    Complex *x = (Complex *)(with_q + sources + AT_ONCE), *u = x + m;
     Block *rows = (Block *)(u + m), *whitener = rows + half;
     EACH(t, tiles) {
         Real *precision = (Real *)arrays[6] + (size_t)(t % n['k']) * m * m;
-        EACH(c, classes) {
-            const size_t tile = (size_t)(places[c] % n['s']) * tiles + (c == classes - 2 ? 0 : t);
-            shapes[c] = (Real *)arrays[0] + tile * m * m;
+        EACH(c, sources) covariances[c] = (Real *)arrays[0] + ((size_t)(places[c] % n['s']) * tiles + t) * m * m;
+        EACH(c, AT_ONCE) covariances[sources + c] = covariances[sources - 1];
+        EACH(c, sources) power[c] = ((Real *)arrays[3])[c * tiles + t];
+        mix(covariances, power, sources, m, whitener);
+        EACH(i, m) {
+            ENTRY(whitener, i, i).re = 1.0001f * ENTRY(whitener, i, i).re + diagonal[i * tiles + t];
+            x[i] = read_bins(arrays[5], i * tiles + t);
         }
-        EACH(c, AT_ONCE) shapes[classes + c] = shapes[classes - 1];
-        EACH(c, classes) power[c] = ((Real *)arrays[3])[c * tiles + t];
-        mix(shapes, power, classes, m, whitener);
-        EACH(i, m) ENTRY(whitener, i, i).re *= 1 + doubt[i], x[i] = read_bins(arrays[4], i * tiles + t);
-        Ahead ahead = {shapes, classes, m * m, t + 1 < tiles ? 2 * m * m : 0};
+        Ahead ahead = {covariances, sources, m * m, t + 1 < tiles ? 2 * m * m : 0};
         whiten(whitener, half, &ahead);
         write_inverse(whitener, m, precision, &ahead);
         apply(precision, x, m, u);
         EACH(i, m) write_bins(arrays[7], i * tiles + t, u[i]);
+        EACH(i, m) precision_diagonal[i * tiles + t] = precision[i * (i + 2)];
 
-        for (int first = 0; first < classes; first += 2) {
-            Real reach[2] = {0};
-            Complex voice[2] = {0};
+        for (int first = 0; first < sources; first += 2) {
+            Real whitened_power[2] = {0};
+            Complex beam[2] = {0};
             UNROLLED(side, 2) {
-                const int c = lesser(first + side, classes - 1), reference = references[c] % m;
-                EACH(j, 2 * half) rows[j / 2].at[side][j % 2] = read_entry(shapes[c], m, reference, j);
-                EACH(j, m) voice[side] = plus_product(voice[side], rows[j / 2].at[side][j % 2], u[j]);
+                const int c = lesser(first + side, sources - 1), reference = references[c] % m;
+                EACH(j, 2 * half) rows[j / 2].at[side][j % 2] = read_entry(covariances[c], m, reference, j);
+                EACH(j, m) beam[side] = plus_product(beam[side], rows[j / 2].at[side][j % 2], u[j]);
             }
             EACH(i, half) {
                 fetch(&ahead), fetch(&ahead);
                 const Block white = dot(whitener + LOWER(i, 0), rows, i + 1);
-                ENTRIES(down, side) reach[side] += power_of(white.at[down][side]);
+                ENTRIES(down, side) whitened_power[side] += power_of(white.at[down][side]);
             }
-            EACH(side, lesser(2, classes - first)) {
-                const int c = first + side, at = c * tiles + t, reference = references[c] % m;
-                const Complex estimate = scaled(voice[side], power[c]);
-                write_bins(arrays[8], at, estimate);
-                voiced[at] = power_of(estimate), level[at] = shapes[c][reference * (reference + 2)];
-                error[at] = power[c] * at_least(level[at] - power[c] * reach[side], 1e-5f * level[at]);
+            EACH(side, lesser(2, sources - first)) {
+                write_bins(arrays[9], (first + side) * tiles + t, beam[side]);
+                reach[(first + side) * tiles + t] = whitened_power[side];
             }
         }
-        for (int c = 0; c < classes; c += AT_ONCE)
-            traces(shapes + c, precision, u, m, seen + c, expected + c, &ahead);
-        EACH(c, classes) {
-            const int at = c * tiles + t;
-            explained[at] = at_least(power[c] * seen[c], tiny), due[at] = at_least(power[c] * expected[c], tiny);
-            if (c < classes - 2) posterior[at] = (voiced[at] + error[at]) / level[at];
-            else posterior[at] = power[c] * -at_least(-explained[at] / due[at], zero - 10);
-        }
+        for (int c = 0; c < sources; c += AT_ONCE)
+            traces(covariances + c, precision, u, m, with_u + c, with_q + c, &ahead);
+        EACH(c, sources) observed[c * tiles + t] = with_u[c], expected[c * tiles + t] = with_q[c];
     }
 }
 
@@ -239,7 +230,7 @@ LOOP(gather, "tpl tpl tpl *mb b b", 2 * n['m']) {
     const int m = n['m'];
     Complex *u = (Complex *)work;
     EACH(t, n['t']) {
-        Real *gradient = MATRIX(arrays[0]), *evidence = MATRIX(arrays[1]), *precision = MATRIX(arrays[2]);
+        Real *gradient = MATRIX(arrays[0]), *curvature = MATRIX(arrays[1]), *precision = MATRIX(arrays[2]);
         const Real weight = ((Real *)arrays[4])[t], keep = ((Real *)arrays[5])[t];
         EACH(i, m) u[i] = read_bins(arrays[3], i * n['t'] + t);
         EACH(i, m) EACH(j, i + 1) {
@@ -247,13 +238,29 @@ LOOP(gather, "tpl tpl tpl *mb b b", 2 * n['m']) {
             UNROLLED(part, 2) if (j < i || !part) {
                 const int k = i * i + 2 * j + part;
                 gradient[k] += weight * ((part ? outer.im : outer.re) - precision[k]);
-                evidence[k] = keep * evidence[k] + weight * precision[k];
+                curvature[k] = keep * curvature[k] + weight * precision[k];
             }
         }
     }
 }
 
-LOOP(reshape, "tpl tpl tpl m m 3", 4 * SQUARE_VECTORS) {
+LOOP(accumulate, "tpl *mb b", 2 * n['m']) {
+    const int m = n['m'];
+    Complex *x = (Complex *)work;
+    EACH(t, n['t']) {
+        Real *covariance = MATRIX(arrays[0]);
+        const Real keep = ((Real *)arrays[2])[t];
+        EACH(i, m) x[i] = read_bins(arrays[1], i * n['t'] + t);
+        EACH(i, m) EACH(j, i + 1) {
+            const Complex outer = product(x[i], conjugate(x[j]));
+            const int k = i * i + 2 * j;
+            covariance[k] = keep * covariance[k] + outer.re;
+            if (j < i) covariance[k + 1] = keep * covariance[k + 1] + outer.im;
+        }
+    }
+}
+
+LOOP(update, "tpl tpl tpl m m 3", 4 * SQUARE_VECTORS) {
     const float *anchor = arrays[3], *loading = arrays[4], *settings = arrays[5];
     const float rate = settings[1], bound = settings[2];
     const int m = n['m'], half = (m + 1) / 2;
@@ -261,11 +268,12 @@ LOOP(reshape, "tpl tpl tpl m m 3", 4 * SQUARE_VECTORS) {
     Block *left = (Block *)work, *right = left + half * half, *step = right + half * half;
     Real *inverse = (Real *)step;
     EACH(t, n['t']) {
-        Real *shape = MATRIX(arrays[0]), *gradient = MATRIX(arrays[1]), *evidence = MATRIX(arrays[2]);
-        Ahead ahead = {(const Real *[]){evidence, gradient, t + 1 < n['t'] ? shape + m * m : shape}, 3, 0, m * m};
-        mix((const Real *[]){shape}, weights, 1, m, left);
+        Real *covariance = MATRIX(arrays[0]), *gradient = MATRIX(arrays[1]), *curvature = MATRIX(arrays[2]);
+        const Real *next[] = {curvature, gradient, t + 1 < n['t'] ? covariance + m * m : covariance};
+        Ahead ahead = {next, 3, 0, m * m};
+        mix((const Real *[]){covariance}, weights, 1, m, left);
         whiten(left, half, &ahead), write_inverse(left, m, inverse, &ahead);
-        mix((const Real *[]){evidence, inverse}, weights, 2, m, left);
+        mix((const Real *[]){curvature, inverse}, weights, 2, m, left);
         EACH(i, m) ENTRY(left, i, i).re *= 1.0001f;
         whiten(left, half, &ahead), write_inverse(left, m, inverse, &ahead);
         unpack(inverse, m, left), unpack(gradient, m, right);
@@ -278,26 +286,26 @@ LOOP(reshape, "tpl tpl tpl m m 3", 4 * SQUARE_VECTORS) {
         EACH(k, half * half) ENTRIES(a, b) step[k].at[a][b] = scaled(step[k].at[a][b], scale);
         EACH(i, m) step[i / 2 * (half + 1)].at[i % 2][i % 2].re += 1;
 
-        unpack(shape, m, right);
+        unpack(covariance, m, right);
         EACH(i, half) {
             EACH(j, half) left[j] = dot(step + i * half, right + j * half, half);
             EACH(j, i + 1) {
                 const Block entries = dot(left, step + j * half, half);
-                write_block(shape, m, i, j, &entries);
+                write_block(covariance, m, i, j, &entries);
             }
         }
         Real mean = {0}, level = {0};
-        EACH(i, m) mean += shape[i * i + 2 * i] / (float)m;
+        EACH(i, m) mean += covariance[i * i + 2 * i] / (float)m;
         EACH(i, m) {
-            shape[i * i + 2 * i] += loading[i] * (shape[i * i + 2 * i] + 0.01f * mean);
-            level += anchor[i] * shape[i * i + 2 * i];
+            covariance[i * i + 2 * i] += loading[i] * (covariance[i * i + 2 * i] + 0.01f * mean);
+            level += anchor[i] * covariance[i * i + 2 * i];
         }
         const Real shrink = 1 / level;
-        EACH(k, m * m) shape[k] *= shrink, evidence[k] *= level, gradient[k] = (Real){0};
+        EACH(k, m * m) covariance[k] *= shrink, gradient[k] = (Real){0};
     }
 }
 
-static PyMethodDef methods[] = {METHOD(fit), METHOD(spread), METHOD(gather), METHOD(reshape), {0}};
+static PyMethodDef methods[] = {METHOD(fit), METHOD(spread), METHOD(gather), METHOD(accumulate), METHOD(update), {0}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_spatial", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__spatial(void) {

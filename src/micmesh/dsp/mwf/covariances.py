@@ -1,12 +1,19 @@
-"""Each sound source's shape: its covariance across microphones, bin by bin, learned as it sounds.
+"""Each source's spatial covariance matrices (SCMs) over one band, and the Wiener solve that uses them.
 
-The full-rank spatial model of Duong, Vincent and Gribonval (2010), fitted online by bounded natural-gradient steps.
-Axes are always in the order (class, mic, bin).
+The local Gaussian model of Duong, Vincent and Gribonval (2010): in each bin a frame is x ~ N(0, S), and S is a sum of
+powers times SCMs. A mouth that moves has no one SCM, so each source has three parts, each with a power of its own:
+
+- LONG, learned over many seconds by bounded natural-gradient steps on the likelihood;
+- SHORT, the recursive average of the source's last few estimated images;
+- DIFFUSE, the diagonal of LONG, for sound that reaches the microphones as neither has seen.
+
+The network sets the three powers, and so decides in each bin how much of the past to believe.
+Axes are in the order (part, source, mic, bin). The last source is the noise.
 """
 
 from collections.abc import Sequence
 from math import prod
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,156 +22,187 @@ from micmesh.dsp.mwf import _spatial
 from micmesh.dsp.mwf._spatial import LANES
 from micmesh.dsp.primitives.units import Floats, Spectra
 
-Indices: TypeAlias = NDArray[np.int32]
+Indices: TypeAlias = NDArray[np.intp]
 Former: TypeAlias = Sequence[int | None]  # for each thing, its index before a rearrangement, or None if it is new
+_Number = TypeVar("_Number", bound=np.number)
 
-UNKNOWN_SOURCE, NOISE = -2, -1  # the last two classes; talkers come before them
+LONG, SHORT, DIFFUSE = PARTS = range(3)
+_GRADIENT, _CURVATURE, _MATRICES = 2, 3, 4  # a source's other matrices, which serve the learning of LONG
 
-_FORGETTING = 0.98  # for each frame learned from, so that silence forgets nothing
-_STEP = np.array([1, 0.7, 4], np.float32)  # prior, rate, bound
+_LONG_KEEP, _SHORT_KEEP = 0.995, 0.88  # for each frame learned from, so that silence forgets nothing
+_STEP = np.array([1, 0.9, 4], np.float32)  # prior, rate, bound
+_LOADING = 1.5e-4
+_FIRST_LEVEL = 0.6  # a talker's first guessed power at other microphones, over that at its reference
+_FIRST_SHORT = 1e-8
 _SPARE_PLACES = 4  # for talkers yet to be found; pages that are never written cost no memory
-_MAPPED_FLOATS = 1 << 20  # so large an array gets pages of its own; the heap would keep 10 MB that a head has outgrown
-_ELSEWHERE = 0.6  # a talker's first guessed power at other mics, over that at its reference
-_ECHOES_ELSEWHERE = 0.8  # the same for the echoes alone
 
 
-class Fit(NamedTuple):
-    """The model solved for one frame, with given powers for some classes. Arrays are (class, bin) if not said."""
+class Solution(NamedTuple):
+    """The model solved for one frame. With Q the inverse of S, the whitened frame is u = Q x."""
 
-    classes: Indices
-    power: Floats
-    precision: Floats  # packed; the next fit overwrites it
+    sources: Indices
+    power: Floats  # (part, source, bin), at each source's reference
     whitened: Spectra  # (mic, bin)
-    voices: Spectra  # the Wiener estimate at each class's reference
-    figures: Floats  # the six that follow, in one array
-    explained: Floats  # how many mics' worth of the frame a class explains
-    due: Floats  # and how many it would, if its power were right
-    voiced: Floats  # the estimate's power
-    error: Floats  # the power that the model expects it to be wrong by
-    level: Floats  # the shape's diagonal at the reference
-    posterior: Floats  # the power, given the frame; the stranger and the noise have it from all mics alike
-
-    def only(self, rows: Indices) -> "Fit":
-        """Some of the classes, as they were in this fit."""
-        figures = self.figures.take(rows, 1)
-        classes, power, voices = self.classes[rows], self.power[rows], self.voices[rows]
-        return Fit(classes, power, self.precision, self.whitened, voices, figures, *figures)
+    precision: Floats  # (mic, bin): the diagonal of Q
+    voices: Spectra  # (source, bin): the Wiener estimate at each reference
+    error: Floats  # (source, bin): roughly, the power by which that estimate is wrong
+    observed: Floats  # (part, source, bin): v u^H R u, or how many microphones' worth of the frame the part explains
+    expected: Floats  # v tr(Q R), or how many it would explain if its power were right
 
 
 class SpatialCovariances:
-    """The shapes of all classes over one band."""
-
-    def __init__(self, bins: int, loading: float) -> None:
-        self._loading = np.float32(loading)
+    def __init__(self, bins: int) -> None:
         self._bins = bins
-        self._shape, self._gradient, self._evidence = (self._matrices(0, mics=0) for _ in range(3))
-        self._precision = self._matrices(mics=0)
-        self._places = np.zeros(0, np.int32)  # where in those arrays each class is
-        self._keep = np.full(bins, _FORGETTING, np.float32)
+        self._matrices = self._allocate(0, _MATRICES, mics=0)
+        self._precision = self._allocate(mics=0)
+        self._places = np.zeros(0, np.intp)  # where in `_matrices` each source is
+        self._long_keep, self._short_keep = (np.full(bins, keep, np.float32) for keep in (_LONG_KEEP, _SHORT_KEEP))
 
-    def rearrange(self, classes: Former, mics: Former, references: Sequence[int | None]) -> None:
-        """A class with no reference starts out equally loud at every mic, and is estimated at the first."""
-        places = [None if before is None else int(self._places[before]) for before in classes]
-        if len(mics) ** 2 == self._precision.shape[1] and len(classes) <= len(self._shape):
-            self._move_in_place(places, mics)
-        else:
-            self._move_house(places, mics)
-        self.references = np.array([reference or 0 for reference in references], np.int32)
-        self._anchors = np.full((len(classes), len(mics)), 1 / len(mics), np.float32)
-        for now, (before, reference) in enumerate(zip(classes, references, strict=True)):
+    def rearrange(self, sources: Former, mics: Former, references: Sequence[int]) -> None:
+        """Keeps what was learned of the sources and microphones that stay. `references` has a row for each talker."""
+        self._move([None if before is None else int(self._places[before]) for before in sources], mics)
+        self.references = np.array([*references, 0])
+        self._anchors = np.vstack([np.eye(len(mics))[[*references]], np.full(len(mics), 1 / len(mics))], dtype="f4")
+        self._diagonal = np.arange(len(mics)) * (np.arange(len(mics)) + 2)  # where packed matrices keep it
+        self.levels = np.empty((len(sources), len(mics), self._bins), np.float32)  # the diagonal of LONG
+        self._short_scale = np.empty((len(sources), self._bins), np.float32)
+        for source, before in enumerate(sources):
+            matrices = self._matrices[self._places[source]]
             fresh = np.flatnonzero([before is None or mic is None for mic in mics])
-            if reference is not None:
-                self._anchors[now] = np.arange(len(mics)) == reference
-            levels = np.maximum(self._anchors[now], 1 if reference is None else _ELSEWHERE)
-            self._shape[self._places[now]][:, fresh * (fresh + 2)] = levels[fresh, None]
+            matrices[LONG][:, self._diagonal[fresh]] = np.maximum(self._anchors[source, fresh, None], _FIRST_LEVEL)
+            matrices[SHORT][:, self._diagonal[fresh]] = _FIRST_SHORT
+            self._normalise(source)
+            self._rescale_short(source)
 
-    def start(self, index: int, direct: Spectra) -> None:
-        """Makes a talker's shape a direct path (mic, bin), plus echoes of power 1 that no two mics share."""
-        place = self._places[index]
-        shape, mics, ones = self._shape[place], np.arange(len(direct)), np.ones(self._bins, np.float32)
-        shape[:] = self._precision[:] = 0
-        _spatial.gather(shape, self._evidence[place], self._precision, direct, ones, ones)
-        shape[:, mics * (mics + 2)] += np.maximum(self._anchors[index], _ECHOES_ELSEWHERE)[:, None]
-        shape /= shape[:, [self.references[index] * (self.references[index] + 2)]]
+    def start(self, source: int, direct: Spectra) -> None:
+        """Makes a talker's SCM a direct path (mic, bin), plus echoes of power 1 that no two microphones share."""
+        long = self._matrices[self._places[source], LONG]
+        _spatial.accumulate(long, direct, np.zeros(self._bins, np.float32))
+        long[:, self._diagonal] += np.maximum(self._anchors[source], 0.8)[:, None]
+        self._normalise(source)
 
-    def fit(self, frame: Spectra, doubt: Floats, classes: Indices, power: Floats, last: bool = True) -> Fit:
-        """`classes` end with stranger and noise. Only the `last` fit of a frame can be learned from."""
-        results = (
-            self._precision if last else self._precision[:1],
-            np.empty_like(frame),
-            np.empty(power.shape, np.complex64),
-        )
-        figures = np.empty((6, *power.shape), np.float32)
+    def solve(self, frame: Spectra, sources: Indices, power: Floats, mic_noise: Floats, last: bool) -> Solution:
+        """`mic_noise` (mic, bin) goes on the diagonal of S. Only the `last` solve of a frame can be learned from."""
+        count, references, levels = len(sources), self.references[sources], self.levels[sources]
+        shorts = np.flatnonzero(power[SHORT, :, 0])  # fetching matrices is half of the cost, so unused ones stay away
+        rows = np.append(np.arange(count), shorts)
+        places = self._places[sources[rows]] * _MATRICES + (np.arange(len(rows)) >= count) * SHORT
+        weights = np.concatenate([power[LONG], power[SHORT, shorts] * self._short_scale[sources[shorts]]])
+        whitened, precision = np.empty_like(frame), np.empty(frame.shape, np.float32)
+        beams, figures = np.empty(weights.shape, np.complex64), np.empty((3, *weights.shape), np.float32)
         _spatial.fit(
-            self._shape, self._places[classes], self.references[classes], power, frame, doubt, *results, figures
+            self._matrices.reshape(-1, *self._precision.shape),
+            places.astype(np.int32),
+            references[rows].astype(np.int32),
+            weights,
+            np.einsum("sb,smb->mb", power[DIFFUSE], levels) + mic_noise,
+            frame,
+            self._precision if last else self._precision[:1],
+            whitened,
+            precision,
+            beams,
+            figures,
         )
-        return Fit(classes, power, *results, figures, *figures)
+        beams *= weights
+        figures *= weights
+        figures[2] *= weights
+        by_part = np.zeros((3, len(PARTS), count, self._bins), np.float32)
+        by_part[:, LONG], by_part[:, SHORT, shorts] = figures[:, :count], figures[:, count:]
+        by_part[0, DIFFUSE] = np.einsum("smb,mb->sb", levels, power_of(whitened))
+        by_part[1, DIFFUSE] = np.einsum("smb,mb->sb", levels, precision)
+        by_part[2, DIFFUSE] = power[DIFFUSE] * precision[references]
+        by_part[:, DIFFUSE] *= power[DIFFUSE]
+        voices = beams[:count] + power[DIFFUSE] * whitened[references]
+        voices[shorts] += beams[count:]
+        observed, expected, resolved = np.maximum(by_part, 1e-9)
+        error = np.maximum(power - resolved, 1e-5 * power).sum(0)  # each part's own posterior variance
+        return Solution(sources, power, whitened, precision, voices, error, observed, expected)
 
-    def spread(self, index: int, spectra: Spectra) -> Spectra:
-        """A class's shape times `spectra`. Of a whitened frame, and times its power, that is its image."""
-        product = np.empty_like(spectra)
-        _spatial.spread(self._shape[self._places[index]], spectra, product)
+    def spread(self, source: int, vectors: Spectra) -> Spectra:
+        """Each part's SCM times `vectors` (mic, bin), as (part, mic, bin). Of u, that is its image at a power of 1."""
+        products = np.empty((len(PARTS), *vectors.shape), np.complex64)
+        for part in LONG, SHORT:
+            _spatial.spread(self._matrices[self._places[source], part], vectors, products[part])
+        products[SHORT] *= self._short_scale[source]
+        np.multiply(self.levels[source], vectors, out=products[DIFFUSE])
+        return products
+
+    def whiten(self, vectors: Spectra) -> Spectra:
+        """Q times `vectors`, for the last solve."""
+        product = np.empty_like(vectors)
+        _spatial.spread(self._precision, vectors, product)
         return product
 
-    def canceller(self, mic: int) -> Spectra:
-        """The weights (mic, bin) that leave least of the latest fit's model, among those that give this mic 1."""
-        alone, column = np.zeros((2, self._anchors.shape[1], self._bins), np.complex64)
-        alone[mic] = 1
-        _spatial.spread(self._precision, alone, column)
-        return np.asarray(column * (1 / column[mic].real))
+    def gather(self, source: int, whitened: Spectra, weight: Floats, image: Spectra) -> None:
+        """Learns from the last solve: SHORT takes in the `image`, and LONG notes the likelihood's gradient."""
+        matrices = self._matrices[self._places[source]]
+        _spatial.gather(matrices[_GRADIENT], matrices[_CURVATURE], self._precision, whitened, weight, self._long_keep)
+        _spatial.accumulate(matrices[SHORT], image, self._short_keep)
+        self._rescale_short(source)
 
-    def gather(self, fit: Fit, row: int) -> None:
-        """Notes how one of a fit's classes would have to change to explain the frame better."""
-        place, power = self._places[fit.classes[row]], fit.power[row]
-        _spatial.gather(self._gradient[place], self._evidence[place], fit.precision, fit.whitened, power, self._keep)
+    def update(self, source: int, present: NDArray[np.bool_]) -> None:
+        """Moves LONG along the gradient gathered since its last update."""
+        long, _, gradient, curvature = self._matrices[self._places[source]]
+        loading = present * np.float32(_LOADING)  # with no frames to check it, a missing microphone's would only grow
+        _spatial.update(long, gradient, curvature, self._anchors[source], loading, _STEP)
+        self.levels[source] = self._diagonal_of(long)
 
-    def update(self, index: int, present: NDArray[np.bool_]) -> None:
-        """Moves one shape toward the frames gathered since its last update."""
-        loading = present * self._loading  # with no frames to check it, a missing mic's would grow for ever
-        place = self._places[index]
-        matrices = self._shape[place], self._gradient[place], self._evidence[place]
-        _spatial.reshape(*matrices, self._anchors[index], loading, _STEP)
+    def _normalise(self, source: int) -> None:
+        """Scales LONG to 1 at the reference."""
+        long, _, gradient, curvature = self._matrices[self._places[source]]
+        levels = self._diagonal_of(long)
+        scale = self._anchors[source] @ levels
+        self.levels[source] = levels / scale
+        if abs(scale - 1).max() > 1e-3:
+            tiled = scale.reshape(-1, 1, LANES)
+            long /= tiled
+            gradient *= tiled
+            curvature *= tiled
 
-    def _move_in_place(self, places: Former, mics: Former) -> None:
-        """Touches only new classes and the entries of mics that changed, since a frame is waiting."""
-        source, sign = _sources(mics)
-        moved = np.flatnonzero((source != np.arange(len(source))) | (sign[:, 0] != 1))
-        free = (place for place in range(len(self._shape)) if place not in places)
-        self._places = np.array([next(free) if place is None else place for place in places], np.int32)
-        for array in self._shape, self._gradient, self._evidence:
-            for now, before in zip(self._places, places, strict=True):
-                if before is None:
-                    array[now] = 0
-                elif moved.size:
-                    array[now][:, moved] = array[now].take(source[moved], 1) * sign[moved]
+    def _rescale_short(self, source: int) -> None:
+        levels = self._diagonal_of(self._matrices[self._places[source], SHORT])
+        self._short_scale[source] = 1 / ((self._anchors[source] + 0.01 / len(levels)) @ levels + _FIRST_SHORT)
 
-    def _move_house(self, places: Former, mics: Former) -> None:
-        source, sign = _sources(mics)
-        former = self._shape, self._gradient, self._evidence
-        arrays = [self._matrices(len(places) + _SPARE_PLACES, mics=len(mics)) for _ in former]
-        for new, old in zip(arrays, former, strict=True):
-            for now, before in enumerate(places):
-                if before is not None:
-                    np.multiply(old[before].take(source, 1), sign, out=new[now])
-        self._shape, self._gradient, self._evidence = arrays
-        self._precision, self._places = self._matrices(mics=len(mics)), np.arange(len(places), dtype=np.int32)
+    def _diagonal_of(self, packed: Floats) -> Floats:
+        return packed[:, self._diagonal].swapaxes(0, 1).reshape(len(self._diagonal), -1)
 
-    def _matrices(self, *leading: int, mics: int) -> Floats:
-        """They start on a cache line, so that no vector straddles two."""
+    def _move(self, places: Former, mics: Former) -> None:
+        """Where the sizes allow, touches only new sources and the entries that changed, since a frame is waiting."""
+        entries, sign = _former_entries(mics)
+        former, moved = self._matrices, np.arange(len(entries))
+        if len(entries) == self._precision.shape[1] and len(places) <= len(former):
+            moved = moved[(entries != moved) | (sign[:, 0] != 1)]
+            free = (place for place in range(len(former)) if place not in places)
+            self._places = np.array([next(free) if place is None else place for place in places])
+        else:
+            self._matrices = self._allocate(len(places) + _SPARE_PLACES, _MATRICES, mics=len(mics))
+            self._precision, self._places = self._allocate(mics=len(mics)), np.arange(len(places))
+        for now, before in zip(self._places, places, strict=True):
+            if before is None:
+                self._matrices[now] = 0
+            else:
+                self._matrices[now][:, :, moved] = former[before].take(entries[moved], 2) * sign[moved]
+
+    def _allocate(self, *leading: int, mics: int) -> Floats:
+        """Packed matrices that start on a cache line, so that no vector straddles two."""
         shape = (*leading, self._bins // LANES, mics * mics, LANES)
-        spare = np.zeros(max(prod(shape), _MAPPED_FLOATS if mics else 0) + LANES, np.float32)
+        spare = np.zeros(prod(shape) + LANES, np.float32)
         start = -spare.ctypes.data // 4 % LANES
         return spare[start : start + prod(shape)].reshape(shape)
 
 
-def carry_over(values: Floats, former: Former) -> Floats:
+def power_of(spectra: Spectra) -> Floats:
+    return np.square(spectra.real) + np.square(spectra.imag)
+
+
+def carry_over(values: NDArray[_Number], former: Former) -> NDArray[_Number]:
     """Rows in their new order, with zeros for what is new."""
     padded = np.concatenate([values, np.zeros((1, *values.shape[1:]), values.dtype)])
     return padded[[-1 if before is None else before for before in former]]
 
 
-def _sources(mics: Former) -> tuple[NDArray[np.intp], Floats]:
-    """For each packed entry, the one that it was before the mics moved, and a sign; that is 0 if it is new."""
+def _former_entries(mics: Former) -> tuple[Indices, Floats]:
+    """For each packed entry, the one that it was before the microphones moved, and a sign, which is 0 if it is new."""
     before = np.array([-1 if mic is None else mic for mic in mics])
     entry = np.arange(len(mics) ** 2)
     row = np.sqrt(entry).astype(np.intp)

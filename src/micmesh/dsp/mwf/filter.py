@@ -1,199 +1,198 @@
-"""One frame through the whole filter: who is sounding, then each wanted voice, in a low band and a high one.
+"""One frame through the multichannel Wiener filter (MWF).
 
-The low band holds most of speech's energy and is least upset by a talker's sway, so it gets the most mics. Its first
-fit is also the sentinel, and is all that runs while no wanted talker sounds, but for short spells of learning.
-Between turns not even that runs, in the frames that the lookout passes.
+1. Each source's powers are guessed from the last frame, and the spatial model is solved with them.
+2. From how that fits, the network says who is sounding, and corrects their powers. It stands for many rounds of EM.
+3. The model is solved again. Each talker's estimate is s = (sum of v R)[reference] S^-1 x.
+4. A post-filter mixes that estimate with a few related spectra.
+
+The SCMs learn from the second solve, after the frame has been sent. Arrays are (source, bin), and noise comes last.
 """
 
-from collections.abc import Callable, Sequence
-from functools import cache
-from importlib.resources import files
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.special import expit
 
-from micmesh.dsp.mwf.band import Band, Span
-from micmesh.dsp.mwf.covariances import NOISE, UNKNOWN_SOURCE, Former
-from micmesh.dsp.mwf.features import BIN_FEATURES
-from micmesh.dsp.mwf.observation import Observation, observe
-from micmesh.dsp.mwf.pregate import VadPreGate
+from micmesh.dsp.mwf import features
+from micmesh.dsp.mwf.covariances import PARTS, SHORT, Former, carry_over, power_of
+from micmesh.dsp.mwf.features import Observation, TalkerCues
+from micmesh.dsp.mwf.grid import BINS, CELL_OF_BIN, GROUP, GROUPS, JUDGED, LOW, smooth
+from micmesh.dsp.mwf.model import Fit, SpatialModel
+from micmesh.dsp.mwf.network import Network, Tensor
 from micmesh.dsp.mwf.steering import SteeringVectors
-from micmesh.dsp.mwf.vad import LOGITS, SOURCE_FEATURES, TalkerVad
-from micmesh.dsp.primitives.mlp import Mlp
-from micmesh.dsp.primitives.stft import BINS
 from micmesh.dsp.primitives.units import Floats, Spectra
 
-WEIGHTS_FILE = "weights.npz"
-LOW = Span(range(8, 200), most_mics=24, frames_per_update=4, loading=7e-4)  # 62 Hz to 1.6 kHz
-HIGH = Span(range(200, 936), most_mics=12, frames_per_update=4, loading=2e-3)  # odd costs as much as the next even
+LOW_MICS, HIGH_MICS = 26, 12
+POWER_RANGE = 1e-6, 300.0  # over the room's level
+GROUP_OF_BIN = CELL_OF_BIN // GROUP
 
-_MISMATCH_EDGES = [0, 200, 456]  # in bins
-_WAKING_CHANCE = 0.03  # of a wanted talker being audible; a muted onset costs far more than a wasted frame
-_LINGERING_FRAMES = 3
-_PAUSE_FRAMES = 12  # of dozing, before the lookout takes over; so within a turn it never does
-_SOUNDING_CHANCE = 0.2  # below it, another talker is left out of the rest of the frame
-_LEARNING_ACTIVITY, _LEARNING_SHARE = 0.06, 0.2  # the least for a class to learn: outright, and of the most active
-_ADAPTED_FRAMES = 50  # from then on, a dozing filter's band learns a talker only in short spells
-_LOW_SPELLS, _HIGH_SPELLS = (6, 12), (4, 24)  # frames, in every so many
-_SLEEPY_SPELLS = 4, 24  # what the lookout passes is well foretold, so there is less to learn from it
-_NOISE_EVERY = 2  # frames
-
-
-class Nets(NamedTuple):
-    """A first round aims at the true powers; a second at whatever powers give the least error in the voices."""
-
-    judge: Mlp
-    first_low: Mlp
-    second_low: Mlp
-    first_high: Mlp
-    second_high: Mlp
-
-
-_VAD, _REFINER = (SOURCE_FEATURES, 96, LOGITS), (BIN_FEATURES + LOGITS, 32, 3)
-NET_SIZES = _VAD, *[_REFINER] * 4
-
-
-def nets_from(weights: Floats, make: Callable[[Floats, int, int, int], Mlp] = Mlp) -> Nets:
-    parts = np.split(weights, np.cumsum([Mlp.size(*sizes) for sizes in NET_SIZES[:-1]]))
-    return Nets(*(make(part, *sizes) for part, sizes in zip(parts, NET_SIZES, strict=True)))
-
-
-@cache
-def trained_nets() -> Nets:
-    with files(__package__).joinpath(WEIGHTS_FILE).open("rb") as file:
-        return nets_from(np.load(file)["weights"])
+_AUDIBLE_CHANCE = 0.02  # below it, a talker is left out of the second solve; a muted onset costs far more than that
+_LEARNING_CHANCE = 0.5
+_FIRST_SPLIT = np.array([0.6, 0.3, 0.1], np.float32)[:, None, None]  # of a source's power among its parts
+_FIRST_MIC_NOISE = np.full((1, BINS), 2e-3, np.float32)
 
 
 class Separation(NamedTuple):
-    voices: Spectra  # (talker, bin), each at its reference; zeros where a talker was not filtered
-    error: Floats  # (talker, bin), the power that the model expects each voice to be wrong by
-    mismatch: Floats  # low, middle and high: 1 if the frame is as the model expects, and 0 if it was not fitted
-    dozing: bool
-    fitted: bool = True  # if not, the lookout passed the frame, and the arrays are empty
+    """Rows are the wanted talkers. Spectra are on the scale of the microphones, and zero for a talker who is silent."""
+
+    voices: Spectra
+    references: Spectra
+    error: Floats  # the energy by which the model expects a voice to be wrong
+    mic_snr: Floats  # (talker, 2): as estimated in the low band, at the reference and at the best microphone
+    activity: Floats  # (talker, 2): logits of being audible, and of speaking
+    learned_frames: Floats
 
 
-_ASLEEP = Separation(np.zeros(0, np.complex64), np.zeros(0), np.zeros(0), dozing=True, fitted=False)
+class Trace(NamedTuple):
+    """What the last frame was made from, for `learn` and for training. Spectra are divided by the room's amplitude."""
+
+    seen: Observation
+    base: Floats  # the powers that the network corrected
+    fit: Fit
+    rows: list[int]  # of the fit, which went through the post-filter
+    at_reference: Spectra  # for those rows
+    first: Spectra  # and their estimates by the first solve
+
+
+def post_filter(xp: Tensor, gains: Tensor, voices: Tensor, at_reference: Tensor, first: Tensor, own: Tensor) -> Tensor:
+    """`gains` is (gain, talker, bin). A gain that varies within the window mixes neighbouring bins."""
+    below, above = xp.roll(voices, 1, -1), xp.roll(voices, -1, -1)
+    terms = voices, at_reference - voices, first - voices, own, below + above, 1j * (below - above)
+    return voices + sum(gain * term for gain, term in zip(gains, terms, strict=True))
 
 
 class WienerFilter:
-    def __init__(self, nets: Nets | None = None, bands: tuple[Band, Band] | None = None, sleeps: bool = True) -> None:
-        self.bands = bands or (Band(LOW), Band(HIGH))
-        self.presence = TalkerVad()
-        self.hearing: Observation | None = None
-        self._nets = nets or trained_nets()
-        self._pregate = VadPreGate(self.bands[0])
-        self._sleeps = sleeps
-        self._wanted: Sequence[int] = ()
-        self._frames = self._awake_until = self._watchful_until = 0
-        self._scm_update: list[Band] | None = None
+    def __init__(self, network: Network) -> None:
+        self.network = network
+        self.model = SpatialModel(LOW_MICS, HIGH_MICS)
+        self.trace: Trace | None = None
+        self._seen: Observation | None = None
+        self._has_lesson = False
+        # By source, and not divided by the room's level: each part's last power; the mean power; the last reference's.
+        self._past: Floats = np.zeros((0, len(PARTS) + 2, BINS), np.float32)
+        self._chances: Floats = np.zeros((0, 2), np.float32)
+        self._path_age: Floats = np.zeros((0, 1), np.float32)
+        self._innovation: Floats = np.zeros((0, GROUPS), np.float32)  # each microphone's mean of late
 
     def rearrange(self, talkers: Former, mics: Former, references: Sequence[int]) -> None:
         self.learn()
-        classes = [*talkers, *(range(len(self.presence.audible))[UNKNOWN_SOURCE:] or (None, None))]
-        self._pregate.stand_down()
-        self.presence.rearrange(classes, mics, references)
-        for band in self.bands:
-            band.rearrange(classes, mics, references)
+        sources = [*talkers, len(self._past) - 1 if len(self._past) else None]
+        self.references = np.array([*references, 0])
+        self._past, self._chances = carry_over(self._past, sources), carry_over(self._chances, sources)
+        self._path_age = carry_over(self._path_age, sources)
+        self._innovation = carry_over(self._innovation - 1, mics) + 1
+        self._steering = SteeringVectors(len(sources), len(mics))
+        self.model.rearrange(sources, mics, references)
+        self.network.rearrange(sources)
 
-    def aim(self, delays: Floats, strengths: Floats) -> None:
-        """Gives the direct paths (talker, mic). Call it after every `rearrange`, and whenever they change."""
+    def steer(self, paths: Floats, renewed: Sequence[int]) -> None:
+        """Takes the direct paths, as (talker, mic, delay and strength). Call it after every `rearrange`."""
         self.learn()
-        self._steering = SteeringVectors(*np.pad(np.array([delays, strengths], np.float32), ((0, 0), (0, 2), (0, 0))))
-        for band in self.bands:
-            band.aim(self._steering)
+        self._path_age[[*renewed]] = 0
+        for talker in self._steering.steer(np.pad(paths, ((0, 1), (0, 0), (0, 0)))):
+            self.model.start(talker, self._steering.path(talker))
 
-    def separate(
-        self, spectra: Spectra, present: NDArray[np.bool_], wanted: Sequence[int], light: bool = False
-    ) -> Separation:
-        """Missing mics must be zero in `spectra`, and at least one must be present. If `light`, there is one round."""
+    def speaking_chance(self, talker: int) -> float:
+        return float(self._chances[talker, 1])
+
+    def separate(self, spectra: Spectra, present: NDArray[np.bool_], wanted: Sequence[int]) -> Separation:
+        """`spectra` is (mic, bin), and zero where a microphone is not `present`."""
         self.learn()
-        self._frames += 1
-        self.hearing = hearing = observe(spectra, present, self._steering, self.hearing)
-        (low, high), presence, nets = self.bands, self.presence, self._nets
-        self._wanted = wanted
-        if self._pregate.sees_nothing(hearing, wanted, presence.quiet) and not self._has_scm_update(
-            low, _SLEEPY_SPELLS
-        ):
-            low.rested = True
-            high.rest()
-            return _ASLEEP
-        everyone = np.arange(len(presence.audible), dtype=np.int32)
-        was_audible = presence.audible
-        low.guess(hearing, everyone)
-        opinions = presence.judge(nets.judge, hearing, low)
-        if presence.audible[wanted].max() > _WAKING_CHANCE:
-            self._awake_until = self._frames + _LINGERING_FRAMES
-        if awake := self._frames < self._awake_until:
-            self.stay_up(_PAUSE_FRAMES)
+        self._seen = seen = Observation.of(spectra, present, self._seen)
+        self._path_age += 1
+        cues = self._cues(seen)
+        everyone = np.arange(len(self._past))
+        first = self.model.solve(seen.frame, present, everyone, self._guess(seen, cues), _FIRST_MIC_NOISE, last=False)
 
-        sounding = np.maximum(presence.audible, was_audible) > _SOUNDING_CHANCE
-        sounding[wanted] |= awake
-        sounding[UNKNOWN_SOURCE:] = True
-        trims: dict[Band, Floats] = {}
-        rounds = 2 if awake and not light else 1
-        if awake or self._has_scm_update(low, _LOW_SPELLS):
-            low.narrow(everyone[sounding])
-            trims[low] = _refine(low, [nets.first_low, nets.second_low][:rounds], opinions)
-        if awake or (trims and self._has_scm_update(high, _HIGH_SPELLS)):
-            high.guess(hearing, everyone[sounding])
-            trims[high] = _refine(high, [nets.first_high, nets.second_high][:rounds], opinions)
-        self._scm_update = [*trims]
-        return self._collect(trims, awake)
+        base = first.power * (smooth(first.observed) / smooth(first.expected)).clip(0.01, 100)
+        base = np.minimum(base + _FIRST_SPLIT * 0.03 * first.power.sum(0) * (first.power == 0), 30) + 1e-7
+        corrections, activity = self.network.powers(features.power_features(seen, cues, self.model, first, base))
+        mic_features, innovation = features.mic_features(seen, self.model, first, self._innovation)
+        mic_noise = np.exp(self.network.mic_noise(mic_features))[:, GROUP_OF_BIN]
+        self._innovation[present] += 0.05 * (np.minimum(innovation, 30) - self._innovation)[present]
+        self._chances = expit(activity)
+        self._chances[-1] = 1
+
+        sounding = np.flatnonzero(self._chances[:, 0] > _AUDIBLE_CHANCE)
+        scales = np.exp(np.minimum(np.moveaxis(corrections[sounding], -1, 0), 25))[..., CELL_OF_BIN]
+        power = (base[:, sounding] * scales).clip(*POWER_RANGE)
+        fit = self.model.solve(seen.frame, present, sounding, power, mic_noise, last=True)
+
+        talkers = [talker for talker in wanted if talker in sounding]
+        rows = np.searchsorted(sounding, talkers).tolist()
+        self.trace = Trace(seen, base[:, sounding], fit, rows, cues.at_reference[talkers], first.voices[talkers])
+        self._has_lesson = True
+        voices, error, mic_snr = self._finish(self.trace, talkers)
+        found = [talkers.index(talker) if talker in talkers else None for talker in wanted]
+        return Separation(
+            np.asarray(carry_over(voices, found) * seen.amplitude, np.complex64),
+            spectra[self.references[[*wanted]]],
+            carry_over(error, found),
+            carry_over(mic_snr, found),
+            activity[[*wanted]],
+            self.model.learned_frames[[*wanted]],
+        )
 
     def learn(self) -> None:
         """Learns from the latest frame, unless that is done."""
-        if self._scm_update is None:
+        if not (self._has_lesson and self.trace):
             return
-        (low, high), refined, self._scm_update = self.bands, self._scm_update, None
-        learning = self._learning()
-        learning[NOISE] = self._frames % _NOISE_EVERY == 0
-        low.remember(refined=low in refined)
-        if low in refined:
-            low.learn(learning)
-        if high in refined:
-            high.remember(refined=True)
-            learning[:UNKNOWN_SOURCE] = (
-                high.activity()[:UNKNOWN_SOURCE] > _LEARNING_ACTIVITY
-            )  # a hiss has nothing in the low band
-            high.learn(learning)
-        else:
-            high.rest()
-        if self._sleeps and self._frames >= self._watchful_until:
-            self._pregate.post(self._wanted)
+        self._has_lesson = False
+        seen, fit = self.trace.seen, self.trace.fit
+        self.model.learn(fit, self._chances[fit.sources, 1] > _LEARNING_CHANCE, seen.amplitude, seen.present)
+        total = fit.power.sum(0)
+        posterior = np.minimum(power_of(fit.voices) + fit.error, POWER_RANGE[1])
+        posterior[-1] = total[-1]
+        parts, usual, before = self._past[:, : len(PARTS)], self._past[:, -2], self._past[:, -1]
+        parts[:] = 0
+        parts[fit.sources] = ((0.8 * fit.power / total + 0.2 * _FIRST_SPLIT) * (posterior * seen.level)).swapaxes(0, 1)
+        usual += 0.03 * (parts.sum(1) + 1e-6 * seen.floor - usual)
+        before[:] = seen.power[self.references] * seen.level
 
-    def stay_up(self, frames: int) -> None:
-        """Has the judge hear every frame for a while."""
-        self._watchful_until = max(self._watchful_until, self._frames + frames)
-        self._pregate.stand_down()
+    def _cues(self, seen: Observation) -> TalkerCues:
+        at_reference, is_present = seen.frame[self.references], seen.present[self.references, None]
+        loudness = np.square(smooth(seen.power[self.references]) + 1e-6)
+        loudness[-1] = 0
+        usual, before = (self._past[:, -2:] / seen.level).swapaxes(0, 1)
+        match, clarity = self._steering.match(seen.frame, seen.power, seen.present)
+        return TalkerCues(
+            at_reference, before, loudness / loudness.sum(0), usual, match, clarity, self._path_age, is_present
+        )
 
-    def _learning(self) -> NDArray[np.bool_]:
-        activity = self.presence.activity
-        learning = activity > max(_LEARNING_ACTIVITY, _LEARNING_SHARE * activity[:NOISE].max())
-        learning[UNKNOWN_SOURCE:] = False
-        return np.asarray(learning)
+    def _guess(self, seen: Observation, cues: TalkerCues) -> Floats:
+        """(part, source, bin): mostly the last frame's powers, and a share of what each reference has now."""
+        heard = np.where(cues.is_present, smooth(seen.power[self.references]) * cues.share, 0.3)
+        fresh = 0.1 * (0.05 + self._chances[:, 1:]) * heard
+        fresh[-1] = 0.05 * seen.floor / seen.level + 0.02
+        guess = 0.9 * self._past[:, : len(PARTS)].swapaxes(0, 1) / seen.level + _FIRST_SPLIT * fresh
+        guess = guess.clip(*POWER_RANGE)
+        guess[SHORT, self._chances[:, 0] <= _AUDIBLE_CHANCE] = 0
+        return np.asarray(guess)
 
-    def _has_scm_update(self, band: Band, spells: tuple[int, int]) -> bool:
-        """Whether a dozing filter should run a band so as to learn."""
-        learned = band.learned_frames[self._learning()]
-        frames, period = spells
-        return bool((learned < _ADAPTED_FRAMES).any() or self._frames % period < (frames if learned.size else 2))
+    def _finish(self, trace: Trace, talkers: list[int]) -> tuple[Spectra, Floats, Floats]:
+        """Post-filters the wanted talkers who are sounding. Returns their voices, errors and microphones' SNRs."""
+        seen, _, fit, rows, at_reference, first = trace
+        echo = self._past[talkers, : len(PARTS)].sum(1) / seen.level
+        gains = self.network.gains(
+            talkers,
+            features.gain_features(at_reference, first, fit, rows, echo),
+            features.poolings(seen, at_reference, fit.voices[rows], fit.error[rows]),
+        )
+        by_bin = np.moveaxis(gains, -1, 0)[..., CELL_OF_BIN]
+        voices = post_filter(np, by_bin, fit.voices[rows], at_reference, first, self.innovation(fit, rows))
+        weights, low = seen.level * JUDGED, self.model.bands[0]
+        mic_snr = np.zeros((len(rows), 2), np.float32)
+        for snr, row, talker in zip(mic_snr, rows, talkers, strict=True):
+            image = self.model.image(fit, row, 0)
+            own, rest = power_of(np.stack([image, seen.frame[low.mics, LOW] - image])) @ weights[LOW]
+            ratios = own / (rest + 1e-28) * seen.present[low.mics]
+            snr[:] = ratios[low.covariances.references[talker]], ratios.max()
+        return voices, fit.error[rows] @ weights, mic_snr
 
-    def _collect(self, trims: dict[Band, Floats], awake: bool) -> Separation:
-        shape = len(self.presence.audible), BINS
-        voices, error, fits = np.zeros(shape, "c8"), np.zeros(shape, "f4"), np.zeros((2, BINS), "f4")
-        for band in trims or self.bands[:1]:
-            fit = band.fit
-            if awake:
-                voices[fit.classes, band.bins] = band.voices(trims[band])
-            error[fit.classes, band.bins] = fit.error
-            fits[:, band.bins] = fit.explained.sum(0), fit.due.sum(0)
-        explained, due = np.add.reduceat(fits, _MISMATCH_EDGES, 1)
-        return Separation(voices[:UNKNOWN_SOURCE], error[:UNKNOWN_SOURCE], explained / (due + 1e-9), not awake)
-
-
-def _refine(band: Band, nets: Sequence[Mlp], opinions: Floats) -> Floats:
-    """One band's rounds follow each other, while its shapes are still in the cache. Returns the trims."""
-    for net in nets:
-        trims = band.refine(net, opinions, last=net is nets[-1])
-    return trims if len(nets) > 1 else np.zeros_like(trims)  # only the second nets' are trained
+    def innovation(self, fit: Fit, rows: list[int]) -> Spectra:
+        """What the other microphones could not foretell of each reference; nothing where the reference is missing."""
+        assert self._seen
+        is_present = self._seen.present[self.references[fit.sources[rows]], None]
+        return np.asarray(fit.whitened[rows] * (is_present / fit.precision[rows]), np.complex64)

@@ -1,6 +1,6 @@
 """What the native module `_spatial` computes, in plain numpy: its documentation, and what tests hold it against.
 
-A frame x (mic, bin) has the covariance S = sum of v R over classes: a power v (class, bin) times a shape R.
+A frame x (mic, bin) has the covariance S = sum of v R: powers v times spatial covariance matrices (SCMs) R.
 Q is the inverse of S, the precision, and u = Q x is the whitened frame. Results go into the last arguments.
 
 A Hermitian matrix for each bin is packed as (tile, mics^2, lane), a tile being LANES neighbouring bins. Row i starts at
@@ -40,58 +40,57 @@ def pack(full: NDArray[np.complexfloating]) -> Floats:
 
 
 def fit(
-    shapes: Floats,
-    classes: NDArray[np.int32],
+    covariances: Floats,
+    places: NDArray[np.int32],
     references: NDArray[np.int32],
     power: Floats,
+    diagonal: Floats,
     frame: Spectra,
-    doubt: Floats,
     precision: Floats,
     whitened: Spectra,
-    voices: Spectra,
+    precision_diagonal: Floats,
+    beams: Spectra,
     figures: Floats,
 ) -> None:
-    """Solves the model with only the listed `classes` of `shapes`. `shapes.Fit` says what the results mean.
+    """Solves the model with the SCMs at the listed `places`, and with `diagonal` (mic, bin) added to S.
 
-    `doubt` is each mic's own noise as a share of its power. A huge one takes that mic out of the frame.
-
-    Fetching matrices from memory is half of the cost. So the stranger's shape, which is the same in every bin, is
-    read from its first tile alone. And `precision` may be a single tile, if it is not wanted.
+    With r an SCM's column at its reference, its beam is r^H u, and its `figures` are u^H R u, tr(Q R) and r^H Q r.
+    Writing matrices is costly, so `precision` may be a single tile, if it is not wanted.
     """
-    listed = shapes[classes]
-    listed[-2] = listed[-2, 0]
-    full, rows = unpack(listed), np.arange(len(classes))
-    inverse = np.linalg.inv(np.einsum("cf,cfmn->fmn", power, full) * (1 + np.diag(doubt)))
-    columns = full[rows, :, :, references]
-    explained, due, voiced, error, level, posterior = figures
+    full, identity = unpack(covariances[places]), np.eye(len(frame))
+    mixed = np.einsum("cf,cfmn->fmn", power, full) * (1 + 1e-4 * identity)
+    inverse = np.linalg.inv(mixed + diagonal.T[..., None] * identity)
+    columns = full[np.arange(len(places)), :, :, references]
     precision[:] = pack(inverse)[-len(precision) :]
     whitened[:] = np.einsum("fmn,nf->mf", inverse, frame)
-    voices[:] = power * np.einsum("cfm,mf->cf", columns.conj(), whitened)
-    explained[:] = np.maximum(power * np.einsum("mf,cfmn,nf->cf", whitened.conj(), full, whitened).real, 1e-9)
-    due[:] = np.maximum(power * np.einsum("fmn,cfnm->cf", inverse, full).real, 1e-9)
-    voiced[:], level[:] = abs(voices) ** 2, columns[rows, :, references].real
-    reach = np.einsum("cfm,fmn,cfn->cf", columns.conj(), inverse, columns).real
-    error[:] = power * np.maximum(level - power * reach, 1e-5 * level)
-    posterior[:] = (voiced + error) / level
-    posterior[-2:] = power[-2:] * np.minimum(explained[-2:] / due[-2:], 10)
+    precision_diagonal[:] = np.einsum("fmm->mf", inverse).real
+    beams[:] = np.einsum("cfm,mf->cf", columns.conj(), whitened)
+    figures[0] = np.einsum("mf,cfmn,nf->cf", whitened.conj(), full, whitened).real
+    figures[1] = np.einsum("fmn,cfnm->cf", inverse, full).real
+    figures[2] = np.einsum("cfm,fmn,cfn->cf", columns.conj(), inverse, columns).real
 
 
-def spread(shape: Floats, whitened: Spectra, images: Spectra) -> None:
-    """R u, which times v is the Wiener estimate of one class at every mic."""
-    images[:] = np.einsum("fmn,nf->mf", unpack(shape), whitened)
+def spread(covariance: Floats, whitened: Spectra, images: Spectra) -> None:
+    """R u, which times v is the Wiener estimate of one source at every mic."""
+    images[:] = np.einsum("fmn,nf->mf", unpack(covariance), whitened)
 
 
 def gather(
-    gradient: Floats, evidence: Floats, precision: Floats, whitened: Spectra, weight: Floats, keep: Floats
+    gradient: Floats, curvature: Floats, precision: Floats, whitened: Spectra, weight: Floats, keep: Floats
 ) -> None:
-    """Adds a frame to the likelihood's gradient for one shape, v (u u^H - Q), and to the evidence behind it, v Q."""
+    """Adds a frame to the likelihood's gradient for one covariance, v (u u^H - Q), and to its curvature, v Q."""
     weight, keep = weight.reshape(-1, 1, LANES), keep.reshape(-1, 1, LANES)
     gradient += weight * (pack(np.einsum("mf,nf->fmn", whitened, whitened.conj())) - precision)
-    evidence[:] = keep * evidence + weight * precision
+    curvature[:] = keep * curvature + weight * precision
 
 
-def reshape(
-    shape: Floats, gradient: Floats, evidence: Floats, anchor: Floats, loading: Floats, settings: Floats
+def accumulate(covariance: Floats, vectors: Spectra, keep: Floats) -> None:
+    """R <- keep R + x x^H."""
+    covariance[:] = keep.reshape(-1, 1, LANES) * covariance + pack(np.einsum("mf,nf->fmn", vectors, vectors.conj()))
+
+
+def update(
+    covariance: Floats, gradient: Floats, curvature: Floats, anchor: Floats, loading: Floats, settings: Floats
 ) -> None:
     """Spends the gradient on a bounded step R <- T R T^H, which keeps R positive definite.
 
@@ -99,15 +98,14 @@ def reshape(
     weighted by `anchor`, sums to 1.
     """
     prior, rate, bound = settings
-    full = unpack(shape)
+    full = unpack(covariance)
     identity = np.eye(len(anchor))
-    curvature = (unpack(evidence) + prior * np.linalg.inv(full)) * (1 + 1e-4 * identity)
-    step = rate * np.linalg.solve(curvature, unpack(gradient))
+    hessian = (unpack(curvature) + prior * np.linalg.inv(full)) * (1 + 1e-4 * identity)
+    step = rate * np.linalg.solve(hessian, unpack(gradient))
     step /= np.sqrt(np.maximum(np.einsum("fmn,fnm->f", step, step).real / bound**2, 1))[:, None, None]
     full = (identity + step) @ full @ (identity + step).conj().mT
     diagonal = np.einsum("fmm->fm", full).real
     full += (loading * (diagonal + 0.01 * diagonal.mean(1, keepdims=True)))[..., None] * identity
     level = np.einsum("fmm,m->f", full, anchor).real
-    shape[:] = pack(full / level[:, None, None])
-    evidence *= level.reshape(-1, 1, LANES)
+    covariance[:] = pack(full / level[:, None, None])
     gradient[:] = 0

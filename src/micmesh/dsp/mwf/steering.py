@@ -1,61 +1,47 @@
-"""How well each bin of a frame matches each talker's direct path, as the survey has measured it.
+"""Steered response power with the phase transform (SRP-PHAT; DiBiase 2000) along each direct path, bin by bin.
 
-Shapes are learned from the filter's own verdicts, so two neighbours' shapes can trade talkers and then fit as well
-as ever. The direct path is crude, but it comes from outside that loop, and says whose a sound is.
+SCMs are learned from the filter's own decisions, so two neighbours' SCMs can trade talkers and then fit as well as
+ever. The tracker's direct path is crude, but it comes from outside that loop, and says whose a sound is.
 """
-
-from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.mwf import _cues
-from micmesh.dsp.mwf._spatial import LANES
-from micmesh.dsp.primitives.stft import BINS, WINDOW
-from micmesh.dsp.primitives.units import Floats, Spectra
+from micmesh.dsp.mwf.covariances import power_of
+from micmesh.dsp.mwf.grid import BINS, HZ
+from micmesh.dsp.primitives.units import RATE_HZ, Floats, Spectra
 
-MATCHED_BINS = 456  # to 3.6 kHz; higher up, a nod of the head scrambles the phase
-_STEERED_BINS = MATCHED_BINS + -MATCHED_BINS % LANES
-
-
-class Matches(NamedTuple):
-    scores: Floats  # (class, bin), in standard deviations of what an unrelated sound would score
-    clarity: Floats  # (class,), what that talker alone would score; 0 if its path is not known
-
-    @property
-    def per_clarity(self) -> Floats:
-        """(class,). It brings the scores of clear paths and of faint ones to one scale."""
-        return 2 / (self.clarity + 0.3)
+_STEERED_BINS = 448  # to 3.6 kHz; higher up, a nod of the head scrambles the phase
+_RADIANS = HZ[:_STEERED_BINS] * np.float32(2 * np.pi / RATE_HZ)
 
 
 class SteeringVectors:
-    def __init__(self, delays: Floats, strengths: Floats) -> None:
-        """Both are (class, mic). Delays are in samples; a strength is the path's coherence, or 0 if unknown."""
-        self._delays, self._strengths, self._squares = delays, strengths, np.square(strengths)
-        self._first_tile = strengths[..., None] * _phasors(delays, range(LANES))
-        self._turns = _phasors(delays, [LANES])[..., 0]
+    def __init__(self, talkers: int, mics: int) -> None:
+        self._conjugates = np.zeros((_STEERED_BINS, talkers, mics), np.complex64)
+        self._paths = np.zeros((talkers, mics, 2), np.float32)
 
-    def path(self, index: int, mics: list[int], bins: slice) -> Spectra:
-        """One class's, (mic, bin); zero in the bins that are not matched."""
-        path, matched = np.zeros((len(mics), bins.stop - bins.start), np.complex64), range(MATCHED_BINS)[bins]
-        path[:, : len(matched)] = self._strengths[index, mics, None] * _phasors(self._delays[index, mics], matched)
-        return path
+    def steer(self, paths: Floats) -> list[int]:
+        """Takes (talker, mic, 2): delays in samples, and coherences, which are 0 if unknown. Returns who changed."""
+        changed = np.flatnonzero((paths != self._paths).any((1, 2))).tolist()
+        for talker in changed:
+            delays, strengths = paths[talker].T
+            angles = _RADIANS[:, None] * delays
+            vector = self._conjugates[:, talker]
+            vector.real, vector.imag = strengths * np.cos(angles), strengths * np.sin(angles)
+        self._paths = paths
+        return changed
 
-    def match(self, spectra: Spectra, power: Floats, present: NDArray[np.bool_]) -> Matches:
-        """Steered response power with the phase transform, less each mic's agreement with itself."""
-        steered = np.empty((len(self._turns), _STEERED_BINS), np.float32)
-        _cues.steer(spectra, power, self._first_tile, self._turns, steered)
-        itself = self._squares @ present
-        clarity = np.sqrt(np.maximum(itself**2 - np.square(self._squares) @ present, 0))
+    def path(self, talker: int) -> Spectra:
+        """(mic, bin), over the steered bins only."""
+        return self._conjugates[:, talker].T.conj()
+
+    def match(self, frame: Spectra, power: Floats, present: NDArray[np.bool_]) -> tuple[Floats, Floats]:
+        """Scores (talker, bin), in standard deviations of an unrelated sound's, and what each would score alone."""
+        phasors = frame[:, :_STEERED_BINS] * (1 / np.sqrt(power[:, :_STEERED_BINS] + 1e-20))
+        steered = power_of(np.matvec(self._conjugates, phasors.T.copy())).T
+        squares = np.square(self._paths[..., 1]) * present
+        itself = squares.sum(1, keepdims=True)
+        clarity = np.sqrt(np.maximum(itself**2 - np.square(squares).sum(1, keepdims=True), 0))
         scores = np.zeros((len(clarity), BINS), np.float32)
-        scores[:, :MATCHED_BINS] = (steered[:, :MATCHED_BINS] - itself[:, None]) / (clarity[:, None] + 0.02)
-        return Matches(scores, clarity)
-
-
-def _phasors(delays: Floats, bins: Sequence[int]) -> Spectra:
-    """(..., bin)."""
-    angles = delays[..., None] * np.array(bins, np.float32) * np.float32(-2 * np.pi / WINDOW)
-    phasors = np.empty(angles.shape, np.complex64)
-    phasors.real, phasors.imag = np.cos(angles), np.sin(angles)
-    return phasors
+        scores[:, :_STEERED_BINS] = (steered - itself) / (clarity + 0.02)
+        return scores, clarity

@@ -13,8 +13,7 @@ from micmesh.common import log_as_json
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices, Microphone
-from micmesh.dsp.guard.policy import trained_policy
-from micmesh.dsp.mwf.filter import trained_nets
+from micmesh.dsp.mwf.network import trained_weights
 from micmesh.gateway.api.access import Access
 from micmesh.gateway.process import serve
 from micmesh.lab.emulation.channel import Channel
@@ -41,7 +40,7 @@ from micmesh.proxy.server import Venue, serve_proxy
 
 _GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
 _NODE_NICENESS = 4  # on a full machine a late head costs a degraded frame, but a late relay or gateway a late one
-_WEIGHTS = trained_nets(), trained_policy()  # loaded before the fork, so that all heads share one copy
+_WEIGHTS = trained_weights()  # loaded before the fork, so that all heads share one copy
 
 
 @dataclass(frozen=True)

@@ -21,7 +21,7 @@ from micmesh.lab.replay.sketched_room import SketchedRoom
 from micmesh.node.coordinator.talker_tracker import Talker
 from micmesh.protocol.send_schedule import BATCH_SLOTS
 
-_LATENCY_SLOTS = BATCH_SLOTS + 2  # from a window's end to the start of a plan made from it
+LATENCY_SLOTS = BATCH_SLOTS + 2  # from a window's end to the start of a plan made from it
 _NEAR_M = 0.6
 _REFERENCE_MARGIN_DB = 1.5
 _OPENING_S, _LASTING_S = 5.0, 2.0  # as in the checker
@@ -65,8 +65,8 @@ def score(
     """`paths_of` gives a stream's paths, and the tracker is refreshed once in `every` slots."""
     labeller, cpu_s = Labeller(room), 0.0
     beliefs: dict[int, _Belief] = {}
-    timeline: list[dict[int, _Belief]] = [{}] * (_LATENCY_SLOTS + 1)
-    for slot in range(1, len(room.sketches) - _LATENCY_SLOTS):
+    timeline: list[dict[int, _Belief]] = [{}] * (LATENCY_SLOTS + 1)
+    for slot in range(1, len(room.sketches) - LATENCY_SLOTS):
         for node in np.flatnonzero(room.arrived[slot - 1]).tolist():
             tracker.add(node, slot - 1, room.sketches[slot - 1, node].tobytes())
         if slot % every == 0 and slot >= WINDOW_SLOTS:
@@ -76,7 +76,7 @@ def score(
             before, beliefs = beliefs, {}
             for stream, talker in tracker.talkers.items():
                 belief = before.get(stream, _Belief(-1, slot, talker.ranking[0]))
-                if talker.last_heard_slot == slot and (heard := _carried(room, labeller, paths_of(stream), slot)) >= 0:
+                if talker.last_heard_slot == slot and (heard := carried(room, labeller, paths_of(stream), slot)) >= 0:
                     belief = belief._replace(talker=heard, slot=slot)
                 if (
                     talker.scores[talker.ranking[0]]
@@ -88,7 +88,7 @@ def score(
     return _summarise(room, timeline, cpu_s)
 
 
-def _carried(room: SketchedRoom, labeller: Labeller, paths: Mapping[int, tuple[float, float]], slot: int) -> int:
+def carried(room: SketchedRoom, labeller: Labeller, paths: Mapping[int, tuple[float, float]], slot: int) -> int:
     window = slice(slot - WINDOW_SLOTS, slot)
     vector = np.array([paths.get(node, (0, 0)) for node in range(len(room.nodes_m))], np.float32)
     beam, _ = steer(unpack(room.sketches[window], room.arrived[window]).phasors, TdoaVector(*vector.T))

@@ -56,20 +56,21 @@ def record(scenario: Scenario, speech: Path | None, noises: Path | None) -> Sket
         raise InputError(f"room {room.name}: only a simulated room with talkers has a truth to replay against")
     folder = render(scenario, speech, only={room.name}, noises=noises)[room.name]
     try:
-        return _sketch_scene(Scene.load(folder), scenario.radio.loss, random_for(scenario.seed, "sketches"))
+        scene = Scene.load(folder)
+        images, rests = _energies(scene, scene.samples // BLOCK)
+        return sketch_scene(scene, images, rests, scenario.radio.loss, random_for(scenario.seed, "sketches"))
     finally:
         shutil.rmtree(folder)
 
 
-def _sketch_scene(scene: Scene, loss: float, random: Generator) -> SketchedRoom:
-    slots, nodes, talkers = scene.samples // BLOCK, range(scene.room.nodes), range(scene.room.talkers)
+def sketch_scene(scene: Scene, images: Floats, rests: Floats, loss: float, random: Generator) -> SketchedRoom:
+    slots, nodes, talkers = len(images), range(scene.room.nodes), range(scene.room.talkers)
     stop = slots * BLOCK
     offsets = _clock_errors(slots, len(nodes), random)
     sketches = [_sketch(scene.mic(node, 0, stop), offsets[:, node]) for node in nodes]
     dry = [
         _sketch(scene.dry(talker, -delay, stop - delay), np.zeros(slots)) for delay in _DRY_DELAYS for talker in talkers
     ]
-    images, rests = _energies(scene, slots)
     return SketchedRoom(
         sketches=np.stack(sketches, axis=1),
         arrived=_arrivals(slots, len(nodes), loss, random),

@@ -5,7 +5,8 @@ from dataclasses import replace
 from micmesh.dsp import codec
 from micmesh.dsp.guard import Guard, GuardDecision
 from micmesh.dsp.guard.fragility import fragile_ends, is_faint
-from micmesh.dsp.mwf.separator import Estimate, Separator
+from micmesh.dsp.mwf.estimate import Estimate
+from micmesh.dsp.mwf.separator import Separator
 from micmesh.node.head.assignment import Assignment
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.settings import NodeSettings
@@ -14,10 +15,10 @@ from micmesh.protocol.messages import Frame, FrameRequest, Ready, Topic, inbox_t
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
-from micmesh.protocol.station import Note
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _READY_EVERY_SLOTS = 16
+_MAYBE_SPEAKING = 0.1
 _KEPT_SLOTS = 4  # in case the gateway asks again
 
 
@@ -37,44 +38,34 @@ class Emitter:
         self._settings = settings
         self._jitter_buffer = jitter_buffer
         self._separator = separator
-        self._duties = Assignment()
+        self._assignment = Assignment()
         self._guards: dict[int, Guard] = {}
         self._moves: dict[int, int] = {}
         self._emitted: dict[tuple[int, int], Frame] = {}  # by stream and slot
 
-    @property
-    def has_doubts(self) -> bool:
-        """Whether any of its talkers may be speaking from somewhere else."""
-        return any(doubted in self._guards for doubted, _ in self._plans.doubts)
-
-    def arrange(self, plan: Plan, duties: Assignment) -> None:
-        """A guard lasts as long as its stream is among the duties, and its talker stays put."""
-        self._duties = duties
-        if duties.groups:
+    def arrange(self, plan: Plan, assignment: Assignment) -> None:
+        """A guard lasts as long as its stream is among the assignment, and its talker stays put."""
+        self._assignment = assignment
+        if assignment.groups:
             self._forget_the_moved(plan)
-        streams = [group.stream for group in duties.groups]
+        streams = [group.stream for group in assignment.groups]
         self._guards = {stream: self._guards.get(stream) or Guard(self._settings.caution) for stream in streams}
 
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
-        for group in self._duties.groups:
+        for group in self._assignment.groups:
             estimate, emits = estimates[group.stream], group.head == self._link.me
             if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
                 continue
             if self._is_too_thin(group, estimate):
-                estimate = replace(estimate, evidence=None)
-            verdict = self._guards[group.stream].judge(estimate, self._may_be_elsewhere(group.stream))
-            if estimate.dozing and verdict.samples is not None:
-                self._separator.stay_up()
-            if emits and not on_probation and self._may_send(group, slot, verdict):
-                faint = is_faint(verdict, self._guards[group.stream].floor_rms)
-                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, verdict, faint)
+                estimate = replace(estimate, outlook=None)
+            decision = self._guards[group.stream].decide(estimate, self._may_be_elsewhere(group.stream))
+            if emits and not on_probation and self._may_send(group, slot, decision):
+                faint = is_faint(decision, self._guards[group.stream].floor_rms)
+                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, decision, faint)
                 self._link.send(Topic.FRAMES, frame)
             elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
-            if self._settings.explain:
-                about = {"guard": self._guards[group.stream], "reference": group.reference, "emitted": emits}
-                self._link.emit(Note("estimate", {"stream": group.stream, "slot": slot, "estimate": estimate, **about}))
 
     def send_again(self, wanted: FrameRequest) -> None:
         if frame := self._emitted.get((wanted.stream, wanted.slot)):
@@ -92,19 +83,19 @@ class Emitter:
                 self._guards.pop(stream, None)
 
     def _is_too_thin(self, group: Group, estimate: Estimate) -> bool:
-        """Burst loss has left an acting head with few of this talker's nodes, and the guard would miss the risk."""
-        missing = estimate.evidence.missing_channels if estimate.evidence and not estimate.dozing else 0
+        """Burst loss has left an acting head with few of this talker's nodes, and the guard might miss the risk."""
         all_send = BITRATE_PROFILES[self._plans.congestion_level].depth is None
-        return all_send and group.reference != self._link.me and missing > max(len(self._duties.nodes) / 3, 2)
+        is_thin = estimate.missing_channels > max(len(self._assignment.nodes) / 3, 2)
+        return all_send and group.reference != self._link.me and is_thin
 
     def _may_be_elsewhere(self, stream: int) -> bool:
         aliases = [alias for doubted, alias in self._plans.doubts if doubted == stream]
-        return any(alias is None or self._separator.may_be_sounding(alias) for alias in aliases)
+        return any(alias is None or self._separator.speaking_chance(alias) > _MAYBE_SPEAKING for alias in aliases)
 
-    def _may_send(self, group: Group, slot: int, verdict: GuardDecision) -> bool:
+    def _may_send(self, group: Group, slot: int, decision: GuardDecision) -> bool:
         """A coarse or stretched signal is worse than its microphone, so it may go out only as a degraded frame."""
-        plain, own = verdict.samples is not None and not verdict.filtered, group.reference == self._link.me
-        may_be_fragile = any(fragile_ends(verdict)) or (plain and not self._guards[group.stream].knows_the_floor)
+        plain, own = decision.samples is not None and not decision.filtered, group.reference == self._link.me
+        may_be_fragile = any(fragile_ends(decision)) or (plain and not self._guards[group.stream].knows_the_floor)
         if own and not self._time.steady and may_be_fragile:
             return False
         secondhand = plain and not own
@@ -113,11 +104,10 @@ class Emitter:
         )
 
 
-def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, verdict: GuardDecision, faint: bool) -> Frame:
-    coded = b"" if verdict.samples is None else codec.encode(verdict.samples, verdict.step)
-    used = {group.reference, *(node for node, _ in estimate.channels if verdict.filtered)}
+def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, decision: GuardDecision, faint: bool) -> Frame:
+    coded = b"" if decision.samples is None else codec.encode(decision.samples, decision.step)
+    used = {group.reference, *(node for node, _ in estimate.channels if decision.filtered)}
     nodes = tuple(node for node in group.nodes if node in used)
     borrowed = tuple(sorted(used - {*nodes}))
-    active = estimate.evidence.audible[0] if estimate.evidence else 0.0 if estimate.dozing else 0.5
-    hints = *fragile_ends(verdict), faint, round(100 * float(active))
+    hints = *fragile_ends(decision), faint, round(100 * estimate.active)
     return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *hints)

@@ -4,7 +4,8 @@ import math
 from collections.abc import Mapping
 from random import Random
 
-from micmesh.dsp.mwf.separator import Channel, Separator
+from micmesh.dsp.mwf.estimate import Channel
+from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.dsp.tracking.snapshot import paths_in
 from micmesh.node.head.assignment import Assignment, assignment_of
@@ -41,7 +42,7 @@ class Head:
         self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator)
         self._own: dict[int, Samples] = {}
         self._plan: Plan | None = None
-        self._duties = Assignment()
+        self._assignment = Assignment()
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
         self.overload = OverloadDetector(Random(link.boot))
@@ -95,7 +96,7 @@ class Head:
         if misses and not self.overload.is_resting(room_s):
             self.overload.missed(misses, room_s)
             if self.overload.is_resting(room_s):
-                self._link.emit(Note("rest", {"streams": [str(group.stream) for group in self._duties.emits]}))
+                self._link.emit(Note("rest", {"streams": [str(group.stream) for group in self._assignment.emits]}))
         elif self._due_s is not None:
             self.overload.kept_up()
         self._due_s = None
@@ -114,20 +115,20 @@ class Head:
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
             self.overload.set_competitors(len(newest.filterers) + len(newest.senders))
-            nodes = {*self._duties.nodes, *assignment_of(self._link.me, newest, self._light).nodes}
+            nodes = {*self._assignment.nodes, *assignment_of(self._link.me, newest, self._light).nodes}
             turns_s = signal_offsets_s(newest)
             self._jitter_buffer.tune({node: turns_s.get(node, 0.0) for node in nodes})
             self._tuned_epoch = newest.epoch
 
     def _wait(self, slot: int, room_s: float) -> float | None:
         sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.congestion_level].depth) if self._plan else []
-        nodes = [node for node in self._duties.nodes if node in sending]
-        return self._jitter_buffer.wait(slot, nodes, [group.reference for group in self._duties.emits], room_s)
+        nodes = [node for node in self._assignment.nodes if node in sending]
+        return self._jitter_buffer.wait(slot, nodes, [group.reference for group in self._assignment.emits], room_s)
 
     def _filter(self, slot: int, own: Samples) -> None:
         """The block of one slot completes the frame of the slot before."""
         plan = self._plans.at(slot - 1)
-        if plan is None or not self._duties.nodes + self._duties.emits:
+        if plan is None or not self._assignment.nodes + self._assignment.emits:
             plan = self._plans.newest  # not yet on duty: start early, so that the first frame has a whole window
         if plan is None:
             return
@@ -139,8 +140,6 @@ class Head:
         self._pushed_slot = slot
 
         blocks = self._blocks(slot) | {(self._link.me, microphone): block for microphone, block in enumerate(own)}
-        if self._emitter.has_doubts:  # the lookout knows only the old place
-            self._separator.stay_up()
         estimates = self._separator.push(blocks, self._blocks(slot - 1))
         self._jitter_buffer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
         self._emitter.move_on(slot)
@@ -148,17 +147,19 @@ class Head:
             self._emitter.deliver(plan, slot - 1, estimates, self.overload.on_probation)
 
     def _blocks(self, slot: int) -> dict[Channel, Samples]:
-        blocks = self._jitter_buffer.take(slot, [group.reference for group in self._duties.groups])
-        return {channel: block for channel, block in blocks.items() if channel[0] in self._duties.nodes}
+        blocks = self._jitter_buffer.take(slot, [group.reference for group in self._assignment.groups])
+        return {channel: block for channel, block in blocks.items() if channel[0] in self._assignment.nodes}
 
     def _arrange(self, plan: Plan, microphones: int) -> None:
         me = self._link.me
-        self._plan, self._duties, self._tuned_epoch = plan, assignment_of(me, plan, self._light), -1
-        self._emitter.arrange(plan, self._duties)
-        if wanted := [group.stream for group in self._duties.groups]:
-            channels = [(me, microphone) for microphone in range(microphones)] + [(n, 0) for n in self._duties.nodes]
+        self._plan, self._assignment, self._tuned_epoch = plan, assignment_of(me, plan, self._light), -1
+        self._emitter.arrange(plan, self._assignment)
+        if wanted := [group.stream for group in self._assignment.groups]:
+            channels = [(me, microphone) for microphone in range(microphones)] + [
+                (n, 0) for n in self._assignment.nodes
+            ]
             talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
-            self._separator.arrange(channels, talkers, wanted, self._light)
+            self._separator.arrange(channels, talkers, wanted)
             self._aim()
 
     def _aim(self) -> None:

@@ -1,1 +1,1 @@
-"""Trains the small nets of the Wiener filter on simulated rooms."""
+"""Trains the filter's and the guard's network, end to end through the Wiener solve, on simulated rooms."""

@@ -1,76 +1,154 @@
-"""Trains the filter's nets while they run it, so that they learn from the states that their own mistakes lead to.
+"""Synchronous data-parallel training on the cores of one machine or of several.
 
-Workers share one array of weights without locks, and each takes its own Adam steps (Hogwild; Niu et al., 2011).
+Each machine forks its workers, and adds up their gradients in shared memory. Machine 0 takes the step. That exchange
+overlaps with the workers' next step, so the workers are given the weights as they will probably be a step later.
+No result depends on timing.
 """
 
+import logging
+import math
 import multiprocessing
-from collections.abc import Iterator, Sequence
-from pathlib import Path
+from collections.abc import Callable
+from datetime import timedelta
+from functools import partial
+from multiprocessing.synchronize import Barrier
+from typing import NamedTuple
 
-import numpy as np
-from numpy.random import Generator
-from threadpoolctl import threadpool_limits
+import torch
+import torch.distributed as distributed
+from torch import Tensor
+from torch.nn.utils import clip_grad_norm_
 
-from micmesh.dsp.mwf.filter import NET_SIZES, nets_from
-from micmesh.dsp.primitives.mlp import Mlp
-from micmesh.dsp.primitives.units import Floats
-from micmesh.lab.training.filter.episodes import episode
-from micmesh.lab.training.filter.material import Material, load_material
-from micmesh.lab.training.filter.pupil import Pupil
+from micmesh.common import InputError
+from micmesh.lab.scenario import random_for
+from micmesh.lab.training.filter.dataset import Dataset
+from micmesh.lab.training.filter.recipe import Stage
+from micmesh.lab.training.filter.worker import steps
 
-_EPISODES_AT_ONCE = 4  # neighbouring frames are much alike, so each step mixes several rooms
-_RATE = 1e-3
-_WARMING_STEPS = 50
-_DECAY = 0.003
+_TALLIED = ("frames", "turns", "checked", "misses", "filtered_error", "plain_error")
+_TERMS = ("error", "promise", "margin", "powers", "activity", "risk")
+_WARM_UP_STEPS, _REPORT_EVERY_STEPS = 40, 50
+_PATIENCE = timedelta(hours=2)  # a slower machine may still be making its rooms
 
-
-def fresh_weights(random: Generator) -> Floats:
-    """Nets that change nothing: the filter starts out as plain EM."""
-    weights = np.zeros(sum(Mlp.size(*sizes) for sizes in NET_SIZES), np.float32)
-    for net in nets_from(weights):
-        for layer in net.first, net.second:
-            layer[:] = random.normal(0, (1.5 / layer.shape[1]) ** 0.5, layer.shape)
-    opinions = nets_from(weights).judge.third[2:]
-    opinions[:] = random.normal(0, 0.1, opinions.shape)
-    return weights
+_log = logging.getLogger(__name__)
 
 
-def train(weights: Floats, folders: Sequence[Path], frames: int, jobs: int) -> Floats:
-    """The weights after that many more frames of the material in `folders`."""
+class Machines(NamedTuple):
+    first: str  # HOST:PORT of machine 0
+    total: int
+    number: int  # of this one
+    workers: int  # on each
+
+    def join(self) -> None:
+        distributed.init_process_group("gloo", f"tcp://{self.first}", _PATIENCE, self.total, self.number)
+
+
+def train(
+    weights: dict[str, Tensor], stage: Stage, dataset: Dataset, machines: Machines, seed: int, save: Callable[[], None]
+) -> None:
+    """Changes `weights` in place. `save` is called now and then on machine 0."""
+    share = stage.rooms // machines.total
     context = multiprocessing.get_context("fork")
-    shared = np.ctypeslib.as_array(context.RawArray("f", len(weights)))
-    shared[:] = weights
-    steps = frames // (jobs * _EPISODES_AT_ONCE)
-    workers = [
-        context.Process(target=_work, args=(shared, folders, steps, [frames, job]), daemon=True) for job in range(jobs)
-    ]
-    for worker in workers:
-        worker.start()
-    for worker in workers:
-        worker.join()
-    if any(worker.exitcode for worker in workers):
-        raise RuntimeError("a training process failed")
-    return np.array(shared)
+    with context.Pool(machines.workers) as pool:
+        seeds = range(stage.first_seed + machines.number * share, stage.first_seed + (machines.number + 1) * share)
+        built = [each for each, is_built in zip(seeds, pool.map(dataset.build, seeds, 1), strict=True) if is_built]
+    if not built:
+        raise InputError("no training room could be built: check --speech, --noises and the recipe's rooms")
+    shared = _flat(weights).share_memory_()
+    reports = torch.zeros(machines.workers, len(shared) + len(_TALLIED + _TERMS)).share_memory_()
+    barrier = context.Barrier(machines.workers + 1)
+    for worker, report in enumerate(reports):
+        identity = seed, stage.first_seed, machines.number, worker
+        work = partial(_work, weights, stage, dataset, built, identity, shared, report, barrier)
+        context.Process(target=work, daemon=True).start()
+    optimiser, tally = _Optimiser(weights, stage), torch.zeros(len(_TALLIED + _TERMS))
+    for step in range(stage.steps):
+        barrier.wait()  # the workers now leave their gradients, and take the weights
+        barrier.wait()
+        summed = reports.sum(0)
+        distributed.reduce(summed, 0)
+        if machines.number == 0:
+            before = _flat(weights)
+            optimiser.step(summed[: len(shared)], step)
+            after = _flat(weights)
+            shared.copy_(after if step + 1 == stage.steps else 2 * after - before)
+            tally += summed[len(shared) :]
+            if (step + 1) % _REPORT_EVERY_STEPS == 0 or step + 1 == stage.steps:
+                _report(step + 1, dict(zip(_TALLIED + _TERMS, tally.tolist(), strict=True)))
+                tally.zero_()
+                save()
+        distributed.broadcast(shared, 0)
+    _fill(weights, shared)
 
 
-def _work(weights: Floats, folders: Sequence[Path], steps: int, seed: Sequence[int]) -> None:
-    threadpool_limits(1)
-    random, materials = np.random.default_rng(seed), [load_material(folder) for folder in folders]
-    lives = [_endless(materials, weights, random) for _ in range(_EPISODES_AT_ONCE)]
-    mean, square = np.zeros((2, len(weights)), np.float32)
-    usual_norms = np.full(len(NET_SIZES), 30.0)
-    for step in range(1, steps + 1):
-        by_net = [np.sum(parts, 0) for parts in zip(*(next(life).take_gradients() for life in lives), strict=True)]
-        norms = np.array([np.linalg.norm(part) for part in by_net]) + 1e-9
-        allowed = np.minimum(norms, 3 * usual_norms)  # one wild frame must not undo a hundred others
-        usual_norms += 0.02 * (allowed - usual_norms) * (norms > 1e-8)
-        gradient = np.concatenate([part * scale for part, scale in zip(by_net, allowed / norms, strict=True)])
-        mean += 0.1 * (gradient - mean)
-        square += 0.005 * (gradient**2 - square)
-        rate = _RATE * min(step / _WARMING_STEPS, 1.02 - step / steps)
-        weights -= rate * (mean / (np.sqrt(square / (1 - 0.995**step)) + 1e-9) + _DECAY * weights)
+def _work(
+    weights: dict[str, Tensor],
+    stage: Stage,
+    dataset: Dataset,
+    seeds: list[int],
+    identity: tuple[int, ...],
+    shared: Tensor,
+    report: Tensor,
+    barrier: Barrier,
+) -> None:
+    torch.set_flush_denormal(True)
+    weights = {name: tensor.detach().clone().requires_grad_() for name, tensor in weights.items()}
+    try:
+        tallies = steps(weights, [*map(dataset.example, seeds)], stage, random_for(*identity))
+        for _, tally in zip(range(stage.steps), tallies, strict=False):
+            gradient = _flat({name: torch.zeros_like(w) if w.grad is None else w.grad for name, w in weights.items()})
+            for tensor in weights.values():
+                tensor.grad = None
+            barrier.wait()
+            report.copy_(torch.cat([gradient.nan_to_num(0, 0, 0), torch.tensor([tally[n] for n in _TALLIED + _TERMS])]))
+            _fill(weights, shared)
+            barrier.wait()
+    except BaseException:
+        barrier.abort()
+        raise
 
 
-def _endless(materials: Sequence[Material], weights: Floats, random: Generator) -> Iterator[Pupil]:
-    while True:
-        yield from episode(materials[int(random.integers(len(materials)))], weights, random)
+class _Optimiser:
+    """Muon for the hidden matrices, since large batches leave time for few steps; AdamW for the rest."""
+
+    def __init__(self, weights: dict[str, Tensor], stage: Stage) -> None:
+        self._weights, self._stage, self._usual_norm = weights, stage, math.inf
+        hidden = [name for name in weights if name.endswith(".weight") and not name.endswith(".out.weight")]
+        self._muon = torch.optim.Muon(
+            [weights[name] for name in hidden], weight_decay=0.03, momentum=0.9, adjust_lr_fn="match_rms_adamw"
+        )
+        self._adam = torch.optim.AdamW(
+            [w for n, w in weights.items() if n not in hidden], betas=(0.85, 0.98), weight_decay=0
+        )
+
+    def step(self, gradient: Tensor, step: int) -> None:
+        for tensor, part in zip(self._weights.values(), _split(gradient, self._weights), strict=True):
+            tensor.grad = part
+        norm = min(float(clip_grad_norm_(self._weights.values(), 2 * self._usual_norm)), 2 * self._usual_norm)
+        self._usual_norm = norm if step == 0 else 0.9 * self._usual_norm + 0.1 * norm
+        rate = self._stage.learning_rate * min((step + 1) / _WARM_UP_STEPS, 1, 1.3 * (1 - step / self._stage.steps))
+        for optimiser, share in (self._muon, 1), (self._adam, 0.4):
+            optimiser.param_groups[0]["lr"] = share * rate
+            optimiser.step()
+
+
+def _report(step: int, tally: dict[str, float]) -> None:
+    figures = {name: round(tally[name] / (tally["turns"] + 1), 4) for name in _TERMS}
+    gain = (tally["plain_error"] + 1) / (tally["filtered_error"] + 1)
+    figures["gain_over_reference_db"] = round(10 * math.log10(gain), 2)
+    figures["unguarded_miss_share"] = round(tally["misses"] / (tally["checked"] + 1), 4)
+    _log.info("trained", extra={"step": step, "frames": int(tally["frames"]), **figures})
+
+
+def _flat(tensors: dict[str, Tensor]) -> Tensor:
+    return torch.cat([tensor.detach().flatten() for tensor in tensors.values()])
+
+
+def _split(flat: Tensor, like: dict[str, Tensor]) -> list[Tensor]:
+    parts = flat.split([tensor.numel() for tensor in like.values()])
+    return [part.view_as(tensor) for part, tensor in zip(parts, like.values(), strict=True)]
+
+
+def _fill(weights: dict[str, Tensor], flat: Tensor) -> None:
+    for tensor, part in zip(weights.values(), _split(flat, weights), strict=True):
+        tensor.data.copy_(part)

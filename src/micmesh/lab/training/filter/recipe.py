@@ -1,0 +1,46 @@
+"""The training recipe, as `recipe.toml` has it."""
+
+from pathlib import Path
+
+import msgspec
+
+from micmesh.common import InputError
+
+DEFAULT_RECIPE = Path(__file__).with_name("recipe.toml")
+
+
+class LossWeights(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Beside the error of the voices, whose weight is 1."""
+
+    promise: float  # of frames that miss it, or nearly
+    margin: float  # of frames whose margin is too thin for the guard to trust
+    powers: float
+    activity: float
+    risk: float
+
+
+class Stage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Some steps on one set of rooms. Each stage starts from the weights that the one before left."""
+
+    first_seed: int
+    rooms: int
+    duration_s: float
+    tidy_share: float  # of rooms with still mouths, ideal microphones, and no sound but voices and ventilation
+    oracle_share: float  # of rooms whose tracks are made with the truth's help; the real tracker makes the rest
+    synthetic_share: float  # of rooms with the synthetic voices that the demo uses
+    steps: int
+    frames_per_step: int  # of each worker, in a room of middling cost
+    learning_rate: float
+    loss: LossWeights
+
+
+class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    seed: int
+    stage: list[Stage]
+
+
+def load_recipe(path: Path) -> Recipe:
+    try:
+        return msgspec.toml.decode(path.read_bytes(), type=Recipe)
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: {error}") from None

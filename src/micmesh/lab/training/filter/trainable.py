@@ -1,0 +1,99 @@
+"""The filter's network on PyTorch, and the Wiener solve as a function of its outputs that autograd can follow.
+
+The solve itself runs in C. Its derivative comes from a first-order expansion about the powers that it was given:
+with u = Q x and a talker's filter w = Q (sum of v R)[reference], a change dS moves the estimate by -w^H dS u.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from micmesh.dsp.mwf.filter import GROUP_OF_BIN, POWER_RANGE, WienerFilter, post_filter
+from micmesh.dsp.mwf.grid import CELL_OF_BIN
+from micmesh.dsp.mwf.network import LAYERS, Network
+from micmesh.dsp.primitives.units import Floats
+
+_CELL_OF_BIN, _GROUP_OF_BIN = torch.as_tensor(CELL_OF_BIN), torch.as_tensor(GROUP_OF_BIN)
+_BRANCHES = ("rival", "across", "up", "tell", "harmonic", "back")  # layers whose outputs are added to another's
+_RECURRENT = ("whole", "coarse")
+
+
+def first_weights(seed: int) -> dict[str, Tensor]:
+    """Outputs start near zero, so that the untrained filter is plain EM. Memories start at many time constants."""
+    generator, weights = torch.Generator().manual_seed(seed), {}
+    for name, (inputs, outputs) in LAYERS.items():
+        scale = 0.1 if name.endswith(".out") else 0.4 if name.endswith(_BRANCHES) else 1.1
+        weights[f"{name}.weight"] = torch.randn(inputs, outputs, generator=generator) * scale / inputs**0.5
+        weights[f"{name}.bias"] = torch.zeros(outputs)
+        if name.split(".")[1] in _RECURRENT and name != "mic_noise.whole":
+            weights[f"{name}.weight"] *= 0.5
+            weights[f"{name}.bias"][: outputs // 2] = torch.linspace(-1.8, 1, outputs // 2)
+    weights["risks.out.bias"][:] = -0.7
+    weights["powers.skip.out.weight"][:] = 0
+    return weights
+
+
+class TrainableNetwork(Network):
+    """Hands the filter plain arrays, and keeps each head's latest outputs with their graphs."""
+
+    xp = torch
+
+    def __init__(self, weights: Mapping[str, Tensor]) -> None:
+        super().__init__(weights)
+        self.outputs: dict[str, Tensor] = {}
+
+    def detach(self) -> None:
+        """Ends the span over which gradients flow back in time."""
+        self.memories = {name: memory.detach() for name, memory in self.memories.items()}
+
+    def _dense(self, name: str, inputs: Tensor) -> Tensor:
+        weight = self._weights[f"{name}.weight"]
+        outputs = torch.addmm(self._weights[f"{name}.bias"], inputs.reshape(-1, len(weight)), weight)
+        return outputs.reshape(*inputs.shape[:-1], weight.shape[1])
+
+    def _relu(self, values: Tensor) -> Tensor:
+        return values.relu()
+
+    def _output(self, head: str, values: Tensor) -> Floats:
+        self.outputs[head] = values
+        return values.detach().numpy()
+
+
+def powers_of(wiener: WienerFilter, outputs: Mapping[str, Tensor]) -> Tensor:
+    """(part, source, bin): the last solve's."""
+    assert wiener.trace
+    corrections = outputs["powers"][torch.as_tensor(wiener.trace.fit.sources)].permute(2, 0, 1)
+    scales = corrections.clamp(max=25).exp().index_select(-1, _CELL_OF_BIN)
+    return (torch.as_tensor(wiener.trace.base) * scales).clamp(*POWER_RANGE)
+
+
+def voices_of(wiener: WienerFilter, outputs: Mapping[str, Tensor], power: Tensor) -> Tensor:
+    """(talker, bin): the last frame's sounding talkers, after the post-filter, and divided by the room's amplitude."""
+    assert wiener.trace
+    seen, _, fit, rows, at_reference, first = wiener.trace
+    mic_noise = outputs["mic_noise"].exp().index_select(-1, _GROUP_OF_BIN) * torch.as_tensor(seen.present[:, None])
+    changes, mic_changes, moves = power - power.detach(), mic_noise - mic_noise.detach(), []
+    for band, solution in zip(wiener.model.bands, fit.bands, strict=True):
+        covariances, whitened = band.covariances, solution.whitened
+        images = np.stack([covariances.spread(source, whitened) for source in fit.sources], 1)
+        references, filters = covariances.references[fit.sources[rows]], []
+        for row, reference in zip(rows, references, strict=True):
+            unit = np.zeros_like(whitened)
+            unit[reference] = 1
+            columns = covariances.spread(fit.sources[row], unit) * solution.power[:, row, None]
+            filters.append(covariances.whiten(columns.sum(0)).conj())
+        weights = np.array(filters).transpose(2, 0, 1)  # (bin, talker, mic)
+        slopes = -(np.ascontiguousarray(weights) @ images.reshape(-1, *whitened.shape).transpose(2, 1, 0).copy())
+        by_part = slopes.reshape(len(slopes), len(rows), *images.shape[:2])
+        for talker, (row, reference) in enumerate(zip(rows, references, strict=True)):
+            by_part[:, talker, :, row] += images[:, row, reference].T
+        slopes = np.concatenate([slopes, -weights * whitened.T[:, None]], -1)  # (bin, talker, input)
+        inputs = torch.cat([changes[..., band.bins].flatten(0, 1), mic_changes[band.mics, band.bins]]).T
+        pairs = torch.as_tensor(np.concatenate([slopes.real, slopes.imag], 1))
+        moves.append((pairs * inputs[:, None]).sum(-1).T)
+    voices = torch.as_tensor(fit.voices[rows]) + torch.complex(*torch.cat(moves, -1).chunk(2))
+    gains = outputs["gains"].permute(2, 0, 1).index_select(-1, _CELL_OF_BIN)
+    fixed = map(torch.as_tensor, (at_reference, first, wiener.innovation(fit, rows)))
+    return torch.as_tensor(post_filter(torch, gains, voices, *fixed))

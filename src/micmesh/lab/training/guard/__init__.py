@@ -1,1 +1,0 @@
-"""Trains the guard: runs the mesh in many rooms, marks each estimate against the truth, and fits the nets."""
