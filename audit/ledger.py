@@ -5,9 +5,10 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from audit.privacy import Orders
-from audit.record import Breach, Frame, Reading, Record
+from audit.record import Breach, Frame, Json, Reading, Record
 
 _LONGEST_FRAME = 2048
+_OLD_DISK_S = 21
 _SURELY_YOUNG_S = 9  # a fresh client is owed all of a stream that is under 10 s old
 
 
@@ -26,6 +27,27 @@ def check_ledger(record: Record, orders: Orders) -> Iterator[Breach]:
     yield from _one_group_a_node(record)
     yield from _own_group(record)
     yield from _one_content(record, erasable)
+
+
+def copies_left(record: Record, orders: Orders) -> list[int]:
+    """For each frame that was heard live and is not so in the archive, how many living nodes' disks should hold it."""
+    archived = {frame.digest for frame in record.archive.frames}
+    holders: dict[str, set[int]] = {
+        frame.digest: set()
+        for frame in record.live[0].frames
+        if not (frame.digest in archived or orders.may_erase(frame))
+    }
+    for sync in record.syncs:
+        if sync["digest"] in holders and not any(_takes(fault, sync) for fault in record.faults):
+            holders[sync["digest"]].add(sync["node"])
+    return [len(nodes) for nodes in holders.values()]
+
+
+def _takes(fault: Json, sync: Json) -> bool:
+    if fault["do"] != "kill" or sync["node"] not in fault["nodes"] or fault["at"] < sync["at"]:
+        return False
+    rolled_back = fault["disk"] == "old" and fault["at"] - sync["at"] < _OLD_DISK_S
+    return bool(fault["until"] is None or fault["disk"] == "empty" or rolled_back)
 
 
 def _labels(frame: Frame) -> Iterator[Breach]:

@@ -8,7 +8,7 @@ import numpy as np
 
 from audit import hearing
 from audit.gain import gain_db
-from audit.ledger import check_ledger
+from audit.ledger import check_ledger, copies_left
 from audit.placing import Placed, place, talker_of
 from audit.privacy import Orders, check_privacy
 from audit.record import Breach, Frame, Record
@@ -74,6 +74,7 @@ def judge(record: Record, truth: Truth) -> Verdict:
     talker_by_stream = {stream[0].frame.stream: t for t, streams in streams_of.items() for stream in streams}
     links = {(link["stream"], link["as"]) for link in steady.of("same_talker")}
     linked = [{talker_by_stream.get(stream) for stream in link} - {None} for link in links]
+    copies = copies_left(record, orders)
     counts = {
         "faults": len(record.faults),
         "connections": sum(len(reading.of("connected")) for reading in record.live),
@@ -85,6 +86,8 @@ def judge(record: Record, truth: Truth) -> Verdict:
         "late": int(np.sum([not is_on_time(placed) for placed in everything])),
         "degraded": sum(frame.degraded for frame in steady.frames),
         "lost": sum(frame.lost for frame in steady.frames),
+        "unarchived": len(copies),
+        "unarchived_on_two_disks": sum(count >= 2 for count in copies),
         "backfill": sum(_backfill(frames) for frames in steady.streams().values()),
         "links": len(links),
         "wrong_links": sum(len(talkers) > 1 for talkers in linked),
