@@ -50,6 +50,15 @@ def test_but_if_one_of_them_has_lost_its_disk_saving_stops_with_an_alarm_and_aud
     assert played.promises.counts["refused"]
 
 
+def test_a_gateway_does_not_refill_two_wiped_servers_while_the_third_may_have_it_all() -> None:
+    """Half refilled, they once had votes, and a successor went on from there."""
+    played = trial(fault_at(1, "kill", "archive", 4), fault_at(1.01, "kill", "archive", 0.2, count=2, disk="empty"))
+    lengths: list[int] = []
+    played.world.at(4.9, lambda: lengths.extend(len(it.entries("explored")) for it in played.archive.memory.servers))
+    frames_of(played)
+    assert lengths.count(0) == 2
+
+
 def test_two_standbys_that_start_together_while_the_archive_is_away_do_not_outbid_each_other() -> None:
     faults = (
         fault_at(1, "pause", "archive", 8, count=3),

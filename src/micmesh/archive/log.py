@@ -35,8 +35,7 @@ class AppendRequest:
 
     batch: Batch | None = None
     after: int = 0
-    # If the writer knows it: the log reached this position, and the writer can append again whatever came after.
-    confirmed: int | None = None
+    confirmed: int | None = None  # the position that the log is known to have reached
     is_hearsay: bool = False  # `confirmed` is from the nodes, so the log may have gone a little further
     may_be_new: bool = False  # the nodes know of no log, so a majority with no trace of the room may begin one
 

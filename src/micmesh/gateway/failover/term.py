@@ -164,7 +164,7 @@ class Term:
         if gone := self._keepers.review(now_s, self.writer.unsaved_since(now_s)):
             self._replicator.lose_copies(gone, self.writer.unsaved())
         epoch = max(self._inherited.epoch, plan.epoch if (plan := self._context.plans.newest) else 0)
-        archived = self._inherited.archived if self._backlog else self.writer.position
+        archived = self._inherited.archived if self._backlog else self.writer.confirmed
         progress = replace(self._streams.progress(now_s), archived=archived, epoch=epoch)
         if self._backlog and self._inherited.needed_from_slot:  # for the streams that it knows nothing of yet
             progress = replace(

@@ -57,9 +57,9 @@ class ArchiveWriter:
         # Batches are held for a while, in case the archive loses what it has acknowledged.
         self._drafts: deque[tuple[float, bytes]] = deque()
         self._untold: _Draft | None = None
-        self.position = head.position
+        self._position = head.position
         self._archived_number = self.checkpoint.number
-        self._confirmed = head.position  # the batches after this position are all in `_drafts`
+        self.confirmed = head.position  # unlike the position, it does not go back while the log is being refilled
         self._requested_at_s = -math.inf
         self._told_groups_at_s = head.batch.at if head.batch else -math.inf  # a predecessor may just have told some
         self._awaits_answer = self._lost_touch = False
@@ -83,8 +83,8 @@ class ArchiveWriter:
 
         Returns the streams in which the log contradicts what this gateway has published. They are saved no further.
         """
-        self.checkpoint, self.position = Checkpoint.at(head), head.position
-        self._confirmed = head.position
+        self.checkpoint, self._position = Checkpoint.at(head), head.position
+        self.confirmed = head.position
         self._archived_number = self.checkpoint.number
         last_epoch = self.checkpoint.plan.epoch if self.checkpoint.plan else -1
         self._plans = [plan for plan in self._plans if plan.epoch > last_epoch]
@@ -119,14 +119,14 @@ class ArchiveWriter:
     def request(self, now_s: float, replica_set: ReplicaSet, nodes: tuple[int, ...]) -> AppendRequest:
         self._awaits_answer, self._requested_at_s = True, now_s
         if self._lost_touch:
-            return AppendRequest(confirmed=self._confirmed)
+            return AppendRequest(confirmed=self.confirmed)
         if self._archived_number == self.checkpoint.number:
             self._draft(now_s, replica_set, nodes)
         behind = min(self.checkpoint.number - self._archived_number, len(self._drafts))
         if not behind:
-            return AppendRequest(confirmed=self._confirmed)
+            return AppendRequest(confirmed=self.confirmed)
         draft = msgspec.msgpack.decode(self._drafts[-behind][1], type=_Draft)
-        return AppendRequest(draft.batch(self._room), self.position, self._confirmed)
+        return AppendRequest(draft.batch(self._room), self._position, self.confirmed)
 
     def answered(self, answer: LogHead | NoAnswer, now_s: float) -> list[Event]:
         """The events that may now be published."""
@@ -138,17 +138,18 @@ class ArchiveWriter:
         if not mine and last.term >= self.checkpoint.term:
             self.deposed = True
             return []
-        if not mine and answer.position < self._confirmed - 1 and len(self._drafts) == self.checkpoint.number:
+        claimed_at = self.confirmed - self.checkpoint.number + bool(self._untold)
+        if not mine and answer.position < claimed_at - 1 and len(self._drafts) == self.checkpoint.number:
             self.deposed = True  # a predecessor's batches are gone too: only a takeover fetches those from the keepers
             return []
-        self.position, self._archived_number = answer.position, last.number if mine else 0
+        self._position, self._archived_number = answer.position, last.number if mine else 0
         if self._archived_number < self.checkpoint.number:
             self._requested_at_s = now_s - 0.9 * BATCH_EVERY_S  # refilling, so hardly wait
             return []
         self.release_before = self.unsaved_since(now_s) - _KEEPERS_HOLD_S
         while self._drafts and self._drafts[0][0] < now_s - _GATEWAY_HOLDS_S:
             self._drafts.popleft()
-        self._confirmed = self.position - len(self._drafts)
+        self.confirmed = self._position
         told, self._untold = self._untold, None
         if told and isinstance(told.notices[0], Groups):
             self._told_groups_at_s = now_s

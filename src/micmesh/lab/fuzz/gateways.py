@@ -56,6 +56,10 @@ class Gateways:
         return any(isinstance(hosted.connection.log.refusal, StaleLogError) for hosted in self._hosted)
 
     @property
+    def has_rival(self) -> bool:
+        return len(self._hosted) > 1 and not self.leading
+
+    @property
     def leading(self) -> bool:
         return all(hosted.core.caught_up for hosted in self._hosted)
 

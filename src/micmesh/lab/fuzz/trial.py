@@ -180,6 +180,8 @@ class Trial:
         on_archive = fault.target == "archive" and fault.do != "radio"
         faults = self.archive.faults if on_archive else self.world.faults
         strike = faults.aim(fault, self.world.now_s)
+        if any(machine.has_rival for machine in self._machines.values()):  # the leader has yet to be replaced
+            self._model.admits_rival(self.world.now_s)
         if not (self._leaves_enough(strike) and self._model.admits(strike)):
             softer = replace(fault, do="pause", for_s=min(fault.for_s or math.inf, _SOFTENED_S))
             if self._schedule.standby_gateway and fault.target == "gateway":  # any silence would depose it
