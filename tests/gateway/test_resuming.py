@@ -8,11 +8,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from micmesh.archive.log import Tail
 from micmesh.client.progress import Progress
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api import feed
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
+from micmesh.gateway.api.recent import TAIL_BATCHES, Recent
 from micmesh.tombstones import Tombstone, redact
 from tests.gateway.scripted_room import ScriptedRoom
 
@@ -352,3 +354,48 @@ def test_a_client_of_a_gateway_without_the_archive_is_live_and_later_gets_nothin
     assert len(of_kind(received, End)) == (not names_streams)
     epochs = [event.epoch for event in received if isinstance(event, Groups)]
     assert epochs == [3] if names_streams else epochs == sorted(epochs) and epochs[-1] == 3
+
+
+def restart_with_a_backlog(room: ScriptedRoom, after_s: float) -> None:
+    """The new gateway has read the archive, but will not have saved what its predecessor sent for a long while."""
+    room.now += after_s
+    room.recent = Recent()
+    room.recent.open(Tail(room.archive[-TAIL_BATCHES:], room.archive[-TAIL_BATCHES - 1]), room.now)
+
+
+def test_after_a_long_absence_of_the_gateway_a_client_that_kept_up_does_not_wait_for_the_backlog() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(300)
+        room.archive_is_up = False
+        room.advance(108)
+        restart_with_a_backlog(room, after_s=90)
+        room.recent.extend(of_kind(room.history, Frame)[-12:], room.now)  # recovered, or fetched from the nodes
+        async with connected(room, {"from": "1:400"}) as received:
+            pass
+        assert seqs(received, "1") == [*range(400, 408)]
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_a_client_of_streams_that_the_new_gateway_has_not_heard_of_is_told_no_old_plan(is_whole: bool) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.regroup()
+        room.advance(300)
+        room.end("1")
+        room.store()
+        room.store()
+        restart_with_a_backlog(room, after_s=5)
+        if is_whole:
+            room.recent.mark_whole(room.now)
+        async with connected(room, {"from": "2:50"}) as received:
+            room.begin("3")
+            room.advance(8)
+        assert seqs(received, "3") == [*range(8)]
+        assert all(event.epoch >= 3 for event in received if isinstance(event, Groups))
+
+    asyncio.run(story())

@@ -80,8 +80,13 @@ class Cursor:
     def look_back(self, recent: Recent) -> float:
         """The time from which a resuming client must be shown the room's history."""
         known = {stream: recent.extents[stream] for stream in self.named if stream in recent.extents}
-        if not known:  # it has nothing that this room ever sent
-            self._whole_if_born_after, self.named = -math.inf, frozenset()
+        if not known:
+            self._whole_if_born_after = -math.inf
+            if self.named and recent.groups and not self._told_epoch:  # it has been here, and may have had any plan
+                self._epoch = recent.groups.epoch - 1
+            if self.named and recent.whole_at is None and recent.opened_at is not None:
+                return recent.opened_at  # its streams are newer than the archive, and may yet be recovered
+            self.named = frozenset()  # it has nothing that this room ever saved
             return -math.inf
         left_at = max(time_of(min(self._next_seq[stream], e.frames), e) for stream, e in known.items())
         since = self._whole_if_born_after = left_at - _SLACK_S

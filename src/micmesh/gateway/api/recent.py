@@ -109,7 +109,8 @@ class Recent:
                     self.groups = event
                 case SameTalker() if event not in self.links:
                     self.links = [*self.links, event][-LINKS_REMEMBERED:]
-        if self._entries and self._entries[0][0] < now - KEPT_S - _TRIM_EVERY_S:
+        # The predecessor's last events count from this gateway's start, however long the room had none in between.
+        if self._entries and max(self._entries[0][0], self.opened_at or now) < now - KEPT_S - _TRIM_EVERY_S:
             self._trim(now - KEPT_S)
         self._wake()
 
