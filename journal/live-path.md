@@ -85,11 +85,13 @@ With `benchmarks/long_outages.py` (8 nodes, 3 talkers, stubbed sound), no frame 
 |---|---|---|
 | One battery dead, and the gateway away for 30 minutes | 0.5 s, under new ids | 161 s |
 | The archive stalled for 30 minutes, and the gateway restarted with an empty disk (8895698) | 0.5 s, under the same ids | 22 minutes |
-| 40 power cuts of the gateway and every node (8895698) | | |
+| 40 power cuts of the gateway and every node (8895698) | 7.6 s after the last | within 20 s |
 
 After a stall of 20 minutes the backlog was nearly saved in 4. Why 30 take so much longer has not been traced; the keepers'
 logs are full by then.
 
-**Not mended.** In about one run in four on other seeds of `thin-radio`, one to three degraded frames fail to match their
-microphone. The one that was traced was a fricative coded at the coarsest step: 14.7 dB at its true time, against a limit of
+`micmesh explore` broke no promise in 500 schedules from seed 9000, nor in 300 from 11000 at 47011c1.
+
+**Not mended.** On two of seven other seeds of `thin-radio`, and one of `fallbacks`, one to three degraded frames failed to match
+their microphone, in earlier code. The one that was traced was a fricative coded at the coarsest step: 14.7 dB at its true time, against a limit of
 13, and 8 dB at the time that the checker found. The coarsest step leaves too little margin.
