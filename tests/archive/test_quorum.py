@@ -6,6 +6,7 @@ from collections.abc import Awaitable
 from contextlib import suppress
 from random import Random
 from typing import TypeVar
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -168,6 +169,17 @@ def test_the_writer_fills_a_hole_in_one_server_when_the_other_two_are_wiped() ->
     assert len(rig.archive.batches("fir")) < len(batches)
     at_once(Scrubber(rig.archive.open("fir"), log.spares).scrub(repair=True))
     assert rig.archive.batches("fir") == batches
+
+
+@pytest.mark.parametrize("full", range(3))
+def test_one_server_that_answers_but_takes_no_writes_does_not_stop_the_log(full: int) -> None:
+    rig, batches = Rig(), meeting("fir")
+    rig.append(batches[:5])
+    log = rig.archive.open("fir")
+    with patch.object(log.replicas[full], "append", AsyncMock(return_value=None)):
+        for position, batch in enumerate(batches[5:], 5):
+            rig.now_s += 0.25
+            assert at_once(log.exchange(AppendRequest(batch, position))) == LogHead(position + 1, batch)
 
 
 def test_what_has_expired_is_a_gap_and_history_goes_on() -> None:

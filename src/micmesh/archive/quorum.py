@@ -86,6 +86,8 @@ class QuorumLog:
                 await self.settle(request)
             if request.batch is None or not self._ends_at(request.after):
                 return LogHead(position_of(self.head), self.head.batch() if self.head else None, self.tombstones)
+            if attempt == _TRIES - 1 and len(self.views) > self._majority:
+                del self.views[min(self.views)]  # it answers, and nobody else writes, so its disk may be full
             if await self._append(entry := Entry.after(self.head, request.batch).redacted(self.tombstones)):
                 return LogHead(entry.position, request.batch, self.tombstones)
         raise ArchiveUnreachableError("a majority of the archive's servers does not take writes")
