@@ -130,26 +130,26 @@ class _Head:
             return math.inf
         slot, profile = self._slots[0], BITRATE_PROFILES[self._plans.congestion_level]
         plan = self._plans.at(slot - 1) or newest
-        duties, offsets_s = assignment_of(self._link.me, plan), signal_offsets_s(newest)
+        assignment, offsets_s = assignment_of(self._link.me, plan), signal_offsets_s(newest)
         self._buffer.tune(
-            {it: offsets_s.get(it, 0) for it in duties.nodes + assignment_of(self._link.me, newest).nodes}
+            {it: offsets_s.get(it, 0) for it in assignment.nodes + assignment_of(self._link.me, newest).nodes}
         )
         sending = by_rank(plan, profile.depth)
-        nodes, references = [it for it in duties.nodes if it in sending], [it.reference for it in duties.emits]
+        nodes, references = [it for it in assignment.nodes if it in sending], [it.reference for it in assignment.emits]
         if (look_at_s := self._buffer.wait(slot, nodes, references, room_s)) is not None:
             return self._time.local_s(look_at_s)
         for each in (slot - 1, self._slots.pop(0)):
             self._blocks[each].update(sender for sender, _ in self._buffer.take(each))
         self._buffer.move_on(slot, profile.repairs)
         whole = self._blocks.pop(slot - 1) & self._blocks[slot]
-        for group in duties.emits:
+        for group in assignment.emits:
             if _talks(self._case, plan, group.stream, slot - 1):
                 _tally.update(windows=1, channels=len(whole), thin=len(whole) < 8)
             if group.reference in whole and profile.frames:
                 self._made.append(self._frame(plan, group, slot - 1))
-        self._buffer.note_speech(any(_talks(self._case, plan, it.stream, slot - 1) for it in duties.emits))
+        self._buffer.note_speech(any(_talks(self._case, plan, it.stream, slot - 1) for it in assignment.emits))
         self._filtered += 1
-        for group in duties.studies if self._filtered > _LEARNING_SLOTS and slot % 16 == 0 else ():
+        for group in assignment.standby_for if self._filtered > _LEARNING_SLOTS and slot % 16 == 0 else ():
             self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
         self._busy_until_s = now_s + _FILTER_S
         return self._busy_until_s

@@ -48,7 +48,7 @@ def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None, unti
 
 
 def test_a_frame_that_may_only_be_queued_is_not_asked_for() -> None:
-    assert asks_ms(HEAD, quiet_ms=range(0)) == []
+    assert asks_ms(HEAD, quiet_ms=range(0), until_ms=246) == []
 
 
 def test_one_that_was_missed_in_a_spell_of_deafness_is_asked_for_as_that_ends_and_no_fallback_with_it() -> None:
@@ -56,8 +56,7 @@ def test_one_that_was_missed_in_a_spell_of_deafness_is_asked_for_as_that_ends_an
     assert asks_ms(FALLBACK, quiet_ms=range(140, 190)) == []
 
 
-def test_just_before_the_deadline_it_asks_whether_or_not_it_hears_anything() -> None:
-    assert asks_ms(HEAD, range(0), until_ms=246) == [226]
+def test_just_before_the_deadline_it_asks_though_it_is_deaf() -> None:
     assert asks_ms(HEAD, range(140, 246), until_ms=246) == [226, 232]
 
 

@@ -121,6 +121,13 @@ def test_a_head_whose_talker_is_silent_asks_and_waits_only_for_the_reference() -
     assert air.play(lost=[3, 8], vital=[1]).got == {*NODES}
 
 
+def test_where_most_slots_lose_a_signal_only_the_reference_is_waited_for() -> None:
+    air, random = Air(), Random(1)
+    outcomes = [air.play(lost=[random.choice(NODES[1:])], vital=[1]) for _ in range(100)]
+    assert max(outcome.waited_s for outcome in outcomes[50:]) < 0.03
+    assert 1 in air.play(lost=[1], vital=[1]).got
+
+
 def test_a_dead_node_is_soon_neither_waited_for_nor_asked() -> None:
     air = Air()
     outcome = [air.play(dead=[2]) for _ in range(6)][-1]

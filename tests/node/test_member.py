@@ -76,8 +76,11 @@ def test_a_signal_keeps_to_its_bitrate_profile_and_congestion_silences_the_last_
     for congestion_level, profile in enumerate(BITRATE_PROFILES):
         (signal,) = Harness((ME, 1, 2), ME, congestion_level).hear(10, VOICE)
         assert 0.8 * profile.signal_bytes < len(signal.coded) <= profile.signal_bytes
-    assert Harness((1, 2, ME), 1).hear(10, VOICE)
-    assert not Harness((1, 2, ME), 1, congestion_level=1).hear(10, VOICE)
+    sixteen = tuple(range(10, 26))
+    assert Harness((*sixteen, ME), 10).hear(10, VOICE)
+    assert not Harness((*sixteen, ME), 10, congestion_level=1).hear(10, VOICE)
+    assert Harness((*sixteen[:-1], ME), 10, congestion_level=1).hear(10, VOICE)
+    assert not Harness((1, ME), 1, congestion_level=3).hear(10, VOICE)
 
 
 @pytest.mark.parametrize("block", [VOICE, 0.1 * HISS], ids=["voice", "hiss"])

@@ -19,7 +19,7 @@ from micmesh.protocol.send_schedule import signal_offsets_s
 
 class BitrateProfile(NamedTuple):
     signal_bytes: int
-    depth: int | None  # how many nodes of each group send
+    depth: int | None  # how many nodes send: see `by_rank`
     repairs: float  # signals that a head may ask for in a slot, on average
     fine_references: bool = False  # a reference that another node filters sends all the detail that a passthrough needs
     sketches: bool = True  # without them no talker is found or followed; half of them would find none either

@@ -16,15 +16,21 @@ BATCH_SLOTS = 4  # a node sends its sketches once in this many slots
 _BYTES_A_SECOND = 500_000
 _SIGNAL_BYTES, _FINE_BYTES = 400, 600  # on the air, with one MAC
 _MAC_BYTES = 4
+_FULL_ROOM_GROUPS = 8
 _SKETCHES_FROM_S, _SKETCHES_FOR_S = 0.023, 0.018
 _GOLDEN_RATIO = 0.618034  # its multiples spread evenly, however many of them there are
 
 
 @lru_cache(maxsize=8)
 def by_rank(plan: Plan, depth: int | None = None) -> Sequence[int]:
-    """Every group's reference, then every group's second node, and so on: those that most heads need come first."""
-    ranks = zip_longest(*(group.nodes[:depth] for group in plan.groups))
-    return [node for rank in ranks for node in rank if node is not None]
+    """Every group's reference, then every group's second node, and so on: those that most heads need come first.
+
+    `depth` 1 is the references alone. A greater one is that many nodes a group in a full room, and as many in all in
+    a room with fewer talkers.
+    """
+    groups = [group.nodes for group in plan.groups if group.nodes]
+    nodes = [node for rank in zip_longest(*groups) for node in rank if node is not None]
+    return nodes if depth is None else nodes[: depth * max(len(groups), _FULL_ROOM_GROUPS * (depth > 1))]
 
 
 @lru_cache(maxsize=8)

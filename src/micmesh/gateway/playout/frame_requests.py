@@ -91,7 +91,7 @@ class FrameRequester:
         sent_at_s = max(usual_at_s - _USUAL_SPREAD_S, self._nacks.due_at_s(self._stream, _ASK_ARRIVES * round_trip_s))
         next_signals_came = bool(received.slots[blank.slot + 1].signals)  # they were sent after a punctual frame
         is_lost = next_signals_came and sent_at_s < blank.captured_at + timing.NEXT_RECORDED_AGE_S
-        if not (is_lost or is_last_call or received.channel.has_drained(sent_at_s, now_s)):
+        if not (is_lost or received.channel.has_drained(sent_at_s, now_s)):
             return now_s + LISTEN_EVERY_S
         plan = self._context.plans.at(blank.slot)
         if plan and plan.epoch >= blank.epoch and blank.seq and self._misses < _SPECULATE_MISSES:

@@ -138,6 +138,8 @@ class Replicator:
         if rtt.is_congested or self._polls > _LAST_CALLS:
             return math.inf
         at_s = max(self._sent_at_s + (timing.LAST_CALL_EVERY_S if self._polls else rtt.clear_s), now_s)
+        if not self._received.channel.has_drained(self._sent_at_s, now_s):  # the acks may only be queued
+            at_s = max(at_s, now_s + _SPACING_S)
         windows_s = (
             timing.last_calls_s(entry.version.captured_at, rtt.clear_s)
             for entry in self._unacked
@@ -169,7 +171,9 @@ class Replicator:
         for entry, at_s in self._unacked.items():
             if at_s < due_s:
                 due_s = min(due_s, at_s if _is_urgent(entry, now_s) or _is_cheap(entry) else max(at_s, free_at_s))
-        return max(due_s, self._sent_at_s + (SLOT_S if self._budget.rtt.is_congested else _SPACING_S))
+        rtt = self._budget.rtt  # each datagram brings four acks, so they are fewer and fuller while there is a queue
+        spacing_s = SLOT_S if rtt.is_congested else min(max(rtt.median_s - rtt.clear_s, _SPACING_S), _POLL_S)
+        return max(due_s, self._sent_at_s + spacing_s)
 
     def _due(self, now_s: float) -> Iterator[tuple[FrameVersion, int]]:
         again_at_s = now_s + _COPY_AGAIN_S + self._budget.rtt.timeout_s

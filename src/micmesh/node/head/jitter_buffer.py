@@ -21,6 +21,7 @@ _LOOK_EVERY_S = 0.003
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
 _REPAIRS_SAVED = 32
 _HANGOVER_SLOTS = 8
+_ROUTINE_LOSS_SHARE = 0.3  # of slots, as on Wi-Fi: then waiting for one or two signals would delay most frames
 _LEAST_S = 0.003
 _OVERDUE_SPREADS = 6.0
 
@@ -79,6 +80,8 @@ class JitterBuffer:
         self._nacks = NackScheduler[int](link)  # by node
         self._channel = ChannelSensor()
         self._silent_slots = 0
+        self._first_sent: dict[int, int] = {}  # each node's last slot that came without a NACK
+        self._has_lost, self._loss_share = False, 0.0  # in this slot; of the recent slots
 
     def tune(self, turns_s: Mapping[int, float]) -> None:
         """Listens to these nodes, each with its turn."""
@@ -93,6 +96,8 @@ class JitterBuffer:
             if signal.slot >= self._newest.get(node, signal).slot:
                 self._newest[node] = signal
             if not signal.repeated:
+                self._has_lost |= signal.slot - self._first_sent.get(node, signal.slot) == 2
+                self._first_sent[node] = signal.slot
                 self._arrivals.note(node, room_s - (signal.slot + 1) * SLOT_S)
 
     def wait(self, slot: int, nodes: Sequence[int], vital: Collection[int], room_s: float) -> float | None:
@@ -111,7 +116,8 @@ class JitterBuffer:
         late = {node: slots if usual_s[node] < due_s else slots[: slots[0] < slot] for node, slots in missing.items()}
         overdue = {node: slots for node, slots in late.items() if slots}
         # Many answers at once would delay every frame.
-        if not is_talking or sum(usual_s[node] < since_s for node in missing) > _MANY_NODES:
+        repairs_all = is_talking and not self._is_loss_routine
+        if not repairs_all or sum(usual_s[node] < since_s for node in missing) > _MANY_NODES:
             overdue = {node: slots for node, slots in overdue.items() if node in major}
         lost_at_s = end_s + max((usual_s[node] for node in overdue if usual_s[node] < due_s), default=0)
         self._ask(overdue, vital, lost_at_s, room_s)  # even if it goes ahead now, since the next window needs them too
@@ -119,7 +125,7 @@ class JitterBuffer:
         spent = self._repairs < 1 and room_s > self._nacks.last_sent_at_s + arrivals.round_trip_s
         if since_s >= give_up_s or (spent and all(usual_s[node] < due_s for node in missing)):
             # Where loss is heavy the major nodes need every repair, and many answers at once would hold up the frames.
-            can_spare = is_talking and self._repairs > _REPAIRS_SAVED / 2 and len(missing) <= _MANY_NODES
+            can_spare = repairs_all and self._repairs > _REPAIRS_SAVED / 2 and len(missing) <= _MANY_NODES
             self._lacking = {(node, slot) for node in missing if node in major or can_spare}
             return None
         likely_s = max(usual_s[node] for node in missing) + arrivals.spread_s
@@ -149,6 +155,7 @@ class JitterBuffer:
         for by_slot in (self._signals, self._taken):
             for old in [old for old in by_slot if old < slot - 1]:
                 del by_slot[old]
+        self._has_lost, self._loss_share = False, self._loss_share + (self._has_lost - self._loss_share) / 64
         self._repairs = min(self._repairs + repairs, _REPAIRS_SAVED)
 
     def _give_up_s(self, missing: Set[int], major: Collection[int], vital: Collection[int]) -> float:
@@ -164,7 +171,12 @@ class JitterBuffer:
         most_s = least_s + patience * max(budget_s - 3 * (arrivals.transit_s + arrivals.spread_s) - least_s, 0)
         much_is_missing = len(missing & {*major}) > _FEW_NODES or not missing.isdisjoint(vital)
         one_repair_s = arrivals.all_in_s + arrivals.margin_s + arrivals.round_trip_s + 2 * _LOOK_EVERY_S
-        return most_s if much_is_missing else min(most_s, one_repair_s)
+        brief_s = arrivals.all_in_s + arrivals.spread_s if self._is_loss_routine else one_repair_s
+        return most_s if much_is_missing else min(most_s, brief_s)
+
+    @property
+    def _is_loss_routine(self) -> bool:
+        return self._loss_share > _ROUTINE_LOSS_SHARE
 
     def _missing(self, node: int, slot: int) -> tuple[int, ...]:
         """A window spans two slots, so a block that came too late for the last is still worth having."""

@@ -23,7 +23,7 @@ from micmesh.protocol.messages import (
 from micmesh.protocol.plan import GATEWAY_ID, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
-from micmesh.protocol.send_schedule import signal_offsets_s
+from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
 
 _STEP_PER_FLOOR = 0.7
 _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
@@ -55,8 +55,8 @@ class Member:
         return signal_offsets_s(plan).get(self._link.me, 0.0) if (plan := self._plans.newest) else 0.0
 
     def sends(self, slot: int) -> bool:
-        me, depth = self._link.me, BITRATE_PROFILES[self._plans.congestion_level].depth or math.inf
-        return any(plan.ranks.get(me, math.inf) < depth for plan in self._plans_for(slot))
+        me, depth = self._link.me, BITRATE_PROFILES[self._plans.congestion_level].depth
+        return any(me in by_rank(plan, depth) for plan in self._plans_for(slot))
 
     def is_backfilling(self, room_s: float) -> bool:
         """The gateway is likely to ask for more."""
