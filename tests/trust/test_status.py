@@ -6,7 +6,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from micmesh.gateway.alarms import Alarm
 from micmesh.protocol.link import Link
-from micmesh.protocol.messages import Sketches, Topic
+from micmesh.protocol.messages import Beacon, Sketches, TimeReply, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Arrival, Send
 from micmesh.proxy.metrics import exposition
@@ -72,3 +72,10 @@ def test_a_node_that_reboots_is_no_twin_of_its_last_life() -> None:
     old, new = sorted((Link(3, keys_of(3), Random(n)) for n in range(2)), key=lambda it: it.boot)
     assert all(heard_of(gateway, link, at_s) for link, at_s in ((old, 0), (new, 0.1), (old, 0.2), (new, 0.3), (new, 1)))
     assert gateway.twins.heard_at_s == {}
+
+
+def test_a_twin_of_the_time_master_is_told_the_time_and_so_comes_to_light() -> None:
+    master, twin = Link(3, keys_of(3), Random(0)), Link(3, keys_of(3), Random(1))
+    master.send(inbox_topic(3), TimeReply(1, 0.0, Beacon(0.0, 0, 0, None)))
+    (send,) = master.flush()
+    assert isinstance(send, Send) and twin.open(Arrival(send.datagram, 0))

@@ -87,7 +87,7 @@ class Authenticator:
                 last = self._signatures[self._me, type(message)] = self._keys.identity.sign(statement), statement
             return SIGNED, last[0]
         digest = hashlib.sha256(datagram).digest()
-        macs = [self._mac(each, digest) for each in listeners[-_MOST_MACS:] if self._is_peer(each)]
+        macs = [self._mac(each, digest) for each in listeners[-_MOST_MACS:]]
         return len(macs), b"".join(macs)
 
     def check(
@@ -109,16 +109,16 @@ class Authenticator:
         if topic >= inbox_topic(0):
             return [topic - inbox_topic(0)]
         if topic >= signal_topic(0):
-            return [*self._heads.holders, GATEWAY_ID]
+            return self._others_in(self._heads)
         if topic == Topic.REPLICATION:
             return [*self._own_keepers, GATEWAY_ID]
         if topic in (Topic.ACKS, Topic.REPORTS):
             return [GATEWAY_ID]
         role = self._roles.get(Topic(topic))
-        return [*role.holders, GATEWAY_ID] if role else None
+        return self._others_in(role) if role else None
 
-    def _is_peer(self, station: int) -> bool:
-        return station != self._me or station == GATEWAY_ID  # a room may have two gateways
+    def _others_in(self, role: _Role) -> list[int]:
+        return [*(node for node in role.holders if node != self._me), GATEWAY_ID]
 
     def _mac(self, peer: int, digest: bytes) -> bytes:
         return hashlib.blake2s(digest, key=self._keys.pair_key(peer), digest_size=_MAC_BYTES).digest()
