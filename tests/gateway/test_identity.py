@@ -77,7 +77,7 @@ def test_a_second_stream_of_one_voice_is_merged_whether_it_follows_the_first_or_
     assert meeting.turn({3: ADA}) == Finding(Verdict.DUPLICATE, 3, 1, link=(3, 1))
     meeting = ada_and_ben()
     assert meeting.turn({3: ADA, 1: ADA}, 6) is None
-    assert meeting.turn({3: ADA, 1: ADA}) == Finding(Verdict.NOBODY, 3, link=(3, 1))
+    assert meeting.turn({3: ADA, 1: ADA}) == Finding(Verdict.NOBODY, 3)
 
 
 def test_noise_ends_a_stream_that_has_carried_little_else_but_not_a_persons() -> None:

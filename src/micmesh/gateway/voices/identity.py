@@ -118,12 +118,13 @@ class Identities:
         turns = sum(segment.starts_turn for segment in history.recent)
         if turns < 2 or history.voiceprint.segments > len(history.recent):  # two people may well share one turn
             return None
-        for each, other in self._live.items():
+        for other in self._live.values():
             shared = _meanwhile(history, other.recent)
             # The other stream may not have completed its last segment yet.
             is_in_step = other.began_at < history.began_at and shared.segments >= history.voiceprint.segments - 1
             if is_in_step and _likeness(_meanwhile(other, history.recent), shared) > _AGAINST_MERGING:
-                return Finding(Verdict.NOBODY, stream, link=(stream, each))
+                history.disown(len(history.recent))  # nor is it linked: it may be a quiet person's, full of leaks
+                return Finding(Verdict.NOBODY, stream)
         return None
 
     def links(self, stream: int) -> Iterator[tuple[float, int]]:
