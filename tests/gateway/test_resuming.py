@@ -399,3 +399,20 @@ def test_a_client_of_streams_that_the_new_gateway_has_not_heard_of_is_told_no_ol
         assert all(event.epoch >= 3 for event in received if isinstance(event, Groups))
 
     asyncio.run(story())
+
+
+def test_history_does_not_stall_at_frames_that_were_saved_over_a_minute_late() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(10)
+        room.archive_is_up = False
+        room.advance(1200)
+        room.archive_is_up = True
+        room.advance(8)
+        async with connected(room, {"from": ""}) as received:
+            room.advance(2)
+        assert seqs(received, "1") == [*range(1220)]
+        assert of_kind(received, Saved) == of_kind(room.history, Saved)
+
+    asyncio.run(story())

@@ -42,7 +42,7 @@ class Feed:
         while True:
             try:
                 if needs_archive:
-                    async for run in self._from_archive(since):
+                    async for run in self._from_archive(since, to_the_end=missing is not None):
                         yield run
                     needs_archive = False
                 async for run in self._from_memory(since):
@@ -73,7 +73,8 @@ class Feed:
         since = self._cursor.look_back(recent)
         return since, since < recent.trimmed_until
 
-    async def _from_archive(self, since: float) -> AsyncGenerator[list[Event], None]:
+    async def _from_archive(self, since: float, to_the_end: bool) -> AsyncGenerator[list[Event], None]:
+        """Stops where memory begins, unless that has proved too soon: a frame may be saved long after it was sent."""
         # A batch's notices were published, if ever, before the next batch was made. So each waits for the next.
         held: Batch | None = None
         while (whole_at := self._recent.whole_at) is None:
@@ -84,7 +85,7 @@ class Feed:
             if held is not None:
                 yield self._show_batch(held, batch.at)
             held = batch
-            if batch.at >= max(whole_at, self._recent.trimmed_until + _OVERLAP_S):
+            if not to_the_end and batch.at >= max(whole_at, self._recent.trimmed_until + _OVERLAP_S):
                 return
         if held is not None:
             yield self._show_batch(held, math.inf)
