@@ -15,6 +15,7 @@ they were measured on; the current ones are in the [README](../README.md).
 | [air.md](air.md) | Nodes send in turns, heads ask again for little, and a narrow channel is met with rations. |
 | [look-ahead.md](look-ahead.md) | Frames straddle blocks, so that one is complete after 96 ms and not 128. |
 | [filter.md](filter.md) | Small nets, told each talker's direct path, take the place of EM in a time-varying Wiener filter. |
+| [learned-filter.md](learned-filter.md) | One recurrent network mixes long, short and diffuse covariances, and foretells its own risk. It replaces the filter and guard of 0.2. |
 | [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
 | [guard.md](guard.md) | A learned estimate of each frame's risk picks between the filter, a blend, the plain microphone and silence. |
 | [seams.md](seams.md) | A frame with no margin waits for its microphone's next, and room time runs at the mean of the crystals. |

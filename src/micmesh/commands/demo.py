@@ -28,6 +28,7 @@ _ROOMS: dict[int, dict[str, object]] = {
     4: {"nodes": 24, "talkers": 4, "at_once": 2, "size_m": [10, 8, 3]},
     1: {"nodes": 10, "talkers": 2, "at_once": 1.5, "size_m": [7, 6, 3]},
 }
+_REAL = {"restless": 0.5, "mic_spread": 0.3, "clatter_per_min": 6, "mics_per_node": 2}  # two microphones: DANSE runs
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -61,6 +62,6 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def sized_for(cores: int, seconds: float) -> Scenario:
-    room = next(room for needed, room in _ROOMS.items() if cores >= needed)
+    room = next(room for needed, room in _ROOMS.items() if cores >= needed) | _REAL
     fault = {"at_s": seconds / 2, "do": "kill", "target": "head", "for_s": 8}
     return scenarios.parse({"duration_s": seconds, "room": [room], "fault": [fault]})

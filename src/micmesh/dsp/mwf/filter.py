@@ -69,7 +69,7 @@ class WienerFilter:
         self.model = SpatialModel(LOW_MICS, HIGH_MICS)
         self.trace: Trace | None = None
         self._seen: Observation | None = None
-        self._has_lesson = False
+        self._has_unlearned_frame = False
         # By source, and not divided by the room's level: each part's last power; the mean power; the last reference's.
         self._past: Floats = np.zeros((0, len(PARTS) + 2, BINS), np.float32)
         self._chances: Floats = np.zeros((0, 2), np.float32)
@@ -123,7 +123,7 @@ class WienerFilter:
         talkers = [talker for talker in wanted if talker in sounding]
         rows = np.searchsorted(sounding, talkers).tolist()
         self.trace = Trace(seen, base[:, sounding], fit, rows, cues.at_reference[talkers], first.voices[talkers])
-        self._has_lesson = True
+        self._has_unlearned_frame = True
         voices, error, mic_snr = self._finish(self.trace, talkers)
         found = [talkers.index(talker) if talker in talkers else None for talker in wanted]
         return Separation(
@@ -137,9 +137,9 @@ class WienerFilter:
 
     def learn(self) -> None:
         """Learns from the latest frame, unless that is done."""
-        if not (self._has_lesson and self.trace):
+        if not (self._has_unlearned_frame and self.trace):
             return
-        self._has_lesson = False
+        self._has_unlearned_frame = False
         seen, fit = self.trace.seen, self.trace.fit
         self.model.learn(fit, self._chances[fit.sources, 1] > _LEARNING_CHANCE, seen.amplitude, seen.present)
         total = fit.power.sum(0)

@@ -5,7 +5,7 @@ processors, the effort also makes the others late. So an overloaded head rests, 
 degraded. A head that returns from a rest is on probation and gives way first, so the load settles at what fits.
 
 Two milder steps come first. A head that has to queue for a processor tells the coordinator, which sheds heads and
-senders. A head whose own processor is slow goes light: it filters with fewer microphones and iterations.
+senders. A head whose own processor is slow goes light: it filters with fewer microphones.
 """
 
 import math

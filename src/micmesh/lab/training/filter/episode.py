@@ -1,6 +1,6 @@
 """A stretch of one head's life: it starts cold, tracks and channels come and go, blocks are coded and lost.
 
-A real head outputs only its own streams. This one outputs them all, since each is a lesson for the price of one solve.
+A real head outputs only its own streams. This one outputs them all, since one solve then teaches them all.
 """
 
 from collections.abc import Iterator
