@@ -43,10 +43,25 @@ def test_a_pause_is_filtered_and_only_a_longer_silence_is_muted() -> None:
     assert decisions[-1].samples is None
 
 
-def test_a_resting_stream_is_not_muted_while_its_talker_may_be_speaking_elsewhere() -> None:
-    guard, quiet = Guard(1e-6), between_turns()
-    assert [guard.decide(quiet) for _ in range(40)][-1].samples is not quiet.reference
-    assert guard.decide(quiet, elsewhere=True).samples is quiet.reference
+def test_a_resting_stream_opens_at_a_lower_risk_while_its_talker_may_be_speaking_elsewhere() -> None:
+    def least_risk_that_opens(elsewhere: bool) -> float:
+        for risk in np.geomspace(1e-6, 0.9, 40):
+            guard = Guard(1)
+            for _ in range(20):
+                guard.decide(between_turns())
+            doubtful = replace(between_turns(), outlook=outlook_of([1e-4, 0.04, 0.2, 1e-4, 1], [risk] * 4))
+            if guard.decide(doubtful, elsewhere).samples is doubtful.reference:
+                return float(risk)
+        return 1.0
+
+    assert 3 * least_risk_that_opens(elsewhere=True) < least_risk_that_opens(elsewhere=False) < 1
+
+
+def test_a_frame_with_no_reference_is_muted_only_between_turns() -> None:
+    guard, lost = Guard(1), replace(between_turns(), reference=None, outlook=None)
+    guard.decide(estimate_at(0.1, 0))
+    assert [guard.may_mute(lost) for _ in range(20)][::19] == [False, True]
+    assert not guard.may_mute(replace(lost, active=0.05))
 
 
 def test_a_blend_fades_from_one_depth_to_the_next() -> None:

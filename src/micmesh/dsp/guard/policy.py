@@ -9,6 +9,7 @@ from scipy.special import expit
 from micmesh.dsp.mwf.estimate import PASSTHROUGH, SILENCE, Outlook
 
 _PRICE = 400.0  # of a broken promise, in usual errors
+_DOUBT_FACTOR = 5.0  # on every risk, while the tracker thinks that the talker may be speaking from elsewhere
 _SWITCH_COST = 0.4
 _SILENCE_SAVING = 0.01
 _LEAK_WEIGHT = 2.0
@@ -32,12 +33,12 @@ class Policy:
         is_resting = self._quiet_frames > _PAUSE_FRAMES
         if outlook is None:
             self._option = SILENCE if is_resting and active < _MAYBE_SPEAKING else PASSTHROUGH
-        elif elsewhere and is_resting:
-            self._option = PASSTHROUGH
         else:
             errors = np.exp(outlook.log_errors) * energy
             costs = errors * (self._frames / self._error) * (_LEAK_WEIGHT if is_resting else 1)
-            costs[:PASSTHROUGH] += self._price * expit(outlook.margin_logits[:, 0])
+            costs[:PASSTHROUGH] += (
+                self._price * (_DOUBT_FACTOR if elsewhere else 1) * expit(outlook.margin_logits[:, 0])
+            )
             costs[SILENCE] += -_SILENCE_SAVING if is_resting else np.inf
             was_plain = self._option == PASSTHROUGH
             costs[PASSTHROUGH] += -_SWITCH_COST if was_plain and not is_resting else _SWITCH_COST

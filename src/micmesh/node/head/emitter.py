@@ -55,11 +55,8 @@ class Emitter:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
         for group in self._assignment.groups:
             estimate, emits = estimates[group.stream], group.head == self._link.me
-            if estimate.reference is None:  # nothing is known to be safe: the gateway will send a degraded frame
+            if (decision := self._decide(group, estimate)) is None:  # the gateway will send a degraded frame
                 continue
-            if self._is_too_thin(group, estimate):
-                estimate = replace(estimate, outlook=None)
-            decision = self._guards[group.stream].decide(estimate, self._may_be_elsewhere(group.stream))
             if emits and not on_probation and self._may_send(group, slot, decision):
                 faint = is_faint(decision, self._guards[group.stream].floor_rms)
                 self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, decision, faint)
@@ -74,6 +71,14 @@ class Emitter:
     def move_on(self, slot: int) -> None:
         self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - _KEPT_SLOTS}
         self._jitter_buffer.note_speech(any(frame.has_speech for frame in self._emitted.values()))
+
+    def _decide(self, group: Group, estimate: Estimate) -> GuardDecision | None:
+        guard = self._guards[group.stream]
+        if estimate.reference is None:
+            return GuardDecision(None) if guard.may_mute(estimate) else None
+        if self._is_too_thin(group, estimate):
+            estimate = replace(estimate, outlook=None)
+        return guard.decide(estimate, self._may_be_elsewhere(group.stream))
 
     def _forget_the_moved(self, plan: Plan) -> None:
         before, self._moves = self._moves, {group.stream: group.moves for group in plan.groups}
