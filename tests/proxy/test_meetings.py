@@ -100,10 +100,11 @@ def test_a_room_listens_only_in_an_open_meeting_whatever_restarts(tmp_path: Path
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("prompt_s", [0, 3600], ids=["for long", "however briefly"])
 def test_a_mute_that_reaches_no_gateway_says_so_and_what_was_saved_meanwhile_is_erased(
-    archive: Archive, monkeypatch: pytest.MonkeyPatch
+    archive: Archive, monkeypatch: pytest.MonkeyPatch, prompt_s: float
 ) -> None:
-    monkeypatch.setattr("micmesh.proxy.meetings._PROMPT_S", 0)
+    monkeypatch.setattr("micmesh.proxy.meetings._PROMPT_S", prompt_s)
 
     async def story() -> None:
         room, inner, outer = ScriptedRoom(), free_access(), free_access()

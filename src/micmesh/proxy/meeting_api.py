@@ -147,6 +147,7 @@ class MeetingApi:
 
     async def _apply(self, meeting: Meeting, status: int = 200) -> web.Response:
         is_told = meeting is not self._meetings.latest(meeting.room) or await self._reconciler.tell(meeting.room)
+        meeting.stop_was_missed |= not is_told and meeting.unconfirmed_stop is not None
         await self._save(meeting)
         if not is_told:
             raise RefusalError(

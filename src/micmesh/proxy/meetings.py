@@ -47,6 +47,7 @@ class Meeting(Struct):
     talkers: dict[int, Talker] = {}  # by number, in order of first speech
     erasures: list[Erasure] = []  # ordered, and not yet done
     unconfirmed_stop: float | None = None  # a mute or close that the gateway has not confirmed
+    stop_was_missed: bool = False  # the gateway did not answer when told of it
     deleted: bool = False  # it only awaits its erasures
 
     @property
@@ -106,7 +107,8 @@ class Meeting(Struct):
     def settle_stop(self, now: float) -> None:
         """The gateway has confirmed the stop, or the room listens again. Until then it may have gone on saving."""
         stop, self.unconfirmed_stop = self.unconfirmed_stop, None
-        if stop is not None and now - stop > _PROMPT_S:
+        was_missed, self.stop_was_missed = self.stop_was_missed, False
+        if stop is not None and (was_missed or now - stop > _PROMPT_S):
             self.erasures.append(Erasure(stop, now))
 
 
