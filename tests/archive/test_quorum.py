@@ -10,6 +10,7 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
+from micmesh.archive.entry import Entry
 from micmesh.archive.history import read_history
 from micmesh.archive.log import AppendRequest, Batch, LogHead, NoAnswer
 from micmesh.archive.quorum import ArchiveUnreachableError, QuorumLog
@@ -180,6 +181,20 @@ def test_one_server_that_answers_but_takes_no_writes_does_not_stop_the_log(full:
         for position, batch in enumerate(batches[5:], 5):
             rig.now_s += 0.25
             assert at_once(log.exchange(AppendRequest(batch, position))) == LogHead(position + 1, batch)
+
+
+def test_a_tie_that_only_a_wiped_server_could_have_broken_is_refused() -> None:
+    rig, batches = Rig(), meeting("fir")
+    rig.append(batches[:5])
+    winner, loser = rig.archive.open("fir"), rig.archive.open("fir")
+    at_once(loser.settle())
+    rig.archive.servers[1].answers_from_s = math.inf
+    assert at_once(winner.exchange(AppendRequest(batches[5], 5))) == LogHead(6, batches[5])
+    rig.archive.servers[1].answers_from_s = -math.inf
+    at_once(loser.replicas[1].append(loser.views[1], Entry.after(loser.head, batches[6])))
+    rig.reboot(2, "empty")
+    assert rig.append([]) == NoAnswer()
+    assert at_once(winner.exchange(AppendRequest())) == rig.append([]) == LogHead(6, batches[5])
 
 
 def test_what_has_expired_is_a_gap_and_history_goes_on() -> None:

@@ -43,7 +43,7 @@ def _take_frames_of_any_epoch() -> Iterator[None]:
 # Each safeguard, how to take it out, and what then goes wrong.
 SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = {
     "fencing": (lambda: patch.object(Keeper, "_follows", _follow_every_gateway), "two versions"),
-    "compare-and-set": (lambda: patch.object(QuorumLog, "_ends_at", lambda *_: True), "out of turn"),
+    "compare-and-set": (lambda: patch.object(QuorumLog, "_ends_at", lambda *_: True), "saved twice"),
     "second copy": (lambda: patch.object(Entry, "is_durable", property(lambda it: it.synced_by)), "is on the disks of"),
     "epoch rule": (_take_frames_of_any_epoch, "goes back in epoch"),
     "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda old, *_: old + 1), "two groups"),

@@ -55,6 +55,7 @@ class QuorumLog:
         self._majority = len(replicas) // 2 + 1
         self._settled_at_s = -math.inf
         self._reported: Entry | None = None
+        self._has_seen_room = False  # on any server, ever
 
     @property
     def expires_before(self) -> float:
@@ -122,6 +123,7 @@ class QuorumLog:
         """Finds the head, and gives it and the tombstones to every replica. Raises ArchiveUnreachableError."""
         self._settled_at_s = -math.inf
         views = await self.ask({index: replica.look() for index, replica in enumerate(self.replicas)})
+        self._has_seen_room |= any(view.revision or view.sequence for view in views.values())
         all_answer = len(views) == len(self.replicas)
         self.foreign = _foreign(views)
         views = {index: view for index, view in views.items() if index not in self.foreign}
@@ -156,25 +158,38 @@ class QuorumLog:
             raise StaleLogError(
                 f"the archive's log ends at {reach}, but {confirmed} was confirmed; all servers must answer"
             )
-        is_new_room = request.may_be_new and not any(view.revision or view.sequence for view in views.values())
+        is_new_room = request.may_be_new and not self._has_seen_room
         if confirmed is None and votes < self._majority and not is_new_room:
             raise StaleLogError("archive servers have restarted and may be behind; all servers must answer")
 
     async def _finish_write(self, views: dict[int, View], top: int) -> tuple[Entry | None, dict[int, View]]:
         """The entry at the top position, and the replicas that now end with it."""
-        held = [view.last for _, view in sorted(views.items(), reverse=True) if view.last and view.position == top]
+        held = {index: view.last for index, view in views.items() if view.last and view.position == top}
         if not held:
             return None, views
-        copies = Counter(entry.id for entry in held)
-        head = max(held, key=lambda entry: copies[entry.id])  # in a tie, the later replica's
-        level = {index: view for index, view in views.items() if view.last and view.last.id == head.id}
-        level |= await self._write(head, views, [index for index, view in views.items() if view.position < top])
-        # Nobody writes to the last replica first, so another has what it has.
-        if len(level) < self._majority and len(self.replicas) - 1 not in level:
-            raise ArchiveUnreachableError("the archive's servers differ on its last batch; all must answer")
+        head = self._standing(held, views)
+        level = {index: views[index] for index, entry in held.items() if entry.id == head.id}
+        level |= await self._write(head, views, sorted(views.keys() - held.keys()))
+        if len(level) < self._majority and not self._is_chosen(head, held):
+            raise ArchiveUnreachableError("a majority of the archive's servers does not take its last batch")
         stale = [index for index, view in (views | level).items() if index not in level or view.damaged]
         rewritten = await self._write(head, views | level, stale)
         return head, {index: view for index, view in (level | rewritten).items() if not view.damaged}
+
+    def _standing(self, held: Mapping[int, Entry], views: Mapping[int, View]) -> Entry:
+        """Of the last entries, the one that a majority has taken, or else one that it may still take."""
+        if chosen := [entry for entry in held.values() if self._is_chosen(entry, held)]:
+            return max(chosen, key=lambda entry: sum(it.id == entry.id for it in held.values()))
+        others = [index for index in range(len(self.replicas)) if index not in held]
+        if len({it.id for it in held.values()}) > 1 and not all(i in views and views[i].votes for i in others):
+            raise StaleLogError("two archive servers differ on the last batch, and the third cannot say which stands")
+        return held[min(held)]
+
+    def _is_chosen(self, entry: Entry, held: Mapping[int, Entry]) -> bool:
+        """Nobody writes to the last replica first, so another has had what it has."""
+        holders = [index for index, it in held.items() if it.id == entry.id]
+        is_known = self.head is not None and self.head.id == entry.id
+        return len(holders) >= self._majority or len(self.replicas) - 1 in holders or is_known
 
     async def _join(self, index: int, view: View, head: Entry | None) -> View | None:
         """Gives a replica that has the head its vote."""
