@@ -19,7 +19,7 @@ _MAJOR_NODES = 9  # each of the rest is worth under 0.1 dB
 _FEW_NODES, _MANY_NODES = 2, 4
 _LOOK_EVERY_S = 0.003
 _ABSENT_SLOTS = 4  # a node unheard for this long is not waited for
-_REPAIRS_SAVED = 32
+_REPAIRS_SAVED, _REPAIRS_FOR_VITAL = 32, 8  # the last few are kept for the references of its own streams
 _HANGOVER_SLOTS = 8
 _ROUTINE_LOSS_SHARE = 0.3  # of slots, as on Wi-Fi: then waiting for one or two signals would delay most frames
 _LEAST_S = 0.003
@@ -122,7 +122,8 @@ class JitterBuffer:
         lost_at_s = end_s + max((usual_s[node] for node in overdue if usual_s[node] < due_s), default=0)
         self._ask(overdue, vital, lost_at_s, room_s)  # even if it goes ahead now, since the next window needs them too
 
-        spent = self._repairs < 1 and room_s > self._nacks.last_sent_at_s + arrivals.round_trip_s
+        spent = not any(self._can_afford(node, vital) for node in missing)
+        spent &= room_s > self._nacks.last_sent_at_s + arrivals.round_trip_s
         if since_s >= give_up_s or (spent and all(usual_s[node] < due_s for node in missing)):
             # Where loss is heavy the major nodes need every repair, and many answers at once would hold up the frames.
             can_spare = repairs_all and self._repairs > _REPAIRS_SAVED / 2 and len(missing) <= _MANY_NODES
@@ -185,6 +186,9 @@ class JitterBuffer:
         needed = (slot - 1, slot) if (node, slot - 1) in self._lacking else (slot,)
         return tuple(each for each in needed if node not in self._signals[each])
 
+    def _can_afford(self, node: int, vital: Collection[int]) -> bool:
+        return self._repairs >= 1 + _REPAIRS_FOR_VITAL * (node not in vital)
+
     def _ask(
         self, overdue: dict[int, tuple[int, ...]], vital: Collection[int], lost_at_s: float, room_s: float
     ) -> None:
@@ -193,6 +197,6 @@ class JitterBuffer:
         deaf = self._channel.heard_at_s < max(lost_at_s, self._nacks.last_sent_at_s)
         for place, node in enumerate(list(overdue)[: 1 if deaf else None]):
             again_s = round_trip_s * (1 if place == 0 or node in vital else 2)  # the rest queue behind the first
-            if room_s >= self._nacks.due_at_s(node, again_s) and self._repairs >= 1:
+            if room_s >= self._nacks.due_at_s(node, again_s) and self._can_afford(node, vital):
                 self._nacks.send(node, SignalsRequest(overdue[node]), [node], room_s)
                 self._repairs -= len(overdue[node])
