@@ -34,7 +34,22 @@ The reserve costs 30 to 50 kbps, so it stops above 3,100 kbps, at a queue, and a
 it like any version, which halved the time that they can cover for an absent archive; a fault test caught that. They now
 write it only if nothing has replaced it after 0.1 s.
 
-@ROOMS@
+## In rooms with sound
+Virtual time, at 6b0d702, against the same tree without these changes. Gain moves by several dB between two runs of one
+room for other reasons, so it says little here.
+
+| Before, after | Late, % | Degraded, % | Delay at p99, ms | Gain, dB |
+|---|---|---|---|---|
+| A tidy day, seeds 1000 to 1014, means | 0.19, 0.09 | 0.94, 0.76 | 210, 208 | +0.1 in the median pair |
+| `seminar`, four rooms | 1.39, 1.02 | 2.6, 3.0 | 273, 251 | 5.1, 6.9 |
+| `wifi` | 2.4, 1.1 | 5.5, 2.0 | 307, 266 | 8.7, 12.1 |
+| `babble`, after only (3,640 kbps at the peak) | 0.18 | 0.55 | 220 | 14.9 |
+
+A lively room with 25% loss for 30 s offered 3,880 kbps at its peak. The rig's peak at that loss was 3,800 to 4,090.
+
+In the first minute of three rooms, most degraded live frames had no frame from their head, or a head whose clock was not
+yet steady; few came from splices. Those are probably streams' first moments, which was not checked.
+
 ## The floor
 A gateway that has sent the head's frame to the keepers has overruled its reserve. If it then goes deaf it cannot know
 which of the two stands, and may publish neither. With that, and the bursts that begin before the reserve is acknowledged,
