@@ -54,7 +54,7 @@ def test_a_resting_stream_opens_at_a_lower_risk_while_its_talker_may_be_speaking
                 return float(risk)
         return 1.0
 
-    assert 3 * least_risk_that_opens(elsewhere=True) < least_risk_that_opens(elsewhere=False) < 1
+    assert 2 * least_risk_that_opens(elsewhere=True) < least_risk_that_opens(elsewhere=False) < 1
 
 
 def test_a_frame_with_no_reference_is_muted_only_between_turns() -> None:

@@ -8,12 +8,13 @@ from scipy.special import expit
 
 from micmesh.dsp.mwf.estimate import PASSTHROUGH, SILENCE, Outlook
 
-_PRICE = 400.0  # of a broken promise, in usual errors
-_DOUBT_FACTOR = 5.0  # on every risk, while the tracker thinks that the talker may be speaking from elsewhere
-_SWITCH_COST = 0.4
-_SILENCE_SAVING = 0.01
-_LEAK_WEIGHT = 2.0
-_FIRST_ERROR, _FIRST_FRAMES, _ERROR_KEEP = 0.05, 20, 0.998
+_EVEN_RISK = 0.002  # of a broken promise: it costs as much as one usual error
+_RISK_EXPONENT = 1.5  # misses come in runs, so a high risk is worse than its share
+_DOUBT_FACTOR = 3.0  # on every risk, while the tracker thinks that the talker may be speaking from elsewhere
+_SWITCH_COST = 0.4  # of going to the passthrough, or leaving it
+_SILENCE_SAVING = 0.01  # in airtime
+_LEAK_WEIGHT = 3.0  # of an error between turns, which is another's voice in this stream
+_FIRST_ERROR, _FIRST_FRAMES, _ERROR_KEEP = 0.05, 20, 0.998  # for the stream's usual error
 _MAYBE_SPEAKING = 0.01
 _PAUSE_FRAMES = 12  # within a turn, a pause is filtered rather than muted
 
@@ -22,7 +23,7 @@ class Policy:
     """For one stream. `caution` scales the price of risk, and 0 turns the guard off."""
 
     def __init__(self, caution: float) -> None:
-        self._price = _PRICE * caution
+        self._caution = caution
         self._option = SILENCE
         self._quiet_frames = 0
         self._error, self._frames = _FIRST_ERROR * _FIRST_FRAMES, float(_FIRST_FRAMES)
@@ -36,9 +37,8 @@ class Policy:
         else:
             errors = np.exp(outlook.log_errors) * energy
             costs = errors * (self._frames / self._error) * (_LEAK_WEIGHT if is_resting else 1)
-            costs[:PASSTHROUGH] += (
-                self._price * (_DOUBT_FACTOR if elsewhere else 1) * expit(outlook.margin_logits[:, 0])
-            )
+            risks = expit(outlook.margin_logits[:, 0]) * (_DOUBT_FACTOR if elsewhere else 1)
+            costs[:PASSTHROUGH] += self._caution * (risks / _EVEN_RISK) ** _RISK_EXPONENT
             costs[SILENCE] += -_SILENCE_SAVING if is_resting else np.inf
             was_plain = self._option == PASSTHROUGH
             costs[PASSTHROUGH] += -_SWITCH_COST if was_plain and not is_resting else _SWITCH_COST
