@@ -72,6 +72,8 @@ def contents(folder: Path) -> dict[Path, bytes]:
 
 @pytest.mark.parametrize("command", COMMANDS)
 def test_help_has_an_example(command: str, capsys: pytest.CaptureFixture[str]) -> None:
+    if command.startswith("train-") or command == "replay-filter":
+        pytest.importorskip("torch")
     with pytest.raises(SystemExit):
         main([command, "--help"])
     assert f"micmesh {command} " in capsys.readouterr().out.partition("\n\n")[2]
