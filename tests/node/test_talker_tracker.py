@@ -158,6 +158,16 @@ def test_a_node_that_passes_its_supposed_ceiling_is_trusted_again() -> None:
     assert not tracker.faulty
 
 
+def test_a_talker_who_walks_keeps_the_stream_and_the_ranking_follows() -> None:
+    room = ToyRoom(12)
+    room.talk(0.5, 3, (0, 1))
+    room.talk(3, 9, (0, 1), to=(4, 2))
+    room.talk(9, 12, (4, 2))
+    tracker = new_tracker()
+    assert set().union(*room.feed(tracker, 0, 12)) == {1}
+    assert best_nodes(tracker) == {1: room.nearest((4, 2))}
+
+
 def test_neighbours_who_take_turns_are_not_one_talker_moving() -> None:
     room = ToyRoom(9)
     for turn in range(4):

@@ -31,6 +31,7 @@ class Detection(NamedTuple):
     shares: Floats  # (cell, slot): how much of the beam is this source, from 0 to 1
     beam: Spectra  # (bin, slot), weighted by those shares
     hinted: bool
+    twin: int = -1  # of the clearer detections, the one whose signal is most like its own
 
     @property
     def certainty(self) -> float:
@@ -64,7 +65,11 @@ def detect(phasors: Spectra, weights: Floats, hints: Sequence[TdoaVector]) -> li
         )
         heights[node, partner] = heights[partner, node] = 0
         residual.extract(seed, hinted=False)
-    return sorted(residual.found, key=lambda detection: -detection.certainty)
+    found = sorted(residual.found, key=lambda detection: -detection.certainty)
+    for rank in range(1, len(found)):
+        coherences, _ = likeness(found[rank].beam, np.stack([each.beam for each in found[:rank]], axis=2))
+        found[rank] = found[rank]._replace(twin=int(coherences.argmax()))
+    return found
 
 
 def _by_cell(values: Floats) -> Floats:

@@ -19,7 +19,9 @@ VOICE_SIZE = 24
 
 
 class Judgement(NamedTuple):
-    log_odds: Array  # that this is speech, and the clearest detection of it
+    # (3): that it is the clearest detection of some speech; that if so it is at the mouth, and not an echo or a
+    # loudspeaker; and that it is the mouth whose speech its twin carries
+    log_odds: Array
     scores_db: Array  # (node): its SNR for this talker, give or take a constant
     shortfalls_db: Array  # (node): how far below that it will be for the next second, as when it is being handled
     voice: Array  # (VOICE_SIZE): an embedding, which is longer the more of the voice was heard
@@ -38,7 +40,7 @@ def judge(weights: Weights, nodes: Array, slots: Array, whole: Array) -> Judgeme
     ranks = _linear(weights, "rank2", _layer(weights, "rank1", by_node, nodes, place[..., None, :]))
     by_slot = _layer(weights, "slot2", _layer(weights, "slot1", slots[..., 1:, :], slots[..., :-1, :]))
     sound = _layer(weights, "sound", *_pooled(by_slot, slots[..., 1:, :1] ** 2 + 0.01))
-    log_odds = _linear(weights, "speech2", _layer(weights, "speech1", place, sound))[..., 0]
+    log_odds = _linear(weights, "speech2", _layer(weights, "speech1", place, sound))
     return Judgement(log_odds, 5 * ranks[..., 0], 5 * ranks[..., 1], _linear(weights, "voice", sound))
 
 

@@ -11,25 +11,28 @@ from micmesh.dsp.tracking.tdoa import TdoaVector, changes, spread
 from micmesh.dsp.tracking.track import Track
 
 PAIR_NODES = 20  # those that hear either track best
-PAIR_NODE_FEATURES, PAIR_FEATURES = 14, 29
+PAIR_NODE_FEATURES, PAIR_FEATURES = 18, 32
 
 
 def pair_features(heard: Sequence[Track], known: Sequence[Track], room_age_s: float) -> tuple[Floats, Floats]:
     """(heard, known, node, feature) and (heard, known, feature). The tracks in `heard` have just been heard."""
     new, old = np.broadcast_arrays(_by_node(heard)[:, :, None], _by_node(known)[:, None])
-    interest = sum(np.abs(each[1]) + 0.3 * np.exp(each[2] / 3) for each in (new, old))
+    interest = sum(np.abs(each[1]) + 0.3 * np.exp(each[4] / 3) for each in (new, old))
     chosen = np.argsort(interest, axis=-1)[None, ..., -PAIR_NODES:]
     new, old = np.take_along_axis(new, chosen, axis=-1), np.take_along_axis(old, chosen, axis=-1)
-    before, after = TdoaVector(*old[:2]), TdoaVector(*new[:2])
-    growths, both = changes(before, after), old[1] * new[1] != 0
-    nodes = [old[4] * new[4], both, both * np.log1p(np.abs(growths)) / 3, both * np.arcsinh(growths / 10) / 2]
-    nodes += [both * np.exp(-np.abs(growths) / 5), (new[2] - old[2]) / 3]
-    for _, strengths, scores_db, later, _ in (old, new):
-        nodes += [3 * np.abs(strengths), 1 + scores_db / 6, np.exp(scores_db / 2), later]
+    nodes, spreads = [old[-1] * new[-1], (new[4] - old[4]) / 3], []
+    for rows in slice(0, 2), slice(2, 4):  # the mouths, and the clearest sounds
+        before, after = TdoaVector(*old[rows]), TdoaVector(*new[rows])
+        growths, both = changes(before, after), before.strengths * after.strengths != 0
+        nodes += [both * np.log1p(np.abs(growths) + 1) / 3, both * np.exp(-np.abs(growths) / 5)]
+        nodes += [both * np.arcsinh(growths / 10) / 2, 3 * np.abs(before.strengths), 3 * np.abs(after.strengths)]
+        spreads.append(np.log1p(spread(growths, before, after)) / 2)
+    for *_, scores_db, later, _ in (old, new):
+        nodes += [1 + scores_db / 6, np.exp(scores_db / 2), later]
     slot = heard[0].heard_slot
     whole = np.concatenate(
         [
-            np.log1p(spread(growths, before, after))[..., None] / 2,
+            np.stack(spreads, axis=-1),
             *np.broadcast_arrays(_alone(heard, slot)[:, None], _alone(known, slot)[None]),
             np.array([[_together(one, other, room_age_s, len(known)) for other in known] for one in heard]),
         ],
@@ -39,13 +42,12 @@ def pair_features(heard: Sequence[Track], known: Sequence[Track], room_age_s: fl
 
 
 def _by_node(tracks: Sequence[Track]) -> Floats:
-    """(delay, strength, score below the best, arrival, is known; track; node)"""
-    paths = TdoaVector(*np.stack([track.paths for track in tracks], axis=1))
+    """(row, track, node). The rows: the mouth's two, the paths' two, score below the best, arrival, and if known."""
+    delays_and_strengths = np.stack([(*track.mouth, *track.paths) for track in tracks], axis=1)
     known = np.array([track.score_weights > 0 for track in tracks])
     scores_db = np.where(known, [track.scores_db for track in tracks], -30)
-    return np.stack(
-        [*paths, scores_db - scores_db.max(axis=1, keepdims=True), arrivals(paths), known], dtype=np.float32
-    )
+    rows = scores_db - scores_db.max(axis=1, keepdims=True), arrivals(TdoaVector(*delays_and_strengths[:2])), known
+    return np.stack([*delays_and_strengths, *rows], dtype=np.float32)
 
 
 def _alone(tracks: Sequence[Track], slot: int) -> Floats:
@@ -60,7 +62,16 @@ def _alone(tracks: Sequence[Track], slot: int) -> Floats:
             track.travel,
         )
         busy = min(track.hearings / (4 * age_s + 10), 1)
-        rows.append([*np.log1p(sizes) / 2, np.tanh(track.evidence / 5), track.weight, busy, track.stream is not None])
+        rows.append(
+            [
+                *np.log1p(sizes) / 2,
+                np.tanh(track.evidence / 5),
+                track.weight,
+                track.directness,
+                busy,
+                track.stream is not None,
+            ]
+        )
     return np.array(rows)
 
 

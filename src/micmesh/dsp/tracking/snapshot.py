@@ -59,7 +59,8 @@ class Snapshot(NamedTuple):
         delays, strengths, scores_db, weights, shortfalls_db = np.zeros((5, width), np.float32)
         delays[columns], strengths[columns] = self.paths["delay"] / _STEPS_PER_SAMPLE, self.paths["strength"] / 127
         scores_db[columns], weights[columns] = self.paths["score"] / _STEPS_PER_DB, _HEARSAY_WEIGHT
-        by_node = TdoaVector(delays, strengths), scores_db, weights, shortfalls_db
+        paths = TdoaVector(delays, strengths)
+        by_node = paths, paths, 0.5, scores_db, weights, shortfalls_db
         return Track(*by_node, self.voice, _EVIDENCE, 0.5, slot - self.age_slots, slot, self.hearings, history=0)
 
 

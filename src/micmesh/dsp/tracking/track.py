@@ -1,28 +1,42 @@
 """A track is what is known of one talker. A detection is a track that has been heard once."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
+from scipy.special import expit
 
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.tracking.features import Features
-from micmesh.dsp.tracking.nets import Weights, judge
+from micmesh.dsp.tracking.nets import Judgement, Weights, judge
 from micmesh.dsp.tracking.tdoa import TdoaVector, changes, spread, wrapped
 
 WINDOW_SLOTS, REFRESH_SLOTS = 8, 4
-REMEMBERED_REFRESHES = 64
 
+_REMEMBERED_REFRESHES = 64
 _FULL_CERTAINTY = 25.0  # a detection that is less clear counts for less
-_MOST_EVIDENCE = 4.0  # in log odds, from one hearing: the net can be sure and wrong about a noise that it never met
+_MOST_EVIDENCE = 6.0  # in log odds, from one hearing: the net can be sure and wrong about a noise that it never met
 _SCORE_MEMORY, _VOICE_MEMORY = 30.0, 0.99  # hearings; and the share kept at each
+_DIRECTNESS_KEPT = 0.95
 _SHORTFALL_SLOTS, _UNKNOWN_DB = 16, -30.0
 _STALE_PATHS, _STALE_SCORES = 10.0, 5.0  # samples: a move of this much outdates them
 
 
+class Found(NamedTuple):
+    """What is kept of a `Detection`."""
+
+    paths: TdoaVector
+    certainty: float
+    twin: int
+    features: Features
+
+
 @dataclass(eq=False)
 class Track:
-    paths: TdoaVector
+    paths: TdoaVector  # of its clearest sound, which may come from loudspeakers
+    mouth: TdoaVector  # the very same object, unless the mouth is heard apart from that
+    directness: float  # the chance that `mouth` really is one
     scores_db: Floats  # (node): see `Judgement`
     score_weights: Floats  # (node): how many hearings each rests on
     shortfalls_db: Floats  # (node), at the last hearing
@@ -37,17 +51,25 @@ class Track:
     stream: int | None = None
 
     @classmethod
-    def detected(cls, paths: TdoaVector, certainty: float, features: Features, weights: Weights, slot: int) -> Self:
-        judgement, present = judge(weights, *features), features.nodes[:, 0]
-        weight, evidence = min(certainty / _FULL_CERTAINTY, 1), min(float(judgement.log_odds), _MOST_EVIDENCE)
-        scores_db = judgement.scores_db - np.sort(judgement.scores_db[present > 0])[-8:].mean()
-        shortfalls_db = np.maximum(judgement.shortfalls_db, 0) * (present > 0)
-        return cls(paths, scores_db, weight * present, shortfalls_db, judgement.voice, evidence, weight, slot, slot)
+    def detected(cls, found: Sequence[Found], weights: Weights, slot: int) -> list[Self]:
+        """One for each of a window's detections. A mouth that is heard behind its loudspeakers is given to them."""
+        tracks: list[Self] = []
+        judgements = (
+            judge(weights, *map(np.stack, zip(*(each.features for each in found), strict=True))) if found else ()
+        )
+        for (paths, certainty, twin, features), *judgement in zip(found, *judgements, strict=True):
+            (speech, direct, mouth), scores_db, shortfalls_db, voice = Judgement(*judgement)
+            present, weight = features.nodes[:, 0], min(certainty / _FULL_CERTAINTY, 1)
+            by_node = scores_db - np.sort(scores_db[present > 0])[-8:].mean(), weight * present, shortfalls_db.clip(0)
+            evidence = min(float(speech), _MOST_EVIDENCE)
+            tracks.append(cls(paths, paths, float(expit(direct)), *by_node, voice, evidence, weight, slot, slot))
+            if twin >= 0 and expit(mouth) > max(tracks[twin].directness, 0.5):
+                tracks[twin].mouth, tracks[twin].directness = paths, float(expit(mouth))
+        return tracks
 
     def history_at(self, slot: int) -> int:
-        return (self.history << min((slot - self.heard_slot) // REFRESH_SLOTS, REMEMBERED_REFRESHES)) % (
-            1 << REMEMBERED_REFRESHES
-        )
+        refreshes = min(max(slot - self.heard_slot, 0) // REFRESH_SLOTS, _REMEMBERED_REFRESHES)
+        return (self.history << refreshes) % (1 << _REMEMBERED_REFRESHES)
 
     def scores_at(self, slot: int) -> Floats:
         """Less what is passing. A node that has never been heard with this talker comes last."""
@@ -56,15 +78,21 @@ class Track:
 
     def widen(self, nodes: int) -> None:
         more = (0, nodes - len(self.scores_db))
-        self.paths = TdoaVector(*(np.pad(each, more) for each in self.paths))
+        self.paths, self.mouth = (TdoaVector(*np.pad(each, ((0, 0), more))) for each in (self.paths, self.mouth))
         self.scores_db, self.score_weights = np.pad(self.scores_db, more), np.pad(self.score_weights, more)
         self.shortfalls_db = np.pad(self.shortfalls_db, more)
 
     def absorb(self, later: "Track") -> float:
         """Goes on from where another track of the same talker is now. Returns how far that is, in samples."""
-        growths = changes(self.paths, later.paths)
-        move = float(spread(growths, self.paths, later.paths))
-        self._follow(later, growths, move)
+        paths, move = _followed(self.paths, later.paths, later.weight)
+        if later.directness < self.directness / 2:
+            move = 0.0  # an echo or a loudspeaker says nothing of where the mouth is
+        elif self.mouth is self.paths and later.mouth is later.paths:
+            self.mouth = paths
+        else:
+            mouth, stride = _followed(self.mouth, later.mouth, later.weight)
+            self.mouth, move = paths if later.mouth is later.paths else mouth, stride * (self.directness > 0.5)
+        self.paths, self.directness = paths, max(later.directness, _DIRECTNESS_KEPT * self.directness)
         kept = np.minimum(self.score_weights, _SCORE_MEMORY) * np.exp(-min((move / _STALE_SCORES) ** 2, 6))
         self.score_weights = kept + later.score_weights
         self.scores_db = (kept * self.scores_db + later.score_weights * later.scores_db) / (self.score_weights + 1e-20)
@@ -77,15 +105,15 @@ class Track:
         self.shortfalls_db, self.weight = later.shortfalls_db, later.weight
         return move
 
-    def _follow(self, later: "Track", growths: Floats, move: float) -> None:
-        """A path that was not heard this time fades, and gives way to a different one only if that is stronger."""
-        delays, strengths = later.paths
-        old = self.paths.strengths * np.float32(np.exp(-((move / _STALE_PATHS) ** 2)))
-        faded = old * (1 - later.weight / 4) * (np.abs(old) > 0.03)
-        agrees = (np.abs(growths) < _STALE_PATHS + move) & (old * strengths != 0)
-        renewed = agrees | (np.abs(strengths) > np.abs(faded))
-        blended = np.maximum(np.abs(faded) + later.weight / 4 * np.abs(strengths), np.abs(strengths))
-        strengths = np.where(agrees, np.copysign(blended, strengths), strengths)
-        self.paths = TdoaVector(
-            np.where(renewed, delays, wrapped(delays - growths)), np.where(renewed, strengths, faded)
-        )
+
+def _followed(before: TdoaVector, after: TdoaVector, weight: float) -> tuple[TdoaVector, float]:
+    """And how far it moved. A path that was not heard fades, and gives way to another only if that is stronger."""
+    growths, (delays, strengths) = changes(before, after), after
+    move = float(spread(growths, before, after))
+    old = before.strengths * np.float32(np.exp(-((move / _STALE_PATHS) ** 2)))
+    faded = old * (1 - weight / 4) * (np.abs(old) > 0.03)
+    agrees = (np.abs(growths) < _STALE_PATHS + move) & (old * strengths != 0)
+    renewed = agrees | (np.abs(strengths) > np.abs(faded))
+    blended = np.maximum(np.abs(faded) + weight / 4 * np.abs(strengths), np.abs(strengths))
+    strengths = np.where(agrees, np.copysign(blended, strengths), strengths)
+    return TdoaVector(np.where(renewed, delays, wrapped(delays - growths)), np.where(renewed, strengths, faded)), move

@@ -16,6 +16,7 @@ from scipy.optimize import linear_sum_assignment
 from micmesh.dsp.primitives.units import SLOT_S, Floats
 from micmesh.dsp.tracking.nets import Weights, same_talker
 from micmesh.dsp.tracking.pairs import pair_features
+from micmesh.dsp.tracking.tdoa import TdoaVector
 from micmesh.dsp.tracking.track import Track
 
 MOST_TALKERS = 12
@@ -67,6 +68,11 @@ class Tracker:
             and suspect.heard_slot < track.heard_slot
             and (track.stream is not None or track.heard_slot == self._slot)
         ]
+
+    @property
+    def hints(self) -> list[TdoaVector]:
+        """Where to listen first."""
+        return [track.paths for track in self.tracks] + [it.mouth for it in self.tracks if it.mouth is not it.paths]
 
     @property
     def _room_age_s(self) -> float:

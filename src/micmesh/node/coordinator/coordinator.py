@@ -106,7 +106,8 @@ class Coordinator:
             if not self._handover.orphaned_since_s:  # or their talkers would be found again, under other ids
                 self._refresh(now_s)
             return now_s
-        return self._beat_at_s
+        refresh_at_s = self._time.local_s((self._tracked_slot + REFRESH_SLOTS + BATCH_SLOTS + 0.01) * SLOT_S)
+        return min(self._beat_at_s, refresh_at_s) if self._time.locked else self._beat_at_s
 
     def resign(self) -> None:
         self._link.listen(self)

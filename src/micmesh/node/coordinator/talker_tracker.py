@@ -14,7 +14,7 @@ from micmesh.dsp.tracking.levels import LevelHistory
 from micmesh.dsp.tracking.nets import Weights, load_weights
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, Sketched, unpack
 from micmesh.dsp.tracking.snapshot import Snapshot, encode
-from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS, Track
+from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS, Found, Track
 from micmesh.dsp.tracking.tracker import Doubt, Tracker
 
 _MOST_DOUBTS = 24  # so that a heartbeat fits its datagram
@@ -63,13 +63,11 @@ class TalkerTracker:
         is_cut_off = np.isfinite(sketched.peaks_db).any(axis=0).sum() < min(_FEW_NODES, self._width / 2)
         self._set_aside_the_faulty(sketched)
         window = self._levels.window(sketched, REFRESH_SLOTS)
-        detections = detect(sketched.phasors, window.weights(), [track.paths for track in self.tracker.tracks])
-        heard = [
-            Track.detected(detection.paths, detection.certainty, features, self._weights, until_slot)
-            for detection, features in zip(detections, describe(detections, window), strict=True)
-        ]
+        detections = detect(sketched.phasors, window.weights(), self.tracker.hints)
+        described = zip(detections, describe(detections, window), strict=True)
+        found = [Found(each.paths, each.certainty, each.twin, features) for each, features in described]
         earlier = self.tracker.doubts  # they outlast a pause, and the making of the plan that settles them
-        self.tracker.update(heard, until_slot, may_confirm=not is_cut_off)
+        self.tracker.update(Track.detected(found, self._weights, until_slot), until_slot, may_confirm=not is_cut_off)
         self.doubts = tuple(dict.fromkeys([*self.tracker.doubts, *earlier]))[:_MOST_DOUBTS]
         self.moved = frozenset(self.tracker.moved)
         self._publish()

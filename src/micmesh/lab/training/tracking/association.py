@@ -8,6 +8,7 @@ import multiprocessing
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from copy import copy
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -21,7 +22,7 @@ from micmesh.dsp.tracking.features import Features
 from micmesh.dsp.tracking.nets import Weights, same_talker
 from micmesh.dsp.tracking.pairs import PAIR_FEATURES, PAIR_NODE_FEATURES, PAIR_NODES, pair_features
 from micmesh.dsp.tracking.tdoa import TdoaVector
-from micmesh.dsp.tracking.track import Track
+from micmesh.dsp.tracking.track import Found, Track
 from micmesh.dsp.tracking.tracker import Tracker
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.training.tracking.descent import Tensors, as_arrays, descend, fresh_weights
@@ -37,7 +38,8 @@ _LAYERS = {
 _RIVALS = 8  # of a case: the tracks that are its talker's, and then those that seem most like it
 _BATCH = 384
 _EASY_KEPT = 0.12  # of the cases that are decided rightly and surely. Each then counts for more.
-_RESTARTS_A_REFRESH, _RESTART_SAMPLES = 0.004, 8.0  # half the nodes come back with clocks this far out
+_FAULTS_A_REFRESH = 0.003  # of each kind
+_RESTART_SAMPLES = 8.0  # how far out a restarted node's clock is
 
 Cases = dict[str, np.ndarray]
 
@@ -76,7 +78,7 @@ class _Pupil(Tracker):
             apart_m = np.array([[np.linalg.norm(one.mouth_m - other.mouth_m) for other in old] for one in new])
             is_seen = self._random.random(is_same.shape) < np.where(apart_m < 0.5, 0.95, 0.1 * (not is_other.all()))
             log_odds = np.where(is_same & is_seen, 6 - apart_m.clip(max=1), -5 - apart_m)
-        for row in np.flatnonzero(is_other.any(axis=1)):
+        for row in np.flatnonzero(is_other.any(axis=1) & [one.talker >= 0 for one in new]):  # noise is not its concern
             self._note(nodes[row], whole[row], is_same[row] & is_other[row], is_other[row], log_odds[row])
         return np.asarray(log_odds)
 
@@ -90,6 +92,16 @@ class _Pupil(Tracker):
                 (padded, whole[rivals], is_same[rivals] & counts, counts, np.array(1 / _EASY_KEPT if is_easy else 1))
             )
 
+    def hand_over(self, with_a_rival: bool) -> None:
+        """Leaves only what snapshots hold. A rival coordinator had found one of the talkers too."""
+        self.tracks = list(self.talkers.values())
+        if with_a_rival and self.tracks:
+            self.tracks.append(copy(self.tracks[self._random.integers(len(self.tracks))]))
+            self.tracks[-1].stream = self._new_stream()
+        for track in self.tracks:
+            track.mouth, track.directness, track.weight, track.travel = track.paths, 0.5, 0.5, 0.0
+            track.history, track.heard_slot, track.evidence = 0, self._slot, 100.0
+
 
 def train(files: Sequence[Path], detector: Weights, rounds: int, steps: int) -> dict[str, Floats]:
     torch.manual_seed(0)
@@ -97,14 +109,11 @@ def train(files: Sequence[Path], detector: Weights, rounds: int, steps: int) -> 
     weights, cases = fresh_weights(_LAYERS), list[Cases]()
     with ProcessPoolExecutor(job_limit(), multiprocessing.get_context("spawn")) as workers:
         for turn in range(rounds):
-            deciding = {
-                name: each for name, each in {**detector, **as_arrays(weights)}.items() if turn or name not in weights
-            }
-            played = workers.map(partial(_play, deciding, turn), files if turn else files[::3])
-            cases = [
-                *(cases if turn > 1 else []),
-                *filter(None, played),
-            ]  # the truth's tracks would give the answers away
+            deciding = {name: it for name, it in detector.items() if name not in weights}
+            deciding |= as_arrays(weights) if turn else {}
+            played = workers.map(partial(_play, deciding, turn), files[turn % 2 :: 2 if turn else 4])
+            cases = cases if turn > 1 else []  # the truth's own tracks give the answers away
+            cases += filter(None, played)
             data = {name: torch.from_numpy(np.concatenate([each[name] for each in cases])) for name in cases[0]}
             descend(weights, partial(_loss, weights, data), steps if turn == rounds - 1 else steps // 3, rate=5e-3)
     return as_arrays(weights)
@@ -114,24 +123,29 @@ def _play(weights: Weights, turn: int, file: Path) -> Cases:
     examples, random = Examples.load(file), np.random.default_rng([turn, int(file.stem)])
     pupil, offsets = _Pupil(weights, random), np.zeros(examples.paths.shape[2], np.float32)
     for slot in np.unique(examples.slot).tolist():
-        if random.random() < _RESTARTS_A_REFRESH:
-            offsets = np.where(
-                random.random(len(offsets)) < 0.5, offsets, random.normal(0, _RESTART_SAMPLES, len(offsets))
-            )
-        pupil.update(
-            [_detected(examples, row, weights, offsets) for row in np.flatnonzero(examples.slot == slot).tolist()], slot
-        )
+        restart, handover = random.random(2) < _FAULTS_A_REFRESH
+        if restart:
+            restarted = random.random(len(offsets)) < 0.5
+            offsets[restarted] = random.normal(0, _RESTART_SAMPLES, restarted.sum())
+        if handover:
+            pupil.hand_over(with_a_rival=random.random() < 0.5)
+        pupil.update(_detected(examples, slot, weights, offsets), slot)
     columns = map(np.array, zip(*pupil.cases, strict=True))
     return dict(zip(("nodes", "whole", "is_same", "counts", "weight"), columns, strict=False))
 
 
-def _detected(examples: Examples, row: int, weights: Weights, offsets: Floats) -> Track:
-    features = Features(*(each[row].astype(np.float32) for each in (examples.nodes, examples.slots, examples.whole)))
-    paths = TdoaVector(examples.paths[row, 0] + offsets.astype(np.float32), examples.paths[row, 1])
-    track = _LabelledTrack.detected(paths, examples.certainty[row], features, weights, int(examples.slot[row]))
-    track.talkers = Counter({int(examples.talker[row]): 1000 if examples.talker[row] >= 0 else 300})
-    track.mouth_m = examples.mouth_m[row]
-    return track
+def _detected(examples: Examples, slot: int, weights: Weights, offsets: Floats) -> list[_LabelledTrack]:
+    rows, found = np.flatnonzero(examples.slot == slot), []
+    for row in rows:
+        features = Features(
+            *(each[row].astype(np.float32) for each in (examples.nodes, examples.slots, examples.whole))
+        )
+        paths = TdoaVector(examples.paths[row, 0] + offsets, examples.paths[row, 1])
+        found.append(Found(paths, examples.certainty[row], examples.twin[row], features))
+    tracks = _LabelledTrack.detected(found, weights, slot)
+    for track, talker, mouth_m in zip(tracks, examples.talker[rows].tolist(), examples.mouth_m[rows], strict=True):
+        track.talkers, track.mouth_m = Counter({talker: 1000 if talker >= 0 else 300}), mouth_m
+    return tracks
 
 
 def _loss(weights: Tensors, data: Tensors) -> Tensors:

@@ -24,7 +24,7 @@ _LAYERS = {
     "slot2": ([96], 96),
     "sound": ([96, 96], 96),
     "speech1": ([64, 96], 64),
-    "speech2": ([64], 1),
+    "speech2": ([64], 3),
     "voice": ([96], VOICE_SIZE),
 }
 _NODES = 60  # every room is padded to this many
@@ -51,7 +51,7 @@ def _load(files: Iterable[Path]) -> Tensors:
     parts: dict[str, list[np.ndarray]] = {}
     for file in files:
         examples = Examples.load(file)
-        columns = {name: getattr(examples, name) for name in ("slots", "whole", "talker", "reader")}
+        columns = {name: getattr(examples, name) for name in ("slots", "whole", "roles", "reader")}
         for name in "nodes", "scores_db", "shortfalls_db":
             column = getattr(examples, name)
             columns[name] = np.pad(
@@ -66,14 +66,14 @@ def _load(files: Iterable[Path]) -> Tensors:
 
 def _losses(weights: Tensors, readers: torch.Tensor, batch: Tensors) -> Tensors:
     judgement = judge(weights, batch["nodes"], batch["slots"], batch["whole"])
-    is_talker = batch["talker"] >= 0
-    costs = torch.where(is_talker, 1, _FALSE_ALARM_COST)
+    is_talker = batch["roles"][:, 0] > 0
+    costs = torch.stack([torch.where(is_talker, 1, _FALSE_ALARM_COST), 0.3 * is_talker, torch.full((_BATCH,), 0.5)], 1)
     present = batch["nodes"][is_talker, :, 0] > 0
     shortfalls = (judgement.shortfalls_db - batch["shortfalls_db"])[is_talker] * present
     # The logits are linear in the embedding, so a sum of embeddings is a sum of evidence.
     logits = judgement.voice[is_talker] @ functional.normalize(readers).T
     return {
-        "speech": 3 * functional.binary_cross_entropy_with_logits(judgement.log_odds, is_talker.float(), costs),
+        "speech": 9 * functional.binary_cross_entropy_with_logits(judgement.log_odds, batch["roles"], costs),
         "ranking": 0.3 * _ranking_loss(judgement.scores_db[is_talker], batch["scores_db"][is_talker], present),
         "shortfall": 0.3 * shortfalls.square().mean(),
         "voice": 0.2 * functional.cross_entropy(logits, batch["reader"][is_talker].long()),

@@ -32,11 +32,13 @@ class Examples(NamedTuple):
     slot: NDArray[np.intp]
     paths: Floats  # (detection, delay or strength, node)
     certainty: Floats
+    twin: NDArray[np.intp]
     nodes: Floats  # this and the next two are its `Features`
     slots: Floats
     whole: Floats
-    talker: NDArray[np.intp]  # -1 unless it is the best detection of a talker in its window
-    is_sure: NDArray[np.bool_]  # of that label
+    talker: NDArray[np.intp]  # whose voice it carries, or -1
+    roles: NDArray[np.bool_]  # (detection, role): the answers to `Judgement.log_odds`
+    is_sure: NDArray[np.bool_]  # of those
     reader: NDArray[np.str_]
     mouth_m: Floats
     scores_db: Floats
@@ -55,37 +57,47 @@ def examples_in(room: SketchedRoom, random: Generator) -> Examples:
     return Examples(*map(np.array, zip(*_rows(room, random), strict=True)))
 
 
+class _Label(NamedTuple):
+    talker: int
+    roles: tuple[bool, bool, bool]
+    is_sure: bool
+
+
 def _rows(room: SketchedRoom, random: Generator) -> Iterator[tuple[object, ...]]:
     labeller, levels = Labeller(room), LevelHistory()
-    places, noises = dict[int, TdoaVector](), deque[TdoaVector](maxlen=2)
+    places, noises = dict[tuple[int, bool], TdoaVector](), deque[TdoaVector](maxlen=2)  # by talker, and if direct
     for slot in range(WINDOW_SLOTS, len(room.sketches), REFRESH_SLOTS):
         levels = LevelHistory() if random.random() < _HANDOVERS_A_REFRESH else levels
         sketched = unpack(room.sketches[slot - WINDOW_SLOTS : slot], room.arrived[slot - WINDOW_SLOTS : slot])
         window = levels.window(sketched, REFRESH_SLOTS)
         detections = detect(sketched.phasors, window.weights(), [*places.values(), *noises])
         labels = _label(detections, labeller, slot)
-        for detection, features, (talker, is_sure) in zip(
-            detections, describe(detections, window), labels, strict=True
-        ):
-            if talker >= 0:
-                places[talker] = detection.paths
+        for detection, features, label in zip(detections, describe(detections, window), labels, strict=True):
+            talker, (is_clearest, is_direct, is_mouth), _ = label
+            if is_direct:
+                places.pop((talker, False), None)
+            if is_clearest or is_mouth:
+                places[talker, is_direct or is_mouth] = detection.paths
             elif random.random() < 0.05:
                 noises.append(detection.paths)
             halves = [each.astype(np.float16) for each in (*features, *labeller.scores_db(talker, slot))]
-            truth = talker, is_sure, room.readers[talker], room.mouths_m[slot - WINDOW_SLOTS // 2, talker]
-            yield slot, np.array(detection.paths, np.float32), detection.certainty, *halves[:3], *truth, *halves[3:]
+            found = slot, np.array(detection.paths, np.float32), detection.certainty, detection.twin, *halves[:3]
+            truth = *label, room.readers[talker], room.mouths_m[slot - WINDOW_SLOTS // 2, talker], *halves[3:]
+            yield *found, *truth
 
 
-def _label(detections: list[Detection], labeller: Labeller, slot: int) -> list[tuple[int, bool]]:
-    """A talker's best detection is the clearest at their mouth, or else the clearest of an echo or a loudspeaker."""
-    carried = [labeller.talker_in(detection.beam, slot) for detection in detections]
-    best: dict[int, tuple[bool, int]] = {}
-    for index, (talker, coherence) in enumerate(carried):
-        is_direct = labeller.is_at_the_mouth(detections[index].paths, talker, slot)
-        if coherence > (_POSSIBLE_COHERENCE if is_direct else SURE_COHERENCE):
-            best[talker] = min(best.get(talker, (True, index)), (not is_direct, index))
-    chosen = {index for _, index in best.values()}
-    return [
-        (talker, True) if index in chosen else (-1, talker in best or coherence < _POSSIBLE_COHERENCE)
-        for index, (talker, coherence) in enumerate(carried)
-    ]
+def _label(detections: list[Detection], labeller: Labeller, slot: int) -> list[_Label]:
+    labels: list[_Label] = []
+    for detection in detections:
+        talker, coherence = labeller.talker_in(detection.beam, slot)
+        is_direct = labeller.is_at_the_mouth(detection.paths, talker, slot)
+        if coherence < (_POSSIBLE_COHERENCE if is_direct else SURE_COHERENCE):
+            is_sure = coherence < _POSSIBLE_COHERENCE or any(label.talker == talker for label in labels)
+            labels.append(_Label(-1, (False, False, False), is_sure))
+        elif clearer := [label.roles for label in labels if label.talker == talker]:
+            is_first = not any(roles[1] or roles[2] for roles in clearer)
+            is_mouth = is_direct and is_first and labels[detection.twin].talker == talker
+            labels.append(_Label(talker, (False, False, is_mouth), True))
+        else:
+            labels.append(_Label(talker, (True, is_direct, False), True))
+    return labels
