@@ -20,7 +20,7 @@ import torch
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.tracking.features import Features
 from micmesh.dsp.tracking.nets import Weights, same_talker
-from micmesh.dsp.tracking.pairs import PAIR_FEATURES, PAIR_NODE_FEATURES, PAIR_NODES, pair_features
+from micmesh.dsp.tracking.pairs import PAIR_NODES, pair_features
 from micmesh.dsp.tracking.tdoa import TdoaVector
 from micmesh.dsp.tracking.track import Found, Track
 from micmesh.dsp.tracking.tracker import Tracker
@@ -28,13 +28,7 @@ from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.training.tracking.descent import Tensors, as_arrays, descend, fresh_weights
 from micmesh.lab.training.tracking.examples import Examples
 
-_LAYERS = {
-    "pair1": ([PAIR_NODE_FEATURES], 32),
-    "pair2": ([32], 24),
-    "pair3": ([24, 24, PAIR_FEATURES], 64),
-    "pair4": ([64, PAIR_FEATURES], 48),
-    "pair5": ([48, PAIR_FEATURES], 1),
-}
+_LAYERS = {"pair1": ([1], 11)}  # only its biases are used
 _RIVALS = 8  # of a case: the tracks that are its talker's, and then those that seem most like it
 _BATCH = 384
 _EASY_KEPT = 0.12  # of the cases that are decided rightly and surely. Each then counts for more.
@@ -115,7 +109,7 @@ def train(files: Sequence[Path], detector: Weights, rounds: int, steps: int) -> 
             cases = cases if turn > 1 else []  # the truth's own tracks give the answers away
             cases += filter(None, played)
             data = {name: torch.from_numpy(np.concatenate([each[name] for each in cases])) for name in cases[0]}
-            descend(weights, partial(_loss, weights, data), steps if turn == rounds - 1 else steps // 3, rate=5e-3)
+            descend(weights, partial(_loss, weights, data), steps if turn == rounds - 1 else steps // 3, rate=3e-2)
     return as_arrays(weights)
 
 
