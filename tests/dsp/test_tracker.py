@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from itertools import count
 
 import numpy as np
+import pytest
 
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.tracking.tdoa import TdoaVector
@@ -53,7 +54,7 @@ def with_talkers(*places: int) -> TableTracker:
 def test_a_stream_takes_more_than_one_hearing_and_more_still_if_they_are_doubtful() -> None:
     tracker = TableTracker()
     tracker.hear(1)
-    tracker.hear(2, times=5, evidence=1)
+    tracker.hear(2, times=5, evidence=1.5)
     assert not tracker.talkers
     tracker.hear(1)
     assert tracker.places == {1: 1}
@@ -61,14 +62,14 @@ def test_a_stream_takes_more_than_one_hearing_and_more_still_if_they_are_doubtfu
 
 def test_detections_are_assigned_jointly() -> None:
     tracker = with_talkers(1, 2)
-    tracker.odds = {(3, 1): 300, (3, 2): 200, (4, 1): 250}
+    tracker.odds = {(3, 1): 3000, (3, 2): 2000, (4, 1): 2500}
     tracker.hear(3, 4)
     assert tracker.places == {1: 4, 2: 3}
 
 
 def test_a_silent_walker_is_in_doubt_until_the_odds_are_good_and_then_keeps_the_stream() -> None:
     tracker = with_talkers(1, 2)
-    tracker.odds = {(3, 1): 0.8}
+    tracker.odds = {(3, 1): 0.5}
     tracker.hear(3)
     assert (tracker.doubts, tracker.moved) == ([Doubt(1, None)], set())
     tracker.odds = {(3, 1): 100}
@@ -78,12 +79,49 @@ def test_a_silent_walker_is_in_doubt_until_the_odds_are_good_and_then_keeps_the_
 
 def test_a_doubtful_voice_soon_gets_a_stream_and_the_doubt_lasts_until_the_other_talker_speaks() -> None:
     tracker = with_talkers(1)
-    tracker.odds = {(3, 1): 0.8}
+    tracker.odds = {(3, 1): 0.5}
     tracker.hear(3, times=6)
     tracker.hear()
     assert (tracker.places, tracker.doubts) == ({1: 1, 2: 3}, [Doubt(1, 2)])
     tracker.hear(1)
     assert not tracker.doubts
+
+
+def test_a_likely_voice_borrows_the_stream_at_once_and_keeps_it_if_nothing_says_otherwise() -> None:
+    tracker = with_talkers(1)
+    tracker.odds = {(3, 1): 3}
+    tracker.hear(3)
+    assert (tracker.places, tracker.moved, len(tracker.tracks)) == ({1: 3}, {1}, 2)
+    tracker.hear(3, times=30)
+    assert (tracker.places, len(tracker.tracks)) == ({1: 3}, 1)
+
+
+@pytest.mark.parametrize(("places", "odds"), [((3,), 0.01), ((1, 3), 3)], ids=["another voice", "the owner speaks"])
+def test_a_borrowed_stream_goes_back_untouched(places: tuple[int, ...], odds: float) -> None:
+    tracker = with_talkers(1)
+    owner = tracker.talkers[1]
+    tracker.odds = {(3, 1): 3}
+    tracker.hear(3, times=5)
+    tracker.odds = {(3, 1): odds}
+    tracker.hear(*places)
+    assert (tracker.places, tracker.moved, tracker.talkers[1]) == ({1: 1, 2: 3}, {1}, owner)
+
+
+def test_a_stream_that_is_relabelled_while_borrowed_goes_with_the_borrower() -> None:
+    tracker = with_talkers(1, 2)
+    tracker.odds = {(3, 1): 3}
+    tracker.hear(3)
+    tracker.relabel({1: 2, 2: 1})
+    assert (tracker.places, len(tracker.tracks)) == ({1: 2, 2: 3}, 2)
+
+
+def test_a_track_that_is_refused_its_stream_needs_seconds_of_speech_to_earn_another() -> None:
+    tracker = with_talkers(1)
+    tracker.relabel({1: None})
+    tracker.hear(1, times=8)
+    assert not tracker.talkers
+    tracker.hear(1, times=8)
+    assert tracker.places == {2: 1}
 
 
 def test_the_stream_that_a_walker_left_behind_is_the_one_to_end() -> None:
@@ -96,7 +134,7 @@ def test_the_stream_that_a_walker_left_behind_is_the_one_to_end() -> None:
 
 def test_a_voice_that_could_be_either_of_two_talkers_takes_neither_stream() -> None:
     tracker = with_talkers(1, 2)
-    tracker.odds = {(3, 1): 0.9, (3, 2): 0.9}
+    tracker.odds = {(3, 1): 5, (3, 2): 5}
     tracker.hear(3, times=6)
     assert tracker.places == {1: 1, 2: 2, 3: 3}
 

@@ -77,6 +77,11 @@ def test_a_talker_right_over_one_of_a_few_nodes_is_not_taken_for_an_echo(trio: T
     assert trio.feed(new_tracker(), 0, 2.1, lambda node, _: node % 2 == 0)[-1] == {1}
 
 
+@pytest.mark.parametrize("nodes", [(6, 7), (5, 6, 11)])
+def test_two_or_three_nodes_are_enough(trio: ToyRoom, nodes: tuple[int, ...]) -> None:
+    assert trio.feed(new_tracker(), 0, 2.1, lambda node, _: node in nodes)[-1] == {1}
+
+
 def test_the_loudest_node_is_not_taken_for_the_best() -> None:
     room = ToyRoom(6)
     room.talk(0.5, 3, RIGHT)

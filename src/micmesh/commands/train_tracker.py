@@ -3,7 +3,7 @@
 Each seed is a room, and takes about a minute of one core. Its examples are kept in FOLDER, so machines can share the
 seeds between them. Fitting takes some fifteen minutes on eight cores.
 
-    micmesh train-tracker FOLDER --seeds 30000 31120 --speech voices --noises noises --responses otala.npy
+    micmesh train-tracker FOLDER --seeds 30000 32000 --speech voices --noises noises --responses otala.npy
     micmesh train-tracker FOLDER --fit
 """
 
@@ -22,7 +22,7 @@ from micmesh.dsp.tracking.nets import WEIGHTS_FILE, load_weights
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.training.tracking import association, detector
 from micmesh.lab.training.tracking.examples import Examples, examples_in
-from micmesh.lab.training.tracking.rooms import is_held_out, record_room
+from micmesh.lab.training.tracking.rooms import is_held_out, record_room, thinned
 
 _ROUNDS = 4
 
@@ -34,7 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--noises", type=Path, metavar="DIR", help="recorded noises, as KIND/*.ogg")
     parser.add_argument("--responses", type=Path, metavar="FILE", help="measured ones, to colour some microphones")
     parser.add_argument("--fit", action="store_true", help="learn from all the examples in FOLDER")
-    parser.add_argument("--steps", type=int, nargs=2, default=(16_000, 6_000), metavar=("DETECTOR", "ASSOCIATION"))
+    parser.add_argument("--steps", type=int, nargs=2, default=(12_000, 6_000), metavar=("DETECTOR", "ASSOCIATION"))
     parser.add_argument("--detector", type=Path, metavar="WEIGHTS", help="keep these weights' detection net")
     parser.add_argument("--commit", help="recorded with the weights (default: ask git)")
     parser.add_argument("--out", type=Path, default=WEIGHTS_FILE, help="the weights to write (default: those in use)")
@@ -62,17 +62,25 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _gather(folder: Path, seed: int, speech: Path, noises: Path, responses: Path | None) -> None:
-    examples_in(record_room(seed, speech, noises, responses), np.random.default_rng(seed)).save(folder / f"{seed}.npz")
+    room, random = record_room(seed, speech, noises, responses), np.random.default_rng(seed)
+    examples_in(thinned(room, np.random.default_rng([seed, 1])), np.random.default_rng(seed)).save(
+        folder / f"{seed}-thinned.npz"
+    )
+    examples_in(room, random).save(folder / f"{seed}.npz")
+
+
+def _seed_of(file: Path) -> int:
+    return int(file.stem.split("-")[0])
 
 
 def _fit(files: list[Path], arguments: argparse.Namespace) -> None:
-    held_out = [file for file in files if is_held_out(int(file.stem))]
+    held_out = [file for file in files if is_held_out(_seed_of(file))]
     if len(held_out) in (0, len(files)):
         raise InputError("--fit needs the examples of at least five seeds in a row; gather them with --seeds")
     provenance = {
         "commit": arguments.commit or subprocess.getoutput("git describe --always --dirty"),
         "steps": arguments.steps,
-        "seeds": [int(file.stem) for file in files],
+        "seeds": sorted({*map(_seed_of, files)}),
         "readers": sorted({str(reader) for file in files for reader in np.unique(Examples.load(file).reader)}),
     }
     if arguments.detector:

@@ -51,8 +51,7 @@ def detect(phasors: Spectra, weights: Floats, hints: Sequence[TdoaVector]) -> li
             templates[:, :, levels.argmax()] = 0
     heights, lags = pair_peaks(residual.phasors * weights)
     for _ in range(_MOST_SEEDS):
-        for found in residual.found:
-            delays, strengths = found.paths
+        for delays, strengths in (each.paths for each in residual.found):
             heights[(np.abs(wrapped(delays[:, None] - delays - lags)) < 4) & (np.outer(strengths, strengths) != 0)] = 0
         node = int(np.sort(np.abs(heights), axis=1)[:, -3:].sum(axis=1).argmax())
         partner = int(np.abs(heights[node]).argmax())
@@ -128,7 +127,8 @@ class _Residual:
         beam, own = aligned @ gains.astype(np.complex64), self._present * gains
         products = aligned * beam.conj()[:, :, None] - own
         powers = np.maximum(_by_cell(power(beam))[:, :, None] - 2 * gains * _by_cell(products.real) - own**2, 1e-6)
-        weights = _share(powers / ((own @ gains)[:, None] - own**2 + 1e-4)) * self._weights
+        shares = _share(powers / ((own @ gains)[:, None] - own**2 + 1e-4))
+        weights = np.maximum(shares, 0.02) * self._weights  # one other node alone cannot say which cells count
         cross = np.einsum("cbsn,csn->cbn", products.reshape(CELLS, -1, *own.shape), weights.astype(np.complex64))
         return cross.reshape(BINS, -1), BINS / CELLS * (weights * np.sqrt(powers)).sum(axis=(0, 1)) + 1e-6
 

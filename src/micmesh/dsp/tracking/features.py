@@ -25,6 +25,10 @@ class Features(NamedTuple):
     slots: Floats  # (slot, feature). The first is how much of the slot is this source's.
     whole: Floats  # (feature)
 
+    @property
+    def twin_coherence(self) -> float:
+        return float(self.whole[5]) / 5
+
 
 def describe(detections: Sequence[Detection], window: Window) -> list[Features]:
     """`detections` are one window's, clearest first."""

@@ -4,7 +4,6 @@ They use only operators that numpy and PyTorch share: `micmesh train-tracker` ru
 Leading axes are a batch.
 """
 
-import math
 from collections.abc import Mapping
 from functools import cache
 from pathlib import Path
@@ -20,8 +19,8 @@ VOICE_SIZE = 24
 
 
 class Judgement(NamedTuple):
-    # (3): that it is the clearest detection of some speech; that if so it is at the mouth, and not an echo or a
-    # loudspeaker; and that it is the mouth whose speech its twin carries
+    # (3): that it is the clearest detection of some speech; that its speech comes straight from the mouth, and not
+    # from an echo or a loudspeaker; and that it is the same speech as its twin's
     log_odds: Array
     scores_db: Array  # (node): its SNR for this talker, give or take a constant
     shortfalls_db: Array  # (node): how far below that it will be for the next second, as when it is being handled
@@ -46,18 +45,10 @@ def judge(weights: Weights, nodes: Array, slots: Array, whole: Array) -> Judgeme
 
 
 def same_talker(weights: Weights, nodes: Array, whole: Array) -> Array:
-    """The log odds that two tracks are one talker's, by a motion model with eleven fitted numbers and no net.
-
-    A mouth has either strayed, by a heavy-tailed distance that grows with its silence and its recent travel, or has
-    been carried somewhere else unheard. Like voices raise the odds, and having been heard at once lowers them.
-    """
-    rest, drift, settling, pace, stay, tail, jump, reach, voice, bias, overlap = math.e ** weights["pair1.bias"]
-    distance, silence_s, travel = (math.e ** (2 * whole[..., column]) - 1 for column in (0, 12, 16))
-    scale = 2 * rest + 3 * drift * silence_s / (silence_s + settling) + 0.3 * pace * travel
-    strayed = 3000 * stay / scale / (1 + (distance / scale) ** 2) ** (2 * tail)
-    carried = 0.01 * jump * silence_s.clip(max=60) * whole[..., 28] / (1 + distance / (100 * reach))
-    log_odds = 1e3 * ((strayed + carried + 1e-9) ** 1e-3 - 1)  # a logarithm, in operators that both libraries have
-    return log_odds + 2 * voice * whole[..., 23] - 3 * bias - overlap * whole[..., 24]
+    """The log odds that two tracks are one talker's, from their `pair_features`."""
+    by_node = _layer(weights, "pair2", _layer(weights, "pair1", nodes))
+    place = _layer(weights, "pair3", *_pooled(by_node, nodes[..., :1]), whole)
+    return _linear(weights, "pair5", _layer(weights, "pair4", place, whole), whole)[..., 0]
 
 
 def _linear(weights: Weights, name: str, *inputs: Array) -> Array:

@@ -11,10 +11,10 @@ from micmesh.dsp.tracking.tdoa import TdoaVector, changes, spread
 from micmesh.dsp.tracking.track import Track
 
 PAIR_NODES = 20  # those that hear either track best
-PAIR_NODE_FEATURES, PAIR_FEATURES = 18, 32
+PAIR_NODE_FEATURES, PAIR_FEATURES = 18, 34
 
 
-def pair_features(heard: Sequence[Track], known: Sequence[Track], room_age_s: float) -> tuple[Floats, Floats]:
+def pair_features(heard: Sequence[Track], known: Sequence[Track]) -> tuple[Floats, Floats]:
     """(heard, known, node, feature) and (heard, known, feature). The tracks in `heard` have just been heard."""
     new, old = np.broadcast_arrays(_by_node(heard)[:, :, None], _by_node(known)[:, None])
     interest = sum(np.abs(each[1]) + 0.3 * np.exp(each[4] / 3) for each in (new, old))
@@ -30,6 +30,7 @@ def pair_features(heard: Sequence[Track], known: Sequence[Track], room_age_s: fl
     for *_, scores_db, later, _ in (old, new):
         nodes += [1 + scores_db / 6, np.exp(scores_db / 2), later]
     slot = heard[0].heard_slot
+    room_age_s = SLOT_S * (slot - min(track.born_slot for track in known))
     whole = np.concatenate(
         [
             np.stack(spreads, axis=-1),
@@ -82,5 +83,15 @@ def _together(new: Track, old: Track, room_age_s: float, tracks: int) -> list[fl
     since_birth = history % 2 ** new.history.bit_length()
     counts = (new.history & history).bit_count(), since_birth.bit_count(), (history % 16).bit_count()
     gap_s = np.clip(SLOT_S * (new.born_slot - old.heard_slot), -100, 100)
+    coherence = max(new.twins.get(old.rank, 0), old.twins.get(new.rank, 0))
+    at_once = (1, 5 * coherence) if new.heard_slot == old.heard_slot else (0, 0)
     context = np.log1p(min(room_age_s, 100)) / 2, np.log(min(tracks, 12)) / 2, new.hearings == 1
-    return [3 * cosine, cosine * np.log1p(min(sizes)), *np.log1p(counts), np.arcsinh(gap_s) / 2, gap_s > 0, *context]
+    return [
+        3 * cosine,
+        cosine * np.log1p(min(sizes)),
+        *np.log1p(counts),
+        np.arcsinh(gap_s) / 2,
+        gap_s > 0,
+        *context,
+        *at_once,
+    ]

@@ -20,7 +20,6 @@ from micmesh.dsp.tracking.tracker import Doubt, Tracker
 _MOST_DOUBTS = 24  # so that a heartbeat fits its datagram
 _HELD_SLOTS = 8 * WINDOW_SLOTS
 _FEW_NODES = 8
-_DISBELIEF = -40.0  # three seconds of clear speech outweigh it
 
 
 class Talker(NamedTuple):
@@ -87,11 +86,8 @@ class TalkerTracker:
         self._publish()
 
     def relabel(self, streams: Mapping[int, int | None]) -> None:
-        """Gives the tracks of some streams other ids, all at once. One that is given None must earn a stream again."""
-        for stream, track in self.tracker.talkers.items():
-            track.stream = streams.get(stream, stream)
-            if track.stream is None:
-                track.evidence = _DISBELIEF
+        """See `Tracker.relabel`."""
+        self.tracker.relabel(streams)
         self._publish()
 
     def coherence(self) -> tuple[tuple[int, ...], Floats]:

@@ -20,12 +20,12 @@ _LAYERS = {
     "place": ([32, 32, WHOLE_FEATURES], 64),
     "rank1": ([32, NODE_FEATURES, 64], 32),
     "rank2": ([32], 2),
-    "slot1": ([SLOT_FEATURES, SLOT_FEATURES], 96),
-    "slot2": ([96], 96),
-    "sound": ([96, 96], 96),
-    "speech1": ([64, 96], 64),
+    "slot1": ([SLOT_FEATURES, SLOT_FEATURES], 128),
+    "slot2": ([128], 128),
+    "sound": ([128, 128], 128),
+    "speech1": ([64, 128], 64),
     "speech2": ([64], 3),
-    "voice": ([96], VOICE_SIZE),
+    "voice": ([128], VOICE_SIZE),
 }
 _NODES = 60  # every room is padded to this many
 _BATCH = 512
@@ -51,7 +51,7 @@ def _load(files: Iterable[Path]) -> Tensors:
     parts: dict[str, list[np.ndarray]] = {}
     for file in files:
         examples = Examples.load(file)
-        columns = {name: getattr(examples, name) for name in ("slots", "whole", "roles", "reader")}
+        columns = {name: getattr(examples, name) for name in ("slots", "whole", "talker", "roles", "reader")}
         for name in "nodes", "scores_db", "shortfalls_db":
             column = getattr(examples, name)
             columns[name] = np.pad(
@@ -67,7 +67,9 @@ def _load(files: Iterable[Path]) -> Tensors:
 def _losses(weights: Tensors, readers: torch.Tensor, batch: Tensors) -> Tensors:
     judgement = judge(weights, batch["nodes"], batch["slots"], batch["whole"])
     is_talker = batch["roles"][:, 0] > 0
-    costs = torch.stack([torch.where(is_talker, 1, _FALSE_ALARM_COST), 0.3 * is_talker, torch.full((_BATCH,), 0.5)], 1)
+    costs = torch.tensor([1, 0.4, 0.2]).repeat(_BATCH, 1)
+    costs[:, 0] *= torch.where(is_talker, 1, _FALSE_ALARM_COST)
+    costs[:, 1] *= batch["talker"] >= 0
     present = batch["nodes"][is_talker, :, 0] > 0
     shortfalls = (judgement.shortfalls_db - batch["shortfalls_db"])[is_talker] * present
     # The logits are linear in the embedding, so a sum of embeddings is a sum of evidence.
@@ -76,7 +78,7 @@ def _losses(weights: Tensors, readers: torch.Tensor, batch: Tensors) -> Tensors:
         "speech": 9 * functional.binary_cross_entropy_with_logits(judgement.log_odds, batch["roles"], costs),
         "ranking": 0.3 * _ranking_loss(judgement.scores_db[is_talker], batch["scores_db"][is_talker], present),
         "shortfall": 0.3 * shortfalls.square().mean(),
-        "voice": 0.2 * functional.cross_entropy(logits, batch["reader"][is_talker].long()),
+        "voice": 0.3 * functional.cross_entropy(logits, batch["reader"][is_talker].long()),
     }
 
 

@@ -5,6 +5,7 @@ The hints come from the truth, with some noises among them, so the examples do n
 
 from collections import deque
 from collections.abc import Iterator
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -12,6 +13,7 @@ import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
+from micmesh.common import InputError
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.tracking.detection import Detection, detect
 from micmesh.dsp.tracking.features import describe
@@ -54,7 +56,9 @@ class Examples(NamedTuple):
 
 
 def examples_in(room: SketchedRoom, random: Generator) -> Examples:
-    return Examples(*map(np.array, zip(*_rows(room, random), strict=True)))
+    if not (rows := list(_rows(room, random))):
+        raise InputError("no sound was detected in this room")
+    return Examples(*map(np.array, zip(*rows, strict=True)))
 
 
 class _Label(NamedTuple):
@@ -65,21 +69,22 @@ class _Label(NamedTuple):
 
 def _rows(room: SketchedRoom, random: Generator) -> Iterator[tuple[object, ...]]:
     labeller, levels = Labeller(room), LevelHistory()
-    places, noises = dict[tuple[int, bool], TdoaVector](), deque[TdoaVector](maxlen=2)  # by talker, and if direct
+    places, noises = dict[int, list[TdoaVector]](), deque[TdoaVector](maxlen=2)  # the clearest, then any mouth
     for slot in range(WINDOW_SLOTS, len(room.sketches), REFRESH_SLOTS):
         levels = LevelHistory() if random.random() < _HANDOVERS_A_REFRESH else levels
         sketched = unpack(room.sketches[slot - WINDOW_SLOTS : slot], room.arrived[slot - WINDOW_SLOTS : slot])
         window = levels.window(sketched, REFRESH_SLOTS)
-        detections = detect(sketched.phasors, window.weights(), [*places.values(), *noises])
-        labels = _label(detections, labeller, slot)
+        detections = detect(sketched.phasors, window.weights(), [*chain(*places.values()), *noises])
+        labels, placed = _label(detections, labeller, slot), set[int]()
         for detection, features, label in zip(detections, describe(detections, window), labels, strict=True):
-            talker, (is_clearest, is_direct, is_mouth), _ = label
-            if is_direct:
-                places.pop((talker, False), None)
-            if is_clearest or is_mouth:
-                places[talker, is_direct or is_mouth] = detection.paths
+            talker, (is_clearest, is_direct, _), _ = label
+            if is_clearest:
+                places[talker] = [detection.paths] if is_direct else [detection.paths, *places.get(talker, [])[1:]]
+            elif is_direct and talker not in placed:
+                places[talker][1:] = [detection.paths]
             elif random.random() < 0.05:
                 noises.append(detection.paths)
+            placed |= {talker} if is_direct else set()
             halves = [each.astype(np.float16) for each in (*features, *labeller.scores_db(talker, slot))]
             found = slot, np.array(detection.paths, np.float32), detection.certainty, detection.twin, *halves[:3]
             truth = *label, room.readers[talker], room.mouths_m[slot - WINDOW_SLOTS // 2, talker], *halves[3:]
@@ -94,10 +99,8 @@ def _label(detections: list[Detection], labeller: Labeller, slot: int) -> list[_
         if coherence < (_POSSIBLE_COHERENCE if is_direct else SURE_COHERENCE):
             is_sure = coherence < _POSSIBLE_COHERENCE or any(label.talker == talker for label in labels)
             labels.append(_Label(-1, (False, False, False), is_sure))
-        elif clearer := [label.roles for label in labels if label.talker == talker]:
-            is_first = not any(roles[1] or roles[2] for roles in clearer)
-            is_mouth = is_direct and is_first and labels[detection.twin].talker == talker
-            labels.append(_Label(talker, (False, False, is_mouth), True))
         else:
-            labels.append(_Label(talker, (True, is_direct, False), True))
+            is_clearest = all(label.talker != talker for label in labels)
+            is_twin = not is_clearest and labels[detection.twin].talker == talker
+            labels.append(_Label(talker, (is_clearest, is_direct, is_twin), True))
     return labels

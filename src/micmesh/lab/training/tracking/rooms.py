@@ -2,10 +2,12 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
+import numpy as np
 from numpy.random import Generator
 
 from micmesh.lab.replay.sketched_room import SketchedRoom, record
@@ -26,6 +28,21 @@ def record_room(seed: int, speech: Path, noises: Path, responses: Path | None) -
     scenario = _scenario(seed, random, responses)
     with fold_of(speech, "*/", is_held_out(seed)) as voices, fold_of(noises, "*/*", is_held_out(seed)) as sounds:
         return record(scenario, voices if random.random() < 0.94 else None, sounds if random.random() < 0.8 else None)
+
+
+def thinned(room: SketchedRoom, random: Generator) -> SketchedRoom:
+    """The same room with few nodes: strewn about, as the lab's tables never are, or a few phones near the talkers."""
+    count = int(random.choice([2, 3, 3, 4, 5, 6, 8, 10, 13, 16, 20, 20, 24, 24]))
+    distances_m = np.linalg.norm(room.nodes_m[:, None] - room.mouths_m[0], axis=2)
+    ranks = distances_m.argsort(axis=0).argsort(axis=0).min(axis=1)  # among those nearest to any one talker
+    if count < 6:
+        ranks = distances_m[:, 0].argsort().argsort()
+    elif random.random() < 0.7:
+        ranks = np.where(ranks == 0, -99, 0)
+    kept = np.argsort(ranks + random.uniform(0, 6, len(ranks)))[:count]
+    by_slot = {name: getattr(room, name)[:, kept] for name in ("sketches", "arrived")}
+    by_talker = {name: getattr(room, name)[..., kept] for name in ("images", "rests")}
+    return replace(room, nodes_m=room.nodes_m[kept], **by_slot, **by_talker)
 
 
 @contextmanager
