@@ -7,7 +7,7 @@ import pytest
 
 from micmesh.events import End, Frame, Saved
 from micmesh.gateway.alarms import Alarm
-from micmesh.gateway.failover import takeover
+from micmesh.gateway.failover import adoption, takeover
 from micmesh.gateway.failover.log_recovery import LogRecovery
 from micmesh.lab.emulation.faults import InjectedFault
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -189,3 +189,22 @@ def test_a_standby_that_knows_of_frames_that_are_gone_ends_the_stream_and_puts_n
         assert all(
             live.get((it.stream, it.seq), it.digest) == it.digest for it in room.archived() if isinstance(it, Frame)
         )
+
+
+def test_a_hole_in_the_backlog_of_an_unfinished_stream_costs_only_itself(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Beyond the fault model: one frame is gone from every keeper, and the new gateway cannot go on with its stream."""
+    versions = LogRecovery.versions
+    with StubbedRoom(nodes=4, talkers=1, loss=0) as room:
+        room.run(1)
+        room.strike(do="pause", target="archive", count=3, for_s=12)
+        room.run(10)
+        live = {(it.stream, it.seq): it.digest for it, _ in room.frames}
+        gone = sorted(live)[-130]
+        monkeypatch.setattr(LogRecovery, "versions", lambda it: [e for e in versions(it) if e.version.seq != gone[1]])
+        monkeypatch.setattr(adoption, "from_the_tails", lambda *_: {})
+        room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
+        room.run(16)
+        stored = [((it.stream, it.seq), it.digest) for it in room.archived() if isinstance(it, Frame)]
+        assert len(stored) == len(dict(stored)) and live.items() - dict(stored).items() == {(gone, live[gone])}
+        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)
+        assert any(isinstance(it, End) and it.stream == gone[0] for it, _ in room.notices)

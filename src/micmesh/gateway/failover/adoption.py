@@ -1,7 +1,7 @@
 """Which recovered versions a new gateway adopts, and so publishes again unchanged. Each list of entries is in order."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import TypeAlias
 
 from micmesh.dsp.primitives.units import SLOT_S
@@ -32,6 +32,22 @@ def after_the_archive(checkpoint: Checkpoint, entries: Iterable[Entry]) -> Adopt
             if position is not None:
                 adoptions[stream] = position, run
     return adoptions
+
+
+def past_the_holes(adoptions: Adoptions, found: Mapping[int, list[Entry]]) -> Adoptions:
+    """For the streams that were surely published beyond a frame that is gone, the last run that was."""
+    later = {}
+    for stream, (position, run) in adoptions.items():
+        seqs = {entry.version.seq for entry in found.get(stream, ())}
+        published_to = max(seqs, default=0) - WINDOW
+        first_seq = max((seq for seq in seqs if seq <= published_to), default=0)
+        while first_seq - 1 in seqs:
+            first_seq -= 1
+        if first_seq > position.seq + len(run):
+            entries = [entry for entry in found[stream] if entry.version.seq >= first_seq]
+            position = _before(entries[0].version)
+            later[stream] = position, _following_on(position, entries)[1]
+    return later
 
 
 def from_the_tails(progress: Progress, entries: Iterable[Entry]) -> Adoptions:

@@ -193,9 +193,14 @@ class Term:
         """Puts the backlog before this gateway's own frames, and finishes the streams that it could not go on with."""
         checkpoint, recovered = Checkpoint.at(head), recovery.versions()
         found = adoption.by_stream(recovered, checkpoint)
+        unfinished = adoption.after_the_archive(checkpoint, recovered)
+        holed = adoption.past_the_holes(
+            {key: it for key, it in unfinished.items() if key not in self._first_seqs}, found
+        )
+        unfinished |= holed
+        first_seqs = self._first_seqs | {stream: position.seq for stream, (position, _) in holed.items()}
         backlog = {
-            stream: [entry for entry in found[stream] if entry.version.seq < seq]
-            for stream, seq in self._first_seqs.items()
+            stream: [entry for entry in found[stream] if entry.version.seq < seq] for stream, seq in first_seqs.items()
         }
         diverged = self.writer.attach(head, backlog)
         unsaved = set(self.writer.unsaved())
@@ -205,7 +210,6 @@ class Term:
             key=lambda it: it.version.slot,
         )
         self._replicator.copy(in_time_order)
-        unfinished = adoption.after_the_archive(checkpoint, recovered)
         self._streams.attach(checkpoint, unfinished, diverged, now_s)
         self._check_for_losses(
             {key: it for key, it in unfinished.items() if key not in self._first_seqs}, recovery, now_s
@@ -213,6 +217,8 @@ class Term:
         self._recall(checkpoint)
         for stream in diverged:
             self._report_diverged(stream, now_s)
+        if holed:
+            self._report_losses(now_s)
         self._context.link.emit(Note("backlog", {"frames": len(in_time_order), "diverged": sorted(map(str, diverged))}))
 
     def _check_for_losses(self, adoptions: adoption.Adoptions, recovery: LogRecovery, now_s: float) -> None:
@@ -228,8 +234,11 @@ class Term:
                 self._streams.abandon(stream)
                 is_in_doubt = True
         if is_in_doubt:
-            text = "a gateway and its keepers were lost together, so the archive may lack frames that were live"
-            self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
+            self._report_losses(now_s)
+
+    def _report_losses(self, now_s: float) -> None:
+        text = "a gateway and its keepers were lost together, so the archive may lack frames that were live"
+        self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
 
     def _stop_the_contradicted(self, head: LogHead | None, now_s: float) -> None:
         """At once, since the backlog may take long. `_attach` then writes their ends."""
