@@ -27,6 +27,7 @@ class Meeting:
     def __init__(self) -> None:
         self.identities = Identities(LevelNet())
         self._now_s = 1000.0
+        self.seq = 0
 
     def turn(self, voices: Mapping[int, int], seconds: float = 8, active: float = 1) -> Finding | None:
         """After a pause, each of the streams carries its voice until the time is up or something is found."""
@@ -34,7 +35,21 @@ class Meeting:
         for _ in range(round(seconds / SLOT_S)):
             self._now_s += SLOT_S
             for stream, voice in voices.items():
-                labels = "aspen", str(stream), 0, 1, (0,), (), 0, False, False, BLOCK, "", self._now_s, self._now_s
+                labels = (
+                    "aspen",
+                    str(stream),
+                    self.seq,
+                    1,
+                    (0,),
+                    (),
+                    0,
+                    False,
+                    False,
+                    BLOCK,
+                    "",
+                    self._now_s,
+                    self._now_s,
+                )
                 frame = Frame(*labels, audio=to_audio(np.full(BLOCK, voice / 100)), active=active)
                 if self.identities.hear(frame) and (finding := self.identities.judge(stream, self._now_s)):
                     return finding
@@ -78,6 +93,12 @@ def test_a_second_stream_of_one_voice_is_merged_whether_it_follows_the_first_or_
     meeting = ada_and_ben()
     assert meeting.turn({3: ADA, 1: ADA}, 6) is None
     assert meeting.turn({3: ADA, 1: ADA}) == Finding(Verdict.NOBODY, 3)
+
+
+def test_a_gateway_that_took_over_links_no_streams_that_began_before_it() -> None:
+    meeting = Meeting()
+    meeting.seq = 5000
+    assert [meeting.turn({stream: ADA}, 12) for stream in (1, 2)] == [None, None]
 
 
 def test_noise_ends_a_stream_that_has_carried_little_else_but_not_a_persons() -> None:

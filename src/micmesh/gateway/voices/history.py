@@ -25,8 +25,8 @@ class Segment(NamedTuple):
 
 
 class VoiceHistory:
-    def __init__(self, began_at: float) -> None:
-        self.began_at = began_at
+    def __init__(self, is_new: bool) -> None:
+        self.is_new = is_new  # heard from its beginning, and not only since this gateway took over
         self.first_segment_at = math.inf  # the middle of the first segment of speech
         self.voiceprint = Voiceprint.of([])
         self.recent = deque[Segment](maxlen=RECENT_SEGMENTS)

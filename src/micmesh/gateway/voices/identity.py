@@ -24,6 +24,7 @@ _AGAINST_RETURNING = 2.5  # less: an ended stream's talker is expected back, and
 _NOISE_SEGMENTS = 4  # for each segment of speech, and one more
 _LEAST_LINKED_SEGMENTS = 4
 _HANDED_BACK_RATIO = 4  # of the old stream's speech to the new one's
+_NEW_FRAMES = 150
 _SETTLING_S = 0.5  # from a finding until the plan that acts on it
 _ENDED_REMEMBERED = 64
 
@@ -47,7 +48,7 @@ class Identities:
     def hear(self, frame: Frame) -> bool:
         """Returns whether the frame completed a segment, so that its stream is to be judged again."""
         if (stream := int(frame.stream)) not in self._live:
-            self._live[stream] = VoiceHistory(frame.captured_at)
+            self._live[stream] = VoiceHistory(is_new=frame.seq < _NEW_FRAMES)
         return self._live[stream].add(frame, self._net)
 
     def judge(self, stream: int, now_s: float) -> Finding | None:
@@ -118,10 +119,10 @@ class Identities:
         turns = sum(segment.starts_turn for segment in history.recent)
         if turns < 2 or history.voiceprint.segments > len(history.recent):  # two people may well share one turn
             return None
-        for other in self._live.values():
+        for each, other in self._live.items():
             shared = _meanwhile(history, other.recent)
             # The other stream may not have completed its last segment yet.
-            is_in_step = other.began_at < history.began_at and shared.segments >= history.voiceprint.segments - 1
+            is_in_step = each < stream and shared.segments >= history.voiceprint.segments - 1
             if is_in_step and _likeness(_meanwhile(other, history.recent), shared) > _AGAINST_MERGING:
                 history.disown(len(history.recent))  # nor is it linked: it may be a quiet person's, full of leaks
                 return Finding(Verdict.NOBODY, stream)
@@ -132,8 +133,10 @@ class Identities:
         history = self._live[stream]
         for streams, against in (self._live, _AGAINST_MERGING), (self._ended, _AGAINST_RETURNING):
             for each, other in streams.items():
-                is_earlier = other.began_at < history.began_at and other.last_segment_at < history.first_segment_at
-                if is_earlier:
+                is_earlier = each < stream and other.last_segment_at < history.first_segment_at
+                # Ending a live stream takes more speech than naming an ended one.
+                is_known = each in self._ended or other.voiceprint.segments >= 2 * _LEAST_LINKED_SEGMENTS
+                if is_earlier and is_known and history.is_new:
                     yield _likeness(other.voiceprint, history.voiceprint) - against, each
 
 
