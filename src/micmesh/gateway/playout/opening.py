@@ -15,7 +15,7 @@ from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.protocol.plan import Group
 
-_ONSET_SLOTS = 4  # a word begins this long before the tracker can hear it
+_ONSET_SLOTS = 1  # speech begins at least this far into the tracker's first window; before it, another may be talking
 _MOST_LEAD_SLOTS = 30  # with the wait for a first filtered frame, backfill must stay under 3 s
 _FETCH_S = 0.5
 _REFUSED_S = 2.0  # a coordinator that keeps a refused stream for longer is obeyed
@@ -28,7 +28,7 @@ class Opening:
         self.epoch = epoch
         self.first_slot: int | None = None  # once the stream may start
         earliest = max(
-            group.born_slot - min(group.lead_slots + _ONSET_SLOTS, _MOST_LEAD_SLOTS), context.listening.first_slot
+            group.born_slot - min(group.lead_slots - _ONSET_SLOTS, _MOST_LEAD_SLOTS), context.listening.first_slot
         )
         self.slots = range(earliest, group.born_slot - 1)  # the rest come unasked
         self._context = context
