@@ -115,6 +115,15 @@ def test_a_stream_that_is_relabelled_while_borrowed_goes_with_the_borrower() -> 
     assert (tracker.places, len(tracker.tracks)) == ({1: 2, 2: 3}, 2)
 
 
+def test_a_borrower_whose_voice_is_a_strangers_leaves_the_stream_to_its_owner() -> None:
+    tracker = with_talkers(1)
+    tracker.odds = {(3, 1): 3}
+    tracker.hear(3)
+    tracker.relabel({1: 9})
+    tracker.hear(3, times=30)
+    assert tracker.places == {1: 1, 9: 3}
+
+
 def test_a_track_that_is_refused_its_stream_needs_seconds_of_speech_to_earn_another() -> None:
     tracker = with_talkers(1)
     tracker.relabel({1: None})

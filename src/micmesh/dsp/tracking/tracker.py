@@ -104,7 +104,9 @@ class Tracker:
         for stream, track in self.talkers.items():
             if stream in streams:
                 for lender in [lender for lender, borrower in self._borrowers.items() if borrower is track]:
-                    self._drop(lender)
+                    del self._borrowers[lender]  # it keeps its stream, unless that goes to a third track
+                    if stream in streams.values():
+                        self._drop(lender)
                 track.stream = streams[stream]
                 track.evidence = _DISBELIEF if track.stream is None else track.evidence
 

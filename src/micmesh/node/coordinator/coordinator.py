@@ -131,6 +131,9 @@ class Coordinator:
             return
         if verdict in (Verdict.STRANGER, Verdict.NOBODY):
             self._tracker.relabel({stream: self._new_serial() if verdict is Verdict.STRANGER else None})
+            if stream in self._tracker.talkers:  # it was only borrowed, and is back with its talker
+                self._groups[stream], self._outbid = _moved(self._groups[stream], self._groups[stream]), True
+                self._handover.tell_heads([stream])
         elif other is not None and other in live - {stream}:
             moving = {stream: other, other: stream if verdict is Verdict.SWAPPED else None}
             self._tracker.relabel(moving)
