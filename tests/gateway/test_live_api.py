@@ -254,3 +254,21 @@ async def fuzz(requests: int, seed: int) -> None:
 def test_malformed_requests_crash_nothing_and_change_no_output(caplog: pytest.LogCaptureFixture) -> None:
     uvloop.run(fuzz(3000, seed=1))
     assert [record.getMessage() for record in caplog.records if record.levelno >= logging.ERROR] == []
+
+
+def test_a_frame_that_waits_behind_unread_history_is_marked_late() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(60)
+        async with venue(room) as access:
+            frames = Client(access.url).frames("aspen", from_start=True)
+            await anext(frames)
+            await asyncio.sleep(0.05)  # all that the gateway has written lies in buffers
+            room.now += 0.5
+            assert all([(await anext(frames)).late for _ in range(59)])
+            room.advance()
+            assert not (await anext(frames)).late
+            await frames.aclose()
+
+    uvloop.run(story())

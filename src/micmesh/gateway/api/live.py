@@ -4,15 +4,16 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import AbstractAsyncContextManager, aclosing
 
-from aiohttp import WSCloseCode, web
+from aiohttp import WSCloseCode, WSMsgType, web
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
-from micmesh.events import End, Frame, to_audio, to_message
+from micmesh.events import End, Event, Frame, to_audio, to_message
 from micmesh.gateway.api.access import HISTORY_FROM, TOO_SLOW, DropError, RefusalError
+from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed, Past
 from micmesh.gateway.api.monitor import Monitor
@@ -20,7 +21,7 @@ from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.api.web import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
 from micmesh.gateway.versions import as_sent
 
-Messages = AsyncGenerator[Iterable[bytes | str], None]
+Messages = AsyncGenerator[Iterable[Event | bytes], None]
 
 STUCK_S = 10.0
 _LINGER_S = 300.0  # how long a dropped client has to read its backlog, and the reason at the end of it
@@ -80,9 +81,8 @@ class LiveApi:
 
     async def _events(self, cursor: Cursor | None, history_from: float) -> Messages:
         async with self._open_past() as past, aclosing(Feed(self._recent, past, cursor, self._unix_s).runs()) as runs:
-            async for whole_run in runs:
-                run = [it for it in whole_run if not (isinstance(it, Frame) and it.captured_at < history_from)]
-                yield (to_message(as_sent(event, self._unix_s())) for event in run)  # lazy: judged at the socket
+            async for run in runs:
+                yield [it for it in run if not (isinstance(it, Frame) and it.captured_at < history_from)]
 
     async def _stream_audio(self, stream: str) -> Messages:
         async for run in self._recent.follow(self._recent.position_at(math.inf)):
@@ -105,26 +105,33 @@ class LiveApi:
                         yield [*[_SILENCE] * min(missed, _LONGEST_FILL_SLOTS), audio]
 
     async def _send(self, request: web.Request, messages: Messages) -> web.StreamResponse:
-        socket = await accept_websocket(request)
+        socket = await accept_websocket(request, autoping=False)
         if (transport := request.transport) is None:
             return socket
         limit_buffers(transport)
-        pump = asyncio.create_task(self._pump(socket, messages, transport))
+        catch_up = CatchUp(socket)
+        pump = asyncio.create_task(self._pump(socket, messages, catch_up, transport))
         self._monitor.clients += 1
         try:
-            async for _ in socket:  # reading answers pings; a client has nothing else to say
-                pass
+            async for message in socket:  # a client has nothing else to say
+                if message.type is WSMsgType.PING:
+                    with contextlib.suppress(ConnectionError):
+                        await socket.pong(message.data)
+                elif message.type is WSMsgType.PONG:
+                    catch_up.on_pong(message.data)
             await asyncio.wait([pump], timeout=CLOSING_S)  # it may be the one that is closing the socket
         finally:
             self._monitor.clients -= 1
             pump.cancel()
         return socket
 
-    async def _pump(self, socket: web.WebSocketResponse, messages: Messages, transport: asyncio.Transport) -> None:
+    async def _pump(
+        self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp, transport: asyncio.Transport
+    ) -> None:
         code, reason = int(WSCloseCode.OK), "there is no more"
         try:
             async with aclosing(messages):
-                await _write_all(socket, messages)
+                await self._write_all(socket, messages, catch_up)
         except DropError as drop:
             code, reason = drop.code, str(drop)
             self._monitor.totals.dropped_clients += 1
@@ -137,19 +144,25 @@ class LiveApi:
             _log.exception("client failed", extra={"room": self._room})
         await socket.close(code=code, message=reason.encode()[:120], drain=False)
 
+    async def _write_all(self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp) -> None:
+        async for run in messages:
+            try:
+                async with asyncio.timeout(STUCK_S):
+                    for item in run:
+                        message = item if isinstance(item, bytes) else await self._as_it_leaves(item, catch_up)
+                        await (socket.send_str(message) if isinstance(message, str) else socket.send_bytes(message))
+            except TimeoutError:
+                text = f"too slow: you read nothing for {STUCK_S:.0f} s; resume with from="
+                raise DropError(TOO_SLOW, text) from None
+
+    async def _as_it_leaves(self, event: Event, catch_up: CatchUp) -> bytes | str:
+        if await catch_up.before(sent := as_sent(event, self._unix_s())):
+            sent = as_sent(event, self._unix_s())
+        return to_message(sent)
+
 
 def _history_from(request: web.Request) -> float:
     try:
         return float(request.headers.get(HISTORY_FROM, 0))
     except ValueError:
         raise RefusalError(400, f"{HISTORY_FROM} must be a Unix time") from None
-
-
-async def _write_all(socket: web.WebSocketResponse, messages: AsyncIterator[Iterable[bytes | str]]) -> None:
-    async for run in messages:
-        try:
-            async with asyncio.timeout(STUCK_S):
-                for message in run:
-                    await (socket.send_str(message) if isinstance(message, str) else socket.send_bytes(message))
-        except TimeoutError:
-            raise DropError(TOO_SLOW, f"too slow: you read nothing for {STUCK_S:.0f} s; resume with from=") from None

@@ -43,8 +43,8 @@ def require_room(request: web.Request, room: str) -> None:
         raise RefusalError(404, f"there is no room {asked!r}; this is the gateway of {room!r}")
 
 
-async def accept_websocket(request: web.Request) -> web.WebSocketResponse:
-    accepted = web.WebSocketResponse(compress=False, max_msg_size=1024, timeout=CLOSING_S)
+async def accept_websocket(request: web.Request, autoping: bool = True) -> web.WebSocketResponse:
+    accepted = web.WebSocketResponse(compress=False, max_msg_size=1024, timeout=CLOSING_S, autoping=autoping)
     handshake = "".join(value for name, value in request.headers.items() if name.lower().startswith("sec-websocket"))
     if not handshake.isascii() or not accepted.can_prepare(request):
         raise RefusalError(400, "this address is a WebSocket; open it with a WebSocket client")
