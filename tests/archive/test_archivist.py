@@ -70,6 +70,16 @@ def test_rooms_and_streams_are_listed(run: Path, capsys: pytest.CaptureFixture[s
     assert (first[0], first[2:], second[0], second[2]) == ("1", ["12.8 s", "ended"], "2", "6.4 s")
 
 
+def test_an_export_has_the_backfill_of_a_second_stream_from_before_the_first(tmp_path: Path) -> None:
+    def earlier(event: Event) -> Event:
+        is_second = isinstance(event, Frame) and event.stream == "2"
+        return replace(event, captured_at=event.captured_at - 4) if isinstance(event, Frame) and is_second else event
+
+    write_copy(tmp_path / "archive", "aspen", [replace(it, events=tuple(map(earlier, it.events))) for it in meeting()])
+    assert archive("export", tmp_path, "aspen", "--out", tmp_path / "out") == 0
+    assert len((tmp_path / "out" / "provenance.jsonl").read_text().splitlines()) == 200 + 100
+
+
 def test_an_export_is_aligned_and_says_where_each_frame_came_from(run: Path) -> None:
     names = meeting_file(run, {1: Talker(["1"], "1"), 2: Talker(["2"], "Ada Byron")})
     out = run / "out"

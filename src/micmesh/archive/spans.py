@@ -13,6 +13,7 @@ from micmesh.common import InputError
 from micmesh.events import RATE_HZ, Frame, Gap, Saved
 
 _LATEST_FRAME_S = 600.0  # a stream born where the gateway could not hear it reaches the log within this long
+_LONGEST_BACKFILL_S = 30.0  # so a stream that is saved later may begin before the first
 
 
 class Store(Protocol):
@@ -71,11 +72,14 @@ async def newest_batch(store: Store, room: str) -> Batch:
 
 async def held(store: Store, room: str) -> Span | None:
     """From the oldest frame that the archive still has to its newest batch."""
+    oldest = first_batch_at = math.inf
     async with aclosing(store.batches(room)) as batches:
         async for batch in batches:
+            if batch.at > first_batch_at + _LONGEST_BACKFILL_S:
+                break
             if times := [event.captured_at for event in batch.events if isinstance(event, Frame)]:
-                return Span(min(times), (await newest_batch(store, room)).at)
-    return None
+                oldest, first_batch_at = min(oldest, *times), min(first_batch_at, batch.at)
+    return Span(oldest, (await newest_batch(store, room)).at) if math.isfinite(oldest) else None
 
 
 async def frames_of(store: Store, room: str, span: Span) -> AsyncIterator[tuple[Frame, Saved | None]]:
