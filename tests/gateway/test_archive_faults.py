@@ -69,6 +69,11 @@ def test_two_standbys_that_start_together_while_the_archive_is_away_do_not_outbi
     assert min(frame.emitted_at for frame in frames_of(played, 4.5)) - STARTED_AT < 8
 
 
+def test_nor_do_two_gateways_that_both_insist() -> None:
+    restart = fault_at(1, "pause", "archive", 12, count=3), fault_at(2, "kill", "gateway", 0.5)
+    assert min(it.emitted_at for it in frames_of(trial(*restart, ScheduledFault(2.55, "rival")), 3)) - STARTED_AT < 9
+
+
 def test_a_gateway_whose_successor_died_before_reaching_the_archive_learns_from_the_keepers_and_starts_anew() -> None:
     faults = (
         fault_at(1, "pause", "archive", 5, count=3),

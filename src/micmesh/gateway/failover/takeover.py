@@ -5,6 +5,7 @@ or far behind, it recovers only the tail of each stream and leaves the rest to a
 the tails, it leads all the same, and the talkers get new streams.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -19,6 +20,7 @@ from micmesh.protocol.messages import FrameVersion, ReplicaSet, Superseded
 
 _ARCHIVE_WAIT_S = 0.3
 _NO_PREDECESSOR_S = 2.0  # of answers, none of which knows of one
+_BACK_OFF_S = 0.4
 _UNSURE_S = 6.0  # for keepers that do not answer, and for a majority
 _LONG_BACKLOG_FRAMES = 400  # a second's fetching
 
@@ -44,7 +46,8 @@ class Takeover:
         self.deposed = False
         self._context = context
         self._began_s = now_s
-        self._won_term = 0
+        self._won_term = self._refusals = 0
+        self._backs_off_until_s = -math.inf
         self._asked: tuple[int, bool, bool] | None = None  # the term; whether for all; whether it knew a predecessor
 
     @property
@@ -55,6 +58,10 @@ class Takeover:
         if isinstance(refusal := heard.message, Superseded) and refusal.term > self.claim.term:
             # The archive will show whether that gateway came after this one, or before and has been forgotten.
             self.claim.raise_to(next_term(refusal.term, self._context.link.boot, heard.at_s))
+            # Refused again, it has a living rival, and two would outbid each other while the archive is away.
+            jitter = 1 + self._context.link.boot % 1024 / 512
+            self._backs_off_until_s = heard.at_s + min(self._refusals, 4) * _BACK_OFF_S * jitter
+            self._refusals += 1
         else:
             self.recovery.receive(heard)
 
@@ -72,6 +79,8 @@ class Takeover:
             return until_s
         elif self._won_term and now_s < claim.answered_at_s + _ARCHIVE_WAIT_S:
             return now_s + _ARCHIVE_WAIT_S
+        if now_s < self._backs_off_until_s:
+            return self._backs_off_until_s
         for_all = checkpoint is not None and self._backlog_frames(checkpoint) < _LONG_BACKLOG_FRAMES
         if self._asked != (asked := (claim.term, for_all, for_all or recovery.replica_set is not None)):
             self._asked = asked

@@ -52,6 +52,7 @@ class Term:
         # From these on, the frames are this gateway's own choice.
         self._own_seqs = {stream: it.seq + len(entries) for stream, (it, entries) in succession.adoptions.items()}
         self._backlog_ends: list[Entry] = []  # the last of each stream's, until it is saved
+        self._may_be_new = self._inherited.archived is None and not journal.recovered
         self._superseded = False
         self._acked_at_s = now_s
         self._notices: list[Event] = []
@@ -127,7 +128,7 @@ class Term:
     def request(self, now_s: float) -> AppendRequest:
         if self._backlog:
             self._backlog.claim.confirmed = self._backlog.recovery.archived
-            return dataclasses.replace(self._backlog.claim.request(now_s), may_be_new=self._inherited.archived is None)
+            return dataclasses.replace(self._backlog.claim.request(now_s), may_be_new=self._may_be_new)
         request = self.writer.request(now_s, self._keepers.replica_set, tuple(self._context.received.heard_at_s))
         # Without acks it may have been replaced, and a successor may have taken the log further.
         return request if now_s - self._acked_at_s < _SURELY_LEADS_S else dataclasses.replace(request, confirmed=None)
@@ -225,9 +226,10 @@ class Term:
         """Beyond the fault model, published frames may be gone. Where that is certain, no others go in their place."""
         is_in_doubt = bool(adoptions) and recovery.may_have_lost_frames
         published = recovery.replica_set.progress.published if recovery.replica_set else {}
+        lengths = self._inherited.ended | published
         for stream, (position, entries) in adoptions.items():
             playout = self._streams.playouts.get(stream)
-            if playout and position.seq + len(entries) < published.get(stream, 0):
+            if playout and position.seq + len(entries) < lengths.get(stream, 0):
                 playout.is_detached, playout.stop_slot, is_in_doubt = True, 0, True
         for stream in published.keys() - self._streams.playouts.keys() if self._backlog is None else ():
             if published[stream] and stream not in self.writer.checkpoint.positions and stream not in self._first_seqs:

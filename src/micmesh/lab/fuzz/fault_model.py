@@ -59,7 +59,9 @@ class FaultModel:
         return self._admits(losses, self._unarchived_since_s)
 
     def admits_rival(self, now_s: float) -> bool:
-        return self._admits([_Loss(now_s, GATEWAY_ID, with_disk=True)], self._unarchived_since_s)
+        admitted = self._admits([_Loss(now_s, GATEWAY_ID, with_disk=True)], self._unarchived_since_s)
+        self._is_journal_sound &= not admitted  # a rival's machine keeps none
+        return admitted
 
     def admits_disk_fault(self, station: int, until_s: float) -> bool:
         """Rot, or a gateway's disk that is slow or full."""

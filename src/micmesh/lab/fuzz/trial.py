@@ -187,6 +187,8 @@ class Trial:
             if self._schedule.standby_gateway and fault.target == "gateway":  # any silence would depose it
                 strike = replace(strike, victims=())
             strike = replace(strike, fault=softer)
+            if self._model.has_lost_batches and not self._model.admits(strike):  # even a pause would be too much
+                strike = replace(strike, victims=())
             self.promises.counts.update(softened=1)
         fault = strike.fault
         details = {"kill": fault.disk, "partition": "one way" * fault.one_way, "radio": fault.radio_changes}
