@@ -4,10 +4,11 @@ import contextlib
 
 import numpy as np
 import pytest
-from scipy.signal import lfilter
+from scipy.signal import butter, lfilter, sosfilt
 
 from micmesh.dsp.codec import MAX_BYTES, NoiseFloor, decode, encode, step_of
-from micmesh.dsp.primitives.units import BLOCK, Samples
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
+from micmesh.lab.check.signals import in_band
 
 
 def voice_like(rms: float, seed: int = 0) -> Samples:
@@ -60,3 +61,18 @@ def test_the_quiet_half_before_an_onset_stays_recognisable() -> None:
     block = np.random.default_rng(0).standard_normal(BLOCK, np.float32) * np.repeat([0.01, 0.04], BLOCK // 2)
     error = decode(encode(block.astype(np.float32), 1e-3, 200)) - block
     assert np.square(error[: BLOCK // 2]).sum() < 0.05 * np.square(block[: BLOCK // 2]).sum()
+
+
+def band_error_share(block: Samples, coded: bytes) -> float:
+    """In the worse half of the block."""
+    error, whole = np.square(in_band(np.stack([decode(coded) - block, block]))).reshape(2, 2, -1).sum(axis=2)
+    return float((error / whole).max())
+
+
+@pytest.mark.parametrize("band_hz", [(6900, 7000), (100, 115)])
+def test_a_sound_at_the_edge_of_the_band_stays_recognisable(band_hz: tuple[int, int]) -> None:
+    noise = np.random.default_rng(0).standard_normal((2, 8 * BLOCK))
+    edge = sosfilt(butter(4, band_hz, "bandpass", fs=RATE_HZ, output="sos"), noise[0])
+    sound = (0.01 * (edge / edge.std() + 0.2 * noise[1])).astype(np.float32)
+    for block in sound.reshape(-1, BLOCK)[2:]:
+        assert band_error_share(block, encode(block, 1.0, 200)) < 0.05

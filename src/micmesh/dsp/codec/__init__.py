@@ -22,8 +22,9 @@ from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 MAX_BYTES = 1200  # leaves room in a datagram for a frame's labels
 
 _LOW_BIN = 100 * 2 * BLOCK // RATE_HZ + 1
-_TOP_BIN = 7000 * 2 * BLOCK // RATE_HZ
-_PASSBAND = np.isin(np.arange(BLOCK), range(_LOW_BIN, _TOP_BIN)).astype(np.float32)
+# Sound near the edges of the band counts for less, as it does behind any real filter from 100 Hz to 7 kHz.
+_BINS_HZ = np.arange(BLOCK) * RATE_HZ / (2 * BLOCK)
+_PASSBAND = np.interp(_BINS_HZ, [100, 140, 6600, 7100], [0, 1, 1, 0]).astype(np.float32)
 _MOST_PAIRED_BYTES = MAX_BYTES // 2 - 2  # two such blocks fit in one frame
 _COARSEST_STEP_PER_RMS = 0.65  # leaves an error of 3.5%, so that the block still sounds like itself
 _STEPS: list[float] = [2.0 ** (index / 4 - 24) for index in range(128)]
