@@ -5,14 +5,19 @@ from functools import partial
 
 import pytest
 
+from micmesh.archive.log import LogHead
 from micmesh.events import Groups, Saved
 from micmesh.gateway.replication import archive_writer
+from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.gateway.replication.checkpoint import Checkpoint
 from micmesh.gateway.replication.replica_set import KEEPERS
+from micmesh.gateway.versions import Entry, Position
 from micmesh.lab.fuzz.schedule import ScheduledFault
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.keeper import wal
 from micmesh.protocol import wal_records
-from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.messages import FrameVersion, ReplicaSet
+from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from tests.gateway.stories import delay_s, fault_at, frames_of, trial
 
 
@@ -98,3 +103,23 @@ def test_so_are_plans_that_were_made_while_no_frame_could_be_published() -> None
         if isinstance(event, Groups | Saved)
     ).strip("G")
     assert told.count("G") >= 2 and "GG" not in told
+
+
+def test_plans_that_come_while_no_stream_is_open_wait_for_a_frame_so_that_a_resuming_client_misses_none() -> None:
+    """`from=` cannot say which of two `groups` with no frame between them a client has had."""
+    head = LogHead(1, Checkpoint(positions={6: Position(9, 9, 0, 1, ended=True)}).batch(0.0))
+    writer, replica_set = ArchiveWriter("aspen", head), ReplicaSet(1, 1, (1, 2), (), (), 0.0)
+
+    def told(now_s: float) -> list[int]:
+        nonlocal head
+        if batch := writer.request(now_s, replica_set, ()).batch:
+            head = LogHead(head.position + 1, batch)
+        return [it.epoch for it in writer.answered(head, now_s) if isinstance(it, Groups)]
+
+    epochs, talker = [], (Group(7, 0, (1,), None),)
+    for epoch, groups in enumerate([talker, (), (), talker, talker], start=1):
+        writer.regroup(Plan(epoch, 0, 1, groups))
+        epochs += told(epoch)
+    assert epochs == [2] and writer.idle
+    writer.add(Entry(FrameVersion(7, 0, 0, 5, 1, (1,), (), False, 5.8, 6.0, b"", b""), synced_by={1, 2}))
+    assert told(6.1) == [5]

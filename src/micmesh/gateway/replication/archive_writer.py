@@ -110,6 +110,8 @@ class ArchiveWriter:
         last = self._plans[-1] if self._plans else self.checkpoint.plan
         if last is None or plan.epoch > last.epoch:
             self._plans = [*self._plans, plan][-_PLANS_QUEUED:]
+        if self._is_quiet(self.checkpoint.positions):
+            del self._plans[:-1]
 
     def due_at_s(self) -> float:
         if self._awaits_answer:
@@ -156,7 +158,17 @@ class ArchiveWriter:
         return list(told.notices) if told else []
 
     def _has_work(self) -> bool:
-        return bool(self._plans or self._ending or self._links or any(self._waiting.values()))
+        has_plans = self._has_emptied() if self._is_quiet(self.checkpoint.positions) else self._plans
+        return bool(has_plans or self._ending or self._links or any(self._waiting.values()))
+
+    def _is_quiet(self, positions: Mapping[int, Position]) -> bool:
+        """There have been streams, and all have ended."""
+        return {position.ended for position in positions.values()} == {True} and not any(self._waiting.values())
+
+    def _has_emptied(self) -> bool:
+        """The newest plan has no groups, and clients do not know that yet."""
+        told = self.checkpoint.plan
+        return bool(self._plans) and not self._plans[-1].groups and (told is None or bool(told.groups))
 
     def _draft(self, now_s: float, replica_set: ReplicaSet, nodes: tuple[int, ...]) -> None:
         positions = dict(self.checkpoint.positions)
@@ -170,6 +182,8 @@ class ArchiveWriter:
                 notices.append(Saved(self._room, str(stream), version.seq, version.digest.hex(), on))
                 positions[stream] = positions.get(stream, Position(0, 0, 0, 0)).after(version)
         plan = self.checkpoint.plan
+        if self._is_quiet(positions):
+            del self._plans[:-1]
         if self._plans and self._may_tell_groups(versions, positions):
             plan = self._plans.pop(0)
             notices.insert(0, groups_event(self._room, plan))
@@ -192,9 +206,11 @@ class ArchiveWriter:
         self._drafts.append((now_s, msgspec.msgpack.encode(self._untold)))
 
     def _may_tell_groups(self, versions: list[FrameVersion], positions: dict[int, Position]) -> bool:
-        """While a stream is open a frame goes between any two, so that `from=` shows which a client has had."""
-        no_stream = all(position.ended for position in positions.values()) and not any(self._waiting.values())
-        return no_stream or any(version.emitted_at > self._told_groups_at_s for version in versions)
+        """A frame goes between any two, so that `from=` shows which a client has had. An empty room cannot wait."""
+        if self._is_quiet(positions):
+            return self._has_emptied()
+        is_before_any_frame = not positions and not any(self._waiting.values())
+        return is_before_any_frame or any(version.emitted_at > self._told_groups_at_s for version in versions)
 
     def _ends(self, positions: dict[int, Position]) -> list[End]:
         ends = []
