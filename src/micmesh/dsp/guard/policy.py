@@ -8,7 +8,7 @@ from scipy.special import expit
 
 from micmesh.dsp.mwf.estimate import PASSTHROUGH, SILENCE, Outlook
 
-_EVEN_RISK = 0.002  # of a broken promise: it costs as much as one usual error
+_EVEN_RISK = 0.0025  # of a broken promise: it costs as much as one usual error
 _RISK_EXPONENT = 1.5  # misses come in runs, so a high risk is worse than its share
 _DOUBT_FACTOR = 3.0  # on every risk, while the tracker thinks that the talker may be speaking from elsewhere
 _SWITCH_COST = 0.4  # of going to the passthrough, or leaving it
