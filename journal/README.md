@@ -11,6 +11,7 @@ they were measured on; the current ones are in the [README](../README.md).
 | [time.md](time.md) | Room time comes from radio beacons alone, by a filter that follows the quickest of them. |
 | [grouping.md](grouping.md) | Talkers are found by lasting fingerprints of coherence in 60-byte sketches, not by factoring a matrix. |
 | [walking.md](walking.md) | Who a new place is, is a matter of chances; a stream whose talker may be speaking elsewhere is not muted. |
+| [tracker.md](tracker.md) | Two small nets and a textbook tracker replace the rules of the two pages above. |
 | [voices.md](voices.md) | The gateway compares its streams' voices with a small distilled net, and corrects the tracker. |
 | [first-words.md](first-words.md) | A stream opens with backfill, fetched before it is published; captions show each phrase once. |
 | [codec.md](codec.md) | One DCT and one step a block: the filter needs the waveform, and many coarse signals beat a few fine ones. |

@@ -1,7 +1,7 @@
 """Trains the tracker's two nets again, on simulated rooms.
 
 Each seed is a room, and takes about a minute of one core. Its examples are kept in FOLDER, so machines can share the
-seeds between them. Fitting takes some fifteen minutes on eight cores.
+seeds between them. Fitting takes some ten minutes on eight cores.
 
     micmesh train-tracker FOLDER --seeds 30000 32000 --speech voices --noises noises --responses otala.npy
     micmesh train-tracker FOLDER --fit
@@ -34,7 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--noises", type=Path, metavar="DIR", help="recorded noises, as KIND/*.ogg")
     parser.add_argument("--responses", type=Path, metavar="FILE", help="measured ones, to colour some microphones")
     parser.add_argument("--fit", action="store_true", help="learn from all the examples in FOLDER")
-    parser.add_argument("--steps", type=int, nargs=2, default=(12_000, 6_000), metavar=("DETECTOR", "ASSOCIATION"))
+    parser.add_argument("--steps", type=int, nargs=2, default=(10_000, 6_000), metavar=("DETECTOR", "ASSOCIATION"))
     parser.add_argument("--detector", type=Path, metavar="WEIGHTS", help="keep these weights' detection net")
     parser.add_argument("--commit", help="recorded with the weights (default: ask git)")
     parser.add_argument("--out", type=Path, default=WEIGHTS_FILE, help="the weights to write (default: those in use)")
