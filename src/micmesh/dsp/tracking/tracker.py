@@ -10,7 +10,7 @@ and the question is asked again at each hearing, with more of its voice to go on
 
 import math
 from collections.abc import Callable, Mapping, Sequence
-from copy import copy
+from dataclasses import replace
 from typing import NamedTuple
 
 from scipy.optimize import linear_sum_assignment
@@ -82,7 +82,7 @@ class Tracker:
         return [track.paths for track in self.tracks] + [it.mouth for it in self.tracks if it.mouth is not it.paths]
 
     def update(self, detections: Sequence[Track], slot: int, may_confirm: bool = True) -> None:
-        self._slot, before = slot, {stream: copy(track) for stream, track in self.talkers.items()}
+        self._slot, before = slot, {stream: replace(track) for stream, track in self.talkers.items()}
         self._assign([each for each in detections if each.evidence > self.thresholds.detection])
         heard = [track for track in self.tracks if track.heard_slot == slot]
         self._borrowers = {lender: it for lender, it in self._borrowers.items() if lender not in heard}
