@@ -5,6 +5,7 @@ from typing import Any
 
 import pytest
 
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Frame, Saved
 from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.failover import adoption, takeover
@@ -208,3 +209,25 @@ def test_a_hole_in_the_backlog_of_an_unfinished_stream_costs_only_itself(monkeyp
         assert len(stored) == len(dict(stored)) and live.items() - dict(stored).items() == {(gone, live[gone])}
         assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)
         assert any(isinstance(it, End) and it.stream == gone[0] for it, _ in room.notices)
+
+
+@pytest.mark.parametrize("later_frames", [12, 40])
+def test_a_frame_that_no_node_holds_any_more_is_a_gap_and_the_later_frames_are_saved_unchanged(
+    later_frames: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with StubbedRoom(talkers=1, loss=0) as room:
+        room.run(2)
+        room.strike(do="pause", target="archive", count=3, for_s=0.6 + later_frames * SLOT_S)
+        room.run(0.5)
+        gone, versions = room.frames[-1][0], LogRecovery.versions
+        room.run(later_frames * SLOT_S)
+        room.strike(do="kill", target="gateway", for_s=0.5, disk="empty")
+        live = {frame.seq: frame.digest for frame, _ in room.frames if frame.seq != gone.seq}
+        monkeypatch.setattr(
+            LogRecovery, "versions", lambda self: [it for it in versions(self) if it.version.seq != gone.seq]
+        )
+        room.run(5)
+        stored = {it.seq: it.digest for it in room.archived() if isinstance(it, Frame) and it.stream == gone.stream}
+        assert live.items() <= stored.items() and gone.seq not in stored
+        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)
+        assert len(streams(room)) == 1 and room.recovery_s(room.now - 1.5) < 0.5

@@ -98,7 +98,9 @@ class Takeover:
         if self._asked is None or self._asked[0] != self.claim.term or self.deposed:
             return None
         if head and self._asked[1] and recovery.has_quorum:
-            return Succession(adoption.after_the_archive(Checkpoint.at(head), recovery.versions()))
+            return Succession(
+                adoption.after_the_archive(Checkpoint.at(head), recovery.versions(), recovery.replica_set)
+            )
         if not time.locked:
             return None
         known, plan, now_slot = recovery.replica_set, self._context.plans.newest, time.room_s(now_s) / SLOT_S

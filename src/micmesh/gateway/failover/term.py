@@ -50,7 +50,7 @@ class Term:
         self._backlog = None if succession.unknown_before_slot is None else Backlog(claim, recovery)
         self._first_seqs = {stream: position.seq for stream, (position, _) in succession.adoptions.items()}
         # From these on, the frames are this gateway's own choice.
-        self._own_seqs = {stream: it.seq + len(entries) for stream, (it, entries) in succession.adoptions.items()}
+        self._own_seqs = {stream: adoption.next_seq(*it) for stream, it in succession.adoptions.items()}
         self._backlog_ends: list[Entry] = []  # the last of each stream's, until it is saved
         self._may_be_new = self._inherited.archived is None and not journal.recovered
         self._superseded = False
@@ -139,6 +139,9 @@ class Term:
             self._stop_the_contradicted(self._backlog.claim.head, now_s)
         elif notices := self.writer.answered(answer, now_s):
             self._notices += notices
+            while self.writer.holed:
+                text = f"frames of stream {self.writer.holed.pop()} were live and are gone, so the archive has a gap"
+                self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
             saved = self.writer.checkpoint.positions
             self._backlog_ends = [
                 entry
@@ -194,14 +197,9 @@ class Term:
         """Puts the backlog before this gateway's own frames, and finishes the streams that it could not go on with."""
         checkpoint, recovered = Checkpoint.at(head), recovery.versions()
         found = adoption.by_stream(recovered, checkpoint)
-        unfinished = adoption.after_the_archive(checkpoint, recovered)
-        holed = adoption.past_the_holes(
-            {key: it for key, it in unfinished.items() if key not in self._first_seqs}, found
-        )
-        unfinished |= holed
-        first_seqs = self._first_seqs | {stream: position.seq for stream, (position, _) in holed.items()}
         backlog = {
-            stream: [entry for entry in found[stream] if entry.version.seq < seq] for stream, seq in first_seqs.items()
+            stream: [entry for entry in found[stream] if entry.version.seq < seq]
+            for stream, seq in self._first_seqs.items()
         }
         diverged = self.writer.attach(head, backlog)
         unsaved = set(self.writer.unsaved())
@@ -211,6 +209,7 @@ class Term:
             key=lambda it: it.version.slot,
         )
         self._replicator.copy(in_time_order)
+        unfinished = adoption.after_the_archive(checkpoint, recovered, recovery.replica_set)
         self._streams.attach(checkpoint, unfinished, diverged, now_s)
         self._check_for_losses(
             {key: it for key, it in unfinished.items() if key not in self._first_seqs}, recovery, now_s
@@ -218,8 +217,6 @@ class Term:
         self._recall(checkpoint)
         for stream in diverged:
             self._report_diverged(stream, now_s)
-        if holed:
-            self._report_losses(now_s)
         self._context.link.emit(Note("backlog", {"frames": len(in_time_order), "diverged": sorted(map(str, diverged))}))
 
     def _check_for_losses(self, adoptions: adoption.Adoptions, recovery: LogRecovery, now_s: float) -> None:
@@ -229,18 +226,15 @@ class Term:
         lengths = self._inherited.ended | published
         for stream, (position, entries) in adoptions.items():
             playout = self._streams.playouts.get(stream)
-            if playout and position.seq + len(entries) < lengths.get(stream, 0):
+            if playout and adoption.next_seq(position, entries) < lengths.get(stream, 0):
                 playout.is_detached, playout.stop_slot, is_in_doubt = True, 0, True
         for stream in published.keys() - self._streams.playouts.keys() if self._backlog is None else ():
             if published[stream] and stream not in self.writer.checkpoint.positions and stream not in self._first_seqs:
                 self._streams.abandon(stream)
                 is_in_doubt = True
         if is_in_doubt:
-            self._report_losses(now_s)
-
-    def _report_losses(self, now_s: float) -> None:
-        text = "a gateway and its keepers were lost together, so the archive may lack frames that were live"
-        self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
+            text = "a gateway and its keepers were lost together, so the archive may lack frames that were live"
+            self._context.alarms.report(Alarm.STREAM_DIVERGED, text, now_s, _DIVERGED_SHOWN_S)
 
     def _stop_the_contradicted(self, head: LogHead | None, now_s: float) -> None:
         """At once, since the backlog may take long. `_attach` then writes their ends."""

@@ -48,6 +48,7 @@ class ArchiveWriter:
     def __init__(self, room: str, head: LogHead) -> None:
         self.checkpoint = Checkpoint.at(head)
         self.deposed = False
+        self.holed: set[int] = set()  # the streams in which it has skipped frames that are gone; the caller empties it
         self.release_before = self.checkpoint.replica_set.release_before if self.checkpoint.replica_set else 0.0
         self._room = room
         self._waiting: defaultdict[int, deque[Entry]] = defaultdict(deque)
@@ -180,7 +181,10 @@ class ArchiveWriter:
                 versions.append(version := entry.version)
                 on = tuple(sorted(entry.synced_by)[:COPIES])
                 notices.append(Saved(self._room, str(stream), version.seq, version.digest.hex(), on))
-                positions[stream] = positions.get(stream, Position(0, 0, 0, 0)).after(version)
+                position = positions.get(stream, Position(0, 0, 0, 0))
+                if version.seq > position.seq:
+                    self.holed.add(stream)
+                positions[stream] = position.after(version)
         plan = self.checkpoint.plan
         if self._is_quiet(positions):
             del self._plans[:-1]
