@@ -151,3 +151,13 @@ def test_a_stream_that_began_long_ago_is_dated_by_one_that_was_open_then_and_not
         reached_at = by_the_clock + 0.06  # 94 ppm
         playout.published = replace(playout.published, slot=slot + 1, reached_at=reached_at)
         assert open_streams._captured_at(slot) == pytest.approx(reached_at, abs=1e-3)
+
+
+def test_streams_end_when_the_room_takes_another_time_base_however_close() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(1)
+        old = streams(room)
+        with patch.object(type(room.gateway._context.time), "time_base", 7):
+            room.run(0.1)
+        room.run(1)
+        assert {notice.stream for notice, _ in room.notices if isinstance(notice, End)} >= old

@@ -64,6 +64,7 @@ class Streams:
         self._noticed_at_s: dict[int, float] = {}
         self._planned_at_s: dict[int, float] = {}
         self._plan: Plan | None = None
+        self._time_base: int | None = None
         self._review_at_s = -math.inf
 
     @property
@@ -127,6 +128,7 @@ class Streams:
                 playout.stop_slot = 0
         wake_at_s = now_s + _REVIEW_EVERY_S
         if self._context.time.locked:
+            self._end_streams_of_another_time_base()
             plan, self._now_slot = self._context.plans.newest, int(self._context.time.room_s(now_s) / SLOT_S)
             self._first_slot = self._first_slot or self._now_slot
             if plan is not None and (plan is not self._plan or now_s >= self._review_at_s):
@@ -144,6 +146,13 @@ class Streams:
             self._writer.end(stream)
             self._context.voices.ended(stream)
         return wake_at_s
+
+    def _end_streams_of_another_time_base(self) -> None:
+        """Two time bases may be so close that the slots seem to follow on, but the audio would jump."""
+        if self._time_base not in (None, self._context.time.time_base):
+            for playout in self.playouts.values():
+                playout.stop_slot = 0
+        self._time_base = self._context.time.time_base
 
     def _review(self, plan: Plan, now_s: float, sound_ends_s: float) -> None:
         self._plan, self._review_at_s = plan, now_s + _REVIEW_EVERY_S
