@@ -48,6 +48,10 @@ pair twice; we did not find out whether the tracker had been right. In 20 tidy r
   one room had four wrong links. Their segments hardly scatter either, so a link now needs two voiceprints to be as close as
   their own scatter (8d930e3). One wrong link came back, between two young streams, so a live stream now needs 8 s to be ended.
 - **A stream that echoes another is the same person's.** It may be a quiet talker's, full of leaks. It is ended but not linked (bbbee13).
+- **A stranger should be acted on as soon as the odds allow.** In `afternoon` (at bfa0e1f), two seconds of another voice
+  ended a long-standing stream three times: `wer` was 45%, and `caption_wer`, which follows the links, 14%. An end now takes
+  four strange seconds in a row, and an exchange two. On a replay of that run the three ends are gone. The table
+  above is from before this change, and no room has been run whole since.
 - **A returning talker should always get their old stream back.** That is a second change of stream, and the filter starts
   again, so only a stream with four times the speech is handed back. This one was reasoned, not measured.
 

@@ -83,6 +83,7 @@ def test_a_leak_is_no_change_of_talker() -> None:
     meeting = ada_and_ben()
     assert meeting.turn({2: BEN, 1: BEN}) is None
     assert meeting.turn({1: CY}, active=0.2) is None
+    assert [meeting.turn({1: voice}, 2.2) for voice in (CY, ADA, CY, ADA)] == [None] * 4
 
 
 def test_a_second_stream_of_one_voice_is_merged_whether_it_follows_the_first_or_echoes_it() -> None:

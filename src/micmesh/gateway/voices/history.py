@@ -15,6 +15,7 @@ from micmesh.events import Frame
 RECENT_SEGMENTS = 12  # how far back a change of voice is looked for
 _LEAST_ACTIVE = 0.7
 _LEAST_ENROLLED = 3  # segments: a stream's first, made before its filter has adapted, may hold anyone
+_STRANGE_SEGMENTS = 4  # an exchange of streams can be undone but an end cannot, so a leak must not cause one
 _PAUSE_S = 1.5
 
 
@@ -68,6 +69,12 @@ class VoiceHistory:
         for segments in range(1, min(len(self.recent), self.voiceprint.segments - _LEAST_ENROLLED) + 1):
             tail = self.last(segments)
             yield segments, (self.voiceprint - tail).log_likelihood_ratio(tail)
+
+    def stays_strange(self, segments: int) -> bool:
+        """Whether a change of voice that many segments ago has lasted, with no sign of the old voice lately."""
+        before = self.voiceprint - self.last(segments)
+        latest = [Voiceprint.of([segment.vector]) for segment in self.recent][-_STRANGE_SEGMENTS:]
+        return segments >= _STRANGE_SEGMENTS and all(before.log_likelihood_ratio(each) < 0 for each in latest)
 
     def last(self, segments: int) -> Voiceprint:
         return Voiceprint.of([segment.vector for segment in self.recent][-segments:])

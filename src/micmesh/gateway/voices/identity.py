@@ -74,7 +74,8 @@ class Identities:
 
     def _find_change(self, stream: int) -> Finding | None:
         log_odds, segments, other = max(self.changes(stream), key=lambda change: change[0], default=(0, 0, None))
-        if log_odds <= 0:
+        has_lasted = segments > 1 if other in self._live else self._live[stream].stays_strange(segments)
+        if log_odds <= 0 or not has_lasted:
             return None
         self._live[stream].disown(segments)
         if other is None or other not in self._live:
