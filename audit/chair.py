@@ -43,7 +43,8 @@ class Chair:
 
     async def give(self, order: Order) -> None:
         talkers = self._meeting["talkers"]
-        talker = max(talkers, key=lambda name: len(talkers[name]["streams"]), default="1")
+        # Whoever has the newest stream: an older talker may have none left to stop.
+        talker = max(talkers, key=lambda name: max(map(int, talkers[name]["streams"])), default="1")
         method, path, body = {
             "mute": ("POST", "/mute", None),
             "unmute": ("POST", "/unmute", None),
