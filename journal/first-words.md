@@ -16,8 +16,7 @@ sets `_MOST_LEAD_SLOTS` and `_LEAST_ACTIVE` to 0 and `_SAME_SOUND` to 2. Means o
 | The best microphone, muted outside turns | 31.7% | 35.6% | | | | |
 
 The standard error of the difference is 2 points for the first two columns, 3.5 for captions, and 0.15 dB for gain.
-The first words are now as good as the best microphone's, and cannot be better, since they are one microphone. The aim of 25%
-would need them filtered. `wer` did not move: in these rooms it is mostly leaks, which vary from run to run.
+The first words are now as good as the best microphone's. `wer` did not move: in these rooms it is mostly leaks, which vary from run to run.
 
 **Fetch first, then publish.** Starting the playout at an earlier slot would have been three lines. But a slot that the
 reference lacks would then hold up the new stream while every other node was asked. Fetching first makes the backfill only as
@@ -25,7 +24,8 @@ long as what came in half a second, and lets the speaker net refuse a noise befo
 
 **Wrong guess: a word begins before the tracker hears it.** Backfill first began 4 frames before the tracker's first window.
 That was a median of 7 frames before the talker's turn, they held the previous talker's words, and with the new filter they
-were a stream's largest leak. It now begins 1 frame into that window.
+were a stream's largest leak. It now begins 1 frame into that window. With that and the new filter (63ada47), the first
+three panels and three boards of the same day had a median of 21% of words wrong in the first 5 s, and the best microphone 30%.
 
 **Muting by `active` is nearly free.** In five tidy rooms of training voices, a threshold of 0.3 to 0.5 with two frames of
 look-ahead and four of hangover lost 0.2% of a talker's loud frames, and removed 43% of other people's.

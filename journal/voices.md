@@ -51,7 +51,8 @@ pair twice; we did not find out whether the tracker had been right. In 20 tidy r
 - **A stranger should be acted on as soon as the odds allow.** In `afternoon` (at bfa0e1f), two seconds of another voice
   ended a long-standing stream three times: `wer` was 45%, and `caption_wer`, which follows the links, 14%. An end now takes
   four strange seconds in a row, and an exchange two. On a replay of that run the three ends are gone. The table
-  above is from before this change, and no room has been run whole since.
+  above is from before this change. After it (f9d2fdc), seeds 7300, 7302 and 7303 gave 10 of 12 their own stream and
+  10.8 dB, against 11 of 12 and 9.4 dB before; the tracker had changed too. `afternoon` has not been run again.
 - **A returning talker should always get their old stream back.** That is a second change of stream, and the filter starts
   again, so only a stream with four times the speech is handed back. This one was reasoned, not measured.
 
