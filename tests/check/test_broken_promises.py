@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.commands.cli import main
+from micmesh.common import RATE_HZ
 from micmesh.events import End, Frame, Groups, Saved
 from micmesh.lab.check.report import check_run
 from micmesh.lab.scene import Scene
@@ -124,16 +125,19 @@ def test_a_spoiled_frame_is_caught(name: str, tmp_path: Path) -> None:
     assert set(broken) <= {promise} | ALSO.get(name, set())
 
 
+@pytest.mark.parametrize("leak_share", [0, 1])
 @pytest.mark.parametrize(("energy_moved", "jumps"), [(0.03, False), (1, True)])
 def test_the_last_frame_before_a_silence_is_a_jump_only_if_it_has_moved_as_a_whole(
-    energy_moved: float, jumps: bool, tmp_path: Path
+    energy_moved: float, jumps: bool, leak_share: float, tmp_path: Path
 ) -> None:
     frames, last = stream(20), loud()
     here, moved = (np.fft.rfft(each[last].waveform) for each in (frames, stream(20, offset=6.8)))
     weakest_first = np.argsort(powers := np.abs(here) ** 2)
     bins = weakest_first[np.cumsum(powers[weakest_first]) < 1.001 * energy_moved * powers.sum()]
     here[bins] = moved[bins]
-    frames[last].waveform = np.fft.irfft(here)
+    waveform = np.fft.irfft(here)
+    other_vowel = np.sqrt(2 * leak_share) * waveform.std() * np.sin(2 * np.pi * 1200 * np.arange(1024) / RATE_HZ)
+    frames[last].waveform = waveform + other_vowel
     for draft in frames[last + 1 : last + 9]:
         draft.waveform = SILENCE
     assert ("order_jump" in MadeUpRun(room(), frames).report(tmp_path)["broken"]) == jumps

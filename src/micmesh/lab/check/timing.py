@@ -153,16 +153,19 @@ def _strays(
     """Anchors that are off a near neighbour's clock, though their waveform fits better on it.
 
     Beside a silence, one that was found in the wrong place is confirmed by the anchors beyond, which allow any slew.
+    It must fit twice as well there, unless the anchor on its other side is nearer to the neighbour's clock as well.
     """
     rows, strays = np.flatnonzero(anchors), np.zeros(len(stream), bool)
     positions, references = middles(stream)[rows], stream.frames["reference"][rows]
     near = (np.diff(positions) < _LONGEST_BRIDGE_S * RATE_HZ) & (np.diff(references) == 0)
     for pair in np.flatnonzero(near & ~_agrees(positions, offsets[rows], fastest)):
-        for row, neighbour in permutations(rows[pair : pair + 2]):
+        for own_place, their_place in permutations((pair, pair + 1)):
+            row, neighbour, beyond = np.take(rows, [own_place, their_place, 2 * own_place - their_place], mode="clip")
+            alone = abs(offsets[beyond] - offsets[neighbour]) < abs(offsets[beyond] - offsets[row])
             match = Match(stream, truth, talker, *_audible_frames(stream, slice(row, row + 1)))
             starts = timing.starts[row] - timing.offsets[row] + offsets[[row, neighbour]]
             own, theirs = (match.fit(start[None], timing.slopes[[row]])[1][0] for start in starts)
-            strays[row] |= theirs < own / 2
+            strays[row] |= theirs < (own if alone else own / 2)
     return strays
 
 
