@@ -33,6 +33,8 @@ they were measured on; the current ones are in the [README](../README.md).
 | [lateness.md](lateness.md) | The gateway asks again only once the queue has drained, and jams and outages end sooner. |
 | [protection.md](protection.md) | The keepers acknowledge a fallback ahead of need, and repairs go only to speech. The gateway's own deafness sets the floor. |
 | [saving.md](saving.md) | Four keepers overhear and sync every frame, ahead of an archive on JetStream. |
+| [archive.md](archive.md) | The archive's servers are independent replicas, since Raft let a stale majority throw saved audio away; tombstones and a scrub. |
+| [explorer.md](explorer.md) | Faults that last, a liveness check, and every run of them. |
 | [security.md](security.md) | Every datagram is sealed and bound to room time, which a station takes only from a fresh challenge. |
 | [trust.md](trust.md) | A MAC for each listener on frequent messages and a signature on rare ones, for 6% of airtime and of CPU; and the gateway's signed roster as the only register of nodes. |
 
