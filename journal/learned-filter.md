@@ -80,3 +80,35 @@ The guard counts an error against the stream's usual error, since `gain_db` is a
 the voice's energy gave about the same curve of gain against misses. A cost on switching takes 122 switches a minute to 88
 for 0.1 dB, and to 58 for 0.5 dB.
 
+Misses come in runs, so a high risk is priced above its share, as its 1.5th power. At an equal gain of about 9 dB that left
+28 misses where a linear price left about 42. Holding a risk over from the last frame, or adding the risk of a thin
+margin, gained nothing.
+
+`micmesh replay-filter` with the shipped weights, in 15 rooms of the day (seeds 1000 to 1014, ten of them real) with the
+tracker of 507b806. The price was chosen on these rooms, and their voices were trained on. Frames with no stream do not count.
+
+| `--caution` | gain_db | Misses in 53,067 | Passthroughs | Switches a minute | Leak, dB |
+|---|---|---|---|---|---|
+| 0 | 12.3 | 1,287 | 1% | 15 | -58 |
+| 0.1 | 11.3 | 119 | 15% | 46 | -48 |
+| 0.3 | 10.6 | 78 | 20% | 60 | -40 |
+| **1** | **9.5** | **30** | 28% | 84 | -29 |
+| 3 | 7.9 | 12 | 39% | 107 | -25 |
+| 10 | 6.0 | 2 | 55% | 116 | -20 |
+
+One miss in 5,000 would take a caution of about 3. In the whole mesh that would not be enough, because most misses there come
+in a few long runs, when a stream has the wrong talker. Four times the price took an earlier checkpoint's word errors in
+real rooms from 1.04 to 1.22 times the best microphone's (16 and 24 rooms). So the default stays at 1, and the aim is missed.
+
+**A rule that went.** While the tracker thought that a silent talker might have moved, 0.2 passed that talker's reference.
+The new tracker says so far more often, and in two keynotes the rule leaked other voices at -14 and -7 dB. In five rooms
+it left 353 misses with the rule and 174 without, which is within chance. Doubt now triples the risk instead.
+
+**DANSE with two microphones** made no clear difference: in those five rooms, 4.5 dB with fusion and 6.7 without, but the two
+workshops were within 0.4 dB, and the other three differed by mistakes of identity. The network has never trained on a fused signal.
+
+## What is left
+- Members still send the whole band, and are chosen by their SNR for one talker, not by their use to all heads.
+- The brief's literal form, a group's own signals and one from each other group, has no trained network and no row in `bench`.
+- The network was trained on the first version of the new tracker, and its risk head on replays, not on the whole mesh.
+- Every head runs the whole model in every frame, about 13 ms, even while its talker is silent.
