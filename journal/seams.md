@@ -107,3 +107,13 @@ is now no fallback, and the gateway takes another node's or asks for the frame i
   one miss, of 1.3 dB, in a frame 40 dB above the noise.
 - A microphone that reaches full scale is clipped again after resampling. That seems to be the other miss, of 1.1 dB.
 - A filter with a much longer ring than the audit's fourth-order Butterworth has not been tried.
+
+## A young stream's floor (0.3)
+
+The sound test missed the promise by 0.05 dB, on a passthrough, which should have no risk. Five passthroughs in a row were
+0.4 to 1.05 dB under their own microphone. The stream had been born into crosstalk, and after 87 blocks its guard still put
+the noise floor 15 dB above where the node, listening since it booted, had it. So the frame was coded too coarsely. We first
+suspected the price of risk: a caution of 1.5 passed the test, but only by moving the worst margin to -0.95 dB.
+
+A passthrough's step is now also bounded by the node's own floor, or by the step of the signal that the reference sent. In
+that room the worst margin went from -1.05 to -0.11 dB, and airtime from 1,360 to 1,366 kbps.

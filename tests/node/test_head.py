@@ -35,7 +35,7 @@ def late_frames(filtering_s: float) -> list[Frame]:
     plans = PlanFollower(link)
     groups = tuple(Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first) for first in range(TALKERS))
     plans.adopt(Plan(1, 0, 1, groups))
-    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0), codec.NoiseFloor())
     for slot in range(SLOTS):
         now_s = (slot + 1) * SLOT_S + 0.01
         head.step(now_s)
@@ -67,7 +67,7 @@ def test_an_acting_head_sends_the_plain_reference_when_a_spell_of_loss_takes_the
     plans = PlanFollower(link)
     groups = [Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first or 1) for first in range(TALKERS)]
     plans.adopt(Plan(1, 0, 1, tuple(groups)))
-    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0), codec.NoiseFloor())
     for slot in range(SLOTS):
         now_s = (slot + 1) * SLOT_S + 0.01
         for node in {*range(TALKERS if SLOTS - 9 < slot < SLOTS - 5 else NODES)} - {1}:
@@ -88,7 +88,7 @@ def test_a_new_stream_s_plain_frames_are_left_to_the_gateway_while_the_clock_sle
     link, noise = BareLink(0), np.random.default_rng(0).normal(0, 0.01, (20, 1, BLOCK)).astype(np.float32)
     plans = PlanFollower(link)
     plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0,), 0),)))
-    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings())
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
     for slot, block in enumerate(noise):
         head.hear(slot, block)
         now_s = (slot + 1) * SLOT_S + 0.01
@@ -102,7 +102,7 @@ def test_only_a_head_sends_frames_and_never_its_standby() -> None:
         link, mics = BareLink(me), room(TALKERS, NODES).mics
         plans = PlanFollower(link)
         plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0, 3), head=3, standby=0),)))
-        head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0))
+        head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0), codec.NoiseFloor())
         for slot in range(20):
             now_s = (slot + 1) * SLOT_S + 0.01
             head.receive(Heard(3 - me, Signal(slot, codec.encode(mics[3 - me, slot], 2e-4), fine=True), now_s))

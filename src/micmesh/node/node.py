@@ -187,7 +187,7 @@ class Node:
         if not ((lately and me in lately.filterers) or (newest and me in newest.filterers)):
             self._leave_head()
         elif not self._head:
-            self._head = Head(self._link, self._plans, self._time, self._snapshots, self._settings)
+            self._head = Head(self._link, self._plans, self._time, self._snapshots, self._settings, self._member.floor)
 
     def _leave_head(self) -> None:
         if self._head:

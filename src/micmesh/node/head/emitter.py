@@ -19,6 +19,7 @@ from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _READY_EVERY_SLOTS = 16
 _MAYBE_SPEAKING = 0.1
+_PLAIN_STEP_PER_FLOOR = 0.6  # adds 3% to the microphone's own noise
 _KEPT_SLOTS = 4  # in case the gateway asks again
 
 
@@ -31,6 +32,7 @@ class Emitter:
         settings: NodeSettings,
         jitter_buffer: JitterBuffer,
         separator: Separator,
+        floor: codec.NoiseFloor,
     ) -> None:
         self._link = link
         self._plans = plans
@@ -38,6 +40,7 @@ class Emitter:
         self._settings = settings
         self._jitter_buffer = jitter_buffer
         self._separator = separator
+        self._floor = floor  # of this node's microphone, since it booted
         self._assignment = Assignment()
         self._guards: dict[int, Guard] = {}
         self._moves: dict[int, int] = {}
@@ -58,6 +61,7 @@ class Emitter:
             if (decision := self._decide(group, estimate)) is None:  # the gateway will send a degraded frame
                 continue
             if emits and not on_probation and self._may_send(group, slot, decision):
+                decision = self._fine_enough(group, slot, decision)
                 faint = is_faint(decision, self._guards[group.stream].floor_rms)
                 self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, decision, faint)
                 self._link.send(Topic.FRAMES, frame)
@@ -79,6 +83,14 @@ class Emitter:
         if self._is_too_thin(group, estimate):
             estimate = replace(estimate, outlook=None)
         return guard.decide(estimate, self._may_be_elsewhere(group.stream))
+
+    def _fine_enough(self, group: Group, slot: int, decision: GuardDecision) -> GuardDecision:
+        """A stream born into crosstalk may not hear the floor for many seconds. Its reference's node has heard it."""
+        if decision.filtered or decision.samples is None:
+            return decision
+        own = group.reference == self._link.me
+        step = _PLAIN_STEP_PER_FLOOR * self._floor.rms if own else self._jitter_buffer.step(group.reference, slot)
+        return replace(decision, step=min(decision.step, step))
 
     def _forget_the_moved(self, plan: Plan) -> None:
         before, self._moves = self._moves, {group.stream: group.moves for group in plan.groups}

@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 from random import Random
 
+from micmesh.dsp.codec import NoiseFloor
 from micmesh.dsp.mwf.estimate import Channel
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
@@ -30,7 +31,13 @@ class Head:
     """Lives while its node is head or standby head of a stream, and keeps what it learned through every plan."""
 
     def __init__(
-        self, link: Link, plans: PlanFollower, time: Timekeeper, signatures: Mapping[int, bytes], settings: NodeSettings
+        self,
+        link: Link,
+        plans: PlanFollower,
+        time: Timekeeper,
+        signatures: Mapping[int, bytes],
+        settings: NodeSettings,
+        floor: NoiseFloor,
     ) -> None:
         self._link = link
         link.listen(self, lazy=[Topic.PATHS])
@@ -39,7 +46,7 @@ class Head:
         self._signatures = signatures
         self._jitter_buffer = JitterBuffer(link)
         self._separator = Separator()
-        self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator)
+        self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator, floor)
         self._own: dict[int, Samples] = {}
         self._plan: Plan | None = None
         self._assignment = Assignment()

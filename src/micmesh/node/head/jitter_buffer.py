@@ -143,6 +143,10 @@ class JitterBuffer:
         """Whether that block has all the detail of a plain frame."""
         return node in self._signals[slot] and self._signals[slot][node].fine
 
+    def step(self, node: int, slot: int) -> float:
+        """The quantiser step of a block that has come."""
+        return codec.step_of(self._signals[slot][node].coded)
+
     def take(self, slot: int, references: Collection[int] = ()) -> dict[Channel, Samples]:
         """The blocks of a slot that have come since they were last taken. A reference's counts only if it is plain."""
         fresh = {node: signal for node, signal in self._signals[slot].items() if node not in self._taken[slot]}

@@ -44,7 +44,7 @@ class Member:
         self._sent: dict[int, Signal] = {}
         self._requests: list[tuple[int, SignalsRequest]] = []
         self._retransmitted_at_s: dict[int, float] = {}  # by slot
-        self._floor = codec.NoiseFloor()
+        self.floor = codec.NoiseFloor()
         self._slots_captured = 0
         self._backfilled_at_s = -math.inf
         self.fuser: Fuser | None = None  # only on a node with several microphones
@@ -63,7 +63,7 @@ class Member:
         return room_s - self._backfilled_at_s < _BACKFILLING_S
 
     def push_block(self, slot: int, block: Samples, room_s: float) -> None:
-        self._floor.update(block[0])
+        self.floor.update(block[0])
         self._slots_captured += 1
         if len(block) > 1 and not self.fuser:
             self.fuser = Fuser(self._link, self._plans, len(block))
@@ -100,7 +100,7 @@ class Member:
 
     def _code_frame(self, frame: Samples, target_bytes: int) -> bytes:
         """A node that has just booted into speech takes that for its noise floor, and would code it too coarsely."""
-        step = _STEP_PER_FLOOR * self._floor.rms
+        step = _STEP_PER_FLOOR * self.floor.rms
         if self._slots_captured < _FLOOR_SETTLING_SLOTS:
             step = min(step, _UNSETTLED_STEP_PER_RMS * float(frame.std()))
         return codec.encode(frame, step, target_bytes)
@@ -140,7 +140,7 @@ class Member:
         has_remote_head = any(group.nodes[:1] == (me,) and group.head != me for group in groups)
         if not (has_remote_head and BITRATE_PROFILES[self._plans.congestion_level].fine_references):
             return self._code(slot, block)
-        step = _FINE_STEP_PER_FLOOR * self._floor.rms
+        step = _FINE_STEP_PER_FLOOR * self.floor.rms
         if self._slots_captured < _FLOOR_SETTLING_SLOTS:
             step = min(step, _FINE_STEP_PER_RMS * float(block.std()))
         coded = codec.encode(block, step)
@@ -148,5 +148,5 @@ class Member:
 
     def _code(self, slot: int, block: Samples) -> Signal:
         target_bytes = BITRATE_PROFILES[self._plans.congestion_level].signal_bytes
-        coded = codec.encode(block, _STEP_PER_FLOOR * self._floor.rms, target_bytes)
+        coded = codec.encode(block, _STEP_PER_FLOOR * self.floor.rms, target_bytes)
         return Signal(slot, coded, smeared=codec.has_pre_echo(block, coded))
