@@ -8,7 +8,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from micmesh.dsp.mwf.filter import WienerFilter
 from micmesh.dsp.mwf.grid import analyse
+from micmesh.dsp.mwf.model import Fit
 from micmesh.dsp.mwf.network import Network, trained_weights
 from micmesh.dsp.mwf.separator import Separator
 from tests.dsp.toy_room import room
@@ -48,7 +50,9 @@ def last_voice(network: Network) -> tuple[Separator, np.ndarray]:
 
 
 @pytest.mark.parametrize("layer", ["powers.out", "mic_noise.out", "gains.out"])
-def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(layer: str) -> None:
+def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(
+    layer: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
     weights = {name: torch.tensor(array, requires_grad=True) for name, array in trained_weights().items()}
     network = trainable.TrainableNetwork(weights)
     separator, _ = last_voice(network)
@@ -58,6 +62,17 @@ def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(lay
     )
     np.testing.assert_allclose(voices.detach().numpy(), last_voice(Network())[1], atol=0.03)
     (slopes,) = torch.autograd.grad(voices.abs().square().sum(), network.outputs[head])
+
+    # Training takes no gradient through the post-filter's innovation term either.
+    trace = separator.filter.trace
+    assert trace
+    innovation, as_solved = separator.filter.innovation(trace.fit, trace.rows), WienerFilter.innovation
+
+    def held(wiener: WienerFilter, fit: Fit, rows: list[int]) -> np.ndarray:
+        assert isinstance(wiener.network, Nudged)
+        return innovation if wiener.network.frames == 10 else as_solved(wiener, fit, rows)
+
+    monkeypatch.setattr(WienerFilter, "innovation", held)
 
     class Nudged(Network):
         frames, by = 0, 0.0
