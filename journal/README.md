@@ -67,5 +67,5 @@ they were measured on; the current ones are in the [README](../README.md).
 | [peers.md](peers.md) | The peers get perfect clocks, no loss and the truth's help, and each was tuned before it was compared. |
 | [versions.md](versions.md) | The first whole version beside the present one, and the long runs. |
 | [audit.md](audit.md) | A second checker, with rooms and clients of its own, was written from the documents alone. |
-| [audit-0.3.md](audit-0.3.md) | With moving talkers and lasting faults the audit made 20 findings. No saved frame was lost, but 0.6% of frames miss the 1 dB promise. |
+| [audit-0.3.md](audit-0.3.md) | With moving talkers and lasting faults the audit made 23 findings. No saved frame was lost, but no run was clean, and 0.5% of frames miss the 1 dB promise. |
 | [order.md](order.md) | The rare `order_jump` was a stray anchor in the checker. One cause of `order_degraded` was the square band edges of the codec. |

@@ -7,17 +7,19 @@ tokens. It read the system's source only to trace a breach.
 
 ## Where it stands
 
-**No run was clean.** The last four had fresh seeds: two at 6924701, where behaviour was frozen, and two at 9afd1c1, after
-the last change to the product. They had 519 faults and 130,109 frames.
+**No run was clean.** The last six had fresh seeds: two at 6924701, where behaviour was frozen, two at 9afd1c1, and two at
+6abab0e, after the last change to the product. They had 767 faults and 193,438 frames.
 
-| Promise | In those four runs |
+| Promise | In those six runs |
 |---|---|
-| Never 1 dB worse | **Missed in 196 of 31,369 frames (0.6%)**, and in every run. 101 were muted, 55 filtered and 40 plain. 111 were in one room with a walker, where talkers had two streams. The last audits of 0.2, in stiller rooms with shorter faults, had 0 to 3 a run. |
-| What a client got live is what is saved | **Broken for 25 frames**: 24 were saved in another version, and one is a `gap`. None had been called `saved`. Both times the gateway lost its disk as two or more keepers lost theirs, which is [beyond the fault model](../docs/protocol-live.md#what-cannot-be-survived). |
-| A degraded frame is one microphone | **7 frames** matched theirs by 5.4 to 9.1 dB, where the audit asks for 10. |
-| A client gets all that it is owed | **Two clients** lacked some notices: a fresh one some `saved`, and a reader of history four `groups`. |
+| Never 1 dB worse | **Missed in 219 of 46,235 frames (0.5%)**, and in every run; 23 of 14,866 at 6abab0e. 111 were in one room with a walker, where talkers had two streams. The last audits of 0.2, in stiller rooms with shorter faults, had 0 to 3 a run. |
+| What a client got live is what is saved | **Broken in four runs.** In three, 301 frames were saved in another version or not at all, after the gateway lost its disk as two or more keepers lost theirs, which is [beyond the fault model](../docs/protocol-live.md#what-cannot-be-survived). In the fourth, **4,788 were still unsaved when the run ended**, though two nodes should have held nearly all (finding 21). None had been called `saved`. |
+| `saved` means that two nodes have synced it | **Broken for one stream that had just been erased** (finding 22). |
+| A degraded frame is one microphone | **12 frames** matched theirs by 5.4 dB or more, but under the 10 that the audit asks for. |
+| A client gets all that it is owed | Apart from the above, **three clients** lacked notices: a fresh one some `saved`, and two readers of history some `groups`. |
 | A saved frame is never lost or changed; one group a node; epochs; live order; `late`; `lost` | Held. |
-| Mute, erasure, the access log, tokens | Held. But a left-out talker who came back under a new id was not always recognised: one of four, in the last two runs, was heard for 25 s more. |
+| Mute, erasure, the access log, tokens | Held. |
+| A left-out talker is not heard | **One frame** was published from 20 ms after the order was confirmed. And a talker who came back under a new id was not always recognised: one of eight, in the last four runs, was heard for 25 s more. |
 
 Nothing crashed. Gain under these faults says nothing, since a fifth to a third of the frames are late by design.
 
@@ -52,9 +54,11 @@ frames; every other breach counts once for each client that saw it. One lost str
 | 600053 | 6924701 | 137 | 33,044 | 27 of 7,504 | `order_degraded` 7, `resume_incomplete` 1, `saved_changed` 24 |
 | 710052 | 9afd1c1 | 129 | 26,290 | 48 of 7,721 | none |
 | 710053 | 9afd1c1 | 120 | 34,624 | 8 of 7,566 | `order_gap` 2, `resume_incomplete` 8, `saved_live_not_archived` 1, `saved_out_of_order` 5 |
+| 720052 | 6abab0e | 126 | 32,972 | 8 of 8,622 | `order_degraded` 3, `order_gap` 65, `resume_incomplete` 29, `saved_changed` 11, `saved_live_not_archived` 265, `saved_not_synced` 566, `saved_out_of_order` 70 |
+| 720053 | 6abab0e | 122 | 30,357 | 15 of 6,244 | `left_out_but_heard` 7, `order_degraded` 2, `resume_incomplete` 45, `saved_live_not_archived` 4,788 |
 
-That is 2,681 faults, 713,634 frames, and 1,881 misses in 183,287. In no run was a node in two groups, a frame called
-`saved` before two nodes had synced it, or a saved frame lost: the `saved_not_archived` of 680052 is finding 9.
+That is 2,929 faults, 776,963 frames, and 1,904 misses in 198,153. In no run was a node in two groups, or a saved frame
+lost: the `saved_not_archived` of 680052 is finding 9.
 
 ## Findings
 
@@ -79,18 +83,21 @@ That is 2,681 faults, 713,634 frames, and 1,881 misses in 183,287. In no run was
 | 17 | A fresh client of a new gateway gets recovered frames without their `saved`. | 620052 | **Open.** |
 | 18 | A mute while the gateway is away drops all the sound of that absence. | 620052 | Documented. |
 | 19 | Few returning talkers get a `same_talker`, since voices are forgotten at each restart of a gateway. Two links joined different people. | 650052 | **Open**; no rate is promised. |
-| 20 | Two jumps of 3.2 ms (690053), and plans that a reader of history lacked (600053). | | **Not traced.** |
+| 20 | Two jumps of 3.2 ms (690053), and plans that a reader of history lacked (600053, 720052). | | **Not traced.** |
+| 21 | Saving fell over 100 s behind, as each of several gateways began the backlog anew. The last waited 20 s with four nodes dead for good, and had saved little of it when the run ended, 10 s after the sound. | 720053; 640052 was alike | **Open.** Whether it would have finished is not known. |
+| 22 | Keepers synced the emptied records of an erased stream, and the gateway sent `saved` for them, naming those keepers. | 720052 | **Open.** |
+| 23 | A left-out talker's stream had one more frame after the order was confirmed. | 720053 | **Open.** |
 
 Findings 4 (in part) to 9 were mended by the audit's author, each with a test, so those changes have had no second reader.
-Where a lost stretch was not traced, the verdict's `unarchived_on_two_disks` is the evidence: it was 0 in the last four runs.
+In the last six runs the verdict's `unarchived_on_two_disks` was 0, but for finding 21.
 
 **The audit's own mistakes.** Until 9afd1c1 the chair mostly picked a talker whose stream had already ended, so leaving out
-was hardly tested before the last two runs. Finding Q of 0.2 is mended: a frame is now placed by its own reference's frames.
+was hardly tested before the last four runs. Finding Q of 0.2 is mended: a frame is now placed by its own reference's frames.
 
 ## Changed tests
 
 Every change since ceffafd to an existing test, to the checker and to the explorer was compared, function by function with
-names set aside, up to 1b74600. What is not here is a renaming, an addition, or went with its code.
+names set aside, up to 6abab0e. What is not here is a renaming, an addition, or went with its code.
 
 | Change | As strict? | Now |
 |---|---|---|
@@ -107,3 +114,5 @@ names set aside, up to 1b74600. What is not here is a renaming, an addition, or 
 | A deleted frame is a `gap`, not a refusal; a stream with no snapshot ends; a kill follows a head's frame; a head waits 99 ms for its reference | Yes. Each pins a change that was meant. | Left. |
 | The checker: `late` excuses a slow arrival, and backfill is left out of delay | Yes: the measures say so, and three breaches are new. It also leaves backfill out of `saved_p99_ms`, and talkers with no transcript out of word errors. | Left. |
 | The checker drops a lone anchor that merely fits better on its neighbours' clock (1b74600) | Yes, by reading: a frame that has really moved fits best where it is. | Left. |
+| The filter's gradient test holds the post-filter's innovation fixed, after it failed by 6 to 8% with the final weights | **No**: it now checks the gradient that training takes, and not the whole filter's. It is no fault test. | Left. |
+| Each test restores the root logger | Yes. | Left. |
