@@ -1,6 +1,7 @@
 """A coordinator keeps the streams that it inherits, and follows a talker who moves."""
 
 from collections.abc import Callable
+from copy import deepcopy
 from random import Random
 
 import numpy as np
@@ -123,3 +124,24 @@ def test_it_acts_once_on_what_the_gateway_heard_in_a_stream(verdict: Verdict) ->
         Verdict.DUPLICATE: {"two": one.reference},
         Verdict.NOBODY: {"two": two.reference},
     }[verdict]
+
+
+def test_a_borrowed_stream_that_proves_a_duplicate_shares_no_node_with_the_other() -> None:
+    room, link = ToyRoom(9), BareLink(ME)
+    room.talk(0.3, 4.5, SEAT)
+    room.talk(0.3, 4.5, (4.0, 3.0), voice=1)
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), {}, 0)
+    for slot in range(60):
+        hear(coordinator, room, slot)
+    assert plans.newest
+    one, two = plans.newest.groups
+    tracker = coordinator._tracker.tracker
+    lender = tracker.talkers[one.stream]
+    tracker._borrowers[lender] = borrower = deepcopy(lender)
+    borrower.stream = None
+    tracker.tracks.append(borrower)
+    coordinator.receive(Heard(GATEWAY_ID, Relabel(5, Verdict.DUPLICATE, one.stream, two.stream), 60 * SLOT_S))
+    coordinator.step(60 * SLOT_S)
+    first, second = plans.newest.groups
+    assert second.reference == one.reference and not {*first.nodes} & {*second.nodes}

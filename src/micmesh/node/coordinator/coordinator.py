@@ -137,9 +137,9 @@ class Coordinator:
         elif other is not None and other in live - {stream}:
             moving = {stream: other, other: stream if verdict is Verdict.SWAPPED else None}
             self._tracker.relabel(moving)
-            self._groups |= {
-                new: _moved(self._groups[new], self._groups[old]) for old, new in moving.items() if new is not None
-            }
+            # The groups always swap: a duplicate that was only borrowed lives on, and may not share its nodes.
+            here, there = self._groups[stream], self._groups[other]
+            self._groups |= {stream: _moved(here, there), other: _moved(there, here)}
             self._handover.tell_heads(new for new in moving.values() if new is not None)
             self._outbid = True
 
