@@ -8,7 +8,7 @@ tokens. It read the system's source only to trace a breach.
 ## Where it stands
 
 **No run was clean.** The last six had fresh seeds: two at 6924701, where behaviour was frozen, two at 9afd1c1, and two at
-6abab0e, after the last change to the product. They had 767 faults and 193,438 frames.
+6abab0e. They had 767 faults and 193,438 frames. [Two more](#two-more-runs) followed the last change to the product.
 
 | Promise | In those six runs |
 |---|---|
@@ -59,6 +59,19 @@ frames; every other breach counts once for each client that saw it. One lost str
 
 That is 2,929 faults, 776,963 frames, and 1,904 misses in 198,153. In no run was a node in two groups, or a saved frame
 lost: the `saved_not_archived` of 680052 is finding 9.
+
+## Two more runs
+
+These were run at d09cb9e with the audit unchanged, and not by its author. Neither was clean.
+
+| Seed | Faults | Frames | Missed 1 dB | Other breaches |
+|---|---|---|---|---|
+| 730052 | 135 | 37,570 | 91 of 8,446 | `order_gap` 2, `resume_incomplete` 4, `saved_live_not_archived` 4, `saved_out_of_order` 4 |
+| 730053 | 121 | 32,471 | 91 of 8,136 | `order_gap` 32, `order_repeat` 5, `resume_incomplete` 31, `saved_changed` 25, `saved_live_not_archived` 282, `saved_not_archived` 12, `saved_not_synced` 1,104, `saved_out_of_order` 85 |
+
+The first `saved_not_synced` and the first `saved_not_archived` are of a stream that was erased while the archive was away, as
+in finding 22; one of its frames was called saved under another digest than was heard live. The rest were not traced.
+`unarchived_on_two_disks` was 0. In two rooms a left-out talker was heard again, for 746 and 107 frames.
 
 ## Findings
 

@@ -7,8 +7,8 @@ rooms said little about a venue, and could not judge a change.
 **The choice.** `micmesh day` runs 100 drawn rooms of five kinds on virtual time, and compares two days room by room
 ([docs/checking.md](../docs/checking.md)).
 
-**Seeds 900000 to 900999 are set aside** for reported figures. Seeds 900000 to 900099 were run for the tables below, and
-no single room of them was opened. Develop on others; `--first-seed 1000` is the custom.
+**Seeds 900000 to 900999 are set aside** for reported figures. Seeds 900000 to 900099 were run for the tables below.
+Two of their rooms have since been opened, so a release should use 900100 onward. Develop on others; `--first-seed 1000` is the custom.
 
 ## The mesh of 0.2
 
@@ -55,7 +55,35 @@ Other breaches were rare: one `order_jump` on the tidy day; on the real day, 22 
 room, 3 `labels_single_node`, 2 `order_degraded` and 1 `order_jump`. Their rooms are set aside, so we do not know whether
 the mesh or the checker's timing is at fault. The 100 rooms of seeds 1000 to 1049, tidy and real, had none.
 
+## The present mesh
+
+The [README](../README.md) has both days at 6249fa9, by kind. The same seeds were run three times, and all are here.
+
+| Commit, caution | Real day: gain, dB | word errors (best mic 41%) | misses | Tidy day: gain, dB | word errors (29%) | misses |
+|---|---:|---:|---:|---:|---:|---:|
+| 6924701, 1 | 6.0 | 50% | 1,596 | 10.8 | 21% | 1,186 |
+| 5daab44, 0.4 | 7.1 | 44% | 1,857 | 11.5 | 20% | 1,562 |
+| **6249fa9, 1** | **5.6** | 50% | 1,565 | **10.6** | 22% | 1,159 |
+
+Room by room, 6249fa9 gains 8.4 ± 0.5 dB more than 0.2 on the real day, in 98 rooms of 100, and 1.5 ± 0.3 dB more on the tidy
+day, in 85. It gains 0.2 ± 0.2 dB less than 6924701 on the real day, which may be chance; but the worst talker lost 1.3 ± 0.5 dB,
+and f9d2fdc, which waits longer before it ends a stream, is the suspect. Filtered frames are 195,283 of the real day's 337,285
+checked ones, and 266,340 of the tidy day's 339,407. Ten real rooms and four tidy ones are below 0 dB.
+
+**The default caution stays at 1.** 0.4 is worth 0.9 ± 0.2 dB on the real day, and the totals of misses hardly show its cost,
+since mistakes of identity make most of them. But `blackout` and `blackout-one-dead` then miss the promise, 6 times and once,
+and at 1 they keep it. As real processes, `meeting` and `lively` read 13.9 and 12.4 dB at 6924701, 13.7 and 10.7 in the second
+run, and 11.2 and 10.1 at 6249fa9. One run each cannot say whether that is a loss.
+
+**A breach that the days found.** At 6924701 a node was in two groups in two real keynotes, and in `afternoon`. When the gateway
+called a borrowed stream a duplicate, the coordinator gave its nodes to the other stream, and the lender kept them too. The
+two groups now swap (d09cb9e). Seed 900070 showed the breach again without the mend, and not with it; 900075 did not repeat it.
+At 6249fa9 the real day also had one each of `order_degraded`, `order_jump` and `labels_single_node`, and the tidy day one
+`order_degraded`. They have not been traced.
+
 ## What a day costs
+
+These figures are for the mesh of 0.2. With the present filter, a real day takes about 12 minutes on 112 cores.
 
 | CPU seconds a room, with words | render | run | check | 100 rooms took |
 |---|---:|---:|---:|---|
