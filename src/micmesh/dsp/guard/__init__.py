@@ -16,7 +16,7 @@ from micmesh.dsp.mwf.network import DEPTHS
 from micmesh.dsp.primitives.units import BLOCK, Samples
 
 _STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
-_STEP_PER_FLOOR = 0.6
+PLAIN_STEP_PER_FLOOR = 0.6  # of a passthrough: adds 3% to the microphone's own noise
 _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest block so far may be loud
 _FADE = np.minimum(np.arange(BLOCK, dtype=np.float32) / 192, 1)  # from one depth to the next
 
@@ -63,7 +63,7 @@ class Guard:
             return GuardDecision(None)
         if option == PASSTHROUGH:
             self._depth = DEPTHS[-1]
-            plain_step = _STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
+            plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
             return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)
         depth, self._depth = self._depth + (DEPTHS[option] - self._depth) * _FADE, DEPTHS[option]
         return GuardDecision(reference + depth * (estimate.voice - reference), step, True, noise_power)

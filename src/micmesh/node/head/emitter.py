@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from micmesh.dsp import codec
-from micmesh.dsp.guard import Guard, GuardDecision
+from micmesh.dsp.guard import PLAIN_STEP_PER_FLOOR, Guard, GuardDecision
 from micmesh.dsp.guard.fragility import fragile_ends, is_faint
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.separator import Separator
@@ -19,7 +19,6 @@ from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _READY_EVERY_SLOTS = 16
 _MAYBE_SPEAKING = 0.1
-_PLAIN_STEP_PER_FLOOR = 0.6  # adds 3% to the microphone's own noise
 _KEPT_SLOTS = 4  # in case the gateway asks again
 
 
@@ -89,7 +88,7 @@ class Emitter:
         if decision.filtered or decision.samples is None:
             return decision
         own = group.reference == self._link.me
-        step = _PLAIN_STEP_PER_FLOOR * self._floor.rms if own else self._jitter_buffer.step(group.reference, slot)
+        step = PLAIN_STEP_PER_FLOOR * self._floor.rms if own else self._jitter_buffer.step(group.reference, slot)
         return replace(decision, step=min(decision.step, step))
 
     def _forget_the_moved(self, plan: Plan) -> None:
