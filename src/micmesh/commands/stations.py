@@ -27,7 +27,7 @@ def open_radio(arguments: argparse.Namespace, name: bytes, local_s: Callable[[in
 
 
 def add_caution(parser: argparse.ArgumentParser, default: float = 1.0) -> None:
-    meaning = "trades gain for the 1 dB promise: 1 keeps it, 0 is no guard (default: %(default)g)"
+    meaning = "trades gain for the 1 dB promise: more is safer, 0 is no guard (default: %(default)g)"
     parser.add_argument("--caution", type=float, default=default, help=meaning)
 
 
