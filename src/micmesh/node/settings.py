@@ -5,5 +5,5 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class NodeSettings:
-    caution: float = 1.0  # trades gain for the 1 dB promise: more is safer, more is safer still, 0 turns the guard off
+    caution: float = 1.0  # trades gain for the 1 dB promise: more is safer, 0 turns the guard off
     listens_from_boot: bool = True  # as in the lab, whose meeting is always open; `micmesh node` waits for one
