@@ -10,8 +10,8 @@ import sys
 from typing import Any
 
 from micmesh.commands.cli import main
-from micmesh.protocol.authentication import Authenticator, Proof
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.security.authentication import Authenticator, Proof
 
 _listeners, _check = Authenticator._listeners, Authenticator.check
 

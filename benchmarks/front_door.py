@@ -22,9 +22,9 @@ import psutil
 import uvloop
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.gateway.api.access import Access
 from micmesh.lab.runs.recorder import record
 from micmesh.proxy.server import Venue, serve_proxy
+from micmesh.web.access import Access
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, free_access
 

@@ -18,7 +18,7 @@ from micmesh.lab.scene import Scene
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.node import Node
 from micmesh.protocol.messages import Topic
-from micmesh.protocol.vetting import GATEWAY_ONLY
+from micmesh.protocol.security.vetting import GATEWAY_ONLY
 from tests.node.test_hostile_radio import KINDS, Insider, Siege
 
 _ROOM = {"nodes": 6, "talkers": 2, "at_once": 1.6, "rt60_s": 0.3, "size_m": [6, 5, 3]}

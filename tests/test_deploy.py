@@ -10,8 +10,8 @@ import pytest
 import yaml
 
 from micmesh.commands.cli import main
-from micmesh.gateway.alarms import Alarm
 from micmesh.proxy.admission import _RULES
+from micmesh.web.alarms import Alarm
 
 ROOT = Path(__file__).parents[1]
 UNITS = sorted((ROOT / "deploy/systemd").iterdir())

@@ -16,19 +16,19 @@ from micmesh.archive.jetstream import ArchiveUnreachableError
 from micmesh.archive.log import Batch, Extent, Tail
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, to_audio
-from micmesh.gateway.alarms import Alarms
-from micmesh.gateway.api.access import Access
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent, extent_up_to
-from micmesh.gateway.api.web import http_protocol, listening
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Link
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.proxy.server import Venue, serve_proxy
+from micmesh.web.access import Access
+from micmesh.web.alarms import Alarms
+from micmesh.web.server import http_protocol, listening
 
 
 def tone(stream: str, seq: int) -> bytes:

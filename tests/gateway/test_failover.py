@@ -7,13 +7,13 @@ import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Frame, Saved
-from micmesh.gateway.alarms import Alarm
 from micmesh.gateway.failover import adoption, takeover
 from micmesh.gateway.failover.log_recovery import LogRecovery
 from micmesh.lab.emulation.faults import InjectedFault
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.scenario import Fault
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.web.alarms import Alarm
 
 
 def streams(room: StubbedRoom) -> set[str]:

@@ -18,8 +18,8 @@ from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Event, Frame, labels
 from micmesh.gateway.api import live
-from micmesh.gateway.api.access import TOO_SLOW, Access
-from micmesh.gateway.api.web import accept_websocket, http_protocol, listening
+from micmesh.web.access import TOO_SLOW, Access
+from micmesh.web.server import accept_websocket, http_protocol, listening
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected, venue
 

@@ -7,11 +7,11 @@ import pytest
 
 from micmesh.dsp.codec import MAX_BYTES
 from micmesh.lab.emulation.keys import LabKeys
-from micmesh.protocol.anti_replay import ReplayFilter
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Echo, FrameVersion, Message, ReplicaSet, Replicate, Signal, TimeRequest, Topic
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.security.anti_replay import ReplayFilter
+from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Arrival, Note, Send
 from tests.protocol.bare_link import keys_of
 

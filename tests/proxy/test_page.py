@@ -10,10 +10,10 @@ import pytest
 from aiohttp import web
 
 from micmesh.dsp import codec
-from micmesh.gateway.api.web import http_protocol, json_response, listening
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat, NodeHealth, NodeStatusReport, Signal, Sketches
 from micmesh.protocol.plan import Group, Plan
+from micmesh.web.server import http_protocol, json_response, listening
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
 from tests.proxy.browser import CHROMIUM, Browser, browser
 from tests.proxy.recognisers import script_captions

@@ -5,11 +5,11 @@ from msgspec.structs import replace
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol import wal_records
-from micmesh.protocol.disk_cipher import DiskCipher
-from micmesh.protocol.identity import Identity
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.roster import Roster
+from micmesh.protocol.security.disk_cipher import DiskCipher
+from micmesh.protocol.security.identity import Identity
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.security.roster import Roster
 
 
 def moved_to_another_room(keys: Keyring) -> Keyring:

@@ -9,13 +9,13 @@ from micmesh.common import InputError
 from micmesh.gateway.registrar import Registrar
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.enrolment import Enrolment
-from micmesh.protocol import lobby
-from micmesh.protocol.identity import Identity, fingerprint
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import TimeRequest, Topic
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.roster import Roster, verified
+from micmesh.protocol.security import lobby
+from micmesh.protocol.security.identity import Identity, fingerprint
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.security.roster import Roster, verified
 from micmesh.protocol.station import Arrival, Send
 
 STEP_S = 0.05

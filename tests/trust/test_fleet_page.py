@@ -11,20 +11,20 @@ import pytest
 from aiohttp import web
 
 from micmesh.devices.keys import RosterFile
-from micmesh.gateway.alarms import Alarms
 from micmesh.gateway.api import fleet
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
-from micmesh.gateway.api.web import http_protocol, json_response, listening
 from micmesh.gateway.registrar import Registrar
 from micmesh.node.enrolment import Enrolment
-from micmesh.protocol.identity import Identity
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Sketches
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.roster import Roster, verified
+from micmesh.protocol.security.identity import Identity
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.security.roster import Roster, verified
 from micmesh.protocol.station import Arrival, Send, Tune
+from micmesh.web.alarms import Alarms
+from micmesh.web.server import http_protocol, json_response, listening
 from tests.gateway.scripted_room import free_access, proxy
 from tests.proxy.browser import CHROMIUM, Browser, browser
 

@@ -4,12 +4,12 @@ from random import Random
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from micmesh.gateway.alarms import Alarm
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Beacon, Sketches, TimeReply, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Arrival, Send
 from micmesh.proxy.metrics import exposition
+from micmesh.web.alarms import Alarm
 from tests.protocol.bare_link import keys_of
 from tests.trust.watched_room import WatchedRoom
 

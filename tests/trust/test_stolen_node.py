@@ -31,8 +31,8 @@ from micmesh.protocol.messages import (
     signal_topic,
 )
 from micmesh.protocol.plan import GATEWAY_ID, Plan, next_serial
+from micmesh.protocol.security.vetting import FREE_COUNTER
 from micmesh.protocol.station import Arrival, Send
-from micmesh.protocol.vetting import FREE_COUNTER
 from tests.trust.watched_room import WatchedRoom
 
 TOP = 2**53 - 1

@@ -4,10 +4,10 @@ from micmesh.archive.log import Tail
 from micmesh.events import Event, Frame
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
-from micmesh.gateway.api.status import RoomStatus
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.node import Node
 from micmesh.protocol.plan import Plan
+from micmesh.web.status import RoomStatus
 
 
 class WatchedRoom(StubbedRoom):

@@ -16,7 +16,7 @@ from pathlib import Path
 from micmesh.archive.jetstream import REPLICAS
 from micmesh.archive.servers import ServerAddress, server_command
 from micmesh.common import InputError
-from micmesh.gateway.api.access import Access
+from micmesh.web.access import Access
 
 _DEFAULT_PORT = 4222
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from micmesh.client.live import DEFAULT_URL, Client
 from micmesh.common import InputError
-from micmesh.gateway.api.access import Access
+from micmesh.web.access import Access
 
 _SHORTEST_SECRET = 20
 

@@ -30,9 +30,9 @@ from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.protocols import Devices
 from micmesh.gateway.api.fleet import Lobby
 from micmesh.gateway.process import serve
-from micmesh.protocol.keyring import Keyring
-from micmesh.protocol.lobby import TO_GATEWAYS, TO_NODES
-from micmesh.protocol.roster import Roster, verified
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.security.lobby import TO_GATEWAYS, TO_NODES
+from micmesh.protocol.security.roster import Roster, verified
 from micmesh.protocol.station import Tune
 
 _REFUSAL_WITHIN_S = 0.5

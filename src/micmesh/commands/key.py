@@ -8,7 +8,7 @@ import argparse
 from pathlib import Path
 
 from micmesh.devices.keys import make_key, read_identity
-from micmesh.protocol.identity import fingerprint
+from micmesh.protocol.security.identity import fingerprint
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

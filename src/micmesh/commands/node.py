@@ -40,10 +40,10 @@ from micmesh.devices.sound import LiveSound, SoundEndedError, pipe, sound_card
 from micmesh.node.enrolment import Enrolment
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
-from micmesh.protocol.identity import fingerprint
-from micmesh.protocol.keyring import Keyring
-from micmesh.protocol.lobby import HELLO_EVERY_S, TO_NODES
-from micmesh.protocol.roster import NodeName
+from micmesh.protocol.security.identity import fingerprint
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.security.lobby import HELLO_EVERY_S, TO_NODES
+from micmesh.protocol.security.roster import NodeName
 from micmesh.protocol.station import Tune
 
 _MOST_MICROPHONES = 8

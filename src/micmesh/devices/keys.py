@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from micmesh.common import InputError
-from micmesh.protocol.identity import Identity
+from micmesh.protocol.security.identity import Identity
 
 _KEY_BYTES = 32
 

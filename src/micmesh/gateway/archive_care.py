@@ -9,7 +9,7 @@ from micmesh.archive.entry import PAGE, position_of
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.quorum import ArchiveUnreachableError, QuorumLog, StaleLogError
 from micmesh.archive.scrub import REST_S, Scrubber
-from micmesh.gateway.alarms import Alarm, Alarms
+from micmesh.web.alarms import Alarm, Alarms
 
 _BEHIND_BATCHES = 4 * PAGE
 _ROT_SHOWN_S = 600.0

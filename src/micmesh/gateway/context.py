@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass, field
 
-from micmesh.gateway.alarms import Alarms
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
@@ -10,6 +9,7 @@ from micmesh.gateway.voices.monitor import VoiceMonitor
 from micmesh.protocol.link import Link
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
+from micmesh.web.alarms import Alarms
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,16 +16,16 @@ from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
 from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.gateway import archive_care
-from micmesh.gateway.api.access import Access
 from micmesh.gateway.api.fleet import FleetApi, Lobby
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent
-from micmesh.gateway.api.web import http_protocol, json_response, listening
 from micmesh.gateway.core import Gateway
 from micmesh.gateway.registrar import Registrar
-from micmesh.protocol.keyring import Keyring
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.web.access import Access
+from micmesh.web.server import http_protocol, json_response, listening
 
 _log = logging.getLogger(__name__)
 

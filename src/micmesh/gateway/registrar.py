@@ -11,11 +11,11 @@ from random import Random
 from msgspec.structs import replace
 
 from micmesh.common import InputError
-from micmesh.protocol import lobby
-from micmesh.protocol.identity import fingerprint
-from micmesh.protocol.keyring import Keyring
-from micmesh.protocol.lobby import HELLO_EVERY_S, Hello, Identify, LobbyMessage, RosterPart, RosterRequest
-from micmesh.protocol.roster import Member, Roster
+from micmesh.protocol.security import lobby
+from micmesh.protocol.security.identity import fingerprint
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.security.lobby import HELLO_EVERY_S, Hello, Identify, LobbyMessage, RosterPart, RosterRequest
+from micmesh.protocol.security.roster import Member, Roster
 from micmesh.protocol.station import Arrival, Send
 
 MOST_MEMBERS = 250

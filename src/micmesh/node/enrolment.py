@@ -11,11 +11,11 @@ from random import Random
 
 from msgspec.structs import replace
 
-from micmesh.protocol import lobby
-from micmesh.protocol.identity import Identity, fingerprint
-from micmesh.protocol.keyring import Keyring
-from micmesh.protocol.lobby import HELLO_EVERY_S, Hello, Identify, RosterPart, RosterRequest
-from micmesh.protocol.roster import Roster, verified
+from micmesh.protocol.security import lobby
+from micmesh.protocol.security.identity import Identity, fingerprint
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.security.lobby import HELLO_EVERY_S, Hello, Identify, RosterPart, RosterRequest
+from micmesh.protocol.security.roster import Roster, verified
 from micmesh.protocol.station import Arrival, Send
 
 _EAGER_S = 0.7  # between hellos while it waits for a room, or for the rest of a roster

@@ -19,11 +19,11 @@ from micmesh.node.sender.member import Member
 from micmesh.node.sender.sketcher import Sketcher
 from micmesh.node.sender.spool import AudioSpool
 from micmesh.node.settings import NodeSettings
-from micmesh.protocol.disk_cipher import DiskCipher
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.link import Heard, Link, Role
 from micmesh.protocol.messages import Beacon, Signal, SnapshotRequest, Topic, TrackSnapshot, inbox_topic
 from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.security.disk_cipher import DiskCipher
+from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.station import Append, Arrival, Capture, Effect, Input, Overslept, Synced
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 

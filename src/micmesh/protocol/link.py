@@ -18,13 +18,13 @@ from typing import Protocol
 import msgspec
 from cryptography.exceptions import InvalidTag
 
-from micmesh.protocol.anti_replay import ReplayFilter
-from micmesh.protocol.authentication import Authenticator, Proof, split_proof
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.messages import Beacon, Message, TimeReply, TimeRequest
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.security.anti_replay import ReplayFilter
+from micmesh.protocol.security.authentication import Authenticator, Proof, split_proof
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.security.vetting import EpochCeiling, Twins, is_allowed
 from micmesh.protocol.station import HEADER_BYTES, MAX_DATAGRAM_BYTES, Arrival, Effect, Note, Send, Tune
-from micmesh.protocol.vetting import EpochCeiling, Twins, is_allowed
 
 _HEADER = struct.Struct(">H7sIB")  # form of proof and sender, boot, count, the tick's last digit in base 255
 _SENDERS = GATEWAY_ID + 1

@@ -6,8 +6,8 @@ from collections import deque
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Heartbeat, HighestEpoch, Outdated, ReplicaSet, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
+from micmesh.protocol.security.vetting import FREE_COUNTER
 from micmesh.protocol.station import Note
-from micmesh.protocol.vetting import FREE_COUNTER
 
 SILENCE_S = 0.7  # a coordinator unheard for this long has no more claim on its followers
 _PROTEST_EVERY_S = 1.0

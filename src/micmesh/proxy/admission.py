@@ -12,10 +12,10 @@ from pathlib import Path
 from aiohttp import web
 
 from micmesh.archive.spans import stamp
-from micmesh.gateway.api.access import Access, RefusalError, offered_token
 from micmesh.proxy import tokens
 from micmesh.proxy.meetings import Meetings
 from micmesh.proxy.tokens import EVERY_ROOM, Grant, Role
+from micmesh.web.access import Access, RefusalError, offered_token
 
 GRANT = web.RequestKey[Grant | None]("grant")
 

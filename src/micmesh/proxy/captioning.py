@@ -12,10 +12,10 @@ from dataclasses import dataclass
 import msgspec
 from aiohttp import WSMsgType, web
 
-from micmesh.gateway.api.access import RefusalError
-from micmesh.gateway.api.web import accept_websocket, limit_buffers
 from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
 from micmesh.proxy.meetings import Meeting
+from micmesh.web.access import RefusalError
+from micmesh.web.server import accept_websocket, limit_buffers
 
 _LINGER_S = 300.0  # after the last reader, so that a phone that was locked for a while has missed nothing
 _RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core busy

@@ -9,9 +9,9 @@ from zipfile import ZipFile
 
 from aiohttp import web
 
-from micmesh.gateway.api.access import RefusalError
 from micmesh.proxy.meetings import Meeting
 from micmesh.proxy.programs import child
+from micmesh.web.access import RefusalError
 
 _NICENESS = 19
 _CHUNK_BYTES = 65_536

@@ -9,7 +9,7 @@ import msgspec
 from yarl import URL
 
 from micmesh.common import room_secret
-from micmesh.gateway.api.access import RefusalError
+from micmesh.web.access import RefusalError
 
 T = TypeVar("T")
 

@@ -11,14 +11,14 @@ from msgspec import Meta, Struct
 from yarl import URL
 
 from micmesh.common import InputError
-from micmesh.gateway.api.access import RefusalError
-from micmesh.gateway.api.web import json_response, read_json
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy import tokens
 from micmesh.proxy.admission import GRANT
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import Meeting, Meetings, Talker
 from micmesh.proxy.reconciler import Reconciler
+from micmesh.web.access import RefusalError
+from micmesh.web.server import json_response, read_json
 
 _HOUR_S = 3600
 _INVITATION_S = 24 * _HOUR_S

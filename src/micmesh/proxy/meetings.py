@@ -13,9 +13,9 @@ import msgspec
 from msgspec import Struct
 
 from micmesh.common import InputError
-from micmesh.gateway.api.access import RefusalError
 from micmesh.outputs.desk import CHANNELS
 from micmesh.protocol.messages import MOST_LEFT_OUT, ListeningState
+from micmesh.web.access import RefusalError
 
 DAY_S = 86_400
 _PROMPT_S = 1.0  # a gateway that confirms a mute later than this may have saved some of it

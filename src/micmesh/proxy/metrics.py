@@ -6,8 +6,8 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from micmesh.gateway.alarms import Alarm
-from micmesh.gateway.api.status import RoomStatus
+from micmesh.web.alarms import Alarm
+from micmesh.web.status import RoomStatus
 
 
 def _scaled(value: float | None, factor: float) -> float | None:

@@ -14,14 +14,14 @@ import aiohttp
 from aiohttp import web
 
 from micmesh.common import InputError
-from micmesh.gateway.api.access import RefusalError
-from micmesh.gateway.api.web import json_response, limit_buffers
 from micmesh.outputs.desk import require_source
 from micmesh.proxy.admission import GRANT, Admission
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import Meetings
 from micmesh.proxy.programs import ChildClients
 from micmesh.proxy.reconciler import Reconciler
+from micmesh.web.access import RefusalError
+from micmesh.web.server import json_response, limit_buffers
 
 _MOST_LISTENERS = 32  # a room; each has an encoder of its own
 _NICENESS = 5

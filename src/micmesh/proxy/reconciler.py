@@ -7,11 +7,11 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import Literal
 
 from micmesh.common import InputError
-from micmesh.gateway.api.listening import ListeningReport
 from micmesh.proxy.admission import AccessLog
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.tombstones import Tombstone
+from micmesh.web.status import ListeningReport
 
 Delete = Callable[[str, Sequence[Tombstone]], Awaitable[object]]  # raises InputError if the archive is away
 

@@ -10,11 +10,11 @@ import msgspec
 from multidict import CIMultiDict
 from yarl import URL
 
-from micmesh.gateway.api.access import HISTORY_FROM, RefusalError
-from micmesh.gateway.api.web import MAX_LINE_BYTES, limit_buffers
 from micmesh.proxy.admission import Admission, Attempt
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.tokens import Grant
+from micmesh.web.access import HISTORY_FROM, RefusalError
+from micmesh.web.server import MAX_LINE_BYTES, limit_buffers
 
 _FOR_A_GATEWAY = re.compile(
     rb"GET (?P<target>/v1/rooms/[^/?\s]+/(?P<resource>live|status|(?:streams|nodes)/\w+/pcm)(?:\?\S*)?) HTTP/"

@@ -14,10 +14,6 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from micmesh.archive.stores import Servers
-from micmesh.gateway.alarms import Alarm
-from micmesh.gateway.api.access import Access, RefusalError
-from micmesh.gateway.api.status import RoomStatus
-from micmesh.gateway.api.web import http_protocol, json_response, listening
 from micmesh.proxy.admission import GRANT, AccessLog, Admission
 from micmesh.proxy.captioning import Captioning
 from micmesh.proxy.exporting import Exporter
@@ -30,6 +26,10 @@ from micmesh.proxy.output_api import OutputApi
 from micmesh.proxy.programs import ChildClients
 from micmesh.proxy.reconciler import Reconciler
 from micmesh.proxy.router import Router
+from micmesh.web.access import Access, RefusalError
+from micmesh.web.alarms import Alarm
+from micmesh.web.server import http_protocol, json_response, listening
+from micmesh.web.status import RoomStatus
 
 _PAGE = Path(__file__).with_name("page")
 _PAGES = {"/": "index.html", "/captions": "captions.html", "/meetings": "meetings.html", "/fleet": "fleet.html"}

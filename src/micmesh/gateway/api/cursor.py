@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from micmesh.archive.log import Extent
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
-from micmesh.gateway.api.access import RefusalError
 from micmesh.gateway.api.recent import Recent, extent_up_to, time_of
+from micmesh.web.access import RefusalError
 
 YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
 _SLACK_S = 1.0

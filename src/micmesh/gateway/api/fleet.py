@@ -13,14 +13,14 @@ from msgspec import Struct
 from micmesh.common import InputError
 from micmesh.devices.keys import RosterFile
 from micmesh.devices.protocols import Radio
-from micmesh.gateway.alarms import Alarm
-from micmesh.gateway.api.access import RefusalError
 from micmesh.gateway.api.monitor import Monitor
-from micmesh.gateway.api.web import json_response
 from micmesh.gateway.registrar import Registrar
-from micmesh.protocol.identity import fingerprint
-from micmesh.protocol.lobby import HELLO_EVERY_S, Hello
-from micmesh.protocol.roster import NodeName, PublicKey
+from micmesh.protocol.security.identity import fingerprint
+from micmesh.protocol.security.lobby import HELLO_EVERY_S, Hello
+from micmesh.protocol.security.roster import NodeName, PublicKey
+from micmesh.web.access import RefusalError
+from micmesh.web.alarms import Alarm
+from micmesh.web.server import json_response
 
 _STEP_S = 0.05
 _LOW_BATTERY_PERCENT = 15

@@ -3,19 +3,12 @@
 from collections.abc import Callable
 
 from aiohttp import web
-from msgspec import Struct
 
 from micmesh.gateway.api.recent import Recent, time_of
-from micmesh.gateway.api.web import json_response, read_json, require_room
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.protocol.messages import ListeningState
-
-
-class ListeningReport(Struct, frozen=True):
-    revision: int  # that the gateway now holds
-    unmuted_nodes: list[int]
-    streams: dict[str, bool]  # of the latest span of listening, oldest first, with whether each has ended
-    same_talker: dict[str, str]  # those of them that go on from an earlier stream
+from micmesh.web.server import json_response, read_json, require_room
+from micmesh.web.status import ListeningReport
 
 
 def listening_routes(

@@ -12,14 +12,14 @@ from aiohttp import WSCloseCode, WSMsgType, web
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Event, Frame, to_audio, to_message
-from micmesh.gateway.api.access import HISTORY_FROM, TOO_SLOW, DropError, RefusalError
 from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed, Past
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
-from micmesh.gateway.api.web import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
 from micmesh.gateway.versions import as_sent
+from micmesh.web.access import HISTORY_FROM, TOO_SLOW, DropError, RefusalError
+from micmesh.web.server import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
 
 Messages = AsyncGenerator[Iterable[Event | bytes], None]
 

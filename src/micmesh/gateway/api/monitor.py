@@ -8,9 +8,7 @@ from contextlib import contextmanager
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Saved
-from micmesh.gateway.alarms import Alarm, Alarms
 from micmesh.gateway.api.recent import Recent
-from micmesh.gateway.api.status import NodeStatus, RoomStatus, StreamStatus, Totals
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     DurableAck,
@@ -23,6 +21,8 @@ from micmesh.protocol.messages import (
     signal_topic,
 )
 from micmesh.protocol.plan import GATEWAY_ID, Plan
+from micmesh.web.alarms import Alarm, Alarms
+from micmesh.web.status import NodeStatus, RoomStatus, StreamStatus, Totals
 
 _WINDOW_S = 5.0
 _MESH_SILENT_S = 3.0

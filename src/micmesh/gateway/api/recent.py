@@ -14,8 +14,8 @@ from typing import TypeAlias
 from micmesh.archive.log import LINKS_REMEMBERED, Extent, Tail
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
-from micmesh.gateway.api.access import TOO_SLOW, DropError
 from micmesh.tombstones import Tombstone, gaps_for
+from micmesh.web.access import TOO_SLOW, DropError
 
 KEPT_S = 60.0
 TAIL_BATCHES = 48  # 12 s or more

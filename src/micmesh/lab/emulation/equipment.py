@@ -12,8 +12,8 @@ from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.recording import Recording
 from micmesh.lab.scenario import Room, Scenario, random_for
 from micmesh.lab.scene import Scene
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.station import Capture
 
 BOOT_S = 3.0  # stations boot this long before the room's sample 0 sounds

@@ -1,10 +1,10 @@
 """The keys of a lab room, whose nodes are all enrolled from the start."""
 
-from micmesh.protocol.disk_cipher import DiskCipher
-from micmesh.protocol.identity import Identity
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.roster import Roster
+from micmesh.protocol.security.disk_cipher import DiskCipher
+from micmesh.protocol.security.identity import Identity
+from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.security.roster import Roster
 
 
 class LabKeys:

@@ -15,8 +15,8 @@ from msgspec.structs import asdict, replace
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Beacon, Frame, Heartbeat, Message, Superseded, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan, next_serial
+from micmesh.protocol.security.vetting import GATEWAY_ONLY
 from micmesh.protocol.station import Arrival
-from micmesh.protocol.vetting import GATEWAY_ONLY
 
 _SHARE = 0.1  # of messages that get a lying copy
 _WILD_INTEGERS = (0, 2**15 - 1, 2**31 - 1, 2**40, 2**53 - 1)

@@ -13,8 +13,6 @@ from micmesh.archive.copy import read_back
 from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
 from micmesh.archive.log import AppendRequest, LogHead
 from micmesh.common import InputError
-from micmesh.gateway.api.access import Access
-from micmesh.gateway.api.web import http_protocol, listening
 from micmesh.lab.emulation.equipment import BOOT_S
 from micmesh.lab.realtime import programs
 from micmesh.lab.realtime.fork_server import ForkServer
@@ -28,6 +26,8 @@ from micmesh.lab.realtime.stages import ArchiveStage
 from micmesh.lab.realtime.supervisor import Supervisor
 from micmesh.lab.runs import run_folder
 from micmesh.lab.runs.run_folder import Job, Manifest
+from micmesh.web.access import Access
+from micmesh.web.server import http_protocol, listening
 
 _FORK_S = 0.005  # a generous allowance for starting one node
 _ARCHIVE_PATIENCE_S = 60.0

@@ -14,7 +14,6 @@ from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices, Microphone
 from micmesh.dsp.mwf.network import trained_weights
-from micmesh.gateway.api.access import Access
 from micmesh.gateway.process import serve
 from micmesh.lab.emulation.channel import Channel
 from micmesh.lab.emulation.clocks import Clock
@@ -33,10 +32,11 @@ from micmesh.lab.runs.recorder import record
 from micmesh.lab.runs.run_folder import Job
 from micmesh.lab.scenario import Room
 from micmesh.node.node import Node
-from micmesh.protocol.disk_cipher import DiskCipher
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.security.disk_cipher import DiskCipher
+from micmesh.protocol.security.keyring import Keyring
 from micmesh.proxy.server import Venue, serve_proxy
+from micmesh.web.access import Access
 
 _GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
 _NODE_NICENESS = 4  # on a full machine a late head costs a degraded frame, but a late relay or gateway a late one

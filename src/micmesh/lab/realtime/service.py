@@ -6,13 +6,13 @@ import msgspec
 from aiohttp import web
 
 from micmesh.common import InputError
-from micmesh.gateway.api.access import RefusalError
-from micmesh.gateway.api.web import json_response
 from micmesh.lab import scenario as scenarios
 from micmesh.lab.realtime.fault_injector import FaultInjector
 from micmesh.lab.realtime.labtime import LabTime
 from micmesh.lab.realtime.peers import Status
 from micmesh.lab.scenario import Scenario
+from micmesh.web.access import RefusalError
+from micmesh.web.server import json_response
 
 
 class LabService:

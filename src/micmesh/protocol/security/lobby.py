@@ -8,9 +8,9 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from micmesh.protocol.identity import Identity, fingerprint
 from micmesh.protocol.plan import Serial
-from micmesh.protocol.roster import NodeName, PublicKey, Roster, verified
+from micmesh.protocol.security.identity import Identity, fingerprint
+from micmesh.protocol.security.roster import NodeName, PublicKey, Roster, verified
 from micmesh.protocol.station import Arrival, Send
 
 TO_GATEWAYS, TO_NODES = 0, 1  # topics

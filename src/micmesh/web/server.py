@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from micmesh.common import InputError
-from micmesh.gateway.api.access import Access, RefusalError
+from micmesh.web.access import Access, RefusalError
 
 T = TypeVar("T")
 

@@ -31,7 +31,7 @@ class Totals(Struct):
 class RoomStatus(Struct, kw_only=True):
     room: str
     troubles: list[str]  # worst first; none if all is well
-    alarms: list[str] = []  # the kind of each trouble: see `gateway.alarms.Alarm`
+    alarms: list[str] = []  # the kind of each trouble: see `web.alarms.Alarm`
     reachable: bool = True
     epoch: int | None = None
     coordinator: int | None = None
@@ -44,3 +44,10 @@ class RoomStatus(Struct, kw_only=True):
     unsaved_s: float = 0.0  # how far saving lags behind the live streams
     clients: int = 0
     totals: Totals = field(default_factory=Totals)
+
+
+class ListeningReport(Struct, frozen=True):
+    revision: int  # that the gateway now holds
+    unmuted_nodes: list[int]
+    streams: dict[str, bool]  # of the latest span of listening, oldest first, with whether each has ended
+    same_talker: dict[str, str]  # those of them that go on from an earlier stream

@@ -4,9 +4,9 @@ import math
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from micmesh.protocol.identity import Identity
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.roster import Roster
+from micmesh.protocol.security.identity import Identity
+from micmesh.protocol.security.roster import Roster
 
 SWITCH_AFTER_S = 3.0  # time for a new room key to reach every member before anyone sends with it
 _FORGET_AFTER_S = 8.0

@@ -9,8 +9,8 @@ from typing import Annotated, TypeAlias
 import msgspec
 from msgspec import Meta, Struct
 
-from micmesh.protocol.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES, Identity, is_signed_by
 from micmesh.protocol.plan import GATEWAY_ID, Serial
+from micmesh.protocol.security.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES, Identity, is_signed_by
 
 PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=PUBLIC_KEY_BYTES, max_length=PUBLIC_KEY_BYTES)]
 NodeName: TypeAlias = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]

@@ -11,8 +11,6 @@ import hashlib
 from collections.abc import Iterable
 from enum import Enum, auto
 
-from micmesh.protocol.identity import SIGNATURE_BYTES, is_signed_by
-from micmesh.protocol.keyring import Keyring
 from micmesh.protocol.messages import (
     BackfillFrame,
     Beacon,
@@ -29,6 +27,8 @@ from micmesh.protocol.messages import (
     signal_topic,
 )
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.security.identity import SIGNATURE_BYTES, is_signed_by
+from micmesh.protocol.security.keyring import Keyring
 
 _MAC_BYTES = 4  # a forger must guess on the air, where it gets some 5,000 tries a second: one success in ten days
 _MOST_MACS = 20
