@@ -23,13 +23,13 @@ import numpy as np
 from micmesh import events
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Samples
+from micmesh.dsp.tracking.talker_tracker import Talker
 from micmesh.lab.emulation.channel import Channel, Reception
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.scenario import Radio, Room, Scenario
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node import node
-from micmesh.node.coordinator.talker_tracker import Talker
 from micmesh.node.head.assignment import assignment_of
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.sender import sketcher

@@ -2,8 +2,8 @@
 
 from collections import Counter
 
-from micmesh.node.coordinator.grouping import Limits, Situation, improve
 from micmesh.node.coordinator.load_shedding import LoadShedder
+from micmesh.protocol.grouping import Limits, Situation, improve
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Overloaded, OverloadLevel
 from micmesh.protocol.plan import Group, Plan

@@ -8,9 +8,9 @@ import pytest
 from micmesh.dsp.primitives.units import RATE_HZ, SLOT_S
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES
 from micmesh.dsp.tracking.snapshot import paths_in
+from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.dsp.tracking.tracker import FAREWELL_S
-from micmesh.node.coordinator.talker_tracker import TalkerTracker
 from tests.node.toy_room import Place, ToyRoom, new_tracker
 
 LEFT, MIDDLE, RIGHT = (1.0, 1.0), (2.0, 1.0), (3.0, 2.0)

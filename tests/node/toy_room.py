@@ -9,9 +9,9 @@ from scipy.signal import oaconvolve
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
 from micmesh.dsp.tracking.sketch import sketch
+from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.lab.rooms.synthetic import synthetic_readers
-from micmesh.node.coordinator.talker_tracker import TalkerTracker
 
 Place = tuple[float, float]
 

@@ -20,13 +20,13 @@ import numpy as np
 from micmesh.common import InputError
 from micmesh.dsp.tracking.nets import WEIGHTS_FILE, load_weights
 from micmesh.dsp.tracking.snapshot import paths_in
+from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.dsp.tracking.tracker import Thresholds
 from micmesh.lab.replay.scoring import Score, score
 from micmesh.lab.replay.sketched_room import SketchedRoom, record
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.scenario import load
-from micmesh.node.coordinator.talker_tracker import TalkerTracker
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -13,10 +13,10 @@ import numpy as np
 from micmesh.dsp import codec
 from micmesh.dsp.codec import framing
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats, Samples
+from micmesh.dsp.tracking.talker_tracker import Talker
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.node import node
 from micmesh.node.coordinator import coordinator
-from micmesh.node.coordinator.talker_tracker import Talker
 from micmesh.node.sender import sketcher
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, FrameRequest, Ready, Topic, inbox_topic

@@ -14,11 +14,11 @@ import numpy as np
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.detection import steer
 from micmesh.dsp.tracking.sketch import unpack
+from micmesh.dsp.tracking.talker_tracker import Talker
 from micmesh.dsp.tracking.tdoa import TdoaVector
 from micmesh.dsp.tracking.track import WINDOW_SLOTS
 from micmesh.lab.replay.labels import SURE_COHERENCE, Labeller
 from micmesh.lab.replay.sketched_room import SketchedRoom
-from micmesh.node.coordinator.talker_tracker import Talker
 from micmesh.protocol.send_schedule import BATCH_SLOTS
 
 LATENCY_SLOTS = BATCH_SLOTS + 2  # from a window's end to the start of a plan made from it

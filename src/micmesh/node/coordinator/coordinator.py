@@ -5,13 +5,13 @@ from collections import deque
 from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
-from micmesh.node.coordinator import grouping
 from micmesh.node.coordinator.handover import Handover
 from micmesh.node.coordinator.load_shedding import LoadShedder
 from micmesh.node.coordinator.membership import Membership
 from micmesh.node.coordinator.node_status import node_status_reports
-from micmesh.node.coordinator.talker_tracker import TalkerTracker
+from micmesh.protocol import grouping
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     Closed,

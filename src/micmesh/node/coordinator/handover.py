@@ -6,8 +6,8 @@ If no node has one, nothing says whose stream it was, so it is ended.
 
 from collections.abc import Iterable
 
+from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.node.coordinator.membership import Membership
-from micmesh.node.coordinator.talker_tracker import TalkerTracker
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import SnapshotRequest, Topic, TrackSnapshot, inbox_topic
 

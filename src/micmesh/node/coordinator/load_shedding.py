@@ -7,7 +7,7 @@ one has had to rest. A spell of calm gives something back, the senders first.
 
 import math
 
-from micmesh.node.coordinator.grouping import SENDERS, Limits
+from micmesh.protocol.grouping import SENDERS, Limits
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Overloaded, OverloadLevel
 from micmesh.protocol.plan import Plan

@@ -2,8 +2,8 @@
 
 import math
 
+from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.node.coordinator.membership import Membership
-from micmesh.node.coordinator.talker_tracker import TalkerTracker
 from micmesh.protocol.messages import NodeHealth, NodeStatusReport
 
 _NODES_A_DATAGRAM = 80

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.snapshot import paths_in
+from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS
 from micmesh.lab.replay.labels import Labeller
 from micmesh.lab.replay.scoring import LATENCY_SLOTS, carried
 from micmesh.lab.replay.sketched_room import SketchedRoom
 from micmesh.lab.training.filter.example import Track
-from micmesh.node.coordinator import grouping
-from micmesh.node.coordinator.talker_tracker import TalkerTracker
+from micmesh.protocol import grouping
 from micmesh.protocol.plan import Group
 
 _IMPROVE_EVERY_SLOTS = round(6 / SLOT_S)

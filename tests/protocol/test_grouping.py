@@ -7,8 +7,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from micmesh.node.coordinator.grouping import SENDERS, Situation, follow, improve, mend
 from micmesh.node.head.assignment import assignment_of
+from micmesh.protocol.grouping import SENDERS, Situation, follow, improve, mend
 from micmesh.protocol.plan import Group, Plan
 
 NODES = range(40)

@@ -1,4 +1,4 @@
-"""The coordinator's view of its room: who is talking, which nodes hear each talker best, and which are broken."""
+"""A room as its sketches show it: who is talking, which nodes hear each talker best, and which are broken."""
 
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
