@@ -2,27 +2,23 @@
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Where a
 rival was built and lost, the file names the commit that still holds it. Figures belong to the commit and the rooms that
-they were measured on; the current ones are in the [README](../README.md).
+they were measured on; the current ones are in the [README](../README.md). Each page's first line says whether it is
+current, or names the page that replaced it.
 
 ## The sound, in the order of its way
 
 | File | What was decided |
 |---|---|
 | [time.md](time.md) | Room time comes from radio beacons alone, by a filter that follows the quickest of them. |
-| [grouping.md](grouping.md) | Talkers are found by lasting fingerprints of coherence in 60-byte sketches, not by factoring a matrix. |
-| [walking.md](walking.md) | Who a new place is, is a matter of chances; a stream whose talker may be speaking elsewhere is not muted. |
-| [tracker.md](tracker.md) | Two small nets and a textbook tracker replace the rules of the two pages above. |
+| [tracker.md](tracker.md) | Two small nets and a textbook tracker replace the hand-written rules for finding and following talkers. |
 | [voices.md](voices.md) | The gateway compares its streams' voices with a small distilled net, and corrects the tracker. |
 | [first-words.md](first-words.md) | A stream opens with backfill, fetched before it is published; captions show each phrase once. |
 | [codec.md](codec.md) | One DCT and one step a block: the filter needs the waveform, and many coarse signals beat a few fine ones. |
 | [air.md](air.md) | Nodes send in turns, heads ask again for little, and a narrow channel is met with rations. |
 | [look-ahead.md](look-ahead.md) | Frames straddle blocks, so that one is complete after 96 ms and not 128. |
-| [filter.md](filter.md) | Small nets, told each talker's direct path, take the place of EM in a time-varying Wiener filter. |
 | [learned-filter.md](learned-filter.md) | One recurrent network mixes long, short and diffuse covariances, and foretells its own risk. It replaces the filter and guard of 0.2. |
 | [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
-| [guard.md](guard.md) | A learned estimate of each frame's risk picks between the filter, a blend, the plain microphone and silence. |
 | [seams.md](seams.md) | A frame with no margin waits for its microphone's next, and room time runs at the mean of the crystals. |
-| [guard-price.md](guard-price.md) | The guard is told where the removed sound came from; beyond that, only more rooms made it cheaper. |
 
 ## Faults
 
@@ -43,7 +39,6 @@ they were measured on; the current ones are in the [README](../README.md).
 | File | What was decided |
 |---|---|
 | [cpu.md](cpu.md) | A node's cost is its cold calls, not a hot loop; and a starved room makes do with two heads. One machine carries 480 nodes in full. |
-| [heads.md](heads.md) | A head's algebra stays in registers, and between turns a lookout lets it sleep. |
 | [scale.md](scale.md) | 1,800 nodes on 16 machines: rooms share only the door and the archive, and what would break first at 300. |
 | [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
@@ -69,3 +64,16 @@ they were measured on; the current ones are in the [README](../README.md).
 | [audit.md](audit.md) | A second checker, with rooms and clients of its own, was written from the documents alone. |
 | [audit-0.3.md](audit-0.3.md) | With moving talkers and lasting faults the audit made 23 findings. No saved frame was lost, but no run was clean, and 0.5% of frames miss the 1 dB promise. |
 | [order.md](order.md) | The rare `order_jump` was a stray anchor in the checker. One cause of `order_degraded` was the square band edges of the codec. |
+
+## Replaced
+
+These designs are gone. Their pages still say what was tried, and why.
+
+| File | What was decided |
+|---|---|
+| [grouping.md](replaced/grouping.md) | Talkers are found by lasting fingerprints of coherence in 60-byte sketches, not by factoring a matrix. |
+| [walking.md](replaced/walking.md) | Who a new place is, is a matter of chances; a stream whose talker may be speaking elsewhere is not muted. |
+| [filter.md](replaced/filter.md) | Small nets, told each talker's direct path, take the place of EM in a time-varying Wiener filter. |
+| [guard.md](replaced/guard.md) | A learned estimate of each frame's risk picks between the filter, a blend, the plain microphone and silence. |
+| [guard-price.md](replaced/guard-price.md) | The guard is told where the removed sound came from; beyond that, only more rooms made it cheaper. |
+| [heads.md](replaced/heads.md) | A head's algebra stays in registers, and between turns a lookout lets it sleep. |

@@ -1,3 +1,5 @@
+*Current.*
+
 # The air: who speaks when, and what is worth asking for again
 
 ## The problem

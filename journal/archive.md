@@ -1,3 +1,5 @@
+*Current. Commit f312ac6 has its scripts in `benchmarks/`.*
+
 # The archive: three independent replicas
 
 ## The problem

@@ -1,3 +1,5 @@
+*Current. Commit f312ac6 has its script in `benchmarks/`.*
+
 # Captions for a hall, and outputs for a desk
 
 The proxy copies every live frame, so whatever else it does can make a frame late. The aim was that 500 readers and all

@@ -1,3 +1,5 @@
+*Current, as a record of version 0.3.*
+
 # The audit of version 0.3
 
 An independent audit listed the promises afresh from the requirements and the documents

@@ -1,3 +1,5 @@
+*Current, as a record of version 0.2. The next audit is [audit-0.3.md](audit-0.3.md).*
+
 # The audit
 
 The project's checker and its simulator were written beside the system, and could share its blind spots. So `audit/`
@@ -73,7 +75,7 @@ frame emitted after 250 ms. Gain under these faults says little, since late fram
 | K | A client that resumed at a new gateway, while an archive server was dead or frozen, waited for its timeouts, and got unmarked frames up to 2.6 s late. | Fixed, a5cf9d1: a new gateway starts with the archive's tail in memory. |
 | L | 15 misses, and one degraded frame that matched by 7.5 dB, came while a node's clock slewed by 130 to 1,050 ppm, mostly after its reboot. The audit allows a stream one rate. | Fixed, 217a692, but for O. |
 | M | A frame "150 ms out of place". | The audit's mistake: interpolation overshot at the edge of its search. Fixed, a252a4b. |
-| N | The guard misjudges a frame: two filtered ones (8.4 and 2.9 dB) and a muted one (4.2) for the second reviewer, and a muted and a filtered one (7.1 and 1.5) for the fourth. | **Open.** The guard is statistical ([guard.md](guard.md)). |
+| N | The guard misjudges a frame: two filtered ones (8.4 and 2.9 dB) and a muted one (4.2) for the second reviewer, and a muted and a filtered one (7.1 and 1.5) for the fourth. | **Open.** The guard is statistical ([guard.md](replaced/guard.md)). |
 | O | Plain frames in a room's first 2.4 s, while room time still ran 60 ppm from its lasting rate, missed by 2.1 and 1.2 dB. With a rate of their own they miss by 0.0 and 0.2. A head holds back an unsteady clock's frame only if it is far above the noise, which a stream so young seems not to know. | Fixed, 5e96bc7; in neither run since. |
 | P | A new gateway never led unless it read all of the archive's tail within one timeout. Found by reading, and reproduced with a 10 Mbit/s link, and with one damaged batch. | Fixed, 72e16fb. |
 | Q | A frame that cannot be found by its own audio is placed between its neighbours, even if one has another reference. One so lay 2.5 samples out. Placed by the frame before, it is 10.5 dB *above* its best microphone. | **Open**, and the audit's mistake. |

@@ -1,3 +1,5 @@
+*Current.*
+
 # The checker
 
 `micmesh check` has to judge a frame to within 1 dB when that frame may be 35 dB clean, on a clock that drifts and slews

@@ -1,3 +1,5 @@
+*Current.*
+
 # The codec: one DCT, one step, and how few bytes will do
 
 ## The problem

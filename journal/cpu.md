@@ -1,3 +1,5 @@
+*Current, except that the heads' figures are those of the filter of version 0.2.*
+
 # What a room costs, and what happens past the limit
 
 ## Where it stands
@@ -46,7 +48,7 @@ The aim was to halve it, and it fell by a sixth. One meeting alone on that machi
 | 5a40251 | 0.248 | 0.258 | 0.204 | 0.137 | 0.131 | 0.069 | 0.037 | 1.08 | 1.50 |
 | edc0165 | 0.199 | 0.219 | 0.141 | 0.136 | 0.116 | 0.066 | 0.031 | 0.91 | 1.12 |
 
-The heads' share is told in [heads.md](heads.md). The cures for the rest were not measured one by one, but for the first:
+The heads' share is told in [heads.md](replaced/heads.md). The cures for the rest were not measured one by one, but for the first:
 
 | Bottleneck | Cure |
 |---|---|

@@ -1,3 +1,5 @@
+*Current.*
+
 # DANSE: nodes with several microphones
 
 **In short.** Three microphones a node beat one on the same air, in 9 rooms of 12 and by 0.2 to 0.6 dB on average. That

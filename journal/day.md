@@ -1,3 +1,5 @@
+*Current.*
+
 # A whole day as the benchmark
 
 **The problem.** The standard rooms are seated crosstalk with still mouths, and read 12 dB. A venue also has keynotes,

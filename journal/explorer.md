@@ -1,3 +1,5 @@
+*Current.*
+
 # The explorer, with faults that last
 
 ## The problem

@@ -1,3 +1,5 @@
+*Current.*
+
 # When a head or the coordinator dies
 
 The protocol is in [docs/protocol-groups.md](../docs/protocol-groups.md). This is why it has that shape. The gateway's
@@ -20,7 +22,7 @@ The first two were rejected on paper, by walking through `scenarios/partitions.t
 A successor has none of its predecessor's fingerprints, which are too large to send. It has their signatures, a few
 hundred bytes each, and knows the talkers again from those. The outside audit found that this was the weak place: a
 successor that doubted a signature founded a second stream for a talker, and the first went mute in mid-turn, breaking
-the 1 dB promise about 95 times in two rooms. [grouping.md](grouping.md) has the cure.
+the 1 dB promise about 95 times in two rooms. [grouping.md](replaced/grouping.md) has the cure.
 
 ## A head: a neighbour stands in
 
@@ -35,7 +37,7 @@ the promise by 1 to 3 dB, because a node that had just rebooted into a busy room
 For its first 12 s, such a reference now also ties its step to the block's own level.
 
 **A wrong guess.** I assumed that a cold filter would be far worse than a warm one, as it was in the prototype. Once
-heads were given the survey's direct paths ([filter.md](filter.md)), a cold head did about as well as a warm stand-in.
+heads were given the survey's direct paths ([filter.md](replaced/filter.md)), a cold head did about as well as a warm stand-in.
 The stand-in stays because it has the signals in hand already and needs no first window, but it is now the first thing
 I would try to remove.
 

@@ -1,3 +1,5 @@
+*Current.*
+
 # First words, and each phrase once
 
 **Problem.** A stream began about a second after its talker, so half of the words in a talker's first 5 s were wrong. And a

@@ -1,3 +1,5 @@
+*Current. Commit f312ac6 has its script in `benchmarks/`.*
+
 # The front door, resuming, and the recorder
 
 All figures are from one 32-core machine that other jobs kept at a load of 12 to 40, so tails vary by 3x between runs.

@@ -1,3 +1,5 @@
+*Current.*
+
 # When the gateway dies: wait for two echoes, or not?
 
 ## The problem

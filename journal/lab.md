@@ -1,3 +1,5 @@
+*Current.*
+
 # The lab: one radio model, two kinds of time
 
 ## The problem

@@ -1,3 +1,5 @@
+*Current.*
+
 # Late frames: why, and which of them need not be
 
 A late frame counts as silence. Against an output that is some 15 dB above its noise, 0.3% of frames late costs 0.4 dB,

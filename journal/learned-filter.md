@@ -1,3 +1,5 @@
+*Current. Commit f312ac6 has its script in `benchmarks/`.*
+
 # A filter for mouths that move
 
 ## The problem

@@ -1,3 +1,5 @@
+*Current. Commit f312ac6 has its scripts in `benchmarks/`.*
+
 # Live audio from nodes and one gateway alone
 
 ## The problem

@@ -1,3 +1,5 @@
+*Current.*
+
 # A working day
 
 Does anything leak, wrap or drift in eight hours? **Not in the one room that has been run that long, and it is a very

@@ -1,3 +1,5 @@
+*Current.*
+
 # Frames straddle blocks
 
 ## The problem
@@ -36,4 +38,4 @@ The awkward part is the fallback, which used to be a signal as it stood. Coding 
 added noise, and made the keepers fetch audio that they had already overheard. So a degraded frame is simply both coded
 blocks, end to end (`dsp/straddle.py`), and the gateway and the keepers build the same bytes from what they hear.
 
-The README has the figures that came of it; [filter.md](filter.md) has what the window did to the filter alone.
+The README has the figures that came of it; [filter.md](replaced/filter.md) has what the window did to the filter alone.

@@ -1,3 +1,5 @@
+*Current.*
+
 # Meetings, mute and access
 
 Version 0.2 recorded whenever it had power, and one token opened every room's history and raw microphones. The designs

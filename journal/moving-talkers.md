@@ -1,3 +1,5 @@
+*Current.*
+
 # Moving talkers
 
 **The problem.** A mouth that sways 3 cm changes what a microphone hears by only 9 dB less than the sound itself, so a

@@ -1,3 +1,5 @@
+*Current. Commit f312ac6 has its scripts in `benchmarks/`.*
+
 # Two rare breaches of the third promise
 
 With no faults, about one room in 25 had one `order_jump`, and a few had an `order_degraded`.

@@ -1,3 +1,5 @@
+*Current.*
+
 # Outside the lab: real sockets, real sound, other people's files
 
 All figures are from simulated rooms with LibriSpeech voices, on a 32-core machine at a load of 15 to 45. No real

@@ -1,3 +1,5 @@
+*Current, as a record of version 0.2.*
+
 # The peers, and how each was tuned
 
 **The problem.** A table in which the peers were set up carelessly proves nothing. So `micmesh bench` gives them every

@@ -1,3 +1,5 @@
+*Current.*
+
 # Protection ahead of loss
 
 A late frame counts as silence, so a late share p holds a stream's SNR under -10 log10(p): 0.2% costs 1.2 dB at an SNR of

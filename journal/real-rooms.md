@@ -1,3 +1,5 @@
+*Current. Commit f312ac6 has its script in `benchmarks/`.*
+
 # Real rooms
 
 **The problem.** Version 0.2 gained 12 dB in our rooms and 4 dB in an ordinary meeting of another simulator, where heads

@@ -1,3 +1,5 @@
+*Current.*
+
 # Simulated rooms
 
 Every figure is measured in these rooms, so they must be no easier than they claim, and cheap enough to make by the

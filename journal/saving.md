@@ -1,3 +1,5 @@
+*Current.*
+
 # Saving: keepers, and the archive behind them
 
 ## The problem

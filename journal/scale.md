@@ -1,3 +1,5 @@
+*Current.*
+
 # The whole venue, on real machines
 
 8-core AMD EPYC virtual machines with 32 GB, an MTU of 1,500, real processes, LibriSpeech, and the scenarios' own faults.
@@ -24,7 +26,7 @@ machine faults only the 1 dB promise was broken, every frame was saved, and on a
 
 **All 308 are one talker's**, in `meeting-9` of `venue-1020`. The room's main talker, with neighbours 1.1 and 1.2 m away,
 came to have two streams, the second founded at 4.8 s. They were never merged, and the first muted much of that voice
-for the rest of the run. Its likely cause was [mended afterwards](walking.md#the-first-word), and the venue not run again. Of the ten in `venue-1800`, seven are
+for the rest of the run. Its likely cause was [mended afterwards](replaced/walking.md#the-first-word), and the venue not run again. Of the ten in `venue-1800`, seven are
 half a second of wrong muting at 46 s in `meeting-12`, which came again in the run with machine faults, and was not traced.
 
 **Against the same rooms alone**, six of the 30, each on a machine of its own: 10.8 dB in the venue and 10.9 alone.

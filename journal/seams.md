@@ -1,3 +1,5 @@
+*Current.*
+
 # Seams: misses of the 1 dB promise that are not the filter's
 
 A *plain* frame is the reference's own signal, so it should be the one kind that cannot miss. But it has no margin. Any

@@ -1,3 +1,5 @@
+*Current, except that [trust.md](trust.md) replaced the one key for a whole room.*
+
 # Security of the radio
 
 The attacker hears everything, can send anything, and has recordings of any earlier day, but not the room's key. Every

@@ -1,3 +1,5 @@
+*Current. Commit f312ac6 has its script in `benchmarks/`.*
+
 # Devices that drop samples
 
 `micmesh separate` fitted each device a start and a drift. A phone that drops a block is then out of step from there on, by 50

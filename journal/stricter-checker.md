@@ -1,3 +1,5 @@
+*Current.*
+
 # What the checker missed, and how the new figures are read
 
 **The problem.** `micmesh check` said that all promises were kept in three runs where they plainly were not: the gateway

@@ -1,3 +1,5 @@
+*Current.*
+
 # Room time
 
 Every node's clock is off by up to 100 ppm, and wanders. The filter needs the *phase* between two nodes to hold still

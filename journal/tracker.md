@@ -1,6 +1,8 @@
+*Current.*
+
 # One tracker in place of 163 conditions
 
-**The problem.** The tracker of [grouping.md](grouping.md) and [walking.md](walking.md) had grown by a rule for each bug,
+**The problem.** The tracker of [grouping.md](replaced/grouping.md) and [walking.md](replaced/walking.md) had grown by a rule for each bug,
 and its rules described seated talkers with ideal microphones. In a real day's rooms it made nine ghosts a room, refused
 loudspeakers, and covered under half of the speech in a room whose responses were measured.
 

@@ -1,3 +1,5 @@
+*Current. Commit f312ac6 has its scripts in `benchmarks/`.*
+
 # Trusting a node no further than need be
 
 In 0.2 a room had one key. Whoever took any node could run a gateway with it, fetch the last minutes from the others, and

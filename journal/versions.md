@@ -1,3 +1,5 @@
+*Current, as a record of versions 0.1 and 0.2.*
+
 # v0.1, and what came after
 
 `v0.1` (c0660e7) was the first version to do the main job from start to finish, with a trained guard. These are real
@@ -13,7 +15,7 @@ processes on 8-core AMD EPYC virtual machines, with LibriSpeech and the scenario
 | | b84679c | 12.3 dB | 167 / 228 ms | 0.33% | 0.54% | 0 | 3.7 |
 
 Most of the difference is in three places: talkers who are no longer mistaken for each other
-([guard.md](guard.md)), 32 ms less look-ahead ([look-ahead.md](look-ahead.md)), and turns on the air ([air.md](air.md)).
+([guard.md](replaced/guard.md)), 32 ms less look-ahead ([look-ahead.md](look-ahead.md)), and turns on the air ([air.md](air.md)).
 Busy rooms cost more than they did, because heads now filter 24 nodes and not 16. Each version was judged by its own
 checker, and the later one has fewer false alarms ([checker.md](checker.md)).
 
@@ -57,7 +59,7 @@ other work; it now and then stops every process for 100 ms or so. The three comm
 
 In the middle column the heads of `lively`, `babble` and `crashes` had to queue in their first seconds, and those rooms
 then ran on three to five heads for most of the run. The 864 misses were one walker's, who was given a second stream
-([walking.md](walking.md)). The `order_degraded` was a fallback that matched its microphone by 7 dB, while the radio
+([walking.md](replaced/walking.md)). The `order_degraded` was a fallback that matched its microphone by 7 dB, while the radio
 was down to 1,500 kbps; it was not traced.
 
 ## Long runs

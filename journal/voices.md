@@ -1,3 +1,5 @@
+*Current.*
+
 # Identity by voice
 
 **Problem.** Identity was the seat. A newcomer inherited the leaver's stream, and two who swapped seats swapped streams.

@@ -1,6 +1,8 @@
+*Replaced by [learned-filter.md](../learned-filter.md).*
+
 # What a head costs
 
-Heads were two thirds of a room's processor time ([cpu.md](cpu.md)), even in a meeting, where 1.3 of 8 have anything
+Heads were two thirds of a room's processor time ([cpu.md](../cpu.md)), even in a meeting, where 1.3 of 8 have anything
 to say. The aim was to halve that for at most 0.2 dB. The filter and guard now take 0.52 to 0.57 of what they did, for
 about 0.1 dB; 0.56 to 0.63 since part of the saving was spent on sound. **The targets for a room are still missed.**
 

@@ -1,3 +1,5 @@
+*Replaced by [tracker.md](../tracker.md).*
+
 # Talkers who walk
 
 **The problem.** Someone who walked while silent came back as a newcomer. Their old stream lived on, mute, and missed the

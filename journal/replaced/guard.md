@@ -1,3 +1,5 @@
+*Replaced by [learned-filter.md](../learned-filter.md).*
+
 # The guard
 
 ## The problem
@@ -101,7 +103,7 @@ The outside audit found that every miss in its calm rooms was a *plain* frame, t
   every band. Plain and degraded frames now lose their rumble too (`dsp/rumble.py`).
 - A stream is born in mid-sentence, so its quietest block so far may be loud, and the codec's step was set by that.
 
-Changes of microphone, clocks and rounding are in [seams.md](seams.md).
+Changes of microphone, clocks and rounding are in [seams.md](../seams.md).
 
 ## What is left
 

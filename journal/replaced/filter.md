@@ -1,3 +1,5 @@
+*Replaced by [learned-filter.md](../learned-filter.md).*
+
 # The Wiener filter
 
 Each head models a frame as a sum of Gaussian classes, one for each talker: a slowly learned *shape* across

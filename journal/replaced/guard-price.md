@@ -1,3 +1,5 @@
+*Replaced by [learned-filter.md](../learned-filter.md).*
+
 # Lowering the guard's price
 
 ## The problem

@@ -1,3 +1,5 @@
+*Replaced by [tracker.md](../tracker.md).*
+
 # Finding the talkers
 
 **The problem.** Nobody knows where the nodes are or how many people talk, and there is air for only a few kbps a node.
