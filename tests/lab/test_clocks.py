@@ -52,6 +52,15 @@ def test_the_microphone_hears_a_tone_on_its_own_clock_within_60_db(
     assert 20 * np.log10(error.std() / expected.std()) < -60
 
 
+def test_each_sound_card_is_late_by_its_own_fixed_time(tmp_path: Path) -> None:
+    soundfile.write(tmp_path / "0.wav", 0.5 * np.eye(1, RATE_HZ, 4000)[0], RATE_HZ)
+    clocks = [Clock(Scenario(), Room(capture_delay_ms=80), node) for node in range(20)]
+    assert 0.06 < np.ptp([clock.capture_delay_s for clock in clocks]) < 0.08
+    microphone = LabMicrophone(Recording(tmp_path), 0, clocks[0], duration_s=1)
+    click = microphone.read(microphone.first_sample, microphone.end_sample).argmax()
+    assert click == pytest.approx(4000 + clocks[0].capture_delay_s * RATE_HZ, abs=2)
+
+
 def test_the_microphone_gives_the_same_clipped_samples_however_it_is_read(tmp_path: Path) -> None:
     soundfile.write(tmp_path / "0.wav", np.random.default_rng(0).uniform(-1, 1, (30_000, 2)), RATE_HZ)
     microphone = LabMicrophone(Recording(tmp_path), 0, Clock(Scenario(), Room(), 0), duration_s=2)

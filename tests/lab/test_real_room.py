@@ -16,11 +16,12 @@ from micmesh.lab.rooms import render
 from micmesh.lab.rooms.cache import evict
 from micmesh.lab.rooms.conversation import plan_turns
 from micmesh.lab.rooms.devices import draw_devices
+from micmesh.lab.rooms.equaliser import equalised
 from micmesh.lab.rooms.layouts import lay_out
 from micmesh.lab.rooms.routes import plan_route
 from micmesh.lab.rooms.sounds import Sounds
 from micmesh.lab.rooms.speech import librispeech_readers
-from micmesh.lab.scenario import Change, Room, parse
+from micmesh.lab.scenario import Change, Layout, Room, parse
 from micmesh.lab.scene import Scene
 from micmesh.lab.scene.propagation import Emission, voice_span
 from micmesh.lab.scene.truth import Glide, Posture, Route
@@ -151,6 +152,40 @@ def test_loudspeakers_are_late_and_loud_and_part_of_the_image(speech: Path) -> N
     assert np.abs(added[:, : start + RATE_HZ // 100]).max() < 1e-5
     np.testing.assert_array_equal(images(loud, 1), images(plain, 1))
     assert db(noises_re_talker(loud)) < -60
+
+
+def test_the_desk_hears_the_amplified_talker_dry_and_the_room_20_db_down(speech: Path) -> None:
+    hall, fed = rendered(speech, pa="presenter"), rendered(speech, pa="presenter", desk_feed=True)
+    desk = fed.truth.desk_node
+    assert desk is not None
+    for talker in 0, 1:
+        assert not np.delete(images(fed, talker) - images(hall, talker), desk, 0).any()
+    assert db(images(fed, 1)[desk]) - db(images(hall, 1)[desk]) == pytest.approx(-20, abs=0.01)
+    feed = images(fed, 0)[desk] - images(hall, 0)[desk] / 10
+    assert np.corrcoef(feed, fed.dry(0, 0, fed.samples))[0, 1] > 0.9999
+
+
+@pytest.mark.parametrize("layout", ["rounds", "boardroom", "classroom"])
+def test_nodes_can_lie_at_one_end_while_forty_talkers_sit_everywhere(layout: Layout) -> None:
+    everywhere, at_one_end = (
+        lay_out(Room(layout=layout, talkers=40, node_spread=spread), default_rng(0)) for spread in (1, 0.33)
+    )
+    assert (len(at_one_end.nodes_m), len(at_one_end.seats_m)) == (60, 40)
+    assert np.ptp(at_one_end.nodes_m, axis=0)[0] < 0.55 * np.ptp(everywhere.nodes_m, axis=0)[0]
+    nearest_m = np.linalg.norm(np.array(at_one_end.seats_m)[:, None] - at_one_end.nodes_m, axis=2).min(axis=1)
+    assert 0.5 <= nearest_m.min() < 1.2 < 4 < nearest_m.max()
+
+
+def test_a_room_with_more_talkers_than_readers_retunes_them(speech: Path) -> None:
+    assert len(set(rendered(speech, 2, talkers=7, nodes=2, layout="boardroom").truth.readers)) == 7
+
+
+def test_equal_voices_share_one_spectrum_and_keep_their_levels() -> None:
+    white = default_rng(0).standard_normal((2, 20 * RATE_HZ), np.float32)
+    voices = [white[0], signal.lfilter([3], [1, -0.8], white[1]).astype(np.float32), np.zeros(1, np.float32)]
+    first, second, _ = equalised(voices)
+    assert db(second) == pytest.approx(db(voices[1]), abs=0.01)
+    assert np.ptp(10 * np.log10(signal.welch(first)[1] / signal.welch(second)[1])[2:-1]) < 2
 
 
 def test_a_roving_microphone_has_one_talker_at_a_time(speech: Path) -> None:

@@ -182,7 +182,7 @@ def test_a_failed_rendering_leaves_no_room_behind(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("keys", "problem"),
     [
-        ({"talkers": 40}, "talkers: 40 is more than"),
+        ({"talkers": 49}, "talkers: 49 is more than the 48"),
         ({"rt60_s": 0.02}, "rt60_s"),
         ({"rt60_s": 9}, "rt60_s"),
         ({"rt60_s": 0.12, "size_m": [25, 4, 2.5], "nodes": 12}, "rt60_s: the nearest"),

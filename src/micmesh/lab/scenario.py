@@ -22,7 +22,7 @@ from micmesh.lab.recording import inspect_recording, read_responses
 
 _LARGEST = 1e9  # keeps out TOML's inf and nan
 _QUIET_END_S = 10  # a repeating fault stops this long before the end
-_NEED_GEOMETRY = ("walks", "restless", "moved_mics_per_min", "lectern_m", "pa")
+_NEED_GEOMETRY = ("walks", "restless", "moved_mics_per_min", "lectern_m", "pa", "node_spread")
 
 Positive: TypeAlias = Annotated[float, Meta(gt=0, le=_LARGEST)]
 NotNegative: TypeAlias = Annotated[float, Meta(ge=0, le=_LARGEST)]
@@ -98,6 +98,10 @@ class Room(_Table, frozen=True):
     moved_mics_per_min: Annotated[float, Meta(ge=0, le=30)] = 0
     lectern_m: Annotated[float, Meta(ge=0, le=100)] = 0
     pa: Literal["none", "presenter", "roving"] = "none"
+    desk_feed: bool = False
+    node_spread: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    capture_delay_ms: Annotated[float, Meta(ge=0, le=1000)] = 0
+    equal_voices: bool = False
     crowd_db: RelativeDb | None = None
     music_db: RelativeDb | None = None
     changes: tuple[Change, ...] = ()
@@ -253,6 +257,7 @@ def _check_room(room: Room, key: str, duration_s: float) -> None:
     for index, bad in enumerate(room.bad_mics):
         _require(bad.node < room.nodes, f"{key}.bad_mics[{index}].node", f"the room has only {room.nodes} nodes")
     _require(room.pa == "none" or room.talkers > 0, f"{key}.pa", "the room has no talkers")
+    _require(not room.desk_feed or room.pa != "none", f"{key}.desk_feed", "goes only with `pa`")
     _require(not room.lectern_m or room.talkers > 0, f"{key}.lectern_m", "the room has no talkers")
     _require(not room.lectern_m or room.lectern_m >= 0.5, f"{key}.lectern_m", "must be 0, or at least 0.5")
     _require(room.lectern_m <= max(room.size_m[:2]) / 2, f"{key}.lectern_m", "is over half the room's length")

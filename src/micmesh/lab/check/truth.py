@@ -1,5 +1,6 @@
 """What the lab knows about a room, in the forms that the checker asks for."""
 
+import math
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -82,5 +83,7 @@ class Truth:
         """The longest that sound takes between two nodes, wherever they are moved to."""
         if self.scene is None or self.room.responses is not None:
             return _UNKNOWN_DISTANCE_M / SPEED_M_S
+        if node != other and self.scene.truth.desk_node in (node, other):  # the desk hears a voice as it is spoken
+            return math.hypot(*self.room.size_m) / SPEED_M_S
         here, there = ([site.mics_m[0] for site in self.scene.truth.sites if site.node == n] for n in (node, other))
         return float(np.linalg.norm(np.array(here)[:, None] - there, axis=2).max()) / SPEED_M_S

@@ -20,6 +20,8 @@ class Clock:
         self._drift = crystal.uniform(-1, 1) * room.drift_ppm * 1e-6
         self._swing = room.wander_ppm * 1e-6 * math.sqrt(2 / len(_WANDER_PERIODS_S))
         self._sines = [(math.tau / crystal.uniform(*span), crystal.uniform(0, math.tau)) for span in _WANDER_PERIODS_S]
+        # How long the station's sound card holds a sample before this clock stamps it.
+        self.capture_delay_s = crystal.uniform(0, room.capture_delay_ms / 1000)
 
     def local_s(self, true_s: float) -> float:
         return self._offset_s + (1 + self._drift) * true_s + self._wandered_s(true_s)

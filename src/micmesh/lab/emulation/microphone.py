@@ -45,7 +45,8 @@ class LabMicrophone:
         return pieces[0] if len(pieces) == 1 else np.concatenate([self._page[:, :0], *pieces], axis=1)
 
     def _convert(self, number: int) -> Samples:
-        start, stop = (self._clock.true_s(page * _PAGE / RATE_HZ) * RATE_HZ for page in (number, number + 1))
+        taken_s = [self._clock.true_s(page * _PAGE / RATE_HZ) for page in (number, number + 1)]
+        start, stop = ((time_s - self._clock.capture_delay_s) * RATE_HZ for time_s in taken_s)
         first, last = math.floor(start) - REACH, math.ceil(stop) + REACH
         if first < self._sound_from or last > self._sound_from + self._sound.shape[1]:
             self._sound, self._sound_from = self._source.recorded(self._node, first, last + _READ_AHEAD), first

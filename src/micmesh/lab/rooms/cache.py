@@ -44,7 +44,8 @@ def folders_for(specs: list[RoomSpec]) -> list[Path]:
             file and hashlib.sha256(Path(file).read_bytes()).hexdigest()
             for file in (room.responses, room.mic_responses)
         ]
-        room = replace(room, responses=None, mic_responses=None, slow_nodes=0.0, standby_gateway=False)
+        room = replace(room, responses=None, mic_responses=None)
+        room = replace(room, capture_delay_ms=0.0, slow_nodes=0.0, standby_gateway=False)  # these make no sound
         voices = [fingerprint(reader) for reader in spec.readers + spec.crowd_readers]
         content = _VERSION, spec.seed, room, spec.samples, voices, measured, spec.sounds.fingerprint()
         return cache_folder() / f"{spec.room.name}-{hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]}"

@@ -69,14 +69,29 @@ def _furnish(room: Room, cleared_m: float, random: Generator) -> Layout:
     furnished = replace(room, size_m=(room.size_m[0] - cleared_m, *room.size_m[1:]))
     tables, nodes_on, table_of = _FURNISH[room.layout](furnished, random)
     tables = [replace(table, centre_m=(table.centre_m[0] + cleared_m, table.centre_m[1])) for table in tables]
-    nodes_m = np.concatenate([_scatter(table, count, random) for table, count in zip(tables, nodes_on, strict=True)])
+    laid = list(zip(tables, nodes_on, strict=True)) if room.node_spread == 1 else _at_one_end(room, tables, random)
+    nodes_m = np.concatenate([_scatter(table, count, random) for table, count in laid])
     seats_m: list[Point] = []
     for table in table_of:
-        seats_m.append(_seat(room, tables[table], nodes_m, seats_m, random))
+        reach_m = NEAREST_NODE_M[1] if tables[table] in dict(laid) else math.inf
+        seats_m.append(_seat(room, tables[table], nodes_m, reach_m, seats_m, random))
     length_m, width_m, height_m = room.size_m
     vents_m = random.uniform(0.1, 0.9, (_VENTS, 3)) * [length_m, width_m, 0] + [0, 0, height_m - 0.1]
     mics_m = [_microphones(node_m, room.mics_per_node, random) for node_m in nodes_m]
     return Layout(tables, mics_m, seats_m, points(vents_m))
+
+
+def _at_one_end(room: Room, tables: list[Table], random: Generator) -> list[tuple[Table, int]]:
+    """The tables that have nodes, and how many each has. Of a room's only table, a part has them."""
+    end = int(random.choice([-1, 1]))
+    if len(tables) > 1:
+        count = max(1, round(room.node_spread * len(tables)))
+        laid = sorted(tables, key=lambda table: end * table.centre_m[0])[:count]
+        return list(zip(laid, _shared_out(room.nodes, count), strict=True))
+    (table,) = tables
+    bare_m = np.multiply(table.size_m, np.eye(2)[np.argmax(table.size_m)]) * (1 - room.node_spread)
+    (x, y), (length_m, width_m) = (table.centre_m + end * bare_m / 2).tolist(), (table.size_m - bare_m).tolist()
+    return [(Table((x, y), (length_m, width_m), table.round), room.nodes)]
 
 
 def points(rows: Floats) -> list[Point]:
@@ -150,12 +165,12 @@ def _scatter(table: Table, count: int, random: Generator) -> Floats:
     return np.column_stack([table.centre_m + offsets.T * table.size_m, heights_m])
 
 
-def _seat(room: Room, table: Table, nodes_m: Floats, others_m: list[Point], random: Generator) -> Point:
-    for elbow_room_m in np.repeat([0.9, 0.6, 0.4], 500):
+def _seat(room: Room, table: Table, nodes_m: Floats, reach_m: float, others_m: list[Point], random: Generator) -> Point:
+    for elbow_room_m in np.repeat([0.9, 0.6, 0.4, 0.25], 500):
         seat_m = np.append(_beside(table, random), random.uniform(*_MOUTH_HEIGHTS_M))
         nearest_m = np.linalg.norm(nodes_m - seat_m, axis=1).min()
         apart = all(math.dist(seat_m, other_m) >= elbow_room_m for other_m in others_m)
-        if apart and clear_of_walls(room, seat_m) and NEAREST_NODE_M[0] <= nearest_m <= NEAREST_NODE_M[1]:
+        if apart and clear_of_walls(room, seat_m) and NEAREST_NODE_M[0] <= nearest_m <= reach_m:
             return points(seat_m[None])[0]
     raise InputError(f"room {room.name}: talkers: only {len(others_m)} fit near a node; raise nodes or size_m")
 

@@ -70,7 +70,7 @@ def best_level(folder: Path, truth: Truth, talker: int) -> float:
     if truth.room.responses is not None:
         by_distance = np.argsort(-speech_gains(np.load(fixed_file(folder, talker))[:, 0])).tolist()
     levels = [0.0]
-    for node in [node for node in by_distance if truth.gains[node][0]][:_LEVEL_NODES]:
+    for node in [node for node in by_distance if truth.gains[node][0] and node != truth.desk_node][:_LEVEL_NODES]:
         image = np.concatenate([voices.image(talker, node, turn.start, turn.stop) for turn in turns])
         levels.append(float(image.std()) / truth.gains[node][0])
     return max(levels)

@@ -22,7 +22,7 @@ from micmesh.lab.rooms.noise import SCRATCH, best_level, find_levels, write_vent
 from micmesh.lab.rooms.responses import write_loudspeakers, write_measured, write_reflections
 from micmesh.lab.rooms.sounds import Sounds
 from micmesh.lab.rooms.spec import RoomSpec
-from micmesh.lab.rooms.speech import Reader, librispeech_readers
+from micmesh.lab.rooms.speech import Reader, RetunedReader, librispeech_readers
 from micmesh.lab.rooms.staging import stage
 from micmesh.lab.rooms.synthetic import synthetic_readers
 from micmesh.lab.rooms.workers import job_limit, start_workers
@@ -34,6 +34,8 @@ from micmesh.lab.scene.voices import EMISSIONS_KEPT
 
 _STRETCH_CHUNKS = 10  # about 15 s: a worker's task
 _CROWD_READERS = 6
+_RETUNED_SPEEDS = (1.12, 0.89, 1.25)  # at which the readers come again, in a room with more talkers than readers
+_TURNS_PER_CHUNK = 4  # at most, beyond `at_once`: those that start or end within a chunk
 _MICS_PER_JOB = 8  # a smaller room is done sooner than more workers are started
 
 
@@ -63,16 +65,15 @@ def render(
 
 def _spec(scenario: Scenario, room: Room, readers: Sequence[Reader], sounds: Sounds) -> RoomSpec:
     check_rt60(room)
-    if room.talkers > len(readers):
-        raise InputError(f"room {room.name}: talkers: {room.talkers} is more than the {len(readers)} voices there are")
+    cast = [readers[reader] for reader in random_for(scenario.seed, room.name, "voices").permutation(len(readers))]
+    voices = [*cast, *(RetunedReader(reader, speed) for speed in _RETUNED_SPEEDS for reader in cast)]
+    if room.talkers > len(voices):
+        raise InputError(f"room {room.name}: talkers: {room.talkers} is more than the {len(voices)} voices there are")
     samples = math.ceil(scenario.duration_s * RATE_HZ)
     if 2 * samples * room.mics_per_node > MAX_WAV_BYTES:
         raise InputError(f"room {room.name}: duration_s: a node's recording would be too long for a WAV file")
-    cast = random_for(scenario.seed, room.name, "voices").permutation(len(readers))
-    talkers = [readers[reader] for reader in cast[: room.talkers]]
-    crowd = (
-        [] if room.crowd_db is None else [readers[reader] for reader in np.roll(cast, -room.talkers)[:_CROWD_READERS]]
-    )
+    talkers = voices[: room.talkers]
+    crowd = [] if room.crowd_db is None else (cast[room.talkers :] + cast[: room.talkers])[:_CROWD_READERS]
     has_sounds = room.clatter_per_min or room.applause_per_min or room.music_db is not None
     return RoomSpec(scenario.seed, room, samples, talkers, crowd, sounds if has_sounds else Sounds())
 
@@ -113,7 +114,8 @@ def _render_all(specs: dict[Path, RoomSpec]) -> None:
 def _stretches(spec: RoomSpec) -> list[range]:
     chunks = range(math.ceil(spec.samples / CHUNK))
     # Every node needs every talker's emissions, so all of a stretch's must stay in memory.
-    length = max(1, min(_STRETCH_CHUNKS, EMISSIONS_KEPT // max(spec.room.talkers, 1)))
+    heard = min(spec.room.talkers, math.ceil(spec.room.at_once) + _TURNS_PER_CHUNK)
+    length = max(1, min(_STRETCH_CHUNKS, EMISSIONS_KEPT // max(heard, 1)))
     return [chunks[first : first + length] for first in chunks[::length]]
 
 

@@ -16,11 +16,12 @@ from micmesh.lab.scene.propagation import DEVICE_TAPS, RESPONSE_SCALE
 from micmesh.lab.scene.truth import Truth
 from micmesh.lab.scene.voices import fixed_file, reflections_file
 
+ROOM_AT_DESK = 0.1  # the gain of the node at the mixing desk, for all but the desk's own signal
 _PA_DELAY_S = (0.010, 0.020)
 _PA_OVER_TALKER_DB = 10
 _PA_BAND_HZ = ((80, 180), (5000, 7500))  # ranges of a ceiling loudspeaker's two corners
 _SPEECH_SPECTRUM = signal.butter(1, (150, 800), "bandpass", fs=RATE_HZ, output="sos")
-_MEASURED_BEST_GAIN = 1.5  # what a simulated talker has at its nearest node
+_BEST_GAIN = 1.5  # what a simulated talker has at its nearest node
 
 
 class Responses:
@@ -86,8 +87,9 @@ def write_loudspeakers(folder: Path, truth: Truth, image_sources: ImageSources, 
     amplified, unamplified = responses.from_ceiling(random), responses.to_all(truth.layout.seats_m[:1])
     gain = speech_gains(unamplified).mean() / speech_gains(amplified).mean() * 10 ** (_PA_OVER_TALKER_DB / 10)
     delay = round(random.uniform(*_PA_DELAY_S) * RATE_HZ)
-    delayed = np.pad(amplified[..., :-delay], ((0, 0), (0, 0), (delay, 0)))
-    np.save(fixed_file(folder, None), delayed * np.sqrt(gain))
+    delayed = np.pad(amplified[..., :-delay], ((0, 0), (0, 0), (delay, 0))) * np.sqrt(gain)
+    delayed[[site.node == truth.desk_node for site in truth.sites], :, 0] += _BEST_GAIN / ROOM_AT_DESK
+    np.save(fixed_file(folder, None), delayed)
 
 
 def write_measured(folder: Path, room: Room) -> None:
@@ -96,7 +98,7 @@ def write_measured(folder: Path, room: Room) -> None:
     measured = read_responses(Path(room.responses))[: room.talkers, : room.nodes]
     measured = np.pad(measured, ((0, 0), (0, 0), (0, DEVICE_TAPS)))
     best = speech_gains(measured).max(axis=1)
-    gain = _MEASURED_BEST_GAIN / np.sqrt(np.median(best)) if best.any() else 1
+    gain = _BEST_GAIN / np.sqrt(np.median(best)) if best.any() else 1
     devices = load_devices(folder)
     for talker, responses in enumerate(measured * gain):
         if devices is not None:

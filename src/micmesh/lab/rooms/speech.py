@@ -8,6 +8,7 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 import soundfile
+import soxr
 from numpy.random import Generator
 from scipy.ndimage import median_filter, uniform_filter1d
 
@@ -87,6 +88,25 @@ class LibriSpeechReader:
             if texts and file.stem not in texts:
                 raise InputError(f"--speech: {file} has no line in a .trans.txt beside it")
         return [(file, texts.get(file.stem, "")) for file in files]
+
+
+@dataclass(frozen=True)
+class RetunedReader:
+    """Another person, made by playing a reader faster or slower, which moves pitch and formants together."""
+
+    reader: Reader
+    speed: float
+
+    @property
+    def name(self) -> str:
+        return f"{self.reader.name}x{self.speed:g}"
+
+    def fingerprint(self) -> str:
+        return f"{self.reader.fingerprint()} {self.speed}"
+
+    def utterances(self, random: Generator) -> Iterator[Utterance]:
+        for samples, text in self.reader.utterances(random):
+            yield Utterance(soxr.resample(samples, self.speed, 1), text)
 
 
 def librispeech_readers(folder: Path) -> Sequence[LibriSpeechReader]:

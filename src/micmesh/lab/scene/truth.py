@@ -150,6 +150,7 @@ class Truth(msgspec.Struct, frozen=True, dict=True):
     moves: list[Move] = []  # in order of start
     disturbances: list[Disturbance] = []
     readers: list[str] = []  # by talker: whose voice it has
+    desk_node: int | None = None  # the node that is plugged into the mixing desk
 
     @cached_property
     def sites(self) -> list[Site]:
