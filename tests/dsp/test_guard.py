@@ -46,7 +46,7 @@ def test_a_pause_is_filtered_and_only_a_longer_silence_is_muted() -> None:
 def test_a_resting_stream_opens_at_a_lower_risk_while_its_talker_may_be_speaking_elsewhere() -> None:
     def least_risk_that_opens(elsewhere: bool) -> float:
         for risk in np.geomspace(1e-6, 0.9, 40):
-            guard = Guard(1)
+            guard = Guard(1, silent_rests=False)
             for _ in range(20):
                 guard.decide(between_turns())
             doubtful = replace(between_turns(), outlook=outlook_of([1e-4, 0.04, 0.2, 1e-4, 1], [risk] * 4))
@@ -55,6 +55,15 @@ def test_a_resting_stream_opens_at_a_lower_risk_while_its_talker_may_be_speaking
         return 1.0
 
     assert 2 * least_risk_that_opens(elsewhere=True) < least_risk_that_opens(elsewhere=False) < 1
+
+
+def test_a_resting_stream_is_silent_whatever_the_risk() -> None:
+    guard = Guard(1)
+    for _ in range(20):
+        guard.decide(between_turns())
+    doubtful = replace(between_turns(), active=0.3, outlook=outlook_of([1e-4, 0.04, 0.2, 1e-4, 1], [0.3] * 4))
+    assert guard.decide(doubtful, elsewhere=True).samples is None
+    assert guard.decide(estimate_at(0.1, 0)).filtered
 
 
 def test_a_frame_with_no_reference_is_muted_only_between_turns() -> None:

@@ -29,12 +29,14 @@ def open_radio(arguments: argparse.Namespace, name: bytes, local_s: Callable[[in
 def add_caution(parser: argparse.ArgumentParser, default: float = 1.0) -> None:
     meaning = "trades gain for the 1 dB promise: more is safer, 0 is no guard (default: %(default)g)"
     parser.add_argument("--caution", type=float, default=default, help=meaning)
+    meaning = "between its talker's turns a stream is silent, or open to its microphone when in doubt (%(default)s)"
+    parser.add_argument("--rests", choices=["silent", "open"], default="silent", help=meaning)
 
 
 def settings_from(arguments: argparse.Namespace) -> NodeSettings:
     if not 0 <= arguments.caution < 1000:
         raise InputError("--caution must be 0 or more; 1 keeps the promise")
-    return NodeSettings(caution=arguments.caution)
+    return NodeSettings(caution=arguments.caution, silent_rests=arguments.rests == "silent")
 
 
 def log_level(arguments: argparse.Namespace) -> int:

@@ -30,8 +30,8 @@ class GuardDecision:
 
 
 class Guard:
-    def __init__(self, caution: float) -> None:
-        self._policy = Policy(caution)
+    def __init__(self, caution: float, silent_rests: bool = True) -> None:
+        self._policy = Policy(caution, silent_rests)
         self._floor = NoiseFloor()
         self._blocks = 0
         self._depth = 1.0

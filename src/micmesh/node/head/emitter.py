@@ -51,7 +51,8 @@ class Emitter:
         if assignment.groups:
             self._forget_the_moved(plan)
         streams = [group.stream for group in assignment.groups]
-        self._guards = {stream: self._guards.get(stream) or Guard(self._settings.caution) for stream in streams}
+        caution, silent_rests = self._settings.caution, self._settings.silent_rests
+        self._guards = {stream: self._guards.get(stream) or Guard(caution, silent_rests) for stream in streams}
 
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
