@@ -1,4 +1,4 @@
-"""A meeting's chair, who mutes the room and has talkers left out or erased, whatever faults are striking just then."""
+"""A meeting's chair, who mutes the room and has talkers erased, whatever faults are striking just then."""
 
 import asyncio
 import json
@@ -18,16 +18,16 @@ _POLL_S = 0.25
 @dataclass(frozen=True)
 class Order:
     at_s: float
-    do: str  # mute, unmute, leave_out or erase
+    do: str  # mute, unmute or erase
 
 
 def draw_orders(index: int, duration_s: float, seed: int) -> list[Order]:
-    """Every other room is muted three times, and has one talker erased or left out. The rest are left alone."""
+    """Every other room is muted three times, and has one talker erased. The rest are left alone."""
     if index % 2 == 0:
         return []
     draw = random.Random(f"{seed} {index}")
     third_s = (duration_s - QUIET_END_S - 15) / 3
-    orders = [Order(15 + draw.uniform(1, 3) * third_s, ("erase", "leave_out")[(index // 2 + seed) % 2])]
+    orders = [Order(15 + draw.uniform(1, 3) * third_s, "erase")]
     for third in range(3):
         at_s = 15 + (third + draw.uniform(0, 0.7)) * third_s
         orders += [Order(at_s, "mute"), Order(at_s + draw.choice([0.02, 0.1, 0.2]) * third_s, "unmute")]
@@ -48,7 +48,6 @@ class Chair:
         method, path, body = {
             "mute": ("POST", "/mute", None),
             "unmute": ("POST", "/unmute", None),
-            "leave_out": ("PATCH", f"/talkers/{talker}", {"left_out": True}),
             "erase": ("DELETE", f"/talkers/{talker}", None),
         }[order.do]
         line = {"type": order.do, "talker": talker, "path": path, "sent_at": time.time()}

@@ -1,4 +1,4 @@
-"""What the chair's orders promise: a muted room is not heard, and an erased or left-out talker is not kept."""
+"""What the chair's orders promise: a muted room is not heard, and an erased talker is not kept."""
 
 import math
 from collections.abc import Iterator
@@ -28,10 +28,9 @@ class Orders:
         self.given = [line for line in record.minutes if line["type"] != "meeting" and line["status"] != 404]
         self.mutes = [self._mute(order) for order in self.given if order["type"] == "mute"]
         self.erased: dict[str, float] = {}  # stream: when the meeting first showed it as due to go
-        self.left_out: dict[str, float] = {}  # stream: when the gateway had confirmed that
         self._erasures_at: list[float] = []
         for order in self.given:
-            if order["type"] in ("erase", "leave_out"):
+            if order["type"] == "erase":
                 self._follow_talker(order)
 
     @property
@@ -59,16 +58,14 @@ class Orders:
         return next((float(line["received_at"]) for line in later if line["answer"].get("confirmed")), math.inf)
 
     def _follow_talker(self, order: Json) -> None:
-        """A stream that is recognised as theirs only later is erased, even if they were only left out."""
-        spared = set(order["streams"]) if order["type"] == "leave_out" else set()
-        self.left_out |= dict.fromkeys(order["streams"], self._confirmed_at(order))
+        """A stream that is recognised as theirs only later is erased too."""
         for line in self._minutes:
             if line["received_at"] >= order["received_at"]:
                 talkers = line["answer"].get("talkers", {}).values()
                 theirs = {
                     s for talker in talkers if {*talker["streams"]} & {*order["streams"]} for s in talker["streams"]
                 }
-                for stream in theirs - spared - self.erased.keys():
+                for stream in theirs - self.erased.keys():
                     self.erased[stream] = line["received_at"]
                     self._erasures_at.append(line["received_at"])
 
@@ -85,8 +82,6 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
                 if _touches(frame, since + _STAMP_S, mute.lifted_at - _STAMP_S, slack_s=0):
                     span = f"{since - record.started_at:.2f} to {mute.lifted_at - record.started_at:.2f} s"
                     yield Breach("muted_but_kept" if kept else "muted_but_heard", f"{name}; muted from {span}")
-            if frame.captured_at > orders.left_out.get(frame.stream, math.inf) + _STAMP_S:
-                yield Breach("left_out_but_heard", name)
             if frame.stream in orders.erased:
                 if kept:
                     yield Breach("erased_but_kept", name)

@@ -95,7 +95,6 @@ def judge(record: Record, truth: Truth) -> Verdict:
         "orders": len(orders.given),
         "token_trials": len(record.token_trials),
         "token_frames": sum(len(line.get("captured_at", ())) for line in record.token_trials),
-        "left_out_heard": _heard_again(streams_of, orders),
         "snr_checked": snr_checked,
     }
     return Verdict(breaches, counts, gains(late_too=False), gains(late_too=True))
@@ -105,13 +104,3 @@ def _backfill(frames: list[Frame]) -> int:
     """How many degraded frames open the stream from before it was first heard of."""
     found_at = min(frames[0].emitted_at, frames[0].captured_at + _BACKFILL_S)
     return len(list(takewhile(lambda frame: frame.degraded and frame.captured_at < found_at, frames)))
-
-
-def _heard_again(streams_of: dict[int | None, list[list[Placed]]], orders: Orders) -> int:
-    """Audible frames of a left-out talker, in later streams that were never recognised as theirs."""
-    heard = 0
-    for talker, streams in streams_of.items():
-        frames = [placed.frame for stream in streams for placed in stream if talker is not None]
-        since = min((orders.left_out.get(frame.stream, math.inf) for frame in frames), default=math.inf)
-        heard += sum(f.captured_at > since and any(f.pcm) and f.stream not in orders.erased for f in frames)
-    return heard

@@ -201,7 +201,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, properties: { name: { type: string, maxLength: 80 }, channel: { type: integer, minimum: 1, maximum: 16 }, left_out: { type: boolean } } }
+            schema: { type: object, properties: { name: { type: string, maxLength: 80 }, channel: { type: integer, minimum: 1, maximum: 16 } } }
       responses: *the_meeting
     delete:
       summary: Erase all that a talker said in the meeting.
@@ -321,8 +321,8 @@ components:
             properties:
               streams: { type: array, items: { type: string } }
               name: { type: string }
-              left_out: { type: boolean }
               erased: { type: boolean }
         confirmed: { type: boolean }
-        unmuted_nodes: { type: array, items: { type: integer } }
+        nodes: { type: [integer, "null"] }
+        unmuted_nodes: { type: object, additionalProperties: { type: string } }
         erasing: { type: boolean }

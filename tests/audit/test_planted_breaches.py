@@ -159,7 +159,6 @@ BAD_WITNESSES: list[tuple[str, Callable[[Record], object]]] = [
     ("progress", lambda record: setattr(record, "duration_s", 60)),
     ("muted_but_heard", lambda record: _order(record, "mute", 1.5)),
     ("muted_but_kept", lambda record: _order(record, "mute", 1.5, confirmed=False)),
-    ("left_out_but_heard", lambda record: _order(record, "leave_out", 1.5)),
     ("erased_but_kept", lambda record: _order(record, "erase", 9)),
     ("erased_but_served", lambda record: _order(record, "erase", -9)),
     ("access_unlogged", lambda record: _order(record, "mute", 9)),

@@ -22,7 +22,8 @@ from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent, extent_up_to
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.lab.emulation.keys import LabKeys
-from micmesh.protocol.link import Link
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import ListeningState, Muted
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.proxy.server import Venue, serve_proxy
@@ -37,6 +38,19 @@ def tone(stream: str, seq: int) -> bytes:
     return b"" if seq % 64 >= 48 else to_audio(0.05 * np.sin(2 * np.pi * (200 + 50 * (int(stream) % 20)) * at))
 
 
+class _PromptNodes(ListeningAnnouncer):
+    """All but the room's deaf nodes confirm a mute at once."""
+
+    def __init__(self, room: "ScriptedRoom", link: Link) -> None:
+        super().__init__(link, Timekeeper(link, Random(0)))
+        self._room = room
+
+    def set(self, state: ListeningState, now_s: float, *, is_hearsay: bool = False) -> None:
+        super().set(state, now_s, is_hearsay=is_hearsay)
+        for node in self.unmuted_nodes().keys() - self._room.deaf_nodes:
+            self.receive(Heard(node, Muted(state.revision), now_s))
+
+
 class ScriptedRoom:
     """Stands in for the core: frames are published at once, and all else only when its batch is in the archive."""
 
@@ -47,6 +61,7 @@ class ScriptedRoom:
         self.archive: list[Batch] = []
         self.archive_is_up = True
         self.archive_is_frozen = False
+        self.deaf_nodes: set[int] = set()
         self.history: list[Event] = []
         self._next_seq: dict[str, int] = {}
         self._epoch = 0
@@ -57,8 +72,7 @@ class ScriptedRoom:
         """A new gateway knows only the archive, and the frames that the nodes still hold."""
         self.recent = Recent()
         self.monitor = Monitor(self.name, Link(GATEWAY_ID, self.keys, Random(0)), self.recent, Alarms())
-        link = Link(GATEWAY_ID, self.keys, Random(0))
-        self.listening = ListeningAnnouncer(link, Timekeeper(link, Random(0)))
+        self.listening = _PromptNodes(self, Link(GATEWAY_ID, self.keys, Random(self.now)))
         self.now += 0.001
         first = max(len(self.archive) - tail_batches, 0)
         self.recent.open(Tail(self.archive[first:], self.archive[first - 1] if first else None), self.now)

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.common import RATE_HZ, Samples
-from micmesh.events import End, Event, Frame
+from micmesh.events import Event, Frame
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.stamps import listening_stamp
 from micmesh.lab.emulation.equipment import SoundCard
@@ -130,39 +130,35 @@ def test_a_node_that_misses_the_whole_mute_is_named_and_none_of_its_sound_is_pub
         room.world.run_until(MUTED_S - 0.1)
         node = room.world.processes[room.frames(0, 99)[-1].reference].station
         own_step, node.step = node.step, step  # type: ignore[method-assign, assignment]
-        room.world.at(UNMUTED_S - 1, lambda: unmuted.extend(room.announcer.unmuted_nodes(STARTED_AT + UNMUTED_S - 1)))
+        room.world.at(UNMUTED_S - 1, lambda: unmuted.extend(room.announcer.unmuted_nodes()))
 
     room = played(scene, None, deafen)
     assert unmuted == [room.frames(0, MUTED_S)[-1].reference]
     assert not room.frames(MUTED_S - 0.064, UNMUTED_S) and room.frames(UNMUTED_S, 99)
 
 
-def test_a_stream_that_is_left_out_ends_and_does_not_come_back(scene: Scene) -> None:
+def test_every_node_confirms_a_mute_within_a_second_and_none_does_to_a_gateway_that_is_cut_off(scene: Scene) -> None:
     room = Room(scene, None)
-    room.world.run_until(3)
-    stream = room.frames(0, 99)[-1].stream
-    room.announcer.set(ListeningState(9, "m", STARTED_AT, None, (int(stream),)), STARTED_AT + 3)
-    room.world.run_until(7)
-    assert not room.frames(3.3, 99)
-    assert [event.stream for event in room.events if isinstance(event, End)] == [stream]
+    room.world.run_until(MUTED_S + 0.001)
+    assert len(room.announcer.unmuted_nodes()) == 5
+    room.world.run_until(MUTED_S + 1)
+    assert not room.announcer.unmuted_nodes()
+
+    room.strike(Fault(at_s=UNMUTED_S + 1, do="partition", target="gateway", for_s=2))
+    room.tell(UNMUTED_S + 1.5, 5, UNMUTED_S, UNMUTED_S + 1.5)
+    room.world.run_until(UNMUTED_S + 2.9)
+    assert len(room.announcer.unmuted_nodes()) == 5
+    room.world.run_until(UNMUTED_S + 5)
+    assert not room.announcer.unmuted_nodes()
 
 
-def test_a_talker_who_is_left_out_stays_out_after_a_mute_and_a_new_gateway_and_is_forgotten_with_the_meeting(
-    scene: Scene,
-) -> None:
+def test_the_nodes_keep_their_talkers_through_a_mute_and_forget_them_with_the_meeting(scene: Scene) -> None:
     room, plans = Room(scene, None), list[Any]()
     room.world.before_effect.append(lambda _, it: plans.append(it.fields) if isinstance(it, Note) else None)
-    room.world.run_until(3)
-    left_out = (int(room.frames(0, 99)[-1].stream),)
-    room.tell(3, 11, 0, None, left_out=left_out)
-    room.tell(4, 12, 0, 4, left_out=left_out)
-    room.tell(8, 13, 8, None, left_out=left_out)
-    room.strike(Fault(at_s=9, do="kill", target="gateway", for_s=0.5, disk="empty"))
-    room.tell(13, 14, 8, 13, meeting="")
-    room.world.run_until(13)
-    assert [plan["groups"] for plan in plans if "groups" in plan][-1].keys() == {str(left_out[0])}
-    room.world.run_until(20)
-    assert not room.frames(3.3, 99)
+    room.tell(UNMUTED_S - 1, 5, 0, MUTED_S, meeting="")
+    room.world.run_until(UNMUTED_S - 1.1)
+    assert [plan["groups"] for plan in plans if "groups" in plan][-1]
+    room.world.run_until(UNMUTED_S + 6)
     assert not [plan["groups"] for plan in plans if "groups" in plan][-1]
 
 

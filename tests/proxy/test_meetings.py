@@ -41,7 +41,7 @@ class Archive:
 @pytest.fixture(autouse=True)
 def archive(monkeypatch: pytest.MonkeyPatch) -> Archive:
     monkeypatch.setattr(Servers, "delete", (archive := Archive()).delete)
-    for name in ("_TELL_EVERY_S", "_TELL_AGAIN_S", "_SWEEP_EVERY_S", "_STREAMS_END_S"):
+    for name in ("_TELL_EVERY_S", "_TELL_AGAIN_S", "_SWEEP_EVERY_S"):
         monkeypatch.setattr(reconciler, name, 0.02)
     return archive
 
@@ -123,18 +123,26 @@ def test_a_mute_that_reaches_no_gateway_says_so_and_what_was_saved_meanwhile_is_
     asyncio.run(story())
 
 
-def test_a_talker_who_is_left_out_stays_out_under_a_new_stream_id(archive: Archive) -> None:
+def test_a_mute_is_confirmed_only_by_every_node_and_what_another_gateway_saved_meanwhile_is_erased(
+    archive: Archive, capsys: pytest.CaptureFixture[str]
+) -> None:
     async def story() -> None:
         async with venue(room := ScriptedRoom(), lab_opens_at=None) as access:
             await opening(client := Client(access.url))
-            await speak(room, client, "701", "702")
-            await client.request("PATCH", *CURRENT, "talkers", "2", body={"left_out": True})
-            assert list(room.listening.state.left_out) == [702] and not archive.tombstones
-            room.link("703", "702")
-            await speak(room, client, "703")
+            room.deaf_nodes, link = {4}, room.listening._link
+            assert await asyncio.to_thread(main, ["meeting", "mute", "aspen", "--url", access.url]) == 0
+            assert "Muted on 5 of 6 nodes. These may still be listening: node-4." in capsys.readouterr().err
+            assert not (await client.request("POST", *CURRENT, "close"))["confirmed"] and not archive.tombstones
+            link.boot += 1  # another gateway answers, with no pause that the proxy could notice
+            took_over_at = time.time()
             await until(lambda: archive.tombstones)
-            assert list(room.listening.state.left_out) == [702, 703]
-            assert {tombstone.stream for tombstone in archive.tombstones} == {703}
+            assert (
+                archive.tombstones[0].start == room.listening.state.stop and took_over_at < archive.tombstones[0].stop
+            )
+            assert (await client.request("GET", "rooms"))["meetings"]["aspen"]["unmuted_nodes"] == {"4": "node-4"}
+            room.deaf_nodes = set()
+            while (await client.request("GET", "rooms"))["meetings"]:
+                await asyncio.sleep(0.01)
 
     asyncio.run(story())
 

@@ -33,8 +33,6 @@ _ACTIONS = {
     "invite": "print the address and the QR code of the meeting's captions",
     "name": "name a talker",
     "channel": "put a talker on a numbered channel of the outputs",
-    "leave-out": "publish and save nothing more of a talker",
-    "take-in": "undo leave-out, from now on",
     "find": "list the meetings whose title, room, date or talkers have all of these words",
     "export": "download a meeting: each talker's audio, and a transcript",
     "erase": "erase a talker from a meeting",
@@ -51,7 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("words", nargs="*", metavar="WORD")
         else:
             add("room", metavar="ROOM")
-        if action in ("name", "channel", "leave-out", "take-in", "erase"):
+        if action in ("name", "channel", "erase"):
             add("talker", metavar="TALKER")
         if action in ("show", "name", "export", "erase", "delete"):
             add("--id", help="of the meeting (default: the one that is open)")
@@ -101,8 +99,6 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
             return await client.request("GET", *path)
         case "name" | "channel" as key:
             return await client.request("PATCH", *path, *talker, body={key: getattr(arguments, key)})
-        case "leave-out" | "take-in":
-            return await client.request("PATCH", *path, *talker, body={"left_out": arguments.action == "leave-out"})
         case "erase" | "delete":
             if not arguments.yes:
                 title, whom = (await client.request("GET", *path))["title"], f"talker {talker[1]}" if talker else "all"
@@ -129,9 +125,10 @@ def _line(meeting: dict[str, Any]) -> str:
 def _show(meeting: dict[str, Any]) -> None:
     print(_line(meeting))
     for number, talker in meeting["talkers"].items():
-        fate = "erased" if talker.get("erased") else "left out" if talker.get("left_out") else ""
+        fate = "erased" if talker.get("erased") else ""
         print(f"  talker {number}\tchannel {talker.get('channel', '-')}\t{talker.get('name', '')}\t{fate}".rstrip())
-    if not meeting["confirmed"]:
+    if unmuted := meeting["unmuted_nodes"]:
+        muted = f"Muted on {meeting['nodes'] - len(unmuted)} of {meeting['nodes']} nodes."
+        print(f"{muted} These may still be listening: {', '.join(unmuted.values())}.", file=sys.stderr)
+    elif not meeting["confirmed"]:
         print("The room's gateway has not confirmed this yet, so its nodes may still be listening.", file=sys.stderr)
-    if nodes := meeting["unmuted_nodes"]:
-        print(f"These nodes are still sending sound: {', '.join(map(str, nodes))}.", file=sys.stderr)

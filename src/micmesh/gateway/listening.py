@@ -1,4 +1,4 @@
-"""Tells the nodes whether the room may listen, and keeps out the sound of any node that has not heard."""
+"""Tells the nodes whether the room may listen, notes which have confirmed a mute, and keeps out the others' sound."""
 
 import math
 from collections.abc import Callable
@@ -12,16 +12,18 @@ from micmesh.protocol.messages import (
     Listening,
     ListeningReply,
     ListeningState,
+    Muted,
     Signal,
     Sketches,
     Topic,
 )
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.security.roster import Member
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _REPEAT_EVERY_S = 2.0
 _URGENT_REPEATS = 4  # of a change, a slot apart, which is longer than a spell of loss
-_UNMUTED_SHOWN_S = 3.0
+_MOST_URGENT_REPEATS = 16  # of a mute, while some node has not confirmed it
 
 
 class ListeningAnnouncer:
@@ -35,7 +37,7 @@ class ListeningAnnouncer:
         self._may_announce = False
         self._urgent_repeats = 0
         self._sent_at_s = -math.inf
-        self._unmuted_at_s: dict[int, float] = {}  # when each node last sent sound that it should not have had
+        self._muted: set[int] = set()  # nodes that have confirmed this revision, and have sent no sound since
 
     @property
     def first_slot(self) -> int:
@@ -49,15 +51,26 @@ class ListeningAnnouncer:
             self._may_announce = not is_hearsay or state.stop is not None
         if state.revision <= before.revision:
             return
-        self.state, self._urgent_repeats, self._sent_at_s = state, _URGENT_REPEATS, -math.inf
+        self.state, self._sent_at_s, self._muted = state, -math.inf, set()
+        self._urgent_repeats = _URGENT_REPEATS if state.stop is None else _MOST_URGENT_REPEATS
         self._started_at_s = min(state.start, now_s)
         self.stopped_at_s = math.inf if state.stop is None else min(state.stop, now_s)
         if state.ends(before.meeting):
             for hook in self.meeting_ended:
                 hook()
 
-    def unmuted_nodes(self, now_s: float) -> list[int]:
-        return sorted(node for node, at_s in self._unmuted_at_s.items() if now_s - at_s < _UNMUTED_SHOWN_S)
+    @property
+    def members(self) -> tuple[Member, ...]:
+        return self._link.keys.roster.members
+
+    @property
+    def boot(self) -> int:
+        """Differs for each start of each gateway."""
+        return self._link.boot
+
+    def unmuted_nodes(self) -> dict[int, str]:
+        """The name of each member that should be muted and has not said so. One that is not heard may be listening."""
+        return {it.node: it.name for it in self.members if self.state.stop is not None and it.node not in self._muted}
 
     def receive(self, heard: Heard) -> None:
         """A standby learns the state from the leader, and a successor from the nodes."""
@@ -66,6 +79,10 @@ class ListeningAnnouncer:
                 self.set(state, heard.at_s)
             case ListeningReply(state=state, stamp=stamp) if stamp == listening_stamp(state, self._link.keys):
                 self.set(state, heard.at_s, is_hearsay=True)
+            case Muted(revision=self.state.revision):
+                self._muted.add(heard.sender)
+                if not self.unmuted_nodes():
+                    self._urgent_repeats = 0
 
     def admits(self, heard: Heard) -> bool:
         """False for sound from outside the latest span of listening. A node that still sends it is told again."""
@@ -81,7 +98,7 @@ class ListeningAnnouncer:
         if (late_s := self._time.local_s(slot * SLOT_S) - self.stopped_at_s) <= 0:
             return slot >= self.first_slot
         if late_s > _URGENT_REPEATS * SLOT_S and not isinstance(heard.message, Frame):  # a head may frame silence
-            self._unmuted_at_s[heard.sender] = heard.at_s
+            self._muted.discard(heard.sender)
             self._urgent_repeats = max(self._urgent_repeats, 1)
         return False
 
@@ -89,7 +106,8 @@ class ListeningAnnouncer:
         if not (self._may_announce and self._time.locked):
             return math.inf
         if now_s >= self._due_at_s():
-            message = Listening(self.state, now_s, listening_stamp(self.state, self._link.keys))
+            stamp = listening_stamp(self.state, self._link.keys)
+            message = Listening(self.state, now_s, stamp, tuple(self.unmuted_nodes()))
             self._link.send(Topic.NEWS if self._urgent_repeats else Topic.HEARTBEATS, message)
             self._urgent_repeats, self._sent_at_s = max(self._urgent_repeats - 1, 0), now_s
         return self._due_at_s()

@@ -44,7 +44,7 @@ _RULES: dict[str, tuple[tuple[Role, ...], str | None]] = {
     f"GET {_MEETING}/export": (("archive",), "export"),
     f"GET {_MEETING}/invitation": (("operate",), "invite"),
     **{f"POST {_MEETING}/{action}": (("operate",), action) for action in ("mute", "unmute", "close")},
-    f"PATCH {_MEETING}/talkers/{{talker}}": (_STAFF, "name or leave out"),
+    f"PATCH {_MEETING}/talkers/{{talker}}": (_STAFF, "name"),
     f"DELETE {_MEETING}/talkers/{{talker}}": (("archive",), "erase"),
 }
 _LISTS = ("GET /v1/rooms", "GET /v1/meetings")  # each shows a token its own room

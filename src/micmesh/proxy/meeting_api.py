@@ -33,7 +33,6 @@ class _Opening(Struct, forbid_unknown_fields=True):
 class _TalkerChange(Struct, forbid_unknown_fields=True):
     name: Annotated[str, Meta(max_length=80)] | None = None
     channel: Annotated[int, Meta(ge=1, le=CHANNELS)] | None = None
-    left_out: bool | None = None
 
 
 class MeetingApi:
@@ -58,13 +57,17 @@ class MeetingApi:
 
     def describe(self, meeting: Meeting) -> dict[str, object]:
         is_latest = meeting is self._meetings.latest(meeting.room)
+        report = self._reconciler.reports.get(meeting.room) if is_latest else None
+        if report and report.revision != meeting.listening.revision:
+            report = None
         return {
             **{key: getattr(meeting, key) for key in ("id", "room", "title", "state", "opened_at", "closed_at")},
             "retention_days": meeting.retention_days,
             "expires_at": meeting.expires_at if math.isfinite(meeting.expires_at) else None,
             "talkers": meeting.talkers,
-            "confirmed": meeting.unconfirmed_stop is None,
-            "unmuted_nodes": self._reconciler.unmuted_nodes.get(meeting.room, []) if is_latest else [],
+            "confirmed": meeting.unconfirmed_stop is None and not (report and report.unmuted_nodes),
+            "nodes": report and report.nodes,
+            "unmuted_nodes": report.unmuted_nodes if report else {},
             "erasing": bool(meeting.erasures),
         }
 
@@ -113,11 +116,6 @@ class MeetingApi:
             talker.name = change.name.strip()
         if change.channel is not None:
             meeting.put_on_channel(talker, change.channel)
-        if change.left_out is not None:
-            if meeting.state == "closed":
-                raise RefusalError(409, "the meeting has ended, so its talkers can only be erased")
-            talker.left_out, talker.erased = change.left_out, talker.erased and change.left_out
-            return await self._apply(meeting)
         await self._save(meeting)
         return json_response(self.describe(meeting))
 
@@ -146,8 +144,8 @@ class MeetingApi:
         return json_response({"url": url, "qr": segno.make_qr(url).svg_data_uri(light="#fff", omitsize=True)})
 
     async def _apply(self, meeting: Meeting, status: int = 200) -> web.Response:
-        is_told = meeting is not self._meetings.latest(meeting.room) or await self._reconciler.tell(meeting.room)
-        meeting.stop_was_missed |= not is_told and meeting.unconfirmed_stop is not None
+        is_latest = meeting is self._meetings.latest(meeting.room)
+        is_told = not is_latest or await self._reconciler.tell_the_nodes(meeting.room)
         await self._save(meeting)
         if not is_told:
             raise RefusalError(

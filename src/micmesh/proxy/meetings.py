@@ -14,18 +14,17 @@ from msgspec import Struct
 
 from micmesh.common import InputError
 from micmesh.outputs.desk import CHANNELS
-from micmesh.protocol.messages import MOST_LEFT_OUT, ListeningState
+from micmesh.protocol.messages import ListeningState
 from micmesh.web.access import RefusalError
 
 DAY_S = 86_400
-_PROMPT_S = 1.0  # a gateway that confirms a mute later than this may have saved some of it
+_PROMPT_S = 1.0  # if a mute is confirmed later than this, some of it may have been saved
 
 
 class Talker(Struct, omit_defaults=True):
     streams: list[str]  # more than one if a stream turned out to go on from an earlier one
     name: str = ""
     channel: int | None = None  # of the outputs
-    left_out: bool = False
     erased: bool = False
 
 
@@ -46,8 +45,8 @@ class Meeting(Struct):
     listening: ListeningState = ListeningState()
     talkers: dict[int, Talker] = {}  # by number, in order of first speech
     erasures: list[Erasure] = []  # ordered, and not yet done
-    unconfirmed_stop: float | None = None  # a mute or close that the gateway has not confirmed
-    stop_was_missed: bool = False  # the gateway did not answer when told of it
+    unconfirmed_stop: float | None = None  # a mute or close that some node has not confirmed
+    stop_was_missed: bool = False  # a gateway that did not know of it may have led since the last erasure
     deleted: bool = False  # it only awaits its erasures
 
     @property
@@ -76,11 +75,9 @@ class Meeting(Struct):
         first, second = self.talker_of(earlier), self.talker_of(stream)
         if first is second:
             return
-        if first.left_out and not second.left_out:  # it was published until the voice was recognised
-            self.erasures += [Erasure(self.opened_at, None, each) for each in second.streams]
         first.streams += second.streams
         first.channel = first.channel or second.channel
-        first.name, first.left_out = first.name or second.name, first.left_out or second.left_out
+        first.name = first.name or second.name
         self.talkers = {number: talker for number, talker in self.talkers.items() if talker is not second}
 
     def assign_channels(self, live_streams: Collection[str]) -> None:
@@ -101,15 +98,19 @@ class Meeting(Struct):
         talker.channel = channel
 
     def erase(self, talker: Talker) -> None:
-        talker.name, talker.left_out, talker.erased = "", True, True
+        talker.name, talker.erased = "", True
         self.erasures += [Erasure(self.opened_at, self.closed_at, stream) for stream in talker.streams]
 
-    def settle_stop(self, now: float) -> None:
-        """The gateway has confirmed the stop, or the room listens again. Until then it may have gone on saving."""
-        stop, self.unconfirmed_stop = self.unconfirmed_stop, None
-        was_missed, self.stop_was_missed = self.stop_was_missed, False
-        if stop is not None and (was_missed or now - stop > _PROMPT_S):
+    def settle_stop(self, now: float, *, is_final: bool = True) -> None:
+        """Erases what a gateway may have saved since the stop, unaware of it.
+
+        It is final when every node has confirmed the stop, or the room listens again.
+        """
+        stop, was_missed, self.stop_was_missed = self.unconfirmed_stop, self.stop_was_missed, False
+        if stop is not None and (was_missed or (is_final and now - stop > _PROMPT_S)):
             self.erasures.append(Erasure(stop, now))
+        if is_final:
+            self.unconfirmed_stop = None
 
 
 def read_meeting(path: Path) -> Meeting:
@@ -176,19 +177,15 @@ class Meetings:
         if meeting.closed_at is None:
             self.mute(meeting)
             meeting.closed_at = time.time()
-            self._revise(meeting, meeting="", left_out=())
+            self._revise(meeting, meeting="")
 
     def delete(self, meeting: Meeting) -> None:
         self.close(meeting)
-        meeting.deleted, meeting.talkers = True, {}
+        meeting.deleted, meeting.title, meeting.talkers = True, "", {}
         meeting.erasures.append(Erasure(meeting.opened_at, meeting.closed_at))
 
     def listening(self, room: str) -> ListeningState:
         """What the room's gateway must be told."""
-        if meeting := self.current(room):
-            streams = [int(stream) for it in meeting.talkers.values() if it.left_out for stream in it.streams]
-            if (left_out := tuple(sorted(streams)[-MOST_LEFT_OUT:])) != meeting.listening.left_out:
-                self._revise(meeting, left_out=left_out)
         if meeting := self.latest(room):
             return meeting.listening
         now = time.time()

@@ -18,14 +18,15 @@ Delete = Callable[[str, Sequence[Tombstone]], Awaitable[object]]  # raises Input
 _TELL_EVERY_S = 1.0
 _TELL_AGAIN_S = 0.25
 _SWEEP_EVERY_S = 5.0
-_STREAMS_END_S = 0.5  # after a gateway is told to leave one out
+_CONFIRM_WITHIN_S = 0.7  # after that, the answer to a mute names the nodes that have not confirmed it
+_CONFIRM_EVERY_S = 0.04
 
 _log = logging.getLogger(__name__)
 
 
 class Reconciler:
     def __init__(self, meetings: Meetings, gateways: Gateways, delete: Delete, access_log: AccessLog) -> None:
-        self.unmuted_nodes: dict[str, list[int]] = {}  # by room
+        self.reports: dict[str, ListeningReport] = {}  # each room's latest
         self._meetings = meetings
         self._gateways = gateways
         self._delete = delete
@@ -38,16 +39,22 @@ class Reconciler:
     async def tell(self, room: str) -> bool:
         """Whether the room's gateway now holds what the meetings say."""
         state = self._meetings.listening(room)
-        if (report := await self._gateways.ask("PUT", room, "listening", ListeningReport, state)) is None:
+        report, last = (
+            await self._gateways.ask("PUT", room, "listening", ListeningReport, state),
+            self.reports.get(room),
+        )
+        if (meeting := self._meetings.latest(room)) and meeting.unconfirmed_stop is not None:
+            meeting.stop_was_missed |= report is None or last is None or report.boot != last.boot
+        if report is None:
             return False
-        self.unmuted_nodes[room] = report.unmuted_nodes
         if report.revision > self._meetings.listening(room).revision:
             _log.warning("the gateway knows a newer state, so the room is muted", extra={"room": room})
             self._meetings.outbid(room, report.revision)
         if report.revision != self._meetings.listening(room).revision:
             return False
-        if meeting := self._meetings.latest(room):
-            meeting.settle_stop(time.time())
+        self.reports[room] = report
+        if meeting:
+            meeting.settle_stop(time.time(), is_final=not report.unmuted_nodes)
         if meeting and not meeting.deleted:
             for stream in report.streams:
                 meeting.talker_of(stream)
@@ -57,14 +64,20 @@ class Reconciler:
             meeting.assign_channels([stream for stream, has_ended in report.streams.items() if not has_ended])
         return report.revision == self._meetings.listening(room).revision
 
+    async def tell_the_nodes(self, room: str) -> bool:
+        """As `tell`, but after a mute it also gives the nodes a moment to confirm."""
+        give_up_at_s = time.monotonic() + _CONFIRM_WITHIN_S
+        while (
+            (is_told := await self.tell(room)) and self.reports[room].unmuted_nodes and time.monotonic() < give_up_at_s
+        ):
+            await asyncio.sleep(_CONFIRM_EVERY_S)
+        return is_told
+
     async def erase(self, meeting: Meeting) -> None:
         """Carries out its erasures. Raises InputError."""
         async with self._erasing:
             if not (erasures := list(meeting.erasures)):
                 return
-            is_live = meeting.closed_at is None and any(erasure.stop is None for erasure in erasures)
-            is_final = not is_live or await self.tell(meeting.room)  # or that stream may still be growing
-            await asyncio.sleep(_STREAMS_END_S if is_live else 0)
             now = time.time()
             why: Literal["deleted", "expired"] = "expired" if meeting.expires_at < now else "deleted"
             tombstones = [
@@ -72,8 +85,7 @@ class Reconciler:
                 for it in erasures
             ]
             await self._delete(meeting.room, tombstones)
-            if is_final:
-                del meeting.erasures[: len(erasures)]
+            del meeting.erasures[: len(erasures)]
 
     async def _keep_telling(self, room: str) -> None:
         while True:

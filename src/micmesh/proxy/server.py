@@ -142,8 +142,8 @@ class _Endpoints:
         grant = request[GRANT]
         rooms = [room for room in await self._statuses() if grant is None or grant.covers(room.room)]
         rooms.sort(key=lambda room: (room.reachable, -len(room.troubles), -(room.degraded_share or 0)))
-        current = (self._meetings.current(room.room) for room in rooms)
-        meetings = {meeting.room: self._meeting_api.describe(meeting) for meeting in current if meeting}
+        latest = [self._meeting_api.describe(it) for room in rooms if (it := self._meetings.latest(room.room))]
+        meetings = {it["room"]: it for it in latest if it["state"] != "closed" or not it["confirmed"]}
         return json_response({"rooms": rooms, "meetings": meetings, "lab": self._venue.lab_url is not None})
 
     async def _captions(self, request: web.Request) -> web.StreamResponse:

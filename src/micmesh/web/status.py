@@ -48,6 +48,8 @@ class RoomStatus(Struct, kw_only=True):
 
 class ListeningReport(Struct, frozen=True):
     revision: int  # that the gateway now holds
-    unmuted_nodes: list[int]
+    boot: int  # differs for each start of each gateway
+    nodes: int  # in the room's roster
+    unmuted_nodes: dict[int, str]  # the name of each node that has not confirmed a mute
     streams: dict[str, bool]  # of the latest span of listening, oldest first, with whether each has ended
     same_talker: dict[str, str]  # those of them that go on from an earlier stream

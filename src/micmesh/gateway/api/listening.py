@@ -20,6 +20,7 @@ def listening_routes(
         state = announcer.state
         streams = {stream: it.ended for stream, it in recent.extents.items() if time_of(it.frames, it) > state.start}
         links = {link.stream: link.earlier for link in recent.links if link.stream in streams}
-        return json_response(ListeningReport(state.revision, announcer.unmuted_nodes(unix_s()), streams, links))
+        nodes, unmuted = len(announcer.members), announcer.unmuted_nodes()
+        return json_response(ListeningReport(state.revision, announcer.boot, nodes, unmuted, streams, links))
 
     return [web.put("/v1/rooms/{room}/listening", put)]

@@ -1,25 +1,23 @@
-"""Whether a room may listen: tags 60 and 61. docs/meetings.md describes the protocol."""
+"""Whether a room may listen: tags 60 to 62. docs/meetings.md describes the protocol."""
 
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
 from micmesh.protocol.messages.wire import Wire
-from micmesh.protocol.plan import Serial
+from micmesh.protocol.plan import GATEWAY_ID
 
-MOST_LEFT_OUT = 64
-
+Revision: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]
 UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=2**40)]
 
 
 class ListeningState(Struct, frozen=True):
     """A last-writer-wins register, which only the proxy writes. Revision 0 is that of a gateway not yet told."""
 
-    revision: Annotated[int, Meta(ge=0, lt=2**53)] = 0
+    revision: Revision = 0
     meeting: Annotated[str, Meta(max_length=32)] = ""  # the open meeting's id, if there is one
     start: UnixTime = 0.0  # of the latest span of listening
     stop: UnixTime | None = None  # None while that span lasts
-    left_out: Annotated[tuple[Serial, ...], Meta(max_length=MOST_LEFT_OUT)] = ()  # streams not to publish or save
 
     def ends(self, meeting: str) -> bool:
         """Whether a station that last knew this meeting, or none, must now forget its talkers."""
@@ -32,6 +30,7 @@ class Listening(Wire, frozen=True, tag=60):
     state: ListeningState
     sent_at: UnixTime  # lets a node map the state's times to its own clock
     stamp: bytes = b""  # of the state; see `gateway.stamps`
+    unmuted: tuple[Annotated[int, Meta(ge=0, lt=GATEWAY_ID)], ...] = ()  # the nodes that must answer with `Muted`
 
 
 class ListeningReply(Wire, frozen=True, tag=61):
@@ -39,3 +38,9 @@ class ListeningReply(Wire, frozen=True, tag=61):
 
     state: ListeningState
     stamp: bytes
+
+
+class Muted(Wire, frozen=True, tag=62):
+    """A node holds this revision, and so drops all its sound."""
+
+    revision: Revision

@@ -19,22 +19,19 @@ export class Lane {
   item = fromTemplate("lane").firstElementChild;
   #name = this.item.querySelector("input");
   #canvas = this.item.querySelector("canvas");
-  #leaveOut = this.item.querySelector("[data-do=leave-out]");
   #frames = [];
   #said = "";
   #colour;
 
   constructor(onChange, onHear) {
     this.#name.onchange = () => onChange({ name: this.#name.value });
-    this.#leaveOut.onclick = () => onChange({ left_out: this.#leaveOut.ariaPressed !== "true" });
     this.#name.onkeydown = (event) => event.key === "Enter" && this.#name.blur();
     for (const button of this.item.querySelectorAll("[data-hear]")) button.onclick = () => onHear(button.dataset.hear);
   }
 
-  update({ colour, talker: [number, { name, channel, left_out }], nodes, stream, hearing }) {
+  update({ colour, talker: [number, { name, channel }], nodes, stream, hearing }) {
     this.item.style.setProperty("--colour", (this.#colour = colour));
     this.#name.placeholder = `Talker ${number}`;
-    this.#leaveOut.ariaPressed = Boolean(left_out);
     this.#name.title = `stream ${stream}`;
     if (document.activeElement !== this.#name) this.#name.value = name ?? "";
     const served = nodes.length ? `nodes ${nodes.join(" ")}` : "no node left";

@@ -3,11 +3,15 @@
 import { ask } from "./api.js";
 import { notify } from "./parts.js";
 
+const MOST_NAMED = 5;
+
 function describeMeeting(meeting) {
-  if (!meeting) return "Not listening";
-  if (meeting.state === "open") return "Listening";
-  if (!meeting.confirmed) return "Mute not confirmed";
-  return meeting.unmuted_nodes.length ? `Muted, but for nodes ${meeting.unmuted_nodes.join(", ")}` : "Muted";
+  if (meeting?.state === "open") return "Listening";
+  if (!meeting || meeting.confirmed) return meeting?.state === "muted" ? "Muted" : "Not listening";
+  const unmuted = Object.values(meeting.unmuted_nodes);
+  if (!unmuted.length) return "Mute not confirmed";
+  const named = unmuted.slice(0, MOST_NAMED).join(", ") + (unmuted.length > MOST_NAMED ? " and more" : "");
+  return `Muted on ${meeting.nodes - unmuted.length} of ${meeting.nodes}. No answer from ${named}`;
 }
 
 export class MeetingBar {
@@ -30,17 +34,18 @@ export class MeetingBar {
 
   update(meeting) {
     this.#meeting = meeting;
-    this.#bar.dataset.state = meeting?.state ?? "closed";
+    const isOpen = Boolean(meeting) && meeting.state !== "closed";
+    this.#bar.dataset.state = meeting?.confirmed === false ? "open" : (meeting?.state ?? "closed");
     this.#bar.querySelector(".state").textContent = describeMeeting(meeting);
-    this.#bar.querySelector("form").hidden = Boolean(meeting);
-    this.#bar.querySelector(".controls").hidden = !meeting;
+    this.#bar.querySelector("form").hidden = isOpen;
+    this.#bar.querySelector(".controls").hidden = !isOpen;
     this.#bar.querySelector(".controls h2").textContent = meeting?.title ?? "";
     this.#bar.querySelector("[data-do=mute]").textContent = meeting?.state === "muted" ? "Unmute" : "Mute";
   }
 
   #send(path, body) {
     ask(this.#path + path, "POST", body).then(
-      (meeting) => this.update(meeting.state === "closed" ? undefined : meeting),
+      (meeting) => this.update(meeting),
       (error) => notify(error.message),
     );
   }

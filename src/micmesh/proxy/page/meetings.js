@@ -13,13 +13,13 @@ function facts({ room, state, opened_at, closed_at, expires_at, erasing }) {
   return [room, when(opened_at), length, kept, erasing && "an erasure is under way"].filter(Boolean).join(" · ");
 }
 
-function talkerRow(path, number, { name, erased, left_out }) {
+function talkerRow(path, number, { name, erased }) {
   const row = fromTemplate("talker").firstElementChild;
   const [input, fate, erase] = row.children;
   const called = name || `Talker ${number}`;
   Object.assign(input, { value: name ?? "", placeholder: called, ariaLabel: `Name of talker ${number}`, disabled: erased });
   input.onchange = () => change(`${path}/talkers/${number}`, "PATCH", { name: input.value });
-  fate.textContent = erased ? "erased" : left_out ? "left out" : "";
+  fate.textContent = erased ? "erased" : "";
   Object.assign(erase, { hidden: erased, ariaLabel: `Erase ${called}` });
   erase.onclick = () => confirm(`Erase ${called} for good?`) && change(`${path}/talkers/${number}`, "DELETE");
   return row;

@@ -20,7 +20,7 @@ export class VenueView {
       map.update(status);
       showTroubles(card.querySelector(".chips"), status);
       showFigures(card.querySelector("dl"), {
-        meeting: meetings[status.room]?.state ?? "none",
+        meeting: meetings[status.room]?.confirmed === false ? "muted in part" : (meetings[status.room]?.state ?? "none"),
         talkers: status.reachable ? status.streams.length : "–",
         nodes: nodesHeard(status),
         delay: measure(status.delay_p99_ms, "ms"),
