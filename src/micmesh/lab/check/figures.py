@@ -146,6 +146,8 @@ def _delivery(outcomes: Sequence[Outcome]) -> Figures:
         "recovery_s": _over(max, (seconds for outcome in outcomes for seconds in outcome.recoveries_s)),
         "saved_share": _share("saved", "frames", counts),
         "saved_p99_ms": 1000 * np.quantile(saved_s, 0.99).item() if _enough(len(saved_s), counts) else None,
+        "unsaved_live_frames": counts["unsaved"],
+        "takeovers": counts["takeovers"],
         "streams": counts["streams"],
         "frames": counts["frames"],
         "backfill_frames": counts["backfill"],

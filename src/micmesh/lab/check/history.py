@@ -3,6 +3,7 @@
 import math
 import struct
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -66,6 +67,7 @@ class _End(_Event, tag="end"):
 class _SameTalker(_Event, tag="same_talker"):
     stream: str
     earlier: str = msgspec.field(name="as")
+    takeover: bool = False
 
 
 class Gap(_Event, tag="gap"):
@@ -117,6 +119,12 @@ class Ending(NamedTuple):
     last_seq: int
 
 
+class Takeover(NamedTuple):
+    received_s: float
+    stream: str
+    earlier: str
+
+
 @dataclass
 class Stream:
     """One stream's frames in order of receipt. Digests are held as their `hash`."""
@@ -126,6 +134,7 @@ class Stream:
     frames: NDArray[np.void]
     labels: list[Label]  # frames["label"] points into this
     first_sample: int = 0
+    takes_over: bool = False
 
     def __len__(self) -> int:
         return len(self.frames)
@@ -145,7 +154,7 @@ class Stream:
         return np.asarray(self.named_counts == 1)
 
     def part(self, rows: slice) -> "Stream":
-        return Stream(self.id, self.path, self.frames[rows], self.labels, int(self.edges[rows.start]))
+        return Stream(self.id, self.path, self.frames[rows], self.labels, int(self.edges[rows.start]), self.takes_over)
 
     def label(self, index: int) -> Label:
         return self.labels[int(self.frames["label"][index])]
@@ -174,14 +183,36 @@ class History:
     groupings: list[Grouping] = field(default_factory=list)
     endings: dict[str, Ending] = field(default_factory=dict)
     continues: dict[str, str] = field(default_factory=dict)  # by stream: the earlier one that `same_talker` last named
+    takeovers: list[Takeover] = field(default_factory=list)
     gaps: list[Gap] = field(default_factory=list)
+
+    def add_link(self, link: _SameTalker, received_s: float) -> None:
+        if not link.takeover:
+            self.continues[link.stream] = link.earlier
+        elif all((known.stream, known.earlier) != (link.stream, link.earlier) for known in self.takeovers):
+            self.takeovers.append(Takeover(received_s, link.stream, link.earlier))
+
+    @property
+    def links(self) -> list[tuple[str, str]]:
+        """Each stream that goes on from an earlier one, with that one."""
+        return [*self.continues.items(), *((takeover.stream, takeover.earlier) for takeover in self.takeovers)]
 
     def identity(self, stream: str) -> str:
         """One name for all the streams that `same_talker` events join."""
-        chain = [stream]
-        while (earlier := self.continues.get(chain[-1])) is not None and earlier not in chain:
-            chain.append(earlier)
-        return chain[-1] if earlier is None else min(chain[chain.index(earlier) :])
+        return min(self._joined.get(stream, [stream]))
+
+    @cached_property
+    def _joined(self) -> dict[str, frozenset[str]]:
+        return joined(self.links)
+
+
+def joined(links: Iterable[tuple[str, str]]) -> dict[str, frozenset[str]]:
+    """For each stream that some link names, all the streams that the links join it to, itself included."""
+    chains: dict[str, frozenset[str]] = {}
+    for link in links:
+        chain = frozenset(link).union(*(chains.get(stream, ()) for stream in link))
+        chains |= dict.fromkeys(chain, chain)
+    return chains
 
 
 def _frame_table() -> Table:
@@ -258,12 +289,14 @@ def read_history(run: Run, room: Room, findings: Findings) -> History:
             case _End():
                 history.endings.setdefault(event.stream, Ending(received_s, event.seq))
             case _SameTalker():
-                history.continues[event.stream] = event.earlier
+                history.add_link(event, received_s)
             case Gap():
                 history.gaps.append(event)
     folder = run.folder / "streams" / room.name
+    successors = {takeover.stream for takeover in history.takeovers}
     history.streams = [
-        Stream(name, folder / f"{name}.flac", table.array(), list(labels[name])) for name, table in frames.items()
+        Stream(name, folder / f"{name}.flac", table.array(), list(labels[name]), takes_over=name in successors)
+        for name, table in frames.items()
     ]
     history.saved = {name: table.array() for name, table in saved.items()}
     return history

@@ -3,11 +3,12 @@
 import numpy as np
 
 from micmesh.common import RATE_HZ
+from micmesh.lab.check.damage import Damage
 from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.history import Ending, History
 from micmesh.lab.check.labels import differs_from_recording, flag
 from micmesh.lab.check.run import Fault
-from micmesh.lab.check.signals import Mask, decibels
+from micmesh.lab.check.signals import decibels
 from micmesh.lab.check.sound import DEADLINE_S, Sound
 from micmesh.lab.check.timing import FASTEST_SLEW, middles
 from micmesh.lab.check.truth import Truth
@@ -20,11 +21,10 @@ _LONGEST_DELIVERY_S = 0.1  # from the gateway to a client that is connected
 _RECONNECTION_S = 5.0
 _LATEST_UNMARKED_S = 0.35
 _LAST_SECONDS = 2.0
-_BOOT_S = 2.0  # before a restarted node knows what time it is
 _INAUDIBLE_POWER = (1 / 32768) ** 2
 
 
-def check_order(sound: Sound, history: History, truth: Truth, faults: list[Fault], findings: Findings) -> None:
+def check_order(sound: Sound, history: History, truth: Truth, damage: Damage, findings: Findings) -> None:
     stream, frames = sound.stream, sound.stream.frames
     steps = frames["seq"] - np.maximum.accumulate(np.concatenate([[-1], frames["seq"][:-1]]))
     flag(findings, "order_gap", stream, steps > 1, skipped=steps - 1)
@@ -35,12 +35,13 @@ def check_order(sound: Sound, history: History, truth: Truth, faults: list[Fault
     for gap in history.gaps:  # nothing is deleted during a run, so a `gap` event admits a loss and excuses none
         if gap.stream == stream.id and gap.last >= frames["seq"].max():
             findings.add("order_gap", stream=stream.id, first=gap.first, last=gap.last, why=gap.why)
-    stops_s = float((sound.timing.starts_s + frames["samples"] / RATE_HZ).max())
-    if stream.id not in history.endings and stops_s < truth.duration_s - _LAST_SECONDS:
+    stops_s = float(sound.spans_s.max())
+    is_over = stream.id in history.endings or any(stream.id == takeover.earlier for takeover in history.takeovers)
+    if not is_over and stops_s < truth.duration_s - _LAST_SECONDS:
         findings.add("order_unfinished", stream=stream.id, seq=int(frames["seq"].max()), at_s=round(stops_s, 3))
     _check_continuity(sound, truth, findings)
-    _check_lateness(sound, faults, findings)
-    _check_fallbacks(sound, truth, faults, findings)
+    _check_lateness(sound, damage.faults, findings)
+    _check_fallbacks(sound, truth, damage, findings)
 
 
 def _check_continuity(sound: Sound, truth: Truth, findings: Findings) -> None:
@@ -73,7 +74,7 @@ def _check_lateness(sound: Sound, faults: list[Fault], findings: Findings) -> No
     flag(findings, "order_emitted_at", stream, backdated | impossible, **columns)
 
 
-def _check_fallbacks(sound: Sound, truth: Truth, faults: list[Fault], findings: Findings) -> None:
+def _check_fallbacks(sound: Sound, truth: Truth, damage: Damage, findings: Findings) -> None:
     stream, frames, sums = sound.stream, sound.stream.frames, sound.sums
     muted = sound.silent & (sums["mic"] > _INAUDIBLE_POWER * frames["samples"])
     wrong = frames["degraded"] & ~frames["lost"] & (~stream.single | muted | differs_from_recording(sound, truth))
@@ -81,19 +82,5 @@ def _check_fallbacks(sound: Sound, truth: Truth, faults: list[Fault], findings: 
     flag(findings, "order_degraded", stream, wrong, at_s=sound.timing.starts_s, match_db=match_db, silent=sound.silent)
     if frames["lost"].any():
         nameless = stream.named_counts == 0
-        rightly = nameless & sound.silent & frames["degraded"] & ~_held_by_a_living_node(sound, truth, faults)
+        rightly = nameless & sound.silent & frames["degraded"] & ~damage.recorded(sound.spans_s, frames["emitted_s"])
         flag(findings, "order_lost", stream, frames["lost"] & ~rightly, at_s=sound.timing.starts_s)
-
-
-def _held_by_a_living_node(sound: Sound, truth: Truth, faults: list[Fault]) -> Mask:
-    """The frames that some node recorded whole, and then lived until they were emitted."""
-    frames, starts_s = sound.stream.frames, sound.timing.starts_s
-    stops_s = starts_s + frames["samples"] / RATE_HZ
-    held = np.zeros(len(frames), bool)
-    for node in range(truth.room.nodes):
-        holds = (starts_s >= 0) & (stops_s <= truth.duration_s)
-        for fault in (fault for fault in faults if fault.stops_process and node in fault.nodes):
-            forgets = fault.do == "kill" or fault.until_s == np.inf
-            holds &= ((frames["emitted_s"] if forgets else stops_s) < fault.at_s) | (starts_s > fault.until_s + _BOOT_S)
-        held |= holds
-    return held

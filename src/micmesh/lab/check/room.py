@@ -10,6 +10,8 @@ import numpy as np
 
 from micmesh.common import Floats
 from micmesh.lab.check import operations
+from micmesh.lab.check.archived import read_archive
+from micmesh.lab.check.damage import Damage
 from micmesh.lab.check.fallbacks import fallback_losses_db
 from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.history import History, read_history
@@ -21,6 +23,7 @@ from micmesh.lab.check.saved import check_content, check_saved, first_saved_s
 from micmesh.lab.check.search import search
 from micmesh.lab.check.signals import Mask
 from micmesh.lab.check.sound import Sound, measure_stream
+from micmesh.lab.check.takeovers import check_joins, check_takeovers
 from micmesh.lab.check.talkers import Microphone, Talker, best_microphone, score_talker
 from micmesh.lab.check.truth import Truth
 from micmesh.lab.scenario import Room
@@ -84,13 +87,18 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
     run, truth, history, sounds = evidence.run, evidence.truth, evidence.history, evidence.sounds
     name, faults = truth.room.name, run.faults_in(truth.room.name)
     check_epochs(run, name, history, findings)
-    check_saved(run, truth.room, history, findings)
+    archived, damage = read_archive(run, name, findings), Damage(run, truth.room)
+    by_id = {sound.stream.id: sound for sound in sounds}
+    unsaved = check_saved(run, name, history, by_id, archived, damage, findings)
+    check_takeovers(history, by_id, faults, findings)
+    check_joins(history, by_id, archived, damage, findings)
     counts = Counter(streams=len(sounds), epochs=operations.epochs_after_settling(history, truth.duration_s))
+    counts.update(unsaved=unsaved, takeovers=len(history.takeovers))
     delays_s, saved_delays_s = [np.empty(0)], [np.empty(0)]
     for sound in sounds:
         check_frame_labels(sound, truth, findings)
         check_content(sound.stream, findings)
-        check_order(sound, history, truth, faults, findings)
+        check_order(sound, history, truth, damage, findings)
         _check_never_worse(sound, findings)
         delays_s.append(sound.delays_s[speech_frames(sound, truth)])
         until_saved_s = first_saved_s(history, sound.stream) - sound.timing.starts_s
@@ -151,7 +159,7 @@ def _frame_counts(sound: Sound, truth: Truth) -> dict[str, int]:
 def _link_counts(history: History, sounds: list[Sound], talkers: list[Talker]) -> dict[str, int]:
     """How well `same_talker` events mend the changes of stream."""
     owners = {sound.stream.id: sound.talker for sound in sounds if sound.talker is not None}
-    links = [pair for pair in history.continues.items() if owners.keys() >= set(pair)]
+    links = [pair for pair in history.links if owners.keys() >= set(pair)]
     changes = [pair for talker in talkers for pair in pairwise(map(history.identity, talker.streams))]
     return {
         "wrong_links": sum(owners[stream] != owners[earlier] for stream, earlier in links),

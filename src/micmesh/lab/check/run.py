@@ -13,6 +13,8 @@ from micmesh.lab.scenario import Scenario
 
 Line = TypeVar("Line")
 
+_CUT_OFF_LOSS = 0.9
+
 
 class _Struck(msgspec.Struct):
     at: float
@@ -23,6 +25,9 @@ class _Struck(msgspec.Struct):
     nodes: tuple[int, ...] = ()
     servers: tuple[int, ...] = ()
     stream: int | str | None = None
+    disk: str = "kept"
+    loss: float = 0.0
+    shared_loss: float = 0.0
 
 
 class _RunFile(msgspec.Struct):
@@ -43,10 +48,17 @@ class Fault:
     nodes: tuple[int, ...]
     servers: tuple[int, ...]  # of the archive
     stream: str | None
+    disk: str  # after a kill
+    loss: float  # of a fault of the radio
 
     @property
     def stops_process(self) -> bool:
         return self.do in ("kill", "pause")
+
+    @property
+    def hits_gateway(self) -> bool:
+        """Whether it struck the gateway or cut it off."""
+        return self.loss >= _CUT_OFF_LOSS if self.do == "radio" else self.target == "gateway"
 
 
 @dataclass(frozen=True)
@@ -77,6 +89,8 @@ class Run:
                 nodes=struck.nodes,
                 servers=struck.servers,
                 stream=None if struck.stream is None else str(struck.stream),
+                disk=struck.disk,
+                loss=max(struck.loss, struck.shared_loss),
             )
             for struck in sorted(file.faults, key=lambda struck: struck.at)
         )

@@ -1,18 +1,22 @@
 """The second promise: a saved frame was on two disks, is in the archive, and has one content everywhere."""
 
+from collections.abc import Mapping
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.archive.copy import read_copy
 from micmesh.common import Floats
-from micmesh.events import Frame, digest
+from micmesh.events import digest
+from micmesh.lab.check.archived import Archived
+from micmesh.lab.check.damage import Damage
 from micmesh.lab.check.findings import Findings
-from micmesh.lab.check.history import History, Stream, Table
+from micmesh.lab.check.history import History, Stream, Table, joined
 from micmesh.lab.check.labels import flag
 from micmesh.lab.check.run import Run
-from micmesh.lab.check.signals import Indices, chunks
-from micmesh.lab.scenario import Room
+from micmesh.lab.check.signals import Indices, Mask, chunks
+from micmesh.lab.check.sound import Sound
+from micmesh.lab.check.takeovers import LEAST_GAP_S, covered_s
 
 _CLOCK_RESOLUTION_S = 2e-6  # times are logged to a microsecond
 
@@ -71,63 +75,79 @@ def check_content(stream: Stream, findings: Findings) -> None:
     flag(findings, "saved_content", stream, wrong)
 
 
-def _read_archive(run: Run, room: str, findings: Findings) -> NDArray[np.void]:
-    """The stream, seq and digest of each archived frame, the digest worked out afresh from what was stored."""
-    table = Table(stream="q", seq="q", digest="q")
-    try:
-        for frame in read_copy(run.folder / "archive", room):
-            if isinstance(frame, Frame):
-                found = digest(
-                    frame.stream, frame.seq, frame.epoch, frame.nodes, frame.reference, frame.degraded, frame.pcm
-                )
-                table.add(hash(frame.stream), frame.seq, hash(found))
-    except ValueError as error:
-        findings.add("saved_not_archived", why=str(error))
-    return table.array()
-
-
-def _can_save_at_the_end(run: Run, room: Room) -> bool:
-    """Whether a gateway and two of the archive's three servers were up when the sound ended."""
-    lasting = [fault for fault in run.faults_in(room.name) if fault.until_s > run.scenario.duration_s]
-    gateways_down = sum(fault.target == "gateway" and fault.stops_process for fault in lasting)
-    servers_down = {server for fault in lasting for server in fault.servers}
-    return gateways_down <= room.standby_gateway and len(servers_down) <= 1
-
-
-def check_saved(run: Run, room: Room, history: History, findings: Findings) -> None:
+def check_saved(
+    run: Run,
+    room: str,
+    history: History,
+    sounds: Mapping[str, Sound],
+    archived: Archived,
+    damage: Damage,
+    findings: Findings,
+) -> int:
+    """Returns how many live frames the archive lacks with the promise's leave."""
     table = Table(stream="q", seq="q", digest="q", node="q", at_s="d")
-    for sync in run.log("syncs.jsonl", _Sync, room.name):
+    for sync in run.log("syncs.jsonl", _Sync, room):
         table.add(hash(str(sync.stream)), sync.seq, hash(sync.digest), sync.node, sync.at - run.started_at)
     syncs = table.array()
     synced_s = _Lookup(_key(syncs["stream"], syncs["seq"], syncs["digest"], syncs["node"]), syncs["at_s"])
-    archive = _read_archive(run, room.name, findings)
-    can_save = _can_save_at_the_end(run, room)
-
-    live = {stream.id: stream.frames for stream in history.streams}
-    for name in live | history.saved:
-        archived = archive[archive["stream"] == hash(name)]
-        readings = [rows for rows in (live.get(name), history.saved.get(name), archived) if rows is not None]
-        versions = np.unique(np.concatenate([np.stack([rows["seq"], rows["digest"]], 1) for rows in readings]), axis=0)
-        for seq in np.unique(versions[1:, 0][np.diff(versions[:, 0]) == 0]).tolist():
-            findings.add("saved_changed", stream=name, seq=seq)
-        saved = history.saved.get(name)
-        if can_save and name in live:
-            accounted = archived["seq"] if saved is None else np.union1d(archived["seq"], saved["seq"])
-            for seq in np.setdiff1d(live[name]["seq"], accounted).tolist():
-                findings.add("saved_live_not_archived", stream=name, seq=seq)
-        if saved is None:
-            continue
-        for seq in np.setdiff1d(saved["seq"], archived["seq"]).tolist():
+    for name in sounds.keys() | history.saved.keys() | archived.streams.keys():
+        live = sounds[name].stream.frames if name in sounds else None
+        _check_one_content(name, [live, history.saved.get(name), archived.frames(name)], findings)
+    for name, saved in history.saved.items():
+        for seq in np.setdiff1d(saved["seq"], archived.frames(name)["seq"]).tolist():
             findings.add("saved_not_archived", stream=name, seq=seq)
-        keepers = np.stack([saved["first"], saved["second"]])
-        times_s = synced_s[_key(hash(name), saved["seq"], saved["digest"], keepers)]
-        early = (times_s.max(axis=0) > saved["received_s"] + _CLOCK_RESOLUTION_S) | (keepers[0] == keepers[1])
-        for row in np.flatnonzero(early):
-            findings.add(
-                "saved_not_synced",
-                stream=name,
-                seq=int(saved["seq"][row]),
-                on=keepers[:, row].tolist(),
-                saved_s=float(saved["received_s"][row]),
-                synced_s=times_s[:, row].tolist(),
-            )
+        _check_keepers(name, saved, synced_s, findings)
+    excused = 0
+    for sound in sounds.values():
+        stream = sound.stream
+        unsaved = np.isinf(first_saved_s(history, stream))
+        missing = unsaved & ~np.isin(stream.frames["seq"], archived.frames(stream.id)["seq"])
+        may_lack = _may_lack(stream, missing, history, syncs, damage) if damage.can_archive else missing
+        excused += int(may_lack.sum())
+        flag(findings, "saved_live_not_archived", stream, missing & ~may_lack)
+        flag(findings, "saved_never_said", stream, unsaved & ~missing & damage.can_save)
+        if may_lack.any() and damage.can_archive:
+            holes = may_lack & damage.recorded(sound.spans_s, np.inf) & ~_is_made_good(sound, history, sounds, archived)
+            flag(findings, "saved_moment_missing", stream, holes, at_s=sound.timing.starts_s)
+    return excused
+
+
+def _check_one_content(stream: str, readings: list[NDArray[np.void] | None], findings: Findings) -> None:
+    pairs = [np.stack([rows["seq"], rows["digest"]], 1) for rows in readings if rows is not None]
+    versions = np.unique(np.concatenate(pairs), axis=0)
+    for seq in np.unique(versions[1:, 0][np.diff(versions[:, 0]) == 0]).tolist():
+        findings.add("saved_changed", stream=stream, seq=seq)
+
+
+def _check_keepers(stream: str, saved: NDArray[np.void], synced_s: _Lookup, findings: Findings) -> None:
+    """A `saved` may come twice and name other nodes, but each must be true when it comes."""
+    keepers = np.stack([saved["first"], saved["second"]])
+    times_s = synced_s[_key(hash(stream), saved["seq"], saved["digest"], keepers)]
+    early = (times_s.max(axis=0) > saved["received_s"] + _CLOCK_RESOLUTION_S) | (keepers[0] == keepers[1])
+    for row in np.flatnonzero(early):
+        findings.add(
+            "saved_not_synced",
+            stream=stream,
+            seq=int(saved["seq"][row]),
+            on=keepers[:, row].tolist(),
+            saved_s=float(saved["received_s"][row]),
+            synced_s=times_s[:, row].tolist(),
+        )
+
+
+def _may_lack(stream: Stream, missing: Mask, history: History, syncs: NDArray[np.void], damage: Damage) -> Mask:
+    may_lack, own = np.zeros(len(stream), bool), syncs[syncs["stream"] == hash(stream.id)]
+    replaced = any(takeover.earlier == stream.id for takeover in history.takeovers)
+    for row in np.flatnonzero(missing):
+        frame = stream.frames[row]
+        copies = own[(own["seq"] == frame["seq"]) & (own["digest"] == frame["digest"])]
+        may_lack[row] = damage.excuses(frame["emitted_s"], replaced, copies, syncs)
+    return may_lack
+
+
+def _is_made_good(sound: Sound, history: History, sounds: Mapping[str, Sound], archived: Archived) -> Mask:
+    """The frames whose moment the archive has in a linked stream."""
+    linked = joined(history.links + archived.links).get(sound.stream.id, frozenset()) - {sound.stream.id}
+    spans_s = [archived.spans_s(name, sounds.get(name))[~archived.frames(name)["lost"]] for name in linked]
+    covers_s = covered_s(sound.spans_s, np.concatenate([np.empty((0, 2)), *spans_s]))
+    return np.asarray(covers_s >= np.diff(sound.spans_s)[:, 0] - LEAST_GAP_S)

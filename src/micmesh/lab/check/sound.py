@@ -56,10 +56,19 @@ class Sound:
         return np.asarray(self.stream.frames["received_s"] - self.timing.starts_s)
 
     @property
+    def spans_s(self) -> Floats:
+        """(frame, 2): true starts and stops."""
+        return np.stack([self.timing.starts_s, self.timing.starts_s + self.stream.frames["samples"] / RATE_HZ], axis=1)
+
+    @property
     def backfill(self) -> Mask:
-        """The degraded frames, up to 3 s of them, that open the stream and were captured before it was first sent."""
+        """The degraded frames, up to 3 s of them, that open the stream and were captured before it was first sent.
+
+        A stream that takes over from another gateway's has none.
+        """
         frames = self.stream.frames
         opening = np.logical_and.accumulate(frames["degraded"] & (self.timing.starts_s < frames["emitted_s"][0]))
+        opening &= not self.stream.takes_over
         return np.asarray(opening & (np.cumsum(frames["samples"]) <= _LONGEST_BACKFILL_S * RATE_HZ))
 
     @property

@@ -53,9 +53,15 @@ SECTIONS = {
         "recovery_s": "longest recovery, s",
         "gain_after_fault_db": "gain just after losing a head, dB",
         "fallback_loss_db": "degraded frames below the best living microphone, dB",
+        "takeovers": "streams that a new gateway took over",
         "lost_frames": "frames that nobody recorded",
     },
-    "saving": {"saved_share": "frames saved", "saved_p99_ms": "99% saved within, ms", "frames": "frames"},
+    "saving": {
+        "saved_share": "frames saved",
+        "saved_p99_ms": "99% saved within, ms",
+        "unsaved_live_frames": "frames heard live, of which faults took every copy",
+        "frames": "frames",
+    },
     "cost": {
         "kbps_mean": "air, kbps",
         "kbps_peak": "in the busiest second",

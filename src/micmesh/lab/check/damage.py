@@ -1,0 +1,84 @@
+"""What a run's faults destroyed or cut off. Nothing else may excuse a frame that is missing."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from micmesh.common import Floats
+from micmesh.lab.check.run import Fault, Run
+from micmesh.lab.check.signals import Mask
+from micmesh.lab.scenario import Room
+
+_BOOT_S = 2.0  # before a restarted node knows what time it is
+_OLD_DISK_S = 21.0  # an old disk is a copy from 20 s earlier, and copies are made once a second
+_UNKEPT_S = 1.0  # a frame may go this long without two keepers
+_KEEPER_S = 2.0  # a node that synced a frame this recently is a keeper
+_NEW_KEEPERS_S = 3.0  # for a gateway to replace its keepers, if there are nodes to be had
+
+
+class Damage:
+    def __init__(self, run: Run, room: Room) -> None:
+        self._room = room
+        self._duration_s = run.scenario.duration_s
+        self.faults = run.faults_in(room.name)
+        self._at_the_end = [fault for fault in self.faults if fault.until_s > self._duration_s]
+
+    @property
+    def can_archive(self) -> bool:
+        """Whether a gateway and two of the archive's three servers were up when the sound ended."""
+        gateways_down = sum(fault.target == "gateway" and fault.stops_process for fault in self._at_the_end)
+        servers_down = {server for fault in self._at_the_end for server in fault.servers}
+        return gateways_down <= self._room.standby_gateway and len(servers_down) <= 1
+
+    @property
+    def can_save(self) -> bool:
+        """Whether that gateway could also reach two nodes."""
+        gateways_out = sum(fault.hits_gateway for fault in self._at_the_end)
+        nodes_out = {node for fault in self._at_the_end for node in fault.nodes}
+        return self.can_archive and gateways_out <= self._room.standby_gateway and len(nodes_out) < self._room.nodes - 1
+
+    def recorded(self, spans_s: Floats, until_s: Floats | float) -> Mask:
+        """The spans that some node recorded whole, and then lived until `until_s`."""
+        (starts_s, stops_s), held = spans_s.T, np.zeros(len(spans_s), bool)
+        for node in range(self._room.nodes):
+            holds = (starts_s >= 0) & (stops_s <= self._duration_s)
+            for fault in (fault for fault in self.faults if fault.stops_process and node in fault.nodes):
+                forgets = fault.do == "kill" or fault.until_s == np.inf
+                holds &= ((until_s if forgets else stops_s) < fault.at_s) | (starts_s > fault.until_s + _BOOT_S)
+            held |= holds
+        return held
+
+    def excuses(self, emitted_s: float, replaced: bool, copies: NDArray[np.void], syncs: NDArray[np.void]) -> bool:
+        """Whether a live frame may be missing from the archive.
+
+        `replaced` says that a takeover came after it, `copies` are its own syncs, and `syncs` are the whole room's.
+        """
+        gateway_lost_it = any(
+            fault.hits_gateway and emitted_s < fault.until_s + _BOOT_S and (replaced or self._is_fatal(fault))
+            for fault in self.faults
+        )
+        nodes_lost_it = all(self._took_copy(copy["node"], copy["at_s"]) for copy in copies)
+        was_excusable = len(set(copies["node"])) >= 2 or any(
+            fault.at_s - _UNKEPT_S <= emitted_s <= self._without_keepers_until_s(fault, syncs) for fault in self.faults
+        )
+        return gateway_lost_it and nodes_lost_it and was_excusable
+
+    def _is_fatal(self, fault: Fault) -> bool:
+        return fault.do == "kill" or fault in self._at_the_end
+
+    def _took_copy(self, node: int, synced_s: float) -> bool:
+        reach_s = {"kept": 0.0, "old": _OLD_DISK_S, "empty": np.inf}
+        return any(
+            node in fault.nodes and (fault in self._at_the_end or 0 <= fault.at_s - synced_s < reach_s[fault.disk])
+            for fault in self.faults
+        )
+
+    def _without_keepers_until_s(self, fault: Fault, syncs: NDArray[np.void]) -> float:
+        if fault.target == "gateway" and fault.stops_process:
+            return fault.at_s if fault.do == "kill" else fault.until_s + _BOOT_S
+        out = {node for other in self.faults if other.at_s <= fault.at_s < other.until_s for node in other.nodes}
+        if fault.target == "gateway" or fault.do == "radio" or (fault.nodes and len(out) >= self._room.nodes - 1):
+            return fault.until_s + _BOOT_S
+        keepers = set(syncs["node"][(syncs["at_s"] > fault.at_s - _KEEPER_S) & (syncs["at_s"] <= fault.at_s)])
+        if keepers.isdisjoint(fault.nodes) or len(keepers - out) >= 2:
+            return -np.inf
+        return fault.at_s + _NEW_KEEPERS_S
