@@ -98,6 +98,9 @@ class Room(_Table, frozen=True):
     moved_mics_per_min: Annotated[float, Meta(ge=0, le=30)] = 0
     lectern_m: Annotated[float, Meta(ge=0, le=100)] = 0
     pa: Literal["none", "presenter", "roving"] = "none"
+    pa_loudspeakers: Annotated[int, Meta(ge=1, le=16)] = 4
+    pa_db: RelativeDb = 10  # over talker 0's own sound, in mean power over the nodes
+    pa_delay_ms: Annotated[float, Meta(ge=1, le=100)] | None = None  # by default, drawn from 10 to 20
     desk_feed: bool = False
     node_spread: Annotated[float, Meta(gt=0, le=1)] = 1.0
     capture_delay_ms: Annotated[float, Meta(ge=0, le=1000)] = 0

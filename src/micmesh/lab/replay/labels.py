@@ -43,7 +43,8 @@ class Labeller:
     def is_at_the_mouth(self, paths: TdoaVector, talker: int, slot: int) -> bool:
         distances_m = self.distances_m(talker, slot)
         near = distances_m <= np.sort(distances_m)[:_NEAR_NODES][-1]
-        agrees = np.abs(changes(TdoaVector(distances_m * SAMPLES_PER_M, near * 1.0), paths)) < 10
+        direct = TdoaVector(distances_m * SAMPLES_PER_M + self._room.capture_delays, near * 1.0)
+        agrees = np.abs(changes(direct, paths)) < 10
         return bool(np.sum(agrees & near & (paths.strengths != 0)) > 0.6 * near.sum())
 
     def scores_db(self, talker: int, slot: int) -> tuple[Floats, Floats]:

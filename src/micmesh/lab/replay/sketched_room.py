@@ -19,7 +19,7 @@ from micmesh.lab.scenario import Scenario, random_for
 from micmesh.lab.scene import Scene
 from micmesh.protocol.send_schedule import BATCH_SLOTS
 
-_DRY_DELAYS = (100, 450)  # samples: a voice is sketched as it reaches a near node, and as it leaves a loudspeaker
+_DRY_DELAYS = (100, 400, 700)  # samples: a voice is sketched as it reaches near nodes, far ones, and by loudspeaker
 _JUDGED_BAND = signal.butter(2, (100, 7000), "bandpass", fs=RATE_HZ, output="sos").astype(np.float32)
 _OVERSAMPLING = 4
 _STRETCH_SLOTS = 192  # few enough that the scene keeps every talker's emissions from node to node
@@ -31,10 +31,13 @@ class SketchedRoom:
     arrived: NDArray[np.bool_]  # (slot, node)
     dry_sketches: NDArray[np.uint8]  # (slot, delay and talker, byte)
     in_turn: NDArray[np.bool_]  # (slot, talker)
+    amplified: NDArray[np.bool_]  # (slot, talker): holds the loudspeakers' microphone
     images: Floats  # (slot, talker, node): the energy of the talker's image
     rests: Floats  # (slot, talker, node): the energy of all else
     mouths_m: Floats  # (slot, talker, xyz)
     nodes_m: Floats  # (node, xyz)
+    capture_delays: Floats  # (node), in samples
+    is_desk: NDArray[np.bool_]  # (node)
     readers: NDArray[np.str_]  # (talker)
 
     @classmethod
@@ -66,7 +69,11 @@ def record(scenario: Scenario, speech: Path | None, noises: Path | None) -> Sket
 def sketch_scene(scene: Scene, images: Floats, rests: Floats, loss: float, random: Generator) -> SketchedRoom:
     slots, nodes, talkers = len(images), range(scene.room.nodes), range(scene.room.talkers)
     stop = slots * BLOCK
-    offsets = _clock_errors(slots, len(nodes), random)
+    capture_delays = random.uniform(0, scene.room.capture_delay_ms * RATE_HZ / 1000, len(nodes))
+    offsets = _clock_errors(slots, len(nodes), random) - capture_delays
+    amplified = np.zeros((slots, len(talkers)), bool)
+    for part in filter(None, (turn.amplified_part for turn in scene.turns)):
+        amplified[round(part.start / BLOCK) : round(part.stop / BLOCK), part.talker] = True
     sketches = [_sketch(scene.mic(node, 0, stop), offsets[:, node]) for node in nodes]
     dry = [
         _sketch(scene.dry(talker, -delay, stop - delay), np.zeros(slots)) for delay in _DRY_DELAYS for talker in talkers
@@ -76,10 +83,13 @@ def sketch_scene(scene: Scene, images: Floats, rests: Floats, loss: float, rando
         arrived=_arrivals(slots, len(nodes), loss, random),
         dry_sketches=np.stack(dry, axis=1),
         in_turn=np.stack([scene.in_turn(talker, 0, stop)[BLOCK // 2 :: BLOCK] for talker in talkers], axis=1),
+        amplified=amplified,
         images=images,
         rests=rests,
         mouths_m=np.stack([scene.mouth_m(talker, SLOT_S * (np.arange(slots) + 0.5)) for talker in talkers], axis=1),
         nodes_m=np.array(scene.layout.nodes_m),
+        capture_delays=capture_delays,
+        is_desk=np.array([node == scene.truth.desk_node for node in nodes]),
         readers=np.array(scene.truth.readers),
     )
 
@@ -114,8 +124,14 @@ def _energies(scene: Scene, slots: int) -> tuple[Floats, Floats]:
         stretch = slice(first, min(first + _STRETCH_SLOTS, slots))
         span = stretch.start * BLOCK, stretch.stop * BLOCK
         for node in range(scene.room.nodes):
-            sounds = [scene.mic(node, *span), *(scene.image(each, node, *span) for each in range(scene.room.talkers))]
-            blocks = signal.sosfilt(_JUDGED_BAND, sounds).reshape(len(sounds), -1, BLOCK)
-            images[stretch, :, node] = np.square(blocks[1:]).sum(axis=2).T
-            rests[stretch, :, node] = np.square(blocks[0] - blocks[1:]).sum(axis=2).T
+            heard = _in_band(scene.mic(node, *span))
+            for talker in range(scene.room.talkers):
+                image = _in_band(scene.image(talker, node, *span))
+                images[stretch, talker, node] = np.square(image).sum(axis=1)
+                rests[stretch, talker, node] = np.square(heard - image).sum(axis=1)
     return images, rests
+
+
+def _in_band(sound: Samples) -> Samples:
+    """(slot, sample). Most talkers are silent, and filtering their zeros would be most of the work."""
+    return np.asarray(signal.sosfilt(_JUDGED_BAND, sound) if sound.any() else sound).reshape(-1, BLOCK)

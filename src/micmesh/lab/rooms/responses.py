@@ -18,7 +18,6 @@ from micmesh.lab.scene.voices import fixed_file, reflections_file
 
 ROOM_AT_DESK = 0.1  # the gain of the node at the mixing desk, for all but the desk's own signal
 _PA_DELAY_S = (0.010, 0.020)
-_PA_OVER_TALKER_DB = 10
 _PA_BAND_HZ = ((80, 180), (5000, 7500))  # ranges of a ceiling loudspeaker's two corners
 _SPEECH_SPECTRUM = signal.butter(1, (150, 800), "bandpass", fs=RATE_HZ, output="sos")
 _BEST_GAIN = 1.5  # what a simulated talker has at its nearest node
@@ -52,10 +51,11 @@ class Responses:
             responses[site, mic, source] = self.between(sources_m[source], site, mic, by_direction)
         return responses
 
-    def from_ceiling(self, random: Generator) -> Samples:
-        """(site, microphone, tap): from four loudspeakers that all play the same signal."""
+    def from_ceiling(self, random: Generator, loudspeakers: int = 4) -> Samples:
+        """(site, microphone, tap): from loudspeakers that all play the same signal. The first four form a square."""
         length_m, width_m, height_m = self._truth.room.size_m
         grid = np.array([(0.27, 0.27), (0.27, 0.73), (0.73, 0.27), (0.73, 0.73)]) + random.uniform(-0.06, 0.06, (4, 2))
+        grid = np.vstack([grid, random.uniform(0.05, 0.95, (max(loudspeakers - 4, 0), 2))])[:loudspeakers]
         places_m = [(x * length_m, y * width_m, height_m - 0.1) for x, y in grid.tolist()]
         band = signal.butter(2, [random.uniform(*span) for span in _PA_BAND_HZ], "bandpass", fs=RATE_HZ, output="sos")
         return np.asarray(signal.sosfilt(band, self.to_all(places_m).sum(axis=2)), np.float32)
@@ -83,10 +83,11 @@ def write_reflections(folder: Path, truth: Truth, image_sources: ImageSources, t
 
 def write_loudspeakers(folder: Path, truth: Truth, image_sources: ImageSources, random: Generator) -> None:
     """The public address system's gain is set against talker 0's own sound, in mean power over the nodes."""
-    responses = Responses(folder, truth, image_sources)
-    amplified, unamplified = responses.from_ceiling(random), responses.to_all(truth.layout.seats_m[:1])
-    gain = speech_gains(unamplified).mean() / speech_gains(amplified).mean() * 10 ** (_PA_OVER_TALKER_DB / 10)
-    delay = round(random.uniform(*_PA_DELAY_S) * RATE_HZ)
+    room, responses = truth.room, Responses(folder, truth, image_sources)
+    amplified = responses.from_ceiling(random, room.pa_loudspeakers)
+    unamplified = responses.to_all(truth.layout.seats_m[:1])
+    gain = speech_gains(unamplified).mean() / speech_gains(amplified).mean() * 10 ** (room.pa_db / 10)
+    delay = round((room.pa_delay_ms / 1000 if room.pa_delay_ms else random.uniform(*_PA_DELAY_S)) * RATE_HZ)
     delayed = np.pad(amplified[..., :-delay], ((0, 0), (0, 0), (delay, 0))) * np.sqrt(gain)
     delayed[[site.node == truth.desk_node for site in truth.sites], :, 0] += _BEST_GAIN / ROOM_AT_DESK
     np.save(fixed_file(folder, None), delayed)

@@ -16,7 +16,7 @@ from micmesh.lab.training.filter.example import Energies, Example
 from micmesh.lab.training.filter.oracle_tracks import oracle_tracks
 from micmesh.lab.training.filter.real_tracks import real_tracks
 from micmesh.lab.training.filter.recipe import Stage
-from micmesh.lab.training.filter.sampler import draw_room
+from micmesh.lab.training.rooms import draw_room
 
 
 class Sounds(NamedTuple):
