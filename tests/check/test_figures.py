@@ -168,6 +168,40 @@ def test_a_stream_that_carries_a_second_talker_for_two_seconds_is_mixed(
         frames[draft.seq].waveform = level * draft.waveform
     report = MadeUpRun(room(), frames).report(tmp_path)
     assert (report["mixed_streams"], report["loudly_mixed_streams"]) == mixed
+    assert report["intrusion_s"] == pytest.approx(seconds * (level > 1), abs=0.6)
+
+
+def in_turns(talker: int, name: str | None = None, span: slice = slice(None)) -> list[Draft]:
+    """A clean stream whose `active` is right."""
+    frames = cleaned(talker, 30, name, span)
+    for draft in frames:
+        middle = round(draft.true_s * RATE_HZ) + 512
+        draft.labels = {"active": float(room().in_turn(talker, middle, middle + 1)[0])}
+    return frames
+
+
+def test_speech_is_under_the_wrong_talker_until_same_talker_joins_its_streams(tmp_path: Path) -> None:
+    frames = in_turns(0, span=slice(400)) + in_turns(0, "5", slice(400, None)) + in_turns(1)
+    moved_share = room().in_turn(0, 400 * 1024, room().samples).sum() / sum(t.stop - t.start for t in room().turns)
+    apart = MadeUpRun(room(), frames).report(tmp_path / "apart")
+    assert (apart["der"], apart["wrong_talker_share"]) == pytest.approx((moved_share, moved_share), abs=0.03)
+    link = {"type": "same_talker", "stream": "5", "as": "0"}
+    joined = MadeUpRun(room(), frames, other_events=[link]).report(tmp_path / "joined")
+    assert (joined["der"], joined["wrong_talker_share"], joined["intrusion_s"]) == (0, 0, 0)
+
+
+def test_each_miss_of_the_promise_has_one_cause(tmp_path: Path) -> None:
+    frames, elsewhere = cleaned(0, 30), cleaned(0, 30, "5", slice(400, None))
+    MadeUpRun(room(), frames).report(tmp_path / "whole")
+    table = frame_table(tmp_path / "whole")
+    clean = table["seq"][(table["checked"] == 1) & (table["snr_db"] - table["margin_db"] > 10)].astype(int)
+    for seq in clean[:2]:
+        frames[seq].waveform *= 0.3
+    for seq in (*clean[10:13], *clean[clean > 410][:4]):
+        frames[seq].waveform *= 0
+    report = MadeUpRun(room(), frames + elsewhere).report(tmp_path / "spoilt")
+    causes = [report[f"snr_violations_{cause}"] for cause in ("filter", "silenced", "identity")]
+    assert (causes, report["snr_violations"]) == ([2, 3, 4], 9)
 
 
 def test_a_fallback_is_held_against_the_best_living_microphone(tmp_path: Path) -> None:
@@ -271,7 +305,7 @@ def test_a_recording_is_timed_from_its_audio_but_not_scored(tmp_path: Path) -> N
 def test_word_errors_count_a_missing_talker_and_a_double(tmp_path: Path) -> None:
     scene = small_room(10, talkers=1, at_once=1, snr_db=35)
     frames = drafts(scene, 0, quieter_db=10)
-    double = [dataclasses.replace(draft, stream="5", epoch=2) for draft in frames]
+    double = [dataclasses.replace(draft, stream="5", epoch=2, labels={"active": 0.1}) for draft in frames]
     once = MadeUpRun(scene, frames).report(tmp_path / "once", words=True)
     assert once["wer"] < 0.7
     assert once["caption_wer"] < 0.7
@@ -284,5 +318,7 @@ def test_word_errors_count_a_missing_talker_and_a_double(tmp_path: Path) -> None
         == pytest.approx(once["wer_first_5s_best_mic"], abs=0.3)
     )
     assert late_start["caption_wer"] > once["caption_wer"] + 0.1
-    assert MadeUpRun(scene, frames + double).report(tmp_path / "twice", words=True)["wer"] > once["wer"] + 0.6
+    twice = MadeUpRun(scene, frames + double).report(tmp_path / "twice", words=True)
+    assert twice["talker_wer"] > once["wer"] + 0.6 < twice["wer"]
+    assert once["gated_wer"] == once["talker_wer"] == once["wer"] == twice["gated_wer"]
     assert MadeUpRun(scene, []).report(tmp_path / "never", words=True)["wer"] == 1

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.commands import day as day_command
 from micmesh.commands.cli import main
@@ -47,6 +48,19 @@ def test_shares_hold_every_room_once_and_as_many_of_each_kind(tmp_path: Path, mo
     assert all(room.scenario.seed == room.seed for room in shares[0])
 
 
+def test_a_key_that_is_set_takes_the_place_of_the_drawn_one() -> None:
+    drawn = DrawnRoom("panel", 8, draw.scenario("panel", 8, real=True))
+    (room,) = drawn.with_keys(['pa = "roving"', "desk_feed = true"]).scenario.rooms
+    assert room == replace(drawn.scenario.rooms[0], pa="roving", desk_feed=True)
+    assert drawn.with_keys([]) == drawn
+
+
+def test_a_ratio_is_of_the_medians() -> None:
+    rates = [{"wer": wer, "wer_best_mic": best} for wer, best in ((0.1, 0.5), (0.2, 0.1), (0.6, 0.4))]
+    (words,) = tables.all_by_kind([RoomResult("panel", 0, TIDY, "", each, {}) for each in rates]).values()
+    assert words[1] == ["panel", "3", "40.0%", "20.0%", "0.50"]
+
+
 def test_a_day_runs_resumes_and_plays_its_worst_moment(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:
@@ -70,13 +84,15 @@ def test_parts_are_joined_and_compared_room_by_room(tmp_path: Path, capsys: pyte
     assert main(["day-report", str(whole), "--join", *map(str, parts), "--against", str(before)]) == 0
     printed = capsys.readouterr().out
     assert "never_worse: 2 in 2 of 4 rooms" in printed
-    assert "a ghost or a changed stream: 1;" in printed
-    assert tables.by_kind(results.load(whole))[1][:4] == ["keynote", "3", "4.0", "2.0"]
-    assert tables.changes_by_kind(results.load(whole), results.load(before))[1][:4] == ["keynote", "3", "3", "+2.0±0.6"]
+    assert "a ghost or an unlinked change of stream: 1;" in printed
+    assert next(iter(tables.all_by_kind(results.load(whole)).values()))[1][:4] == ["keynote", "3", "4.0", "2.0"]
+    assert tables.changes_by_kind(results.load(whole), results.load(before))["Sound"][1] == ["keynote", "3", "+2.0±0.6"]
     assert tables.changes_by_room(results.load(whole), results.load(before))[1][:2] == ["1-panel", "9.0 > 8.5"]
 
 
-@pytest.mark.parametrize("option", ["--share=4/4", "--kinds=wedding", "--rooms=0", "--speech=nowhere", "--against=no"])
+@pytest.mark.parametrize(
+    "option", ["--share=4/4", "--kinds=wedding", "--rooms=0", "--speech=nowhere", "--against=no", "--set=x"]
+)
 def test_bad_input_gets_one_line(option: str, tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
     assert main(["day", "--first-seed", "0", "--out", str(tmp_path / "day"), option]) == 2
     assert capsys.readouterr().err.count("\n") == 1

@@ -11,32 +11,10 @@ import numpy as np
 from micmesh.common import RATE_HZ, Floats, Samples
 from micmesh.events import Frame
 
-_LEAST_ACTIVE = 0.4  # a frame that no head judged has 0.5
-_LOOK_AHEAD, _HANGOVER = 2, 4  # frames
 _KEPT_FRAMES = 160
 _PITCH_BINS = slice(6, 160)  # 100 to 2,500 Hz, where harmonics tell two voices apart
 _SAME_SOUND = 0.5  # correlation of two spectrograms
 _ACTIVE_PER_DB = 0.02  # when the heads are equally sure, the nearer microphone wins
-
-
-class ActivityGate:
-    """Mutes one stream's frames, except near one that may be its talker's. It delays them by the look-ahead."""
-
-    def __init__(self) -> None:
-        self._held = deque[Frame]()
-        self._actives = deque[float](maxlen=_LOOK_AHEAD + 1 + _HANGOVER)
-
-    def push(self, frame: Frame) -> list[tuple[Frame, Samples]]:
-        self._held.append(frame)
-        self._actives.append(frame.active)
-        return [self._release()] if len(self._held) > _LOOK_AHEAD else []
-
-    def flush(self) -> list[tuple[Frame, Samples]]:
-        return [self._release() for _ in range(len(self._held))]
-
-    def _release(self) -> tuple[Frame, Samples]:
-        frame = self._held.popleft()
-        return frame, frame.waveform * np.float32(max(self._actives) >= _LEAST_ACTIVE)
 
 
 class Spectrograms:

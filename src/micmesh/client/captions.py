@@ -9,9 +9,10 @@ from dataclasses import dataclass, field, replace
 from typing import TextIO
 
 from micmesh.client.asr import Phrase, PhraseCutter
-from micmesh.client.attribution import ActivityGate, Spectrograms
+from micmesh.client.attribution import Spectrograms
 from micmesh.common import Samples
 from micmesh.events import RATE_HZ, End, Event, Frame, SameTalker, Talkers
+from micmesh.gate import Gate
 
 _LONGEST_PHRASE_S = 6.0  # the recogniser reads a growing phrase again and again, so its length sets the cost
 _UPDATE_S = 0.7
@@ -33,7 +34,7 @@ class Caption:
 class _Stream:
     origin_at: float  # of sample 0, by the newest frame, so that clock drift does not pile up
     cutter: PhraseCutter = field(default_factory=lambda: PhraseCutter(_LONGEST_PHRASE_S))
-    gate: ActivityGate = field(default_factory=ActivityGate)
+    gate: Gate = field(default_factory=Gate)
     received: int = 0
     captioned: int = 0
 
@@ -55,8 +56,8 @@ class Captioner:
         if isinstance(event, Frame):
             if event.stream not in self._streams:
                 self._streams[event.stream] = _Stream(event.captured_at)
-            for frame, samples in self._streams[event.stream].gate.push(event):
-                self._cut(frame, samples)
+            for frame in self._streams[event.stream].gate.push(event):
+                self._cut(frame)
         elif isinstance(event, End) and event.stream in self._streams:
             self._end(event.stream)
         elif isinstance(event, SameTalker):
@@ -98,8 +99,8 @@ class Captioner:
                 return self._task(stream, phrase, final=False)
         return None
 
-    def _cut(self, frame: Frame, samples: Samples) -> None:
-        voice = self._streams[frame.stream]
+    def _cut(self, frame: Frame) -> None:
+        voice, samples = self._streams[frame.stream], frame.waveform
         voice.origin_at = frame.captured_at - voice.received / RATE_HZ
         voice.received += frame.samples
         self._spectrograms.add(frame, samples)
@@ -108,8 +109,8 @@ class Captioner:
             voice.captioned = 0  # words after the cut leave the screen with that phrase, so read them again at once
 
     def _end(self, stream: str) -> None:
-        for frame, samples in self._streams[stream].gate.flush():
-            self._cut(frame, samples)
+        for frame in self._streams[stream].gate.flush():
+            self._cut(frame)
         if phrase := self._streams[stream].cutter.unfinished():
             self._finished.append(self._task(stream, phrase, final=True))
         del self._streams[stream]

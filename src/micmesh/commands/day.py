@@ -4,11 +4,13 @@ Prints a table by kind of event, and writes DIR/day.html. Run the same command a
 
     micmesh day --first-seed 1000 --out days/tidy --speech LibriSpeech/test-clean
     micmesh day --first-seed 1000 --out days/real --real --rooms 20 --no-words --against days/before
+    micmesh day --first-seed 1000 --out days/desk --real --kinds panel --set pa=roving --set desk_feed=true
     micmesh day --first-seed 1000 --out days/part-0 --share 0/4      (`micmesh day-report` joins the four parts)
 """
 
 import argparse
 import sys
+import tomllib
 from pathlib import Path
 
 import psutil
@@ -35,6 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_caution(parser)
     add("--jobs", type=int, metavar="N", help="rooms at once (default: one for each core, if memory allows)")
     add("--kinds", default=",".join(draw.KINDS), metavar="KIND,...", help="only these (default: %(default)s)")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="give every room this key of a scenario")
     add("--share", default="0/1", metavar="K/N", help="only the Kth of N equal shares of the rooms, from 0")
     add("--keep", action="store_true", help="keep each room's run, with its report, in DIR/runs (up to 1 GB each)")
     add("--cache", action="store_true", help="keep rendered rooms in the cache, so that a second day starts sooner")
@@ -56,15 +59,27 @@ def run(arguments: argparse.Namespace) -> int:
         noises=arguments.noises,
         words=arguments.words,
         settings=settings_from(arguments),
+        room_keys=tuple(map(_as_toml, arguments.set)),
         keep_runs=arguments.keep,
         use_cache=arguments.cache,
     )
-    failures = run_day(day, _rooms(arguments), jobs)
+    failures = run_day(day, [room.with_keys(day.room_keys) for room in _rooms(arguments)], jobs)
     if finished := results.load(day.folder):
         day_report.report(arguments.out, finished, others)
     if failures:
         print(f"Not finished: {', '.join(failures)}. The same command tries them again.", file=sys.stderr)
     return 1 if failures else 0
+
+
+def _as_toml(setting: str) -> str:
+    """A bare word, as a shell leaves it, is a string."""
+    key, _, value = (part.strip() for part in setting.partition("="))
+    line = f'{key} = "{value}"' if value.isalpha() and value not in ("true", "false") else f"{key} = {value}"
+    try:
+        tomllib.loads(line)
+    except tomllib.TOMLDecodeError:
+        raise InputError(f"--set: write {setting!r} as KEY=VALUE, such as node_spread=0.33") from None
+    return line
 
 
 def _jobs_that_fit() -> int:

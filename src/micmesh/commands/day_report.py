@@ -42,16 +42,21 @@ def run(arguments: argparse.Namespace) -> int:
 
 def report(folder: Path, finished: list[RoomResult], others: list[RoomResult] | None) -> None:
     print(f"{len(finished)} rooms: {finished[0].conditions}")
-    print(tables.as_text(tables.by_kind(finished)), tables.LEGEND, sep="\n")
-    print(tables.identities(finished), *tables.troubles(finished), sep="\n")
+    _print_tables(tables.all_by_kind(finished))
+    print(tables.room_counts(finished), *tables.troubles(finished), sep="\n")
     if others:
         print(f"\nLess the other day ({others[0].conditions}): the mean change in a room, and its standard error")
-        print(tables.as_text(tables.changes_by_kind(finished, others)), end="\n\n")
+        _print_tables(tables.changes_by_kind(finished, others))
         headings, *rooms = tables.changes_by_room(finished, others)
         del rooms[_ROOMS_AT_EACH_END:-_ROOMS_AT_EACH_END]
         print(tables.as_text([headings, *rooms]))
     (folder / "day.html").write_text(page.day_page(folder, finished, others), encoding="utf-8")
     print(f"The worst rooms, and their worst moments, are in {folder / 'day.html'}")
+
+
+def _print_tables(several: dict[str, tables.Rows]) -> None:
+    for title, rows in several.items():
+        print(title, tables.as_text(rows), sep="\n", end="\n\n")
 
 
 def _column(key: str, finished: list[RoomResult]) -> tables.Column:

@@ -16,7 +16,16 @@ from micmesh.lab.check.sound import DEADLINE_S
 from micmesh.lab.check.talkers import LEAST_DATA_S, Talker
 
 Figures: TypeAlias = dict[str, Any]
-_WORD_FIGURES = ("wer", "wer_best_mic", "wer_dry", "caption_wer", "wer_first_5s", "wer_first_5s_best_mic")
+_WORD_FIGURES = (
+    "wer",
+    "gated_wer",
+    "talker_wer",
+    "wer_best_mic",
+    "wer_dry",
+    "caption_wer",
+    "wer_first_5s",
+    "wer_first_5s_best_mic",
+)
 
 
 def figures(outcomes: Sequence[Outcome], duration_s: float) -> Figures:
@@ -45,6 +54,7 @@ def talker_figures(talker: Talker) -> Figures:
         "first_word_s": talker.first_word_s,
         "worst_moment": talker.worst_moment and talker.worst_moment._asdict(),
         "streams": talker.streams,
+        "doubles": talker.doubles,
     }
 
 
@@ -84,11 +94,16 @@ def _share(part: str, whole: str, counts: Counter[str]) -> float | None:
     return counts[part] / counts[whole] if _enough(counts[whole], counts) else None
 
 
+def _share_of_time(part: str, whole: str, counts: Counter[str]) -> float | None:
+    return counts[part] / counts[whole] if counts[whole] >= LEAST_DATA_S * RATE_HZ else None
+
+
 def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
     talkers = [talker for outcome in outcomes for talker in outcome.talkers]
     speakers = [talker for talker in talkers if talker.turns_s >= LEAST_DATA_S]
     margins_db = _joined(outcome.margins_db for outcome in outcomes)
     losses_db, counts = _joined(outcome.fallback_losses_db for outcome in outcomes), _counts(outcomes)
+    amplified = counts["amplified_turns"]
 
     def gains_db(span: str) -> list[float | None]:
         return [talker.spans[span].gain_db for talker in talkers]
@@ -104,6 +119,7 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
         "snr_checked": len(margins_db),
         "snr_checked_filtered": counts["checked_filtered"],
         "snr_violations": violations,
+        **{f"snr_violations_{cause}": counts[f"missed_{cause}"] for cause in ("filter", "identity", "silenced")},
         "worst_margin_db": margins_db.min().item() if len(margins_db) else None,
         "fallback_loss_db": losses_db.mean().item() if _enough(len(losses_db), counts) else None,
         "active_missed_share": _share("active_missed", "rated_speech", counts),
@@ -114,8 +130,12 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
         "stream_changes": sum(len(talker.streams[1:]) for talker in talkers),
         "unlinked_stream_changes": counts["unlinked_changes"],
         "wrong_same_talker": counts["wrong_links"],
-        "mixed_streams": sum(outcome.mixed.at_any_level for outcome in outcomes),
-        "loudly_mixed_streams": sum(outcome.mixed.loudly for outcome in outcomes),
+        "mixed_streams": counts["mixed"],
+        "loudly_mixed_streams": counts["loudly_mixed"],
+        "der": _share_of_time("diarization_errors", "diarized", counts),
+        "wrong_talker_share": _share_of_time("wrong_talker", "voiced", counts),
+        "intrusion_s": _over(mean, (outcome.counts["intrusion"] / RATE_HZ for outcome in outcomes)),
+        "amplified_in_one_stream_share": counts["amplified_in_one_stream"] / amplified if amplified else None,
         "first_word_s": _over(median, (talker.first_word_s for talker in speakers)),
         "first_word_however_late_s": _over(median, (talker.first_word_however_late_s for talker in speakers)),
     }

@@ -31,7 +31,8 @@ class _Plan(msgspec.Struct):
 def flag(findings: Findings, name: str, stream: Stream, wrong: Mask, **columns: np.ndarray) -> None:
     """Notes a broken promise for each wrong frame, with that frame's value from each column."""
     for row in np.flatnonzero(wrong).tolist():
-        values = {key: round(column[row].item(), 4) for key, column in columns.items()}
+        values = {key: column[row].item() for key, column in columns.items()}
+        values |= {key: round(value, 4) for key, value in values.items() if isinstance(value, float)}
         frame = stream.frames[row]
         findings.add(
             name,

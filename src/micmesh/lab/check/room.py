@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from micmesh.common import Floats
 from micmesh.lab.check import operations
@@ -15,9 +16,10 @@ from micmesh.lab.check.damage import Damage
 from micmesh.lab.check.fallbacks import fallback_losses_db
 from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.history import History, read_history
+from micmesh.lab.check.identity import causes_of_misses, identity_counts
 from micmesh.lab.check.labels import check_epochs, check_frame_labels, flag
-from micmesh.lab.check.mixing import Mixed, mixed_streams
 from micmesh.lab.check.order import check_order
+from micmesh.lab.check.presence import find_presence
 from micmesh.lab.check.run import Run
 from micmesh.lab.check.saved import check_content, check_saved, first_saved_s
 from micmesh.lab.check.search import search
@@ -56,7 +58,6 @@ class Outcome:
     findings: Findings
     talkers: list[Talker]
     ghosts: list[str]
-    mixed: Mixed
     counts: Counter[str]
     delays_s: Floats
     saved_delays_s: Floats
@@ -95,11 +96,12 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
     counts = Counter(streams=len(sounds), epochs=operations.epochs_after_settling(history, truth.duration_s))
     counts.update(unsaved=unsaved, takeovers=len(history.takeovers))
     delays_s, saved_delays_s = [np.empty(0)], [np.empty(0)]
-    for sound in sounds:
+    presence = find_presence(sounds, truth)
+    for index, sound in enumerate(sounds):
         check_frame_labels(sound, truth, findings)
         check_content(sound.stream, findings)
         check_order(sound, history, truth, damage, findings)
-        _check_never_worse(sound, findings)
+        counts.update(_check_never_worse(sound, causes_of_misses(sounds, index, presence), findings))
         delays_s.append(sound.delays_s[speech_frames(sound, truth)])
         until_saved_s = first_saved_s(history, sound.stream) - sound.timing.starts_s
         saved_delays_s.append(until_saved_s[np.isfinite(until_saved_s) & ~sound.backfill])
@@ -109,6 +111,7 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
         for talker, best_mic in enumerate(evidence.best_mics)
     ]
     counts.update(_link_counts(history, sounds, talkers))
+    counts.update(identity_counts(sounds, truth, presence, history.identity))
     ghosts = {sound.stream.id for sound in sounds if sound.talker is None}.union(*(t.doubles for t in talkers))
     return Outcome(
         name=name,
@@ -116,7 +119,6 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
         findings=findings,
         talkers=talkers,
         ghosts=sorted(ghosts),
-        mixed=mixed_streams(sounds, truth),
         counts=counts,
         delays_s=np.concatenate(delays_s),
         saved_delays_s=np.concatenate(saved_delays_s),
@@ -172,18 +174,22 @@ def margins_db(sound: Sound) -> Floats:
     return np.where(sound.checked, sound.snr_db - sound.best_snr_db, np.nan)
 
 
-def _check_never_worse(sound: Sound, findings: Findings) -> None:
+def _check_never_worse(sound: Sound, causes: NDArray[np.str_], findings: Findings) -> Counter[str]:
+    """Counts the misses by cause."""
+    missed = margins_db(sound) < -_NEVER_WORSE_DB
     flag(
         findings,
         "never_worse",
         sound.stream,
-        margins_db(sound) < -_NEVER_WORSE_DB,
+        missed,
+        cause=causes,
         at_s=sound.timing.starts_s,
         snr_db=sound.snr_db,
         best_snr_db=sound.best_snr_db,
         best_node=sound.best_node,
         silent=sound.silent,
     )
+    return Counter(f"missed_{cause}" for cause in causes[missed])
 
 
 def write_frames(evidence: Evidence, path: Path) -> None:

@@ -15,6 +15,8 @@ SECTIONS = {
     },
     "words": {
         "wer": "errors on the streams",
+        "gated_wer": "on those, muted by active",
+        "talker_wer": "on those that same_talker joins, read as one",
         "wer_best_mic": "on the best microphones",
         "wer_dry": "on the dry voices",
         "caption_wer": "in the captions",
@@ -23,6 +25,9 @@ SECTIONS = {
     },
     "never worse": {
         "snr_violations": "frames over 1 dB worse",
+        "snr_violations_filter": "of those, with mostly their own talker's sound",
+        "snr_violations_identity": "with the talker in another stream, or another talker in this one",
+        "snr_violations_silenced": "the rest",
         "snr_checked": "frames checked",
         "snr_checked_filtered": "of those, filtered",
         "worst_margin_db": "the worst frame, dB",
@@ -30,6 +35,9 @@ SECTIONS = {
         "switches_per_min": "switches between filtered, one microphone and silence, a minute",
     },
     "talkers": {
+        "der": "diarization errors",
+        "wrong_talker_share": "speech under another talker",
+        "intrusion_s": "another talker in a stream, s a room",
         "talkers_found_share": "found",
         "ghost_streams": "streams of nobody, or doubles",
         "stream_changes": "changes of stream",
@@ -37,6 +45,7 @@ SECTIONS = {
         "wrong_same_talker": "same_talker events that join two talkers",
         "mixed_streams": "streams with a second talker",
         "loudly_mixed_streams": "of those, near their usual level",
+        "amplified_in_one_stream_share": "turns on loudspeakers that are in exactly one stream",
         "first_word_s": "speech missed at first, s",
         "first_word_however_late_s": "even with backfill, s",
         "active_missed_share": "speech not marked active",
@@ -77,7 +86,7 @@ SECTIONS = {
 def shown(key: str, value: float | None) -> str:
     if value is None:
         return "-"
-    if key.endswith(("_share", "_cpu")) or "wer" in key.split("_"):
+    if key.endswith(("_share", "_cpu")) or {"wer", "der"} & set(key.split("_")):
         return f"{value:.2%}" if key.endswith("_share") else f"{value:.1%}"
     if isinstance(value, int) or key.endswith(("_ms", "_mb")) or key.startswith(("kbps", "datagrams")):
         return f"{value:.0f}"

@@ -162,6 +162,11 @@ def compare_in_step(truth: Truth, talker: int, reference: int, audio: Samples) -
     return Comparison(float(scored.sum() * CELL_S), np.array(sums))
 
 
+def counted_streams(sounds: list[Sound], truth: Truth, talker: int) -> Indices:
+    """For each cell, which of the talker's streams `gain_db` counts, or -1."""
+    return _merge(sounds, _turn_cells(truth, talker)[0])[0]
+
+
 def _cell_middles(truth: Truth) -> Floats:
     return (np.arange(cell_count(truth)) + 0.5) * CELL
 

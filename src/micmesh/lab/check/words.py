@@ -5,23 +5,35 @@ import re
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
-from meeteval.wer.wer.cp import cp_word_error_rate
+from meeteval.wer.wer.siso import siso_word_error_rate
+from numpy.typing import NDArray
+from scipy.optimize import linear_sum_assignment
 
 from micmesh.client.asr import PhraseCutter, Recogniser
 from micmesh.client.captions import Caption, caption
 from micmesh.common import RATE_HZ, Samples
-from micmesh.events import Event
+from micmesh.events import Event, Frame
+from micmesh.gate import Gate
 from micmesh.lab.check.replay import replay
 from micmesh.lab.check.room import Evidence, WordErrors
 from micmesh.lab.check.signals import SETTLE, Reader, in_band
+from micmesh.lab.check.sound import Sound
 from micmesh.lab.scene import Scene
 
 _LONGEST_PHRASE_S = 12.0
 _OPENING_S = 5.0
 _READ = 60 * RATE_HZ
 _SPELLED_OUT = {"mr": "mister", "mrs": "missus", "dr": "doctor", "st": "saint"}
+
+
+class _Text(NamedTuple):
+    """What the recogniser made of one phrase."""
+
+    start: float  # in samples
+    words: str
 
 
 def word_errors(evidence: Evidence, scene: Scene) -> dict[str, WordErrors]:
@@ -40,10 +52,18 @@ def word_errors(evidence: Evidence, scene: Scene) -> dict[str, WordErrors]:
         node, mic, _ = evidence.best_mics[talker]
         return np.asarray(scene.recorded(node, start, stop)[mic] * scene.in_turn(talker, start, stop))
 
-    streams = [read(sound.stream.audio, int(sound.stream.edges[-1])) for sound in sounds]
+    phrases = [
+        _in_true_time(sound, _phrases(recogniser, sound.stream.audio, sound.stream.edges[-1])) for sound in sounds
+    ]
+    streams = list(map(_joined, phrases))
+    by_talker = defaultdict[str, list[_Text]](list)
+    for sound, texts in zip(sounds, phrases, strict=True):
+        by_talker[evidence.history.identity(sound.stream.id)] += texts
     best_mics = {talker: read(partial(best_mic, talker), scene.samples) for talker in said}
     heard: dict[str, Iterable[str]] = {
         "wer": streams,
+        "gated_wer": [read(partial(_cut, pcm), len(pcm)) for pcm in _gated(evidence, left_out)],
+        "talker_wer": map(_joined, by_talker.values()),
         "wer_best_mic": best_mics.values(),
         "wer_dry": [read(partial(scene.dry, talker), scene.samples) for talker in said],
         "caption_wer": _captions(evidence, recogniser, left_out),
@@ -92,6 +112,28 @@ def _captions(evidence: Evidence, recogniser: Recogniser, left_out: set[str]) ->
     return [plain(" ".join(phrases)) for phrases in texts.values()]
 
 
+def _gated(evidence: Evidence, left_out: set[str]) -> list[NDArray[np.int16]]:
+    """The streams as `micmesh listen` gives them."""
+    gates, audio = defaultdict[str, Gate](Gate), defaultdict[str, bytearray](bytearray)
+    for event in replay(evidence.run, evidence.truth.room.name, evidence.history):
+        if isinstance(event, Frame) and event.stream not in left_out:
+            audio[event.stream] += b"".join(frame.pcm for frame in gates[event.stream].push(event))
+    for stream, gate in gates.items():
+        audio[stream] += b"".join(frame.pcm for frame in gate.flush())
+    return [np.frombuffer(pcm, np.int16) for pcm in audio.values()]
+
+
+def _cut(pcm: NDArray[np.int16], start: int, stop: int) -> Samples:
+    held = pcm[max(start, 0) : stop] / np.float32(32768)
+    return np.pad(held, (max(-start, 0), stop - max(start, 0) - len(held)))
+
+
+def _in_true_time(sound: Sound, texts: list[_Text]) -> list[_Text]:
+    return [
+        _Text(float(np.interp(start, sound.stream.edges[:-1], sound.timing.starts)), words) for start, words in texts
+    ]
+
+
 def _opening_errors(scene: Scene, heard: dict[int, str]) -> WordErrors:
     """Over the words of each talker's first 5 s of turns, which are taken to be evenly spread within a turn."""
     errors = spoken = 0
@@ -117,18 +159,26 @@ def distance_to_a_prefix(said: list[str], heard: list[str]) -> int:
 
 
 def _transcript(recogniser: Recogniser, read: Callable[[int, int], Samples], length: int) -> str:
+    return _joined(_phrases(recogniser, read, length))
+
+
+def _phrases(recogniser: Recogniser, read: Callable[[int, int], Samples], length: int) -> list[_Text]:
     cutter, texts = PhraseCutter(_LONGEST_PHRASE_S), []
     for start in range(0, length, _READ):
         audio = in_band(read(start - SETTLE, min(start + _READ, length) + SETTLE))[SETTLE:-SETTLE]
-        texts += [recogniser.transcribe(phrase.samples) for phrase in cutter.push(audio)]
+        texts += [_Text(phrase.start, recogniser.transcribe(phrase.samples)) for phrase in cutter.push(audio)]
     if last := cutter.unfinished():
-        texts.append(recogniser.transcribe(last.samples))
-    return plain(" ".join(texts))
+        texts.append(_Text(last.start, recogniser.transcribe(last.samples)))
+    return texts
+
+
+def _joined(texts: list[_Text]) -> str:
+    return plain(" ".join(text.words for text in sorted(texts, key=lambda text: text.start)))
 
 
 def _errors(said: dict[int, str], heard: Iterable[str]) -> int:
-    """cpWER's count. meeteval takes at most 20 speakers, so the shortest beyond those count as insertions."""
-    texts = sorted(heard, key=len, reverse=True)
-    paired = dict(enumerate(texts[:20])) or {0: ""}
-    errors = cp_word_error_rate(said or {0: ""}, paired, reference_sort=False, hypothesis_sort=False).errors
-    return int(errors) + sum(len(text.split()) for text in texts[20:])
+    """cpWER's count. meeteval counts each pair's errors; the pairing is ours, because its own stops at 20 speakers."""
+    spoken, texts = list(said.values()), list(heard)
+    spoken, texts = spoken + [""] * (len(texts) - len(spoken)), texts + [""] * (len(spoken) - len(texts))
+    errors = np.array([[siso_word_error_rate(one, other).errors for other in texts] for one in spoken])
+    return int(errors[linear_sum_assignment(errors)].sum()) if spoken else 0

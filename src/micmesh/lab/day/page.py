@@ -21,15 +21,15 @@ def day_page(day: Path, results: Sequence[RoomResult], others: Sequence[RoomResu
         head(escape(day.resolve().name)),
         f"<h1>A day of {len(results)} rooms</h1>",
         f'<p class="soft">{escape(str(results[0].conditions))}; {seeds}; on virtual time</p>',
-        f'<h2>By kind of event</h2>{_wide(tables.by_kind(results))}<p class="soft">{tables.LEGEND}</p>',
-        f"<p>{tables.identities(results)}</p>",
+        f"<h2>By kind of event</h2>{_titled(tables.all_by_kind(results))}",
+        f"<p>{tables.room_counts(results)}</p>",
         *(f'<p class="bad">{escape(line)}</p>' for line in tables.troubles(results)),
     ]
     if others:
         parts += [
             f'<h2>Less the other day</h2><p class="soft">That was {escape(str(others[0].conditions))}. ',
             "Each is the mean change in a room, with its standard error.</p>",
-            _wide(tables.changes_by_kind(results, others)),
+            _titled(tables.changes_by_kind(results, others)),
             f"<details><summary>Room by room</summary>{_wide(tables.changes_by_room(results, others))}</details>",
         ]
     parts += ["<h2>The worst rooms</h2>", *(_room(day, result, result is worst[0]) for result in worst)]
@@ -51,13 +51,16 @@ def _wide(rows: tables.Rows) -> str:
     return f'<div class="wide">{table(([escape(cell) for cell in row] for row in rows[1:]), rows[0])}</div>'
 
 
+def _titled(several: dict[str, tables.Rows]) -> str:
+    return "".join(f'<p class="soft">{escape(title)}</p>{_wide(rows)}' for title, rows in several.items())
+
+
 def _every_room(results: list[RoomResult], worst: list[RoomResult]) -> str:
-    columns = [column for column in tables.COLUMNS if column.heading != "least"]
-    rows = []
+    columns, rows = tables.BRIEF, []
     for result in results:
         name = escape(result.name)
         link = f'<a href="#{name}">{name}</a>' if result in worst else name
-        rows.append([link, *(tables.cell(result, column) for column in columns)])
+        rows.append([link, *(tables.cell([result], column) for column in columns)])
     return f'<div class="wide">{table(rows, ["room", *(column.heading for column in columns)])}</div>'
 
 

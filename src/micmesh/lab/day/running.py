@@ -40,6 +40,13 @@ class DrawnRoom(NamedTuple):
     def scenario(self) -> scenarios.Scenario:
         return scenarios.parse(tomllib.loads(self.toml))
 
+    def with_keys(self, lines: Sequence[str]) -> "DrawnRoom":
+        """Each line is `KEY = VALUE`, for the room's table, which is the last."""
+        replaced = tuple(line.partition("=")[0] + "=" for line in lines)
+        head, _, table = self.toml.rpartition("[[room]]")
+        kept = [line for line in table.splitlines() if not line.startswith(replaced)]
+        return self._replace(toml="\n".join([f"{head}[[room]]", *kept[1:], *lines, ""]))
+
 
 @dataclass(frozen=True)
 class Day:
@@ -49,13 +56,14 @@ class Day:
     noises: Path | None
     words: bool
     settings: NodeSettings
+    room_keys: tuple[str, ...] = ()
     keep_runs: bool = False
     use_cache: bool = False  # without it, each room is rendered beside its run and goes with it
 
     @property
     def conditions(self) -> Conditions:
         speech, noises = (folder.resolve().name if folder else None for folder in (self.speech, self.noises))
-        return Conditions(self.real, speech, noises, self.words, self.settings.caution)
+        return Conditions(self.real, speech, noises, self.words, self.settings.caution, self.room_keys)
 
 
 def run_day(day: Day, rooms: Sequence[DrawnRoom], jobs: int) -> dict[str, str]:

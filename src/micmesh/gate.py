@@ -1,0 +1,56 @@
+"""Mutes a stream while its talker is not speaking, for captions, outputs, `listen` and exports alike.
+
+A stream may carry other people between its talker's turns, and each frame's `active` says so. The gate opens ahead of
+speech, so that no onset is clipped, stays open for the echo, and moves smoothly, so that it makes no click.
+"""
+
+from collections import deque
+
+import numpy as np
+from msgspec.structs import replace
+
+from micmesh.common import RATE_HZ, Samples
+from micmesh.events import Frame, to_audio
+
+_LEAST_ACTIVE = 0.4  # a frame that no head judged has 0.5
+_LOOK_AHEAD = 2  # frames
+_HANGOVER = 4  # frames
+_RAMP = RATE_HZ // 200
+
+
+class Gate:
+    """One stream's gate.
+
+    A caller that can wait uses `push`, which holds each frame for the look-ahead, and `flush` at the end. A caller with
+    a deadline uses `announce` as each frame arrives and `gains` when it is due, and gets what look-ahead there is then.
+    """
+
+    def __init__(self) -> None:
+        self._held = deque[Frame]()
+        self._quiet_frames = _HANGOVER + 1
+        self._gain: float | None = None
+
+    def push(self, frame: Frame) -> list[Frame]:
+        """The frames that can now be judged, muted. A frame that the gate has changed no longer has its digest."""
+        self.announce(frame)
+        return [self._muted()] if len(self._held) > _LOOK_AHEAD else []
+
+    def flush(self) -> list[Frame]:
+        return [self._muted() for _ in range(len(self._held))]
+
+    def announce(self, frame: Frame) -> None:
+        self._held.append(frame)
+
+    def gains(self) -> Samples:
+        """For each sample of the oldest frame that has been announced, which is then forgotten."""
+        frame = self._held.popleft()
+        self._quiet_frames = 0 if frame.active >= _LEAST_ACTIVE else self._quiet_frames + 1
+        coming = any(later.active >= _LEAST_ACTIVE for later, _ in zip(self._held, range(_LOOK_AHEAD), strict=False))
+        gain = float(coming or self._quiet_frames <= _HANGOVER)
+        before, self._gain = gain if self._gain is None else self._gain, gain
+        through = np.sin(np.pi / 2 * np.minimum(np.arange(1, frame.samples + 1) / min(_RAMP, frame.samples), 1)) ** 2
+        return np.asarray(before + (gain - before) * through, np.float32)
+
+    def _muted(self) -> Frame:
+        frame = self._held[0]
+        return replace(frame, audio=to_audio(frame.waveform * self.gains()))
