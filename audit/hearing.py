@@ -1,11 +1,11 @@
 """The promises that need the truth: time, lateness, single microphones, lost frames and the 1 dB promise."""
 
-import math
 from collections.abc import Iterator
 from itertools import pairwise
 
 import numpy as np
 
+from audit.damage import witnesses
 from audit.placing import Placed
 from audit.privacy import Orders
 from audit.record import Breach, Record
@@ -19,7 +19,6 @@ _SEAM_S = 0.001  # the largest jump that still counts as continuous
 _STAMP_S = 0.010  # how wrong `captured_at` may be
 _DELIVERY_S = 0.100  # from `emitted_at` to the first of the clients, on a busy machine
 _MATCH_DB = 10  # a node's signal against that node's recording
-_BOOT_S = 5  # until a restarted node is expected to record
 
 
 def check_continuity(stream: list[Placed], truth: Truth) -> Iterator[Breach]:
@@ -75,17 +74,9 @@ def check_single_microphones(stream: list[Placed], truth: Truth) -> Iterator[Bre
 def check_lost(stream: list[Placed], record: Record, truth: Truth, orders: Orders) -> Iterator[Breach]:
     for placed in stream:
         if placed.frame.lost and _in_the_run(placed, truth) and not orders.nodes_may_lack(placed.frame):
-            since = record.started_at + placed.start / RATE_HZ - _BOOT_S
-            excused = {
-                node
-                for fault in record.faults
-                if fault["do"] in ("kill", "pause")
-                and fault["at"] < placed.frame.emitted_at
-                and (fault["until"] or math.inf) > since
-                for node in fault["nodes"]
-            }
-            if witnesses := set(range(len(truth.mics))) - excused:
-                yield Breach("order_lost", f"{_at(placed)} is lost, though {len(witnesses)} nodes lived through it")
+            true_at = record.started_at + placed.start / RATE_HZ
+            if living := witnesses(record, len(truth.mics), true_at, placed.frame.emitted_at):
+                yield Breach("order_lost", f"{_at(placed)} is lost, though {len(living)} nodes lived through it")
 
 
 def margins_db(stream: list[Placed], talker: int, truth: Truth) -> Iterator[tuple[Placed, float]]:

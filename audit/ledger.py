@@ -1,53 +1,51 @@
 """The promises that can be held against the record alone: labels, epochs, order, saving and resuming."""
 
+import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Set
 from itertools import pairwise
 
 from audit.privacy import Orders
 from audit.record import Breach, Frame, Json, Reading, Record
 
 _LONGEST_FRAME = 2048
-_OLD_DISK_S = 21
+_STREAM_ID = re.compile(r"[\w-]+", re.ASCII)  # it must fit in a file's name, and in `from=`
 _SURELY_YOUNG_S = 9  # a fresh client is owed all of a stream that is under 10 s old
 
 
-def check_ledger(record: Record, orders: Orders) -> Iterator[Breach]:
+def check_ledger(record: Record, orders: Orders, excused: Mapping[str, Frame]) -> Iterator[Breach]:
+    """`excused` has the live frames of which faults took every copy."""
     erasable = {str(frame) for reading in record.live for frame in reading.frames if orders.may_erase(frame)}
+    may_lack = erasable | excused.keys()
     for frame in record.live[0].frames:
         yield from _labels(frame)
-    for reading in (*record.live, record.archive):
-        yield from _order(reading, erasable if reading is record.archive else set())
     for reading in record.live:
+        yield from _order(reading, set())
         yield from _saved(reading, record, erasable)
-        yield from _notices_in_order(reading)
-        yield from _nothing_missed(reading, record, orders)
-        yield from _gaps(reading, record, orders)
+        yield from _notices_in_order(reading, excused.keys())
+        yield from _nothing_missed(reading, record, may_lack)
+        yield from _gaps(reading, record, orders, excused.keys())
         yield from _links(reading, record)
+    yield from _order(record.archive, may_lack | _unheard(record))
+    yield from _finished(record)
     yield from _one_group_a_node(record)
     yield from _own_group(record)
-    yield from _one_content(record, erasable)
+    yield from _one_content(record, may_lack)
 
 
-def copies_left(record: Record, orders: Orders) -> list[int]:
-    """For each frame that was heard live and is not so in the archive, how many living nodes' disks should hold it."""
-    archived = {frame.digest for frame in record.archive.frames}
-    holders: dict[str, set[int]] = {
-        frame.digest: set()
-        for frame in record.live[0].frames
-        if not (frame.digest in archived or orders.may_erase(frame))
-    }
-    for sync in record.syncs:
-        if sync["digest"] in holders and not any(_takes(fault, sync) for fault in record.faults):
-            holders[sync["digest"]].add(sync["node"])
-    return [len(nodes) for nodes in holders.values()]
+def _unheard(record: Record) -> set[str]:
+    """Frames that died with their gateway before any client had them, though the archive has later ones."""
+    heard = {str(frame) for reading in (*record.live, record.archive) for frame in reading.frames}
+    streams = record.archive.streams()
+    orphans = streams.keys() & record.takeovers.values()
+    return {f"{stream}:{seq}" for stream in orphans for seq in range(streams[stream][-1].seq)} - heard
 
 
-def _takes(fault: Json, sync: Json) -> bool:
-    if fault["do"] != "kill" or sync["node"] not in fault["nodes"] or fault["at"] < sync["at"]:
-        return False
-    rolled_back = fault["disk"] == "old" and fault["at"] - sync["at"] < _OLD_DISK_S
-    return bool(fault["until"] is None or fault["disk"] == "empty" or rolled_back)
+def _finished(record: Record) -> Iterator[Breach]:
+    steady = record.live[0]
+    over = {end["stream"] for end in steady.of("end")} | {*record.takeovers.values()}
+    for stream in steady.streams().keys() - over:
+        yield Breach("order_unfinished", f"{stream} has no end, and was not taken over")
 
 
 def _labels(frame: Frame) -> Iterator[Breach]:
@@ -58,16 +56,16 @@ def _labels(frame: Frame) -> Iterator[Breach]:
         yield Breach("labels_reference", named)
     if not frame.lost and frame.degraded and len(frame.contributors) != 1:
         yield Breach("order_degraded", named)
-    right = frame.stream.isdigit() and 0 <= frame.epoch < 2**53 and 0 <= frame.active <= 1
+    right = bool(_STREAM_ID.fullmatch(frame.stream)) and 0 <= frame.epoch < 2**53 and 0 <= frame.active <= 1
     right &= len(frame.contributors) == len(frame.nodes) + len(frame.borrowed)
     if not right or not 0 < frame.samples <= _LONGEST_FRAME or len(frame.pcm) != 2 * frame.samples:
         yield Breach("labels_missing", named)
 
 
-def _order(reading: Reading, erased: set[str]) -> Iterator[Breach]:
+def _order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
     for stream, frames in reading.streams().items():
         skipped = reading.skipped(stream)
-        skipped |= {seq for seq in range(frames[-1].seq) if f"{stream}:{seq}" in erased}
+        skipped |= {seq for seq in range(frames[-1].seq) if f"{stream}:{seq}" in may_lack}
         if reading.from_start and not skipped.issuperset(range(frames[0].seq)):
             yield Breach("order_gap", f"{reading.name} began with {frames[0]}")
         for before, frame in pairwise(frames):
@@ -83,7 +81,7 @@ def _order(reading: Reading, erased: set[str]) -> Iterator[Breach]:
             yield Breach("labels_epoch_down", f"{reading.name} got groups {later['epoch']} after {earlier['epoch']}")
 
 
-def _notices_in_order(reading: Reading) -> Iterator[Breach]:
+def _notices_in_order(reading: Reading, excused: Set[str]) -> Iterator[Breach]:
     """A `saved` may be repeated, but none may be passed over."""
     next_seq: dict[str, int] = {}
     for saved in reading.of("saved"):
@@ -93,7 +91,8 @@ def _notices_in_order(reading: Reading) -> Iterator[Breach]:
             yield Breach(
                 "resume_repeat", f"{reading.name} said that it had `saved` of {stream}:{seq}, and got it again"
             )
-        if seq > due and not reading.skipped(stream).issuperset(range(due, seq)):
+        passed_over = {it for it in range(due, seq) if f"{stream}:{it}" not in excused}
+        if passed_over and not reading.skipped(stream) >= passed_over:
             yield Breach("saved_out_of_order", f"{reading.name} was told of {stream}:{seq} before {due}")
         next_seq[stream] = max(due, seq + 1)
     got_at = {(frame.stream, frame.seq): frame.received_at for frame in reading.frames}
@@ -104,27 +103,34 @@ def _notices_in_order(reading: Reading) -> Iterator[Breach]:
             yield Breach("order_repeat", f"{reading.name}: {end['stream']} went on after its end, {end['seq']}")
 
 
-def _gaps(reading: Reading, record: Record, orders: Orders) -> Iterator[Breach]:
-    """Nothing expires or rots in a run, so a `gap` may stand only for what the chair had erased."""
+def _gaps(reading: Reading, record: Record, orders: Orders, excused: Set[str]) -> Iterator[Breach]:
+    """Nothing expires or rots in a run, so a `gap` may stand only for what the chair erased or the faults took."""
     for gap in reading.of("gap"):
         known = (frame for other in (*record.live, record.archive) for frame in other.frames)
         inside = [f for f in known if f.stream == gap["stream"] and gap["first"] <= f.seq <= gap["last"]]
-        if gap["why"] != "deleted" or not orders.any_erasure or not all(map(orders.may_erase, inside)):
-            yield Breach("order_gap", f"{reading.name} got {gap}, though nobody erased that")
+        deleted = gap["why"] == "deleted" and orders.any_erasure and all(map(orders.may_erase, inside))
+        is_orphan = bool(inside) or gap["stream"] in record.takeovers.values()
+        if not (deleted or (gap["why"] == "damaged" and is_orphan and excused >= {*map(str, inside)})):
+            yield Breach("order_gap", f"{reading.name} got {gap}, though nothing erased or destroyed that")
 
 
 def _links(reading: Reading, record: Record) -> Iterator[Breach]:
-    """A stream has at most one `same_talker`, to another stream that exists, and every reader gets it."""
-    earlier = {link["stream"]: link["as"] for other in record.live for link in other.of("same_talker")}
-    known = {frame.stream for other in record.live for frame in other.frames}
+    """A stream has at most one `same_talker` of each kind, to another stream that exists, and every reader gets it."""
+
+    def key(link: Json) -> tuple[str, bool]:
+        return link["stream"], bool(link.get("takeover"))
+
+    earlier = {key(link): link["as"] for other in record.live for link in other.of("same_talker")}
+    known = {frame.stream for other in (*record.live, record.archive) for frame in other.frames}
+    known |= {*record.takeovers.values()}  # a gateway may die between opening a stream and its first frame
     known |= {gap["stream"] for other in record.live for gap in other.of("gap")}
     for link in reading.of("same_talker"):
-        chain = [link["stream"]]
-        while chain[-1] in earlier and len(chain) <= len(earlier) + 1:
-            chain.append(earlier[chain[-1]])
-        if earlier[link["stream"]] != link["as"] or link["as"] not in known or len(set(chain)) < len(chain):
-            yield Breach("labels_same_talker", f"{reading.name} got {link['stream']} as {link['as']}; all got {chain}")
-    if missed := earlier.keys() - {link["stream"] for link in reading.of("same_talker")}:
+        ancestors = {link["as"]}
+        for _ in earlier:
+            ancestors |= {name for (stream, _), name in earlier.items() if stream in ancestors}
+        if earlier[key(link)] != link["as"] or link["as"] not in known or link["stream"] in ancestors:
+            yield Breach("labels_same_talker", f"{reading.name} got {link}; others got {earlier[key(link)]}")
+    if missed := earlier.keys() - {key(link) for link in reading.of("same_talker")}:
         yield Breach("resume_incomplete", f"{reading.name} lacks the `same_talker` of {sorted(missed)}")
 
 
@@ -149,12 +155,12 @@ def _one_group_a_node(record: Record) -> Iterator[Breach]:
             yield Breach("labels_two_groups", f"node {node} is in {sorted(streams)} in epoch {epoch}")
 
 
-def _one_content(record: Record, erasable: set[str]) -> Iterator[Breach]:
+def _one_content(record: Record, may_lack: set[str]) -> Iterator[Breach]:
     archived = {str(frame): frame for frame in record.archive.frames}
     for reading in (*record.live, record.archive):
         for frame in reading.frames:
-            # An erased frame is held against its first reading instead.
-            kept = archived.setdefault(str(frame), frame) if str(frame) in erasable else archived.get(str(frame))
+            # A frame that the archive may lack is held against its first reading instead.
+            kept = archived.setdefault(str(frame), frame) if str(frame) in may_lack else archived.get(str(frame))
             if frame.digest != frame.true_digest():
                 yield Breach("saved_content", f"{reading.name}: {frame} is not what its digest says")
             if kept is None:
@@ -164,12 +170,12 @@ def _one_content(record: Record, erasable: set[str]) -> Iterator[Breach]:
 
 
 def _saved(reading: Reading, record: Record, erasable: set[str]) -> Iterator[Breach]:
+    """A `saved` may come twice and name other nodes, but each must be true when it comes."""
     synced_at: dict[tuple[int, str, int, str], float] = {}
     for sync in record.syncs:
         synced_at.setdefault((sync["node"], sync["stream"], sync["seq"], sync["digest"]), sync["at"])
     archived = {str(frame): frame.digest for other in record.live for frame in other.frames if str(frame) in erasable}
     archived |= {str(frame): frame.digest for frame in record.archive.frames}
-    first_said: dict[str, list[int]] = {}
     for saved in reading.of("saved"):
         name, now = f"{saved['stream']}:{saved['seq']}", saved["received_at"]
         times = [synced_at.get((node, saved["stream"], saved["seq"], saved["digest"])) for node in set(saved["on"])]
@@ -179,31 +185,35 @@ def _saved(reading: Reading, record: Record, erasable: set[str]) -> Iterator[Bre
             yield Breach(
                 "saved_not_archived", f"{reading.name} was told that {name} is saved, but the archive disagrees"
             )
-        if first_said.setdefault(name, saved["on"]) != saved["on"]:
-            yield Breach("saved_repeat_differs", f"{reading.name} got two different `saved` for {name}")
 
 
-def _nothing_missed(reading: Reading, record: Record, orders: Orders) -> Iterator[Breach]:
-    """A reader is owed all that anyone got, from the point at which it joined."""
+def _nothing_missed(reading: Reading, record: Record, may_lack: set[str]) -> Iterator[Breach]:
+    """A reader is owed all that the steady client got and that still exists, from the point at which it joined."""
     if not reading.finished:
         yield Breach("resume_incomplete", f"{reading.name} was never told that the room had closed")
     streams, steady = reading.streams(), record.live[0].streams()
     saved = {(event["stream"], event["seq"]) for event in reading.of("saved")}
     ends = {(event["stream"], event["seq"]) for event in reading.of("end")}
+    replaced = set(record.takeovers.values())
     joined_at = min((frame.received_at for frame in reading.frames), default=0)
     for stream, archived in record.archive.streams().items():
         frames, skipped = streams.get(stream, []), reading.skipped(stream)
-        whole = archived + [f for f in steady.get(stream, []) if f.seq > archived[-1].seq and orders.may_erase(f)]
+        whole = archived + [f for f in steady.get(stream, []) if f.seq > archived[-1].seq and str(f) in may_lack]
         if not frames and not reading.from_start and whole[-1].emitted_at < joined_at:
             continue
         last = max([whole[-1].seq, *record.live[0].skipped(stream)])
         had = skipped | {frame.seq for frame in frames}
-        if max(had, default=None) != last or {seq for ended, seq in ends if ended == stream} != {last}:
+        if stream in replaced:
+            if lacks := {
+                f.seq for f in steady.get(stream, []) if str(f) not in may_lack and f.seq > max(had, default=-1)
+            }:
+                yield Breach("resume_incomplete", f"{reading.name} lacks {stream} from {min(lacks)} to its takeover")
+        elif max(had, default=None) != last or {seq for ended, seq in ends if ended == stream} != {last}:
             yield Breach("resume_incomplete", f"{reading.name} lacks the end of {stream}, which is {last}")
         if frames and 0 not in had and whole[0].captured_at > joined_at - _SURELY_YOUNG_S:
             yield Breach("resume_incomplete", f"{reading.name} joined a young stream at {frames[0]}")
         if unsaved := [
-            frame.seq for frame in frames if (stream, frame.seq) not in saved and not orders.may_erase(frame)
+            frame.seq for frame in frames if (stream, frame.seq) not in saved and str(frame) not in may_lack
         ]:
             yield Breach(
                 "resume_incomplete", f"{reading.name} lacks {len(unsaved)} `saved` of {stream}, from {unsaved[0]}"

@@ -16,6 +16,7 @@ _TAPS = np.arange(-15, 17)
 _FINER = 4
 _RINGING = 10  # samples from either end, within which `resample_poly` overshoots
 _MARGIN = 20
+_SETTLED = 1024  # samples, within which the band filter stops ringing
 _SHIFTS = np.linspace(-2, 2, 33)
 _PHASES = 512
 _LAGS = _TAPS - np.arange(_PHASES)[:, None] / _PHASES
@@ -62,7 +63,8 @@ class Placed:
 
 def place(frames: list[Frame], truth: Truth, started_at: float) -> list[Placed]:
     whole = np.frombuffer(b"".join(frame.pcm for frame in frames), "<i2").astype(np.float32) / 32768
-    sounds = np.split(in_band(whole), np.cumsum([frame.samples for frame in frames[:-1]]))
+    edges = np.cumsum([frame.samples for frame in frames[:-1]], dtype=int)
+    sounds = np.split(in_band(whole), edges)
     firsts = np.cumsum([0] + [before.samples * max(1, after.seq - before.seq) for before, after in pairwise(frames)])
     claimed = np.array([(frame.captured_at - started_at) * RATE_HZ for frame in frames])
     found = np.array(
@@ -86,7 +88,16 @@ def place(frames: list[Frame], truth: Truth, started_at: float) -> list[Placed]:
         apart = min(30, len(leads) - 1)
         drift = float(np.median((leads[apart:] - leads[:-apart]) / (firsts[sure][apart:] - firsts[sure][:-apart])))
     step = 1 + float(np.clip(drift, -3e-4, 3e-4))
+    # A filter rings where a stream is cut. The truth is not cut, so the stream is carried on by its microphone.
+    before = _recorded(frames[0], starts[0] + step * np.arange(-_SETTLED, 0), truth)
+    after = _recorded(frames[-1], starts[-1] + step * (frames[-1].samples + np.arange(_SETTLED)), truth)
+    sounds = np.split(in_band(np.concatenate([before, whole, after]))[_SETTLED:-_SETTLED], edges)
     return [Placed(f, s, float(at), step, bool(ok)) for f, s, at, ok in zip(frames, sounds, starts, sure, strict=True)]
+
+
+def _recorded(frame: Frame, times: NDArray[np.float64], truth: Truth) -> Sound:
+    """What a frame's reference recorded at those times, or silence if the frame is silent."""
+    return _interpolate(truth.recordings[frame.reference], times) * any(frame.pcm)
 
 
 def talker_of(stream: list[Placed], truth: Truth) -> int | None:

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from audit.record import Breach, Frame, Json, Record
-from audit.truth import RATE_HZ
 
 _STAMP_S = 0.010  # how wrong `captured_at` may be
 _FRAME_S = 0.128
@@ -24,7 +23,7 @@ class Orders:
     """The chair's minutes, as spans of time and sets of streams."""
 
     def __init__(self, record: Record) -> None:
-        self._minutes = record.minutes
+        self._minutes, self._faults = record.minutes, record.faults
         self.given = [line for line in record.minutes if line["type"] != "meeting" and line["status"] != 404]
         self.mutes = [self._mute(order) for order in self.given if order["type"] == "mute"]
         self.erased: dict[str, float] = {}  # stream: when the meeting first showed it as due to go
@@ -55,7 +54,15 @@ class Orders:
 
     def _confirmed_at(self, order: Json) -> float:
         later = (line for line in self._minutes if line["received_at"] >= order["received_at"])
-        return next((float(line["received_at"]) for line in later if line["answer"].get("confirmed")), math.inf)
+        return next((float(line["received_at"]) for line in later if self._confirms(line)), math.inf)
+
+    def _confirms(self, line: Json) -> bool:
+        """A dead node acknowledges nothing, so a mute counts from when all the living ones have."""
+        answer, now = line["answer"], line["received_at"]
+        kills = (fault for fault in self._faults if fault["do"] == "kill")
+        dead = {str(node) for it in kills if it["at"] < now < (it["until"] or math.inf) for node in it["nodes"]}
+        waits_only_for_the_dead = answer.get("unmuted_nodes") and dead >= answer["unmuted_nodes"].keys()
+        return bool(answer.get("confirmed") or (answer.get("state") == "muted" and waits_only_for_the_dead))
 
     def _follow_talker(self, order: Json) -> None:
         """A stream that is recognised as theirs only later is erased too."""
@@ -94,8 +101,7 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
 
 
 def _touches(frame: Frame, start: float, stop: float, slack_s: float = _FRAME_S) -> bool:
-    ends_at = frame.captured_at + frame.samples / RATE_HZ
-    return start < stop and frame.captured_at < stop + slack_s and ends_at > start - slack_s
+    return start < stop and frame.captured_at < stop + slack_s and frame.ends_at > start - slack_s
 
 
 def _reachable_at(at: float, record: Record) -> float:

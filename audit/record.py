@@ -13,6 +13,7 @@ import msgspec
 import soundfile
 
 from audit.clients import HABITS, ROOM_CLOSED, Habit
+from audit.truth import RATE_HZ
 
 Json = dict[str, Any]
 
@@ -46,6 +47,10 @@ class Frame(msgspec.Struct, frozen=True):
     @property
     def pcm(self) -> bytes:
         return self.audio or bytes(2 * self.samples)
+
+    @property
+    def ends_at(self) -> float:
+        return self.captured_at + self.samples / RATE_HZ
 
     @property
     def contributors(self) -> set[int]:
@@ -96,6 +101,12 @@ class Record:
     token_trials: list[Json] = field(default_factory=list)
     duration_s: float = 0.0
     crashes: list[object] = field(default_factory=list)
+
+    @property
+    def takeovers(self) -> dict[str, str]:
+        """By stream, the one that it took over, in the order in which the steady client heard of them."""
+        links = (link for reading in self.live for link in reading.of("same_talker") if link.get("takeover"))
+        return {link["stream"]: link["as"] for link in links}
 
     @classmethod
     def load(cls, run: Path, room: str, folder: Path) -> "Record":

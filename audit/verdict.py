@@ -7,16 +7,19 @@ from itertools import takewhile
 import numpy as np
 
 from audit import hearing
+from audit.damage import excused
 from audit.gain import gain_db
-from audit.ledger import check_ledger, copies_left
+from audit.ledger import check_ledger
 from audit.placing import Placed, place, talker_of
 from audit.privacy import Orders, check_privacy
 from audit.record import Breach, Frame, Record
+from audit.takeovers import check_joins, check_takeovers
 from audit.tokens import check_tokens
 from audit.truth import RATE_HZ, Truth
 
 _RECOVERED_S = 12
 _BACKFILL_S = 3
+_TELLING_FRAMES = 16  # audible and checked; with fewer, a stream of fallbacks only shows who else was speaking
 
 
 @dataclass(frozen=True)
@@ -35,22 +38,30 @@ def judge(record: Record, truth: Truth) -> Verdict:
 
     steady = record.live[0]
     orders = Orders(record)
-    breaches = [*check_ledger(record, orders), *check_privacy(record, orders), *check_tokens(record.token_trials)]
+    taken = excused(record, len(truth.mics))
+    breaches = [
+        *check_ledger(record, orders, taken),
+        *check_privacy(record, orders),
+        *check_tokens(record.token_trials),
+    ]
     breaches += [Breach("crashed", str(crash)) for crash in record.crashes]
     streams_of: dict[int | None, list[list[Placed]]] = {talker: [] for talker in (None, *range(len(truth.images)))}
-    snr_checked = 0
+    snr_checked, told = 0, dict[str, int]()
     for frames in steady.streams().values():
         stream = place(frames, truth, record.started_at)
         talker = talker_of(stream, truth)
         streams_of[talker].append(stream)
         margins = [] if talker is None else list(hearing.margins_db(stream, talker, truth))
         snr_checked += len(margins)
+        if talker is not None and sum(any(placed.frame.pcm) for placed, _ in margins) >= _TELLING_FRAMES:
+            told[frames[0].stream] = talker
         breaches += hearing.check_continuity(stream, truth)
         breaches += hearing.check_times(stream, record, first_got_at)
         breaches += hearing.check_single_microphones(stream, truth)
         breaches += hearing.check_lost(stream, record, truth, orders)
         breaches += hearing.check_marks(stream, record)
         breaches += hearing.check_never_worse(margins)
+    breaches += [*check_takeovers(record, told), *check_joins(record, orders, taken, len(truth.mics))]
     if not snr_checked:
         breaches.append(Breach("nothing_checked", "no talker got a frame that was not degraded"))
 
@@ -74,7 +85,7 @@ def judge(record: Record, truth: Truth) -> Verdict:
     talker_by_stream = {stream[0].frame.stream: t for t, streams in streams_of.items() for stream in streams}
     links = {(link["stream"], link["as"]) for link in steady.of("same_talker")}
     linked = [{talker_by_stream.get(stream) for stream in link} - {None} for link in links]
-    copies = copies_left(record, orders)
+    successors = record.takeovers
     counts = {
         "faults": len(record.faults),
         "connections": sum(len(reading.of("connected")) for reading in record.live),
@@ -86,9 +97,9 @@ def judge(record: Record, truth: Truth) -> Verdict:
         "late": int(np.sum([not is_on_time(placed) for placed in everything])),
         "degraded": sum(frame.degraded for frame in steady.frames),
         "lost": sum(frame.lost for frame in steady.frames),
-        "unarchived": len(copies),
-        "unarchived_on_two_disks": sum(count >= 2 for count in copies),
-        "backfill": sum(_backfill(frames) for frames in steady.streams().values()),
+        "unsaved_live_frames": sum(not orders.may_erase(frame) for frame in taken.values()),
+        "takeovers": len(successors),
+        "backfill": sum(_backfill(frames) for name, frames in steady.streams().items() if name not in successors),
         "links": len(links),
         "wrong_links": sum(len(talkers) > 1 for talkers in linked),
         "gaps": sum(len(reading.of("gap")) for reading in record.live),
