@@ -9,6 +9,7 @@ import json
 import logging
 from typing import TypeAlias
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -18,6 +19,9 @@ SPEED_M_S = 343.0
 Samples: TypeAlias = NDArray[np.float32]  # full scale is 1
 Floats: TypeAlias = NDArray[np.float64]
 Point: TypeAlias = tuple[float, float, float]  # metres from a corner of the floor; the last is height
+
+# All that a decoder may raise on bytes from outside. The last is what deep nesting causes.
+MALFORMED = (ValueError, msgspec.DecodeError, RecursionError)
 
 _BUILT_IN_LOG_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
 

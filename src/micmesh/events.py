@@ -12,6 +12,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from micmesh.common import MALFORMED
+
 RATE_HZ = 16_000
 _FULL_SCALE = 32768
 
@@ -154,7 +156,7 @@ def from_message(message: bytes | str) -> Event:
             return event
         header, _, audio = message.partition(b"\n")
         frame = _decode_frame(header)
-    except msgspec.DecodeError as error:
+    except MALFORMED as error:
         raise ValueError(f"not an event: {error}") from error
     if len(audio) not in (0, 2 * frame.samples):
         raise ValueError(f"a frame of {frame.samples} samples came with {len(audio)} bytes")

@@ -15,7 +15,7 @@ from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security import lobby
 from micmesh.protocol.security.identity import Identity, fingerprint
 from micmesh.protocol.security.keyring import Keyring
-from micmesh.protocol.security.roster import Roster, verified
+from micmesh.protocol.security.roster import Roster, parts_of, verified
 from micmesh.protocol.station import Arrival, Send
 
 STEP_S = 0.05
@@ -29,6 +29,7 @@ class Lobby:
         self.stations: dict[str, Enrolment | Registrar] = {}
         self.sent: list[Send] = []
         self.beeps: list[str] = []
+        self.attack: list[bytes] = []  # datagrams that everyone hears at every step
         self._random = Random(0)
 
     def gateway(self, room: str, signed: bytes = b"") -> Registrar:
@@ -37,9 +38,11 @@ class Lobby:
         registrar = self.stations[room] = Registrar(Keyring(identity, roster), self._random)
         return registrar
 
-    def node(self, name: str, signed: bytes = b"", identity: Identity | None = None) -> Enrolment:
+    def node(
+        self, name: str, signed: bytes = b"", identity: Identity | None = None, trust: str | None = None
+    ) -> Enrolment:
         identity = identity or Identity(name.encode())
-        node = Enrolment(identity, name, "1.0", signed, self._random, lambda: self.beeps.append(name))
+        node = Enrolment(identity, name, "1.0", signed, self._random, lambda: self.beeps.append(name), trust)
         self.stations[name] = node
         return node
 
@@ -48,8 +51,8 @@ class Lobby:
             self.now_s += STEP_S
             heard, self.sent = self.sent, []
             for station in self.stations.values():
-                arrivals = [Arrival(send.datagram, 0) for send in heard if self._random.random() > 0.1]
-                self.sent += station.step(self.now_s, arrivals)
+                datagrams = [send.datagram for send in heard if self._random.random() > 0.1] + self.attack
+                self.sent += station.step(self.now_s, [Arrival(datagram, 0) for datagram in datagrams])
 
     def approve_all(self, registrar: Registrar) -> None:
         self.run(3)
@@ -143,7 +146,7 @@ def test_a_roster_that_its_gateway_did_not_sign_is_refused() -> None:
     aspen, node = venue.gateway("aspen"), venue.node("one")
     venue.approve_all(aspen)
     forged = replace(aspen.roster, serial=2**52, members=())
-    venue.sent += [lobby.encoded(part) for part in lobby.parts_of(forged, forged.signed(Identity(b"one")))] * 5
+    venue.sent += [lobby.encoded(part) for part in parts_of(forged.signed(Identity(b"one")))] * 5
     venue.run(1)
     assert room_of(node) == "aspen"
 

@@ -88,7 +88,7 @@ def run(arguments: argparse.Namespace) -> int:
 def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
     """A roster that is missing or damaged comes back from the nodes."""
     identity, file = read_identity(key), RosterFile(key)
-    roster = verified(file.signed) or Roster(room, identity.public_key, 0, b"")
+    roster = verified(file.signed) or Roster(room, identity.public_key, 0, os.urandom(16))  # never a room key of old
     if roster.gateway != identity.public_key:
         raise InputError(f"{key} is a node's key, or {file.path} is another's roster; a gateway needs its own")
     if roster.room != room:

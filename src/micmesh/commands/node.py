@@ -13,6 +13,7 @@ import fcntl
 import gc
 import logging
 import os
+import re
 import select
 import socket
 import subprocess
@@ -28,7 +29,7 @@ from random import SystemRandom
 import msgspec
 from threadpoolctl import threadpool_limits
 
-from micmesh import __version__
+from micmesh import __version__, vital
 from micmesh.commands import stations
 from micmesh.common import InputError, log_as_json
 from micmesh.devices.battery import battery_percent
@@ -57,6 +58,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("name", nargs="?", metavar="NAME", help="how the page first lists it (default: the machine's name)")
     add("--disk", type=Path, required=True, metavar="DIR", help="where it keeps frames, encrypted")
     add("--key", type=Path, metavar="FILE", help="its key, made if missing (default: DIR/node.key)")
+    add("--trust", metavar="FINGERPRINT", help="while new, let only this gateway enrol it (default: the first to)")
     add("--identify", default=_BEEP, metavar="COMMAND", help="what makes it blink or beep (default: %(default)s)")
     stations.add_radio_arguments(parser)
     stations.add_caution(parser)
@@ -69,6 +71,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     name, channels = _name(arguments.name), arguments.channels
     settings = replace(stations.settings_from(arguments), listens_from_boot=False)
+    if arguments.trust and not re.fullmatch("[0-9a-f]{16}", arguments.trust):
+        raise InputError("--trust takes the 16 characters that the page Nodes shows for the room's gateway")
     if not 1 <= channels <= _MOST_MICROPHONES:
         raise InputError(f"--channels must be from 1 to {_MOST_MICROPHONES}")
     sound = LiveSound(pipe(sys.stdin.fileno()) if arguments.stdin else sound_card(arguments.device, channels), channels)
@@ -76,12 +80,12 @@ def run(arguments: argparse.Namespace) -> int:
     disk, key = _open_disk(arguments.disk), arguments.key or arguments.disk / "node.key"
     identity, roster_file = read_identity(key), RosterFile(key)
     _lock(arguments.disk)
-    identify = partial(_identify, arguments.identify)
-    enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify)
+    identify = _Identifier(arguments.identify).start
+    enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify, arguments.trust)
     log_as_json(stations.log_level(arguments))
     sound.settle()
     _log.info("announcing", extra={"node_name": name, "fingerprint": fingerprint(identity.public_key)})
-    threading.Thread(target=_attend, args=(lobby, enrolment, roster_file), name="lobby", daemon=True).start()
+    vital.start_thread("lobby", partial(_attend, lobby, enrolment, roster_file))
     try:
         with threadpool_limits(1):
             while True:
@@ -130,13 +134,22 @@ def _attend(lobby: Radio, enrolment: Enrolment, roster_file: RosterFile) -> None
         select.select([lobby], (), (), _LOBBY_STEP_S)
 
 
-def _identify(command: str) -> None:
-    def run_it() -> None:
-        quiet = subprocess.DEVNULL
-        if status := subprocess.run(command, shell=True, stdin=quiet, stdout=quiet, stderr=quiet).returncode:
-            _log.warning("--identify failed", extra={"command": command, "status": status})
+class _Identifier:
+    """One beep at a time, since anyone may ask a new node for them."""
 
-    threading.Thread(target=run_it, name="identify", daemon=True).start()
+    def __init__(self, command: str) -> None:
+        self._command = command
+        self._running = threading.Lock()
+
+    def start(self) -> None:
+        if self._running.acquire(blocking=False):
+            vital.start_thread("identify", self._run)
+
+    def _run(self) -> None:
+        quiet = subprocess.DEVNULL
+        if status := subprocess.run(self._command, shell=True, stdin=quiet, stdout=quiet, stderr=quiet).returncode:
+            _log.warning("--identify failed", extra={"command": self._command, "status": status})
+        self._running.release()
 
 
 def _name(given: str | None) -> str:

@@ -9,7 +9,6 @@ examples:
 """
 
 import argparse
-import asyncio
 import contextlib
 import socket
 from collections.abc import Sequence
@@ -17,6 +16,7 @@ from pathlib import Path
 
 import uvloop
 
+from micmesh import vital
 from micmesh.client import Client
 from micmesh.commands.connecting import add_client_arguments, client_from
 from micmesh.common import InputError
@@ -63,8 +63,5 @@ async def _serve(client: Client, room: str, sources: Sequence[str], sender: sock
                         sender.send(packet)
 
     desk = Desk(client, room)
-    sending = asyncio.create_task(send())
-    try:
+    async with vital.alongside(send()):
         await desk.run()
-    finally:
-        sending.cancel()

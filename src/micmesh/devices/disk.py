@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 
+from micmesh import vital
 from micmesh.protocol.station import Append, Remove, Synced
 
 
@@ -47,8 +48,7 @@ class FolderDisk:
 
     def _submit(self, job: Append | Remove) -> None:
         if self._writer is None:
-            self._writer = threading.Thread(target=self._work, name="disk", daemon=True)
-            self._writer.start()
+            self._writer = vital.start_thread("disk", self._work)
         self._jobs.put(job)
 
     def _work(self) -> None:

@@ -3,7 +3,6 @@
 import logging
 import math
 import os
-import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -12,6 +11,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from micmesh import vital
 from micmesh.common import InputError
 from micmesh.devices.sample_clock import SampleClock
 from micmesh.dsp.primitives.units import RATE_HZ
@@ -76,11 +76,11 @@ class LiveSound:
         self._ended = False
         self._heard_s = _host_s()
         self._clock = SampleClock(self._heard_s)
-        self._listener = threading.Thread(target=self._listen, args=(source,), name="sound", daemon=True)
+        self._source = source
 
     def settle(self) -> None:
         """Starts listening, waits until the clock has found the sound's rate, and refuses any but 16 kHz."""
-        self._listener.start()
+        vital.start_thread("sound", self._listen)
         while not (self._deliveries or self._ended):
             time.sleep(0.05)
         samples, offsets_s = 0, list[float]()
@@ -131,10 +131,10 @@ class LiveSound:
             count = len(pcm) // (2 * self._channels)
             yield count, self._clock.deliver(count, self._heard_s), pcm
 
-    def _listen(self, source: Source) -> None:
+    def _listen(self) -> None:
         rest = b""
         try:
-            while piece := source():
+            while piece := self._source():
                 at_s, rest = _host_s(), rest + piece
                 if whole := len(rest) - len(rest) % (2 * self._channels):
                     self._deliveries.append((at_s, rest[:whole]))

@@ -3,10 +3,11 @@
 Every member holds the signed roster too, so a gateway that comes back with an old one, or none, gets it from them.
 """
 
-import itertools
 import math
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Container, Iterable, Sequence
 from random import Random
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -14,25 +15,32 @@ from micmesh.common import InputError
 from micmesh.protocol.security import lobby
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.keyring import Keyring
-from micmesh.protocol.security.lobby import HELLO_EVERY_S, Hello, Identify, LobbyMessage, RosterPart, RosterRequest
-from micmesh.protocol.security.roster import Member, Roster
+from micmesh.protocol.security.lobby import HELLO_EVERY_S, Hello, Identify, LobbyMessage, RosterRequest
+from micmesh.protocol.security.roster import Member, Roster, RosterPart, parts_of
 from micmesh.protocol.station import Arrival, Send
 
 MOST_MEMBERS = 250
-_MOST_WAITING = 500
+_MOST_STRANGERS = 500
 _MOVES_REMEMBERED = 64  # a node that is off for more moves than this takes itself for revoked
 _GONE_S = 3 * HELLO_EVERY_S
 _ROUNDS, _REPEAT_AFTER_S = 5, 0.5  # all before a new room key comes into use
+# This runs in the loop that publishes frames, so of a flood each step reads, and then verifies, only a random sample.
+_MOST_READ, _MOST_VERIFIED = 64, 8
+
+_Item = TypeVar("_Item")
 
 
 class Registrar:
     def __init__(self, keys: Keyring, random: Random) -> None:
         self.signed_roster = keys.roster.signed(keys.identity)  # for its host to keep
         self.reports: dict[str, Hello] = {}  # by fingerprint: each member's last
+        self.forgery_at_s = -math.inf  # when a message last came that was malformed, or not its sender's
         self._keys = keys
         self._random = random
         self._fingerprint = fingerprint(keys.identity.public_key)
-        self._waiting: dict[str, tuple[Hello, float]] = {}
+        self._strangers: dict[
+            str, tuple[Hello, float]
+        ] = {}  # each node that has asked to join, and when it was last heard
         self._reassembler = lobby.Reassembler()
         self._outbox: list[LobbyMessage] = []
         self._rounds_owed = 0
@@ -44,8 +52,14 @@ class Registrar:
 
     def waiting(self, now_s: float) -> list[Hello]:
         """Nodes that this room may take: new ones, those that it has revoked, and those that were sent here."""
-        fresh = [hello for hello, at_s in self._waiting.values() if now_s - at_s < _GONE_S]
-        return sorted((it for it in fresh if not self.roster.member(it.public_key)), key=lambda hello: hello.name)
+        waiting = [it for it in self._heard_lately(now_s) if it.gateway in (None, self._fingerprint)]
+        names = Counter([it.name for it in waiting] + [it.name for it in self.roster.members])
+        shared = {name for name, count in names.items() if count > 1}
+        return [replace(it, name=_distinct(it.name, it.public_key, shared)) for it in waiting]
+
+    def taken(self, now_s: float) -> list[Hello]:
+        """Nodes that were waiting, until another gateway enrolled them."""
+        return [it for it in self._heard_lately(now_s) if it.gateway not in (None, self._fingerprint)]
 
     def approve(self, nodes: Iterable[tuple[bytes, str]], now_s: float) -> None:
         """Each is a public key and a name. One that is a member already stays as it is."""
@@ -56,8 +70,9 @@ class Registrar:
             if len(roster.members) >= MOST_MEMBERS:
                 raise InputError(f"a room holds {MOST_MEMBERS} nodes at most; revoke some first")
             taken = {member.node for member in roster.members}
-            node = next(number for number in itertools.count() if number not in taken)
+            node = next(number for number in range(MOST_MEMBERS + 1) if number not in taken)
             moved = {each: to for each, to in roster.moved.items() if each != fingerprint(public_key)}
+            name = _distinct(name, public_key, {member.name for member in roster.members})
             roster = replace(
                 roster, members=(*roster.members, self._entry(roster, node, public_key, name)), moved=moved
             )
@@ -70,51 +85,75 @@ class Registrar:
         roster = replace(self.roster, salt=self._random.randbytes(16), moved=dict(moves))
         members = [self._entry(roster, it.node, it.public_key, it.name) for it in roster.members if it != gone]
         self.reports.pop(node, None)
-        self._waiting.pop(node, None)
+        self._strangers.pop(node, None)
         self._publish(replace(roster, members=tuple(members)), now_s)
 
     def identify(self, node: str) -> None:
-        hello = self.reports.get(node) or self._waiting.get(node, (None, 0))[0]
+        hello = self.reports.get(node) or self._strangers.get(node, (None, 0))[0]
         if hello is None:
             raise InputError(f"node {node} has not been heard; is it switched on?")
         order = Identify(node, hello.challenge)
         self._outbox[:0] = [replace(order, mac=lobby.mac_of(order, self._keys.identity, hello.public_key))] * 3
 
-    def step(self, now_s: float, arrivals: Iterable[Arrival]) -> list[Send]:
+    def step(self, now_s: float, arrivals: Sequence[Arrival]) -> list[Send]:
         """Call it some 20 times a second. It sends one datagram at a time, so that none delays a frame."""
         self._keys.step(now_s)
-        for message in lobby.decoded(arrivals):
-            if isinstance(message, Hello) and message.gateway in (None, self._fingerprint):
+        messages = list(lobby.decoded(arrivals := self._sample(arrivals, _MOST_READ)))
+        if len(messages) < len(arrivals):
+            self.forgery_at_s = now_s
+        news = [it for it in messages if isinstance(it, Hello | RosterPart) and self._is_news(it)]
+        for message in self._sample(news, _MOST_VERIFIED):
+            if not message.is_genuine():
+                self.forgery_at_s = now_s
+            elif isinstance(message, Hello):
                 self._greet(message, now_s)
-            elif isinstance(message, Hello):  # another room has taken it
-                self._waiting.pop(fingerprint(message.public_key), None)
-            elif isinstance(message, RosterPart) and message.gateway == self._fingerprint:
+            else:
                 self._catch_up(message, now_s)
         if self._rounds_owed and not self._outbox and now_s >= self._quiet_until_s:
             self._rounds_owed, self._quiet_until_s = self._rounds_owed - 1, now_s + _REPEAT_AFTER_S
-            self._outbox += lobby.parts_of(self.roster, self.signed_roster)
+            self._outbox += parts_of(self.signed_roster)
         return [lobby.encoded(self._outbox.pop(0))] if self._outbox else []
+
+    def _sample(self, items: Sequence[_Item], most: int) -> Sequence[_Item]:
+        return items if len(items) <= most else self._random.sample(items, most)
+
+    def _is_news(self, message: Hello | RosterPart) -> bool:
+        if isinstance(message, RosterPart):
+            return message.gateway == self.roster.gateway and message.serial > self.roster.serial
+        return message.gateway in (None, self._fingerprint) or fingerprint(message.public_key) in self._strangers
+
+    def _heard_lately(self, now_s: float) -> list[Hello]:
+        members = {member.public_key for member in self.roster.members}
+        fresh = [hello for hello, at_s in self._strangers.values() if now_s - at_s < _GONE_S]
+        return sorted((it for it in fresh if it.public_key not in members), key=lambda hello: hello.name)
 
     def _greet(self, hello: Hello, now_s: float) -> None:
         node, is_member = fingerprint(hello.public_key), self.roster.member(hello.public_key) is not None
-        if not is_member:
-            self._waiting.pop(node, None)
-            self._waiting[node] = hello, now_s
-            if len(self._waiting) > _MOST_WAITING:
-                del self._waiting[next(iter(self._waiting))]
-        elif hello.mac == lobby.mac_of(hello, self._keys.identity, hello.public_key):
+        if is_member:
             self.reports[node] = hello
+        elif self._strangers.pop(node, None) or self._can_agree_a_key(hello.public_key):
+            self._strangers[node] = hello, now_s
+            if len(self._strangers) > _MOST_STRANGERS:
+                del self._strangers[next(iter(self._strangers))]
+        if hello.gateway not in (None, self._fingerprint):
+            return
         if hello.serial < self.roster.serial and (is_member or hello.serial):
             self._rounds_owed = max(self._rounds_owed, 1)
         elif hello.serial > self.roster.serial and now_s - self._asked_at_s > 1:
             self._asked_at_s = now_s
-            self._outbox.append(RosterRequest(node))
+            self._outbox.append(RosterRequest(self._fingerprint, self.roster.serial))
+
+    def _can_agree_a_key(self, public_key: bytes) -> bool:
+        try:
+            self._keys.identity.derive_shared(public_key, b"")
+        except ValueError:
+            return False
+        return True
 
     def _catch_up(self, part: RosterPart, now_s: float) -> None:
-        mine = self.roster
-        if part.serial > mine.serial and (whole := self._reassembler.add(part)):
+        if whole := self._reassembler.add(part):
             roster, signed = whole
-            if (roster.gateway, roster.room) == (mine.gateway, mine.room) and roster.serial > mine.serial:
+            if roster.room == self.roster.room and roster.serial > self.roster.serial:
                 self.signed_roster = signed
                 self._keys.update(roster, now_s)
 
@@ -134,3 +173,8 @@ class Registrar:
         roster = replace(roster, serial=max(roster.serial + 1, int(now_s)))
         self.signed_roster, self._rounds_owed = roster.signed(self._keys.identity), _ROUNDS
         self._keys.update(roster, now_s)
+
+
+def _distinct(name: str, public_key: bytes, taken: Container[str]) -> str:
+    """Nodes name themselves, so namesakes are told apart by their keys."""
+    return f"{name[:31]}.{fingerprint(public_key)[:8]}" if name in taken else name

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
+from micmesh import vital
 from micmesh.client import Client
 from micmesh.common import InputError, Samples
 from micmesh.events import End, Frame
@@ -38,8 +39,7 @@ class Desk:
 
     async def run(self) -> None:
         """Until the room closes. Raises InputError if it is refused."""
-        helpers = [asyncio.create_task(work) for work in (self._keep_routing(), self._play())]
-        try:
+        async with vital.alongside(self._keep_routing(), self._play()):
             async for event in self._client.events(self._room):
                 if isinstance(event, Frame):
                     self._mixer.receive(event, self._now_s())
@@ -48,9 +48,6 @@ class Desk:
                         self._met_new_stream.set()
                 elif isinstance(event, End):
                     self._mixer.end(event.stream)
-        finally:
-            for helper in helpers:
-                helper.cancel()
 
     @contextlib.contextmanager
     def tap(self, sources: Sequence[str]) -> Iterator[asyncio.Queue[Samples]]:

@@ -18,6 +18,7 @@ from typing import Protocol
 import msgspec
 from cryptography.exceptions import InvalidTag
 
+from micmesh.common import MALFORMED
 from micmesh.protocol.messages import Beacon, Message, TimeReply, TimeRequest
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security.anti_replay import ReplayFilter
@@ -127,7 +128,7 @@ class Link:
         body, proof = split_proof(self._decrypt(header, datagram[_HEADER.size :], date), form)
         try:
             message = _decode(body)
-        except (ValueError, msgspec.DecodeError):
+        except MALFORMED:
             return None
         if tick is None and not isinstance(message, _UNDATED_MESSAGES):
             return None

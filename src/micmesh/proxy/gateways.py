@@ -8,7 +8,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from micmesh.common import room_secret
+from micmesh.common import MALFORMED, room_secret
 from micmesh.web.access import RefusalError
 
 T = TypeVar("T")
@@ -97,5 +97,5 @@ class Gateways:
                 method, url, data=data, headers=self.headers(room), timeout=_ANSWER_WITHIN, raise_for_status=True
             ) as answer:
                 return msgspec.json.decode(await answer.read(), type=kind)
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+        except (aiohttp.ClientError, TimeoutError, *MALFORMED):
             return None

@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from micmesh.common import InputError
+from micmesh.common import MALFORMED, InputError
 from micmesh.outputs.desk import CHANNELS
 from micmesh.protocol.messages import ListeningState
 from micmesh.web.access import RefusalError
@@ -116,7 +116,7 @@ class Meeting(Struct):
 def read_meeting(path: Path) -> Meeting:
     try:
         return msgspec.json.decode(path.read_bytes(), type=Meeting)
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, *MALFORMED) as error:
         raise InputError(f"cannot read the meeting {path} ({error}); restore the file, or remove it") from None
 
 

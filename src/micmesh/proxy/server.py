@@ -17,7 +17,7 @@ from micmesh.archive.stores import Servers
 from micmesh.proxy.admission import GRANT, AccessLog, Admission
 from micmesh.proxy.captioning import Captioning
 from micmesh.proxy.exporting import Exporter
-from micmesh.proxy.fleet_api import fleet_routes
+from micmesh.proxy.fleet_api import FleetRelay
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meeting_api import MeetingApi
 from micmesh.proxy.meetings import Meetings
@@ -119,7 +119,7 @@ class _Endpoints:
             web.get("/v1/rooms", self._rooms),
             web.get("/v1/rooms/{room}/captions", self._captions),
             web.get("/v1/rooms/{room}/meetings/{meeting}/export", self._export),
-            *fleet_routes(self._gateways),
+            *FleetRelay(self._gateways).routes(),
             web.get("/v1/lab/faults", self._lab),
             web.post("/v1/lab/faults", self._lab),
         ]

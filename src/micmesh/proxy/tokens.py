@@ -9,6 +9,8 @@ import jwt
 import msgspec
 from msgspec import Struct, field
 
+from micmesh.common import MALFORMED
+
 Role: TypeAlias = Literal["captions", "audio", "archive", "operate"]
 
 EVERY_ROOM = "*"
@@ -37,7 +39,7 @@ def read(secret: str, token: str) -> Grant | None:
     try:
         claims = jwt.decode(token, _signing_key(secret), ["HS256"], {"verify_exp": False, "verify_iat": False})
         return msgspec.convert(claims, Grant)
-    except (jwt.InvalidTokenError, msgspec.ValidationError, UnicodeError):
+    except (jwt.InvalidTokenError, *MALFORMED):
         return None
 
 

@@ -28,6 +28,7 @@ class Alarm(StrEnum):
     KEEPER_DISK = auto()
     GATEWAY_DISK = auto()
     FORGERY = auto()
+    ENROLMENT_ATTACKED = auto()
     DUPLICATE_NODE = auto()
     NODES_MISSING = auto()
     MICROPHONES_FAULTY = auto()

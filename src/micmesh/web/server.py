@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from micmesh.common import InputError
+from micmesh.common import MALFORMED, InputError
 from micmesh.web.access import Access, RefusalError
 
 T = TypeVar("T")
@@ -33,8 +33,8 @@ def json_response(body: object, status: int = 200) -> web.Response:
 
 async def read_json(request: web.Request, kind: type[T]) -> T:
     try:
-        return msgspec.json.decode(await request.read(), type=kind)
-    except (msgspec.DecodeError, ValueError) as error:
+        return msgspec.json.decode(await request.read() or b"{}", type=kind)
+    except MALFORMED as error:
         raise RefusalError(400, f"the request's JSON is not as docs/api.md says: {error}") from None
 
 

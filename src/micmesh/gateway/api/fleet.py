@@ -2,14 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
-from typing import TypeVar
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager
 
-import msgspec
 from aiohttp import web
 from msgspec import Struct
 
+from micmesh import vital
 from micmesh.common import InputError
 from micmesh.devices.keys import RosterFile
 from micmesh.devices.protocols import Radio
@@ -20,11 +19,10 @@ from micmesh.protocol.security.lobby import HELLO_EVERY_S, Hello
 from micmesh.protocol.security.roster import NodeName, PublicKey
 from micmesh.web.access import RefusalError
 from micmesh.web.alarms import Alarm
-from micmesh.web.server import json_response
+from micmesh.web.server import json_response, read_json
 
 _STEP_S = 0.05
 _LOW_BATTERY_PERCENT = 15
-_Body = TypeVar("_Body")
 _log = logging.getLogger(__name__)
 
 
@@ -80,13 +78,8 @@ class FleetApi:
             web.post(fleet + "/{node}/identify", self._identify),
         ]
 
-    @asynccontextmanager
-    async def enrolling(self) -> AsyncIterator[None]:
-        task = asyncio.create_task(self._serve_lobby())
-        try:
-            yield
-        finally:
-            task.cancel()
+    def enrolling(self) -> AbstractAsyncContextManager[None]:
+        return vital.alongside(self._serve_lobby())
 
     async def _serve_lobby(self) -> None:
         registrar, tried = self._registrar, b""
@@ -96,6 +89,8 @@ class FleetApi:
             low = [it.name for it in registrar.reports.values() if _is_low(it)]
             if low:
                 self._monitor.alarms.report(Alarm.BATTERY_LOW, f"low battery: {', '.join(sorted(low)[:5])}", now)
+            if registrar.forgery_at_s == now:
+                self._monitor.alarms.report(Alarm.ENROLMENT_ATTACKED, "someone sends false enrolment messages", now)
             if tried != registrar.signed_roster:
                 tried = registrar.signed_roster
                 await self._save(self._lobby)
@@ -111,15 +106,19 @@ class FleetApi:
             _describe(it.public_key, it.name, None, True, {fingerprint(it.public_key): it})
             for it in registrar.waiting(now)
         ]
-        room = {"room": registrar.roster.room, "public_key": registrar.roster.gateway, "enrols": bool(self._lobby)}
-        return json_response(room | {"members": members, "waiting": waiting})
+        taken = [{"name": it.name, "gateway": it.gateway} for it in registrar.taken(now)]
+        key = registrar.roster.gateway
+        room = {"room": registrar.roster.room, "public_key": key, "fingerprint": fingerprint(key)}
+        return json_response(
+            room | {"enrols": bool(self._lobby), "members": members, "waiting": waiting, "taken": taken}
+        )
 
     async def _approve(self, request: web.Request) -> web.StreamResponse:
-        nodes = [(it.public_key, it.name) for it in (await _body(request, _Approval)).nodes]
+        nodes = [(it.public_key, it.name) for it in (await read_json(request, _Approval)).nodes]
         return await self._change(request, lambda now: self._registrar.approve(nodes, now))
 
     async def _remove(self, request: web.Request) -> web.StreamResponse:
-        to = (await _body(request, _Removal)).to
+        to = (await read_json(request, _Removal)).to
         return await self._change(request, lambda now: self._registrar.remove(request.match_info["node"], now, to))
 
     async def _identify(self, request: web.Request) -> web.StreamResponse:
@@ -162,10 +161,3 @@ def _describe(public_key: bytes, name: str, node: int | None, alive: bool, repor
     revoked = node is None and hello is not None and hello.serial > 0
     is_low = hello is not None and _is_low(hello)
     return FleetNode(fingerprint(public_key), public_key, name, node, alive, version, battery, is_low, revoked)
-
-
-async def _body(request: web.Request, form: type[_Body]) -> _Body:
-    try:
-        return msgspec.json.decode(await request.read() or b"{}", type=form)
-    except (msgspec.DecodeError, ValueError) as error:
-        raise RefusalError(400, f"the request's JSON is wrong: {error}") from None

@@ -8,17 +8,17 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from micmesh.common import MALFORMED
 from micmesh.protocol.plan import Serial
-from micmesh.protocol.security.identity import Identity, fingerprint
-from micmesh.protocol.security.roster import NodeName, PublicKey, Roster, verified
+from micmesh.protocol.security.identity import Identity, is_signed_by
+from micmesh.protocol.security.roster import NodeName, PublicKey, Roster, RosterPart, joined
 from micmesh.protocol.station import Arrival, Send
 
 TO_GATEWAYS, TO_NODES = 0, 1  # topics
 HELLO_EVERY_S = 5.0
 
-_PART_BYTES = 1300
-_MOST_PARTS = 128
-_ROSTERS_AT_ONCE = 8
+_GATEWAYS_AT_ONCE = 64  # only a new node takes parts from more than one
+_ROSTERS_AT_ONCE = 3  # of each
 
 Fingerprint: TypeAlias = Annotated[str, Meta(max_length=16)]
 
@@ -33,7 +33,14 @@ class Hello(Struct, array_like=True, frozen=True, tag=0):
     gateway: Fingerprint | None  # the only one whose rosters it takes; None if it has never been in a room
     serial: Serial  # of the roster that it holds from that gateway
     challenge: Serial
-    mac: bytes = b""
+    signature: bytes = b""
+
+    @property
+    def statement(self) -> bytes:
+        return b"hello" + msgspec.msgpack.encode(replace(self, signature=b""))
+
+    def is_genuine(self) -> bool:
+        return is_signed_by(self.public_key, self.signature, self.statement)
 
 
 class Identify(Struct, array_like=True, frozen=True, tag=1):
@@ -44,18 +51,11 @@ class Identify(Struct, array_like=True, frozen=True, tag=1):
     mac: bytes = b""
 
 
-class RosterPart(Struct, array_like=True, frozen=True, tag=2):
-    gateway: Fingerprint
-    serial: Serial
-    index: Annotated[int, Meta(ge=0, lt=_MOST_PARTS)]
-    count: Annotated[int, Meta(ge=1, le=_MOST_PARTS)]
-    data: bytes
-
-
 class RosterRequest(Struct, array_like=True, frozen=True, tag=3):
-    """A gateway has come back with an old roster, or none, and asks this node for the newer one."""
+    """A gateway has come back with an old roster, or none, and asks its nodes for a newer one."""
 
-    node: Fingerprint
+    gateway: Fingerprint
+    serial: Serial  # of the one that it has
 
 
 LobbyMessage: TypeAlias = Hello | Identify | RosterPart | RosterRequest
@@ -68,33 +68,31 @@ def encoded(message: LobbyMessage) -> Send:
 
 def decoded(arrivals: Iterable[Arrival]) -> Iterator[LobbyMessage]:
     for arrival in arrivals:
-        with suppress(msgspec.DecodeError, ValueError):
+        with suppress(*MALFORMED):
             yield _decode(arrival.datagram)
 
 
-def mac_of(message: Hello | Identify, me: Identity, peer: bytes) -> bytes:
+def mac_of(message: Identify, me: Identity, peer: bytes) -> bytes:
     try:
         return me.derive_shared(peer, b"lobby" + msgspec.msgpack.encode(replace(message, mac=b"")))[:8]
     except ValueError:
         return me.derive(b"no such peer")[:8]
 
 
-def parts_of(roster: Roster, signed: bytes) -> list[RosterPart]:
-    pieces = [signed[start : start + _PART_BYTES] for start in range(0, len(signed), _PART_BYTES)]
-    return [RosterPart(fingerprint(roster.gateway), roster.serial, n, len(pieces), it) for n, it in enumerate(pieces)]
-
-
 class Reassembler:
+    """Gathers parts that are genuine. It keeps each gateway's newest, so replaying old ones crowds nothing out."""
+
     def __init__(self) -> None:
-        self._parts: dict[tuple[str, int, int], dict[int, bytes]] = {}
+        self._gateways: dict[bytes, dict[tuple[int, bytes], dict[int, RosterPart]]] = {}
 
     def add(self, part: RosterPart) -> tuple[Roster, bytes] | None:
-        """The roster and its signed form, once all its parts have come and its signature holds."""
-        name = part.gateway, part.serial, part.count
-        parts = self._parts[name] = self._parts.pop(name, {}) | {part.index: part.data}
-        if len(self._parts) > _ROSTERS_AT_ONCE:
-            del self._parts[next(iter(self._parts))]
-        if len(parts) < part.count:
-            return None
-        signed = b"".join(data for _, data in sorted(self._parts.pop(name).items()))
-        return (roster, signed) if (roster := verified(signed)) else None
+        """The roster and its signed form, once all its parts have come."""
+        rosters = self._gateways[part.gateway] = self._gateways.pop(part.gateway, {})
+        if len(self._gateways) > _GATEWAYS_AT_ONCE:
+            del self._gateways[next(iter(self._gateways))]
+        by_index = rosters.setdefault((part.serial, part.digest), {})
+        by_index[part.index] = part
+        if len(rosters) > _ROSTERS_AT_ONCE:
+            del rosters[min(rosters)]
+        parts = [by_index[index] for index in sorted(by_index)]
+        return (roster, msgspec.msgpack.encode(parts)) if (roster := joined(parts)) else None

@@ -2,15 +2,25 @@
 
 A roster holds no secret. It carries the room key once for each member, wrapped in a key that only that member and the
 gateway can compute.
+
+It is signed in parts that each fit a datagram. So anyone can pass a part on, and a forged one is refused as it comes,
+before it can take the place of a true one.
 """
 
+import hashlib
+from collections.abc import Sequence
 from typing import Annotated, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
+from micmesh.common import MALFORMED
 from micmesh.protocol.plan import GATEWAY_ID, Serial
-from micmesh.protocol.security.identity import PUBLIC_KEY_BYTES, SIGNATURE_BYTES, Identity, is_signed_by
+from micmesh.protocol.security.identity import PUBLIC_KEY_BYTES, Identity, is_signed_by
+
+_PART_BYTES = 1200
+_MOST_PARTS = 48  # a roster of 250 members has 35
 
 PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=PUBLIC_KEY_BYTES, max_length=PUBLIC_KEY_BYTES)]
 NodeName: TypeAlias = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
@@ -21,6 +31,22 @@ class Member(Struct, array_like=True, frozen=True):
     public_key: PublicKey
     name: NodeName
     wrapped_room_key: Annotated[bytes, Meta(min_length=32, max_length=32)]
+
+
+class RosterPart(Struct, array_like=True, frozen=True, tag=2):
+    gateway: PublicKey
+    serial: Serial
+    digest: bytes  # of the whole roster, so that the parts of two cannot be mixed
+    index: Annotated[int, Meta(ge=0, lt=_MOST_PARTS)]
+    data: Annotated[bytes, Meta(max_length=_PART_BYTES)]
+    signature: bytes = b""
+
+    @property
+    def statement(self) -> bytes:
+        return b"roster" + msgspec.msgpack.encode(replace(self, signature=b""))
+
+    def is_genuine(self) -> bool:
+        return is_signed_by(self.gateway, self.signature, self.statement)
 
 
 class Roster(Struct, array_like=True, frozen=True):
@@ -49,17 +75,37 @@ class Roster(Struct, array_like=True, frozen=True):
 
     def signed(self, gateway: Identity) -> bytes:
         body = msgspec.msgpack.encode(self)
-        return body + gateway.sign(b"roster" + body)
+        pieces = [body[start : start + _PART_BYTES] for start in range(0, len(body), _PART_BYTES)]
+        parts = [RosterPart(self.gateway, self.serial, _digest(body), *piece) for piece in enumerate(pieces)]
+        return msgspec.msgpack.encode([replace(it, signature=gateway.sign(it.statement)) for it in parts])
+
+
+def parts_of(signed: bytes) -> list[RosterPart]:
+    try:
+        return msgspec.msgpack.decode(signed, type=list[RosterPart])
+    except MALFORMED:
+        return []
+
+
+def joined(parts: Sequence[RosterPart]) -> Roster | None:
+    """The roster, if these are all of its parts in order. Their signatures are not checked."""
+    body = b"".join(part.data for part in parts)
+    try:
+        roster = msgspec.msgpack.decode(body, type=Roster)
+    except MALFORMED:
+        return None
+    name = roster.gateway, roster.serial, _digest(body)
+    return roster if all((part.gateway, part.serial, part.digest) == name for part in parts) else None
 
 
 def verified(signed: bytes) -> Roster | None:
     """The roster, if the gateway that it names has signed it. Whether to trust that gateway is the caller's affair."""
-    body, signature = signed[:-SIGNATURE_BYTES], signed[-SIGNATURE_BYTES:]
-    try:
-        roster = msgspec.msgpack.decode(body, type=Roster)
-    except (msgspec.DecodeError, ValueError):
-        return None
-    return roster if is_signed_by(roster.gateway, signature, b"roster" + body) else None
+    parts = parts_of(signed)
+    return joined(parts) if all(part.is_genuine() for part in parts) else None
+
+
+def _digest(body: bytes) -> bytes:
+    return hashlib.sha256(body).digest()[:16]
 
 
 def _xor(one: bytes, other: bytes) -> bytes:

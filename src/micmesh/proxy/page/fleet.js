@@ -5,7 +5,7 @@ import { fromTemplate, notify } from "./parts.js";
 
 const POLL_MS = 2000;
 
-const [chooser, problem, waiting, members] = ["room", "problem", "waiting", "members"].map((id) => document.getElementById(id));
+const [chooser, problem, taken, waiting, members] = ["room", "problem", "taken", "waiting", "members"].map((id) => document.getElementById(id));
 const pathOf = (room, ...rest) => [`rooms/${encodeURIComponent(room)}/fleet`, ...rest].join("/");
 let rooms = [], shown;
 
@@ -56,6 +56,9 @@ function row({ room, enrols }, node) {
 function show(fleet) {
   const heard = fleet.members.filter((node) => node.alive).length;
   const inTroubleFirst = fleet.members.toSorted((a, b) => a.alive - b.alive || b.battery_low - a.battery_low);
+  taken.hidden = !fleet.taken.length;
+  taken.textContent = `A gateway that is not this venue's has taken ${fleet.taken.map((node) => node.name).join(", ")}, and may be
+    listening. Switch each off, delete its key and roster, and start it with --trust ${fleet.fingerprint}.`;
   waiting.hidden = !fleet.waiting.length;
   waiting.querySelector("ul").replaceChildren(...fleet.waiting.map((node) => row(fleet, node)));
   const newcomers = fleet.waiting.filter((node) => !node.revoked);
@@ -64,7 +67,7 @@ function show(fleet) {
   members.hidden = false;
   members.querySelector("h2").textContent = `In ${fleet.room}: ${heard} of ${fleet.members.length} heard`;
   members.querySelector("p").textContent = fleet.enrols
-    ? "A node that is switched on appears above within seconds, and waits to be approved."
+    ? `A node that is switched on appears above within seconds, and waits to be approved. This gateway is ${fleet.fingerprint}.`
     : "This is a lab room, whose nodes are set by its scenario.";
   members.querySelector("ul").replaceChildren(...inTroubleFirst.map((node) => row(fleet, node)));
 }

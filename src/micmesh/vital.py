@@ -1,0 +1,36 @@
+"""Work that goes on in the background. If it dies its process ends, and is restarted whole, not left half alive."""
+
+import asyncio
+import logging
+import os
+import threading
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import asynccontextmanager
+
+_EX_SOFTWARE = 70
+_log = logging.getLogger(__name__)
+
+
+def start_thread(name: str, work: Callable[[], object]) -> threading.Thread:
+    def run() -> None:
+        try:
+            work()
+        except BaseException:
+            _log.critical("a thread has died", exc_info=True, extra={"thread_name": name})
+            os._exit(_EX_SOFTWARE)
+
+    (thread := threading.Thread(target=run, name=name, daemon=True)).start()
+    return thread
+
+
+@asynccontextmanager
+async def alongside(*work: Coroutine[None, None, object]) -> AsyncIterator[None]:
+    """Runs each of these as a task until the block ends. If one fails, the block is interrupted with its exception."""
+    try:
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(each) for each in work]
+            yield
+            for task in tasks:
+                task.cancel()
+    except BaseExceptionGroup as failures:
+        raise failures.exceptions[0] from failures.exceptions[0].__cause__
