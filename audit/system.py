@@ -49,7 +49,8 @@ def _start(client: Callable[..., Coroutine[None, None, None]], *arguments: objec
 
 
 def export_archive(run: Path, room: str, folder: Path) -> None:
-    subprocess.run([_MICMESH, "archive", "export", run, room, "--out", folder], check=True, stdout=subprocess.DEVNULL)
+    words = ["archive", "export", str(run), room, "--ungated", "--out", str(folder)]
+    subprocess.run([_MICMESH, *words], check=True, stdout=subprocess.DEVNULL)
 
 
 def _free_port() -> int:

@@ -187,6 +187,8 @@ paths:
     parameters: *of_a_meeting
     get:
       summary: Each talker's audio, and a transcript.
+      parameters:
+        - { name: gate, in: query, description: "`off` gives the exact audio, not muted between turns.", schema: { enum: ["on", "off"] } }
       responses:
         "200": { description: A ZIP file., content: { application/zip: {} } }
         default: *refused
@@ -214,7 +216,7 @@ paths:
   /v1/rooms/{room}/outputs/{source}.ogg:
     parameters:
       - *room
-      - &source { name: source, in: path, required: true, description: "`mix`, `talker-N` or `channel-N`.", schema: { type: string } }
+      - &source { name: source, in: path, required: true, description: "`mix`, `talker-N` or `channel-N`, perhaps followed by `-ungated`.", schema: { type: string } }
     get:
       summary: A source as endless Ogg/Opus.
       responses: { "200": { description: The stream., content: { audio/ogg: {} } }, default: *refused }

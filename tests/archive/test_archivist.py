@@ -99,6 +99,17 @@ def test_an_export_is_aligned_and_says_where_each_frame_came_from(run: Path) -> 
     assert turns == [pytest.approx((2.2, 3.07), abs=0.06), pytest.approx((6.3, 1.7), abs=0.06)]
 
 
+def test_an_export_mutes_a_resting_stream_unless_it_is_ungated(run: Path) -> None:
+    def resting(event: Event) -> Event:
+        return replace(event, active=0.1) if isinstance(event, Frame) and event.stream == "2" else event
+
+    write_copy(run / "archive", "aspen", [replace(it, events=tuple(map(resting, it.events))) for it in meeting()])
+    assert archive("export", run, "aspen", "--out", run / "gated") == 0
+    assert archive("export", run, "aspen", "--out", run / "exact", "--ungated") == 0
+    assert [soundfile.read(run / out / "2.flac")[0].any() for out in ("gated", "exact")] == [False, True]
+    assert np.array_equal(*(soundfile.read(run / out / "1.flac")[0] for out in ("gated", "exact")))
+
+
 def test_an_export_joins_the_streams_of_one_talker_under_one_name(run: Path) -> None:
     write_copy(run / "archive", "aspen", [replace(it, links=(SameTalker("aspen", "2", "1"),)) for it in meeting()])
     names = meeting_file(run, {1: Talker(["1"], "Ada")})

@@ -103,6 +103,18 @@ def test_listen_pipes_into_ffmpeg(tmp_path: Path) -> None:
     assert bytes(soundfile.read(tmp_path / "talker.wav", dtype="int16")[0]) == whole("2", 70)
 
 
+def test_listen_gives_the_frames_that_its_gate_still_holds_when_the_stream_ends() -> None:
+    async def story() -> bytes:
+        room = talking_room()
+        async with venue(room) as access:
+            words = ["-m", "micmesh", "listen", "--url", access.url, "aspen", "2"]
+            listener = await asyncio.create_subprocess_exec(sys.executable, *words, stdout=PIPE)
+            (heard, _), _ = await asyncio.gather(listener.communicate(), finish(room))
+            return heard
+
+    assert asyncio.run(story()) == whole("2", 70)
+
+
 @pytest.mark.parametrize("code", EXAMPLES)
 def test_the_documents_examples_run(code: str) -> None:
     async def story() -> None:

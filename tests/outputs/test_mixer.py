@@ -6,6 +6,7 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import Frame, to_audio
@@ -21,9 +22,9 @@ def frame(stream: str, seq: int, slot: int, level: float = 0.01, age_s: float = 
     return Frame("aspen", stream, seq, 1, (0,), (), 0, False, False, 1024, "", at, at + age_s, to_audio(tone))
 
 
-def play(arrivals: Iterable[tuple[float, Frame]], seconds: float) -> dict[str, Samples]:
+def play(arrivals: Iterable[tuple[float, Frame]], seconds: float, *, gated: bool = True) -> dict[str, Samples]:
     """Arrival times count from the capture of slot 0."""
-    mixer, waiting = Mixer(0), [(at_s, number, each) for number, (at_s, each) in enumerate(arrivals)]
+    mixer, waiting = Mixer(0, gated=gated), [(at_s, number, each) for number, (at_s, each) in enumerate(arrivals)]
     heapq.heapify(waiting)
     blocks = []
     while mixer.due_at_s < seconds:
@@ -62,6 +63,16 @@ def test_a_backlog_after_an_outage_is_skipped_and_adds_no_delay() -> None:
     out = play(on_time(frame("1", slot, slot, age_s=age_s) for slot, age_s in enumerate(ages_s)), 6)["1"]
     assert not out[round(1.6 * RATE_HZ) : round(3.7 * RATE_HZ)].any()
     assert np.flatnonzero(out)[-1] / RATE_HZ == pytest.approx(80 * SLOT_S + LATENCY_S, abs=0.002)
+
+
+@pytest.mark.parametrize(("age_s", "opens_at_slot"), [(0.14, 18), (0.25, 20)])
+def test_a_resting_stream_is_muted_with_what_look_ahead_has_arrived(age_s: float, opens_at_slot: int) -> None:
+    frames = [replace(frame("1", slot, slot, age_s=age_s), active=float(20 <= slot < 30)) for slot in range(50)]
+    gated, ungated = (play(on_time(frames), 4, gated=each)["1"] for each in (True, False))
+    first, last = (np.flatnonzero(gated)[[0, -1]] - np.flatnonzero(ungated)[0]) / 1024
+    assert (first, last) == pytest.approx((opens_at_slot, 34), abs=0.1)
+    speech = slice(round((20.1 * SLOT_S + LATENCY_S) * RATE_HZ), round((30 * SLOT_S + LATENCY_S) * RATE_HZ))
+    assert np.array_equal(gated[speech], ungated[speech])
 
 
 def test_a_loud_mix_never_clips_and_a_quiet_one_is_untouched() -> None:

@@ -48,7 +48,7 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
                     f"export aspen --out {tmp_path}/before.zip",
                     f"export aspen --out {tmp_path}/before.zip",
                     "erase aspen 1 --yes",
-                    f"export aspen --out {tmp_path}/after.zip",
+                    f"export aspen --out {tmp_path}/after.zip --ungated",
                 )
             ]
 
@@ -66,6 +66,7 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
         ]
         assert b"\n<v Ada &lt;Byron&gt;>3 seconds &lt;of&gt; sound\n" in before.read("meeting-b0a2d/transcript.vtt")
         assert [Path(name).stem for name in after.namelist() if name.endswith(".flac")] == ["702", "mixdown"]
+        assert [b'"gated": true' in each.read("meeting-b0a2d/export.json") for each in (before, after)] == [True, False]
         assert not any(b"Ada" in after.read(name) for name in after.namelist())
     assert not (tmp_path / "state/exports").exists()
     assert (tmp_path / "state/access.jsonl").read_text().count('"did": "export"') == 2

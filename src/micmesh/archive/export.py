@@ -7,6 +7,7 @@ import json
 import re
 import shutil
 import tempfile
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Iterator, Mapping
 from contextlib import ExitStack
 from pathlib import Path
@@ -19,6 +20,7 @@ from numpy.typing import NDArray
 from micmesh.archive.spans import Span, is_as_saved, stamp
 from micmesh.common import InputError
 from micmesh.events import RATE_HZ, Frame, Saved, Talkers, labels
+from micmesh.gate import Gate
 
 _CHUNK = 10 * RATE_HZ
 _SLIP = RATE_HZ // 50  # room time drifts against Unix time; a stream is put right at 20 ms, or 10 in a silence
@@ -70,8 +72,10 @@ async def export(
     names: Mapping[str, str],
     talkers: Talkers,
     transcript: Transcriber | None = None,
+    *,
+    gated: bool = True,
 ) -> list[str]:
-    """Returns the streams written. `out` appears whole or not at all."""
+    """Returns the streams written, muted between their turns if `gated`. `out` appears whole or not at all."""
     if out.exists():
         raise InputError(f"{out} exists already; name a new folder, so that nothing is overwritten")
     try:
@@ -80,7 +84,8 @@ async def export(
     except OSError as error:
         raise InputError(f"cannot write {out} ({error.strerror}); choose another folder") from None
     try:
-        streams, length = await _write_tracks(span, frames, draft, transcript)
+        verified = _verified(frames, transcript)
+        streams, length = await _write_tracks(span, _gated(verified) if gated else verified, draft)
         if streams:
             _write_mix(streams, length, draft / "mixdown.flac")
             for talker in {talkers.of(stream) for stream in streams}:
@@ -88,7 +93,13 @@ async def export(
                     _write_mix(own, length, draft / f"talker-{talker}.flac")
             speakers = {stream: re.sub(r"\s+", "_", talkers.name_of(stream, names)) for stream in streams}
             _write_rttm(room, speakers, draft)
-            summary = {"room": room, "start": stamp(span.start), "samples": length, "speakers": speakers}
+            summary = {
+                "room": room,
+                "start": stamp(span.start),
+                "samples": length,
+                "gated": gated,
+                "speakers": speakers,
+            }
             (draft / "export.json").write_text(json.dumps(summary, indent=2) + "\n")
             if transcript:
                 transcript.write(draft)
@@ -98,19 +109,33 @@ async def export(
         shutil.rmtree(draft, ignore_errors=True)
 
 
-async def _write_tracks(
-    span: Span, frames: AsyncIterator[tuple[Frame, Saved | None]], folder: Path, transcript: Transcriber | None
-) -> tuple[list[str], int]:
+async def _verified(
+    frames: AsyncIterator[tuple[Frame, Saved | None]], transcript: Transcriber | None
+) -> AsyncIterator[tuple[Frame, Saved]]:
+    async for frame, saved in frames:
+        if saved is None or not is_as_saved(frame, saved):
+            raise InputError(f"frame {frame.stream}:{frame.seq} is not as it was saved; run `micmesh archive verify`")
+        if transcript:
+            transcript.receive(frame)
+        yield frame, saved
+
+
+async def _gated(frames: AsyncIterator[tuple[Frame, Saved]]) -> AsyncIterator[tuple[Frame, Saved]]:
+    gates, held = defaultdict[str, Gate](Gate), defaultdict[str, deque[Saved]](deque)
+    async for frame, saved in frames:
+        held[frame.stream].append(saved)
+        for muted in gates[frame.stream].push(frame):
+            yield muted, held[muted.stream].popleft()
+    for gate in gates.values():
+        for muted in gate.flush():
+            yield muted, held[muted.stream].popleft()
+
+
+async def _write_tracks(span: Span, frames: AsyncIterator[tuple[Frame, Saved]], folder: Path) -> tuple[list[str], int]:
     limit = round((span.stop - span.start) * RATE_HZ)
     tracks: dict[str, _Track] = {}
     with ExitStack() as files, (folder / "provenance.jsonl").open("wb") as provenance:
         async for frame, saved in frames:
-            if saved is None or not is_as_saved(frame, saved):
-                raise InputError(
-                    f"frame {frame.stream}:{frame.seq} is not as it was saved; run `micmesh archive verify`"
-                )
-            if transcript:
-                transcript.receive(frame)
             if frame.stream not in tracks:
                 tracks[frame.stream] = _Track(folder / f"{frame.stream}.flac")
                 files.callback(tracks[frame.stream].close)

@@ -82,8 +82,8 @@ class Client:
         async with self._response(method, path, body, query) as response:
             return dict(await response.json())
 
-    async def download(self, file: BinaryIO, *path: str) -> None:
-        async with self._response("GET", path, None, {}) as response:
+    async def download(self, file: BinaryIO, *path: str, **query: str) -> None:
+        async with self._response("GET", path, None, query) as response:
             async for chunk in response.content.iter_any():
                 file.write(chunk)
 

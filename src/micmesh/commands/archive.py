@@ -28,6 +28,7 @@ from micmesh.archive import spans
 from micmesh.archive.export import export
 from micmesh.archive.spans import Span, Store, stamp
 from micmesh.archive.stores import RunCopy, Servers
+from micmesh.commands.connecting import add_ungated
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Talkers
@@ -51,6 +52,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parsers[_export].add_argument("--out", type=Path, required=True, metavar="FOLDER", help="a new folder")
     parsers[_export].add_argument("--meeting", type=Path, metavar="JSON", help="the proxy's file: its span and names")
     parsers[_export].add_argument("--transcript", action="store_true", help="add one, as WebVTT and as text")
+    add_ungated(parsers[_export])
     parsers[_export].add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
     parsers[_delete].add_argument("--stream", type=int, action="append", metavar="ID", help="only this; may repeat")
     parsers[_delete].add_argument("--all", action="store_true", help="the whole room, up to now")
@@ -99,7 +101,8 @@ async def _export(store: Store, arguments: argparse.Namespace) -> int:
         from micmesh.client.transcript import Transcript  # only this needs the extra `captions`
 
         transcript = Transcript(arguments.recogniser, span.start, lambda stream: talkers.name_of(stream, names))
-    if not (streams := await export(room, span, frames, arguments.out, names, talkers, transcript)):
+    streams = await export(room, span, frames, arguments.out, names, talkers, transcript, gated=not arguments.ungated)
+    if not streams:
         raise InputError(f"the archive has no audio of {room} from {span}; nobody had a stream, or it was deleted")
     print(f"{arguments.out}: {len(streams)} streams from {stamp(span.start)}")
     return 0

@@ -17,6 +17,11 @@ def add_client_arguments(parser: argparse.ArgumentParser) -> None:
     _add_token(parser)
 
 
+def add_ungated(parser: argparse.ArgumentParser) -> None:
+    meaning = "give every frame exactly, and do not mute a stream between its talker's turns"
+    parser.add_argument("--ungated", action="store_true", help=meaning)
+
+
 def client_from(arguments: argparse.Namespace) -> Client:
     return Client(arguments.url, arguments.token)
 

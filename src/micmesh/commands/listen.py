@@ -1,5 +1,6 @@
 """Writes one talker's stream to standard output as plain PCM: 16 kHz, mono, 16-bit little-endian.
 
+The stream is muted between its talker's turns, which delays it by 128 ms; --ungated gives it at once and exactly.
 It resumes by itself after a break, and stops when the stream ends. With no stream named, it lists the room's streams.
 
 examples:
@@ -11,28 +12,31 @@ import argparse
 import asyncio
 import os
 import sys
+from collections.abc import AsyncGenerator
 from contextlib import aclosing, suppress
 
 import uvloop
 
 from micmesh.client import Client
-from micmesh.commands.connecting import add_client_arguments, client_from
+from micmesh.commands.connecting import add_client_arguments, add_ungated, client_from
 from micmesh.common import InputError
 from micmesh.events import End, Frame
+from micmesh.gate import Gate
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room")
     parser.add_argument("stream", nargs="?")
+    add_ungated(parser)
     add_client_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    uvloop.run(_listen(client_from(arguments), arguments.room, arguments.stream))
+    uvloop.run(_listen(client_from(arguments), arguments.room, arguments.stream, gated=not arguments.ungated))
     return 0
 
 
-async def _listen(client: Client, room: str, stream: str | None) -> None:
+async def _listen(client: Client, room: str, stream: str | None, *, gated: bool) -> None:
     live = {entry["stream"]: entry["nodes"] for entry in (await client.status(room))["streams"]}
     meetings = {room: {"state": "open"}}
     with suppress(InputError):  # a gateway's own address has no list of rooms
@@ -47,12 +51,20 @@ async def _listen(client: Client, room: str, stream: str | None) -> None:
         raise InputError(f"no stream {stream!r} is live in {room}; the live ones are {', '.join(live) or 'none'}")
     if sys.stdout.isatty():
         raise InputError("this writes raw audio; pipe it, for one into `ffplay -f s16le -ar 16000 -`")
+    with suppress(BrokenPipeError):
+        async with aclosing(_frames(client, room, stream, gated=gated)) as frames:
+            async for frame in frames:
+                await asyncio.to_thread(os.write, sys.stdout.fileno(), frame.pcm)
+
+
+async def _frames(client: Client, room: str, stream: str, *, gated: bool) -> AsyncGenerator[Frame]:
+    gate = Gate()
     async with aclosing(client.events(room)) as events:
         async for event in events:
             if isinstance(event, End) and event.stream == stream:
-                return
+                break
             if isinstance(event, Frame) and event.stream == stream:
-                try:
-                    await asyncio.to_thread(os.write, sys.stdout.fileno(), event.pcm)
-                except BrokenPipeError:
-                    return
+                for frame in gate.push(event) if gated else [event]:
+                    yield frame
+    for frame in gate.flush():
+        yield frame

@@ -21,7 +21,7 @@ from typing import Any
 import segno
 
 from micmesh.client import Client
-from micmesh.commands.connecting import add_client_arguments, client_from
+from micmesh.commands.connecting import add_client_arguments, add_ungated, client_from
 from micmesh.common import InputError
 
 _ACTIONS = {
@@ -65,6 +65,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("channel", type=int, metavar="N")
         elif action == "export":
             add("--out", type=Path, required=True, metavar="FILE.zip", help="a new file")
+            add_ungated(sub)
         add_client_arguments(sub)
 
 
@@ -84,7 +85,7 @@ async def _act(client: Client, arguments: argparse.Namespace) -> None:
         segno.make_qr(url).terminal(compact=True)
         print(url)
     elif arguments.action == "export":
-        await _export(client, path, arguments.out)
+        await _export(client, path, arguments.out, gated=not arguments.ungated)
     else:
         _show(await _change(client, path, arguments))
 
@@ -107,10 +108,10 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
     return await client.request("POST", *path, arguments.action)
 
 
-async def _export(client: Client, path: tuple[str, ...], out: Path) -> None:
+async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bool) -> None:
     with out.open("xb") as file:
         try:
-            await client.download(file, *path, "export")
+            await client.download(file, *path, "export", gate="on" if gated else "off")
         except BaseException:
             out.unlink()
             raise

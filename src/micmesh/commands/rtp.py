@@ -1,7 +1,8 @@
 """Sends a room to a mixing desk as RTP: 24-bit PCM at 48 kHz, with up to eight sources as its channels.
 
-A SOURCE is mix, talker-N, or channel-1 to channel-16; the default is the first eight channels. The receiver opens the
-SDP file. This is not yet AES67, which needs PTP. docs/outputs.md is the guide.
+A SOURCE is mix, talker-N, or channel-1 to channel-16; the default is the first eight channels. With -ungated after its
+name, it is not muted between turns. The receiver opens the SDP file.
+This is not yet AES67, which needs PTP. docs/outputs.md is the guide.
 
 examples:
   micmesh rtp aspen --to 239.69.0.1:5004 --sdp aspen.sdp

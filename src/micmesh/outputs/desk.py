@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -15,7 +16,8 @@ from micmesh.outputs.mixer import BLOCK, Mixer, soft_clip
 
 CHANNELS = 16
 
-_SOURCE = re.compile(r"mix|talker-[1-9][0-9]{0,3}|channel-([1-9]|1[0-6])")
+_UNGATED = "-ungated"  # after a source's name, this leaves its streams open between their talkers' turns
+_SOURCE = re.compile(rf"(mix|talker-[1-9][0-9]{{0,3}}|channel-([1-9]|1[0-6]))({_UNGATED})?")
 _BACKLOG_BLOCKS = 100
 _ROUTING_EVERY_S = 1.0
 _ROUTING_SOONEST_S = 0.1
@@ -32,7 +34,8 @@ class Desk:
         self._client = client
         self._room = room
         self._now_s = asyncio.get_running_loop().time
-        self._mixer = Mixer(self._now_s())
+        now_s = self._now_s()
+        self._mixers = {"": Mixer(now_s), _UNGATED: Mixer(now_s, gated=False)}  # by suffix; they keep the same time
         self._routing: dict[str, list[str]] = {}  # by stream: the sources that carry it, besides the mix
         self._met_new_stream = asyncio.Event()
         self._taps: dict[asyncio.Queue[Samples], Sequence[str]] = {}
@@ -42,12 +45,15 @@ class Desk:
         async with vital.alongside(self._keep_routing(), self._play()):
             async for event in self._client.events(self._room):
                 if isinstance(event, Frame):
-                    self._mixer.receive(event, self._now_s())
+                    now_s = self._now_s()
+                    for mixer in self._mixers.values():
+                        mixer.receive(event, now_s)
                     if event.stream not in self._routing:
                         self._routing[event.stream] = []
                         self._met_new_stream.set()
                 elif isinstance(event, End):
-                    self._mixer.end(event.stream)
+                    for mixer in self._mixers.values():
+                        mixer.end(event.stream)
 
     @contextlib.contextmanager
     def tap(self, sources: Sequence[str]) -> Iterator[asyncio.Queue[Samples]]:
@@ -60,17 +66,16 @@ class Desk:
 
     async def _play(self) -> None:
         while True:
-            await asyncio.sleep(self._mixer.due_at_s - self._now_s())
-            mixed: dict[str, Samples] = {}
-            for stream, block in self._mixer.read().items():
-                for source in ("mix", *self._routing.get(stream, ())):
-                    mixed[source] = mixed[source] + block if source in mixed else block
+            await asyncio.sleep(self._mixers[""].due_at_s - self._now_s())
+            mixed = defaultdict[str, Samples](lambda: np.zeros(BLOCK, np.float32))
+            for suffix, mixer in self._mixers.items():
+                for stream, block in mixer.read().items():
+                    for source in ("mix", *self._routing.get(stream, ())):
+                        mixed[source + suffix] += block
             for blocks, sources in self._taps.items():
                 if blocks.full():
                     blocks.get_nowait()
-                blocks.put_nowait(
-                    soft_clip(np.array([mixed.get(each, np.zeros(BLOCK, np.float32)) for each in sources]))
-                )
+                blocks.put_nowait(soft_clip(np.array([mixed[each] for each in sources])))
 
     async def _keep_routing(self) -> None:
         """The proxy numbers the talkers and the channels, so that all outputs and pages agree."""

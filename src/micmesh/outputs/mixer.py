@@ -1,6 +1,7 @@
 """A playout buffer and an automatic gain control: a room's frames go in, and aligned 20 ms blocks come out on time.
 
 Each stream is placed on one timeline of samples by its `captured_at`, and played a fixed latency after its capture.
+A gated stream is muted between its talker's turns, by the frames that have come when each is due: that adds no delay.
 The timeline follows the room's clock, so nothing is resampled or dropped however long it runs. There is no I/O here.
 """
 
@@ -12,6 +13,7 @@ import numpy as np
 
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import Frame
+from micmesh.gate import Gate
 
 BLOCK = RATE_HZ // 50
 LATENCY_S = 0.3  # the 250 ms by which a frame is on time, and 50 for the way here
@@ -55,12 +57,15 @@ def soft_clip(samples: Samples) -> Samples:
 class _Stream:
     leveller: Leveller = field(default_factory=Leveller)
     frames: deque[tuple[int, Samples]] = field(default_factory=deque)  # each with its first sample's place
+    gate: Gate = field(default_factory=Gate)
+    unjudged: deque[tuple[int, Samples]] = field(default_factory=deque)  # by the gate; they follow `frames`
     next_seq: int = -1
     next_place: int = 0
 
 
 class Mixer:
-    def __init__(self, now_s: float) -> None:
+    def __init__(self, now_s: float, *, gated: bool = True) -> None:
+        self._gated = gated
         self._streams: dict[str, _Stream] = {}
         self._anchor: tuple[float, int] | None = None  # the newest frame's `captured_at` and place
         self._position = 0  # of the next block
@@ -78,8 +83,10 @@ class Mixer:
             stream.next_place if frame.seq == stream.next_seq else anchor + round((frame.captured_at - at) * RATE_HZ)
         )
         stream.next_seq, stream.next_place = frame.seq + 1, place + frame.samples
-        if frame.audio:
-            stream.frames.append((place, stream.leveller.apply(frame.waveform, frame.active)))
+        stream.gate.announce(frame)
+        stream.unjudged.append(
+            (place, stream.leveller.apply(frame.waveform, frame.active) if frame.audio else frame.waveform)
+        )
         if frame.captured_at >= at:
             self._anchor = frame.captured_at, place
             self._estimate(now_s - (frame.emitted_at - frame.captured_at) + LATENCY_S - place / RATE_HZ, now_s)
@@ -94,6 +101,10 @@ class Mixer:
         start, stop = self._position, self._position + BLOCK
         blocks: dict[str, Samples] = {}
         for name, stream in list(self._streams.items()):
+            while stream.unjudged and stream.unjudged[0][0] < stop:
+                (place, samples), gains = stream.unjudged.popleft(), stream.gate.gains()
+                if (samples := samples * gains if self._gated else samples).any():
+                    stream.frames.append((place, samples))
             while stream.frames and stream.frames[0][0] + len(stream.frames[0][1]) <= start:
                 stream.frames.popleft()
             for place, samples in stream.frames:
@@ -101,7 +112,7 @@ class Mixer:
                     break
                 piece, offset = samples[max(start - place, 0) : stop - place], max(place - start, 0)
                 blocks.setdefault(name, np.zeros(BLOCK, np.float32))[offset : offset + len(piece)] = piece
-            if stream.next_seq < 0 and not stream.frames:
+            if stream.next_seq < 0 and not stream.frames and not stream.unjudged:
                 del self._streams[name]
         self._position = stop
         return blocks

@@ -16,6 +16,7 @@ from micmesh.web.access import RefusalError
 _NICENESS = 19
 _CHUNK_BYTES = 65_536
 _STUCK_S = 30.0
+_GATES = {"on": (), "off": ("--ungated",)}
 
 
 class Exporter:
@@ -30,10 +31,12 @@ class Exporter:
         self._turn = asyncio.Lock()
 
     async def send(self, request: web.Request, meeting: Meeting, meeting_file: Path) -> web.StreamResponse:
+        if (gate := _GATES.get(request.query.get("gate", "on"))) is None:
+            raise RefusalError(400, "gate must be on or off")
         async with self._turn:
             self._scratch.mkdir(mode=0o700, exist_ok=True)
             try:
-                packed = await self._make(meeting, meeting_file)
+                packed = await self._make(meeting, meeting_file, gate)
                 response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{packed.name}"'})
                 response.content_type, response.content_length = "application/zip", packed.stat().st_size
                 response.force_close()
@@ -48,10 +51,10 @@ class Exporter:
                 shutil.rmtree(self._scratch, ignore_errors=True)
         return response
 
-    async def _make(self, meeting: Meeting, meeting_file: Path) -> Path:
+    async def _make(self, meeting: Meeting, meeting_file: Path, gate: Sequence[str]) -> Path:
         folder = self._scratch / f"meeting-{meeting.id}"
         words = ["archive", "export", self._source, meeting.room, "--meeting", str(meeting_file), "--out", str(folder)]
-        async with child([*words, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
+        async with child([*words, *gate, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
             _, complaint = await process.communicate()
         if process.returncode:
             why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
