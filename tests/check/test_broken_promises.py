@@ -143,6 +143,20 @@ def test_the_last_frame_before_a_silence_is_a_jump_only_if_it_has_moved_as_a_who
     assert ("order_jump" in MadeUpRun(room(), frames).report(tmp_path)["broken"]) == jumps
 
 
+@pytest.mark.parametrize(("error_hz", "caught"), [(45, False), (200, True), (3000, True)])
+def test_beside_a_change_of_reference_a_plain_frame_may_differ_only_below_the_band(
+    error_hz: int, caught: bool, tmp_path: Path
+) -> None:
+    frames = stream(0)[: loud() + 1] + stream(0, ranked(1))[loud() + 1 :]
+    wave = frames[loud()].waveform.std() * np.cos(2 * np.pi * error_hz * np.arange(-6143, 1) / RATE_HZ)
+    swelling = wave * np.linspace(0, 6 if error_hz < 100 else 0.4, len(wave))
+    for draft, error in zip(frames[loud() - 5 :], swelling.reshape(6, -1), strict=False):
+        draft.waveform = draft.waveform + error
+    MadeUpRun(room(), frames).report(tmp_path)
+    case = f'"labels_single_node","stream":"0","seq":{loud()},'
+    assert (case in (tmp_path / "detail" / "broken.jsonl").read_text()) == caught
+
+
 def test_a_frame_with_under_a_decibel_more_noise_is_allowed(tmp_path: Path) -> None:
     report = MadeUpRun(room(), change(stream(0), stream(-0.7))).report(tmp_path)
     assert report["broken"] == {}

@@ -55,6 +55,12 @@ def less_rumble(samples: Samples) -> Samples:
     return np.asarray(fft.irfft(fft.rfft(samples, size) * through, size)[..., : samples.shape[-1]], np.float32)
 
 
+def in_band_alone(samples: Samples) -> Samples:
+    """`in_band` of a piece that has no neighbours. It is continued by odd reflection, so its rumble makes no step."""
+    continued = np.pad(samples, SETTLE, "reflect", reflect_type="odd")
+    return in_band(less_rumble(continued))[SETTLE:-SETTLE]
+
+
 def windows(read: Reader, sources: Indices, starts: Indices, width: int) -> Samples:
     """Row i is `width` samples of `sources[i]` from `starts[i]`. Each source is read once."""
     rows = np.empty((len(starts), width), np.float32)

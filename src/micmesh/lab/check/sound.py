@@ -15,6 +15,7 @@ from micmesh.lab.check.signals import (
     chunks,
     decibels,
     in_band,
+    in_band_alone,
     less_rumble,
     runs,
     windows_between_samples,
@@ -161,8 +162,13 @@ def _sum_chunk(sound: Sound, truth: Truth, chunk: slice) -> None:
     single = np.repeat(stream.single[rows] & ~silent, lengths)
     mic = on_stream_clock(sound, truth.mic, rows, np.convolve(stream.single[rows], [1, 1, 1])[1:-1] > 0)
     image = np.zeros_like(audio) if sound.talker is None else on_stream_clock(sound, truth.image(sound.talker), rows)
-    mic_noise, mic_error = less_rumble(np.stack([mic - image, audio - mic])) * single
+    difference = audio - mic
+    mic_noise, mic_error = less_rumble(np.stack([mic - image, difference])) * single
     audio, image, mic, mic_noise, mic_error = in_band(np.stack([audio, image, mic, mic_noise, mic_error]))
+    # Nodes take out rumble. Where the reference changes or the stream stops, what they took is cut, and rings in band.
+    cuts = np.diff(stream.frames["reference"][rows], prepend=-1, append=-1) != 0
+    for row in np.flatnonzero((cuts[:-1] | cuts[1:]) & single[edges[:-1]]):
+        mic_error[edges[row] : edges[row + 1]] = in_band_alone(difference[edges[row] : edges[row + 1]])
     sound.silent[chunk] = silent[kept]
     for name, samples in zip(
         _FRAME_SUMS.names or (), (audio, image, audio - image, mic, mic_noise, mic_error), strict=True
