@@ -3,8 +3,8 @@
 from random import Random
 
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Heartbeat, inbox_topic
-from micmesh.protocol.plan import Plan, next_serial
+from micmesh.protocol.messages import Frame, Heartbeat, inbox_topic
+from micmesh.protocol.plan import Group, Plan, next_serial
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.station import Send
 from tests.protocol.bare_link import keys_of
@@ -44,3 +44,18 @@ def test_a_lower_epoch_is_never_followed_and_its_author_is_told() -> None:
     follower, link = follower_of(beat(1, 9, 3, 0), beat(2, 5, 50, 2))
     assert follower.newest == Plan(9, 0, 1)
     assert [effect.topic for effect in link.flush() if isinstance(effect, Send)] == [inbox_topic(2)]
+
+
+def test_a_frame_counts_only_from_its_streams_head_and_with_its_groups_nodes() -> None:
+    plan = Plan(5, 0, 9, (Group(stream=7, born_slot=0, nodes=(1, 2), head=2),))
+    follower, _ = follower_of(Heard(9, Heartbeat(plan, 3), 0))
+    assert follower.authorises(2, Frame(7, 0, 5, 1, (1, 2), (), b""))
+    assert not follower.authorises(1, Frame(7, 0, 5, 1, (1, 2), (), b""))
+    assert not follower.authorises(2, Frame(7, 0, 5, 1, (1, 3), (), b""))
+    assert not follower.authorises(2, Frame(7, 0, 4, 1, (1, 2), (), b""))
+
+
+def test_an_older_plan_that_is_learned_from_elsewhere_does_not_lower_the_epoch() -> None:
+    follower, _ = follower_of(beat(1, 9, 3, 0))
+    follower.adopt(Plan(5, 0, 2))
+    assert follower.newest == Plan(9, 0, 1)

@@ -1,12 +1,18 @@
 """Room time, held against the true clock while masters die, sleep and meet, and the radio misbehaves."""
 
+from random import Random
+
 import numpy as np
 import pytest
 
 from micmesh.lab.emulation.channel import Partition
 from micmesh.lab.scenario import Radio
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.timesync.clock import CountClock
+from micmesh.protocol.timesync.follower import Follower
 from micmesh.protocol.timesync.kalman import MinDelayKalman
+from micmesh.protocol.timesync.master import Claim
+from tests.protocol.bare_link import BareLink
 from tests.protocol.clock_room import READING_S, ClockRoom
 
 NODES = list(range(8))
@@ -304,3 +310,11 @@ def test_nodes_that_reboot_into_a_long_jam_have_no_room_time_until_it_is_confirm
     for node in range(4, 8):
         assert room.lives[node].keeper.locked
         assert max(abs(room_s - true_s[at_s]) for at_s, room_s in room.lives[node].readings.items()) < 2e-3
+
+
+@pytest.mark.parametrize(("error_s", "is_given_up"), [(0.002, False), (0.004, True), (-0.004, True)])
+def test_a_follower_gives_up_a_clock_that_is_too_far_out_to_slew(error_s: float, is_given_up: bool) -> None:
+    claim = Claim(0, 1, 9)
+    follower = Follower(BareLink(2), Random(0), claim, claim.beacon(1000, 0.003, None), 0)
+    follower.steer(20, CountClock(20, follower.count_s(20) + error_s))
+    assert follower.out_of_step == is_given_up
