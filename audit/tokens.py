@@ -121,6 +121,7 @@ async def visit(micmesh: str, run: Path, port: int, room: str, after_s: float, f
     environment = os.environ | {"MICMESH_TOKEN": secrets.token_hex(16)}
     words: tuple[Any, ...] = ("door", f"{room}=http://127.0.0.1:{relay.sockets[0].getsockname()[1]}")
     words += ("--port", str(port), "--state", folder / "guarded", "--archive", "nats://127.0.0.1:1")
+    words += ("--attendee-port", "0")
     with (folder / "guarded.log").open("w") as log:
         proxy = await asyncio.create_subprocess_exec(micmesh, *words, env=environment, stdout=log, stderr=log)
     try:

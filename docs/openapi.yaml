@@ -177,12 +177,50 @@ paths:
     parameters: *of_a_meeting
     get:
       summary: The address of its captions, and that as a QR code.
-      responses:
+      responses: &invitation
         "200":
+          description: "`qr` is an SVG data URI. `code` can be typed at `site`."
+          content:
+            application/json:
+              schema: { type: object, properties: { url: { type: string }, qr: { type: string }, site: { type: string }, code: { type: string } } }
+        default: *refused
+    post:
+      summary: Gives it a new code, and shuts out all who have the old one.
+      responses: *invitation
+  /v1/tokens:
+    get:
+      summary: The tokens that were made here and are still good.
+      responses: &tokens
+        "200":
+          description: Each one's claims.
+          content:
+            application/json: { schema: { type: object, properties: { tokens: { type: array, items: { type: object } } } } }
+        default: *refused
+    post:
+      summary: Makes a token, and a link that signs a browser in with it.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [who, role]
+              properties:
+                who: { type: string, maxLength: 80 }
+                role: { enum: [captions, audio, archive, operate, staff, owner] }
+                room: { type: string, default: "*" }
+                days: { type: number, default: 90, maximum: 366 }
+      responses:
+        "201":
           description: "`qr` is an SVG data URI."
           content:
-            application/json: { schema: { type: object, properties: { url: { type: string }, qr: { type: string } } } }
+            application/json:
+              schema: { type: object, properties: { id: { type: string }, token: { type: string }, url: { type: string }, qr: { type: string } } }
         default: *refused
+  /v1/tokens/{token}:
+    parameters: [{ name: token, in: path, required: true, description: Its id., schema: { type: string } }]
+    delete:
+      summary: Revokes one token, wherever it was made.
+      responses: *tokens
   /v1/rooms/{room}/meetings/{meeting}/export:
     parameters: *of_a_meeting
     get:

@@ -1,6 +1,7 @@
 """Just enough of the DevTools protocol to use a page in headless Chromium as a person would."""
 
 import asyncio
+import base64
 import json
 import os
 import shutil
@@ -60,6 +61,12 @@ class Browser:
     async def resize(self, width: int, height: int) -> None:
         metrics = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": width < 600}
         await self.call("Emulation.setDeviceMetricsOverride", **metrics)
+
+    async def shoot(self, name: str) -> None:
+        """For a person to look at, if MICMESH_SCREENSHOTS names a folder."""
+        if folder := os.environ.get("MICMESH_SCREENSHOTS"):
+            picture = (await self.call("Page.captureScreenshot"))["data"]
+            Path(folder, f"{name}-{await self.evaluate('innerWidth')}.png").write_bytes(base64.b64decode(picture))
 
     async def accessibility_faults(self) -> Any:
         """What axe finds, by rule."""

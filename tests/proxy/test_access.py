@@ -83,7 +83,7 @@ def test_a_token_that_the_venue_did_not_sign_is_refused_and_guessing_is_slowed(t
             ]
 
     asyncio.run(story())
-    assert (tmp_path / "access.jsonl").read_text().count("wrong token") == 10
+    assert (tmp_path / "access.jsonl").read_text().count('"status": 401') == 10
 
 
 def test_a_gateway_holds_a_secret_that_opens_no_other_room(
@@ -129,24 +129,26 @@ def test_only_an_archivist_hears_what_was_said_before_their_token_and_each_liste
     asyncio.run(story())
     lines = map(json.loads, (log := (tmp_path / "access.jsonl").read_text()).splitlines())
     assert [(it["who"], it["did"], it["room"]) for it in lines] == [("Ada", "listen", "aspen")] * 3
-    assert "token" not in log
+    assert "eyJ" not in log  # with which every token begins
 
 
 def test_a_connection_ends_with_its_token_or_its_meeting(monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [])
 
     async def story() -> None:
-        async with venue(room := ScriptedRoom(), SECRET) as access, aiohttp.ClientSession(access.url) as session:
+        async with venue(room := ScriptedRoom(), SECRET) as access, aiohttp.ClientSession() as phone:
             owner, meeting = Client(access.url, SECRET), MEETING.split("/")
-            invitation = (await owner.request("GET", *meeting, "invitation"))["url"].rpartition("&")[2]
-            reader = await session.ws_connect(f"/v1/rooms/aspen/captions?{invitation}")
+            invitation = URL((await owner.request("GET", *meeting, "invitation"))["url"])
+            captions = invitation.with_path("/v1/rooms/aspen/captions").with_query(invitation.fragment)
+            reader = await phone.ws_connect(captions)
             listening = asyncio.ensure_future(anext(Client(access.url, token("audio")).frames("aspen")))
             await until_connected(room)
 
             await owner.request("POST", *meeting, "close")
             await owner.request("POST", *meeting[:-1], body={"title": "The next", "retention_days": 1})
+            await asyncio.sleep(1.5)  # a phone that is slow to read must still be told why
             assert not any(["The next" in message.data async for message in reader]) and reader.close_code == 4401
-            assert "has ended" in await (await session.get(f"/v1/rooms/aspen/captions?{invitation}")).text()
+            assert "no open meeting has this code" in await (await phone.get(captions)).text()
 
             later = time.time() + 601
             monkeypatch.setattr(time, "time", lambda: later)

@@ -9,6 +9,7 @@ from typing import Any
 
 import aiohttp
 import pytest
+from yarl import URL
 
 from micmesh.client import Client
 from micmesh.proxy import programs
@@ -22,6 +23,14 @@ from tests.proxy.recognisers import script_captions
 OVERHEAD_BYTES = 4 + 22 + 2 * 66  # of a message: WebSocket, TLS, and its TCP segment and acknowledgement on Ethernet
 CURRENT = "rooms", "aspen", "meetings", "current"
 READERS = 500
+SPY = """URL.createObjectURL = (blob) => ((window.saved = blob), "#"); HTMLAnchorElement.prototype.click = () => {};
+navigator.wakeLock.request = async (kind) => (window.locked = kind)"""
+
+
+async def feed_url(operator: Client) -> URL:
+    """What the page that the QR code leads to would open."""
+    page = URL((await operator.request("GET", *CURRENT, "invitation"))["url"])
+    return page.with_path("/v1/rooms/aspen/captions").with_query(page.fragment)
 
 
 class Reader:
@@ -73,25 +82,26 @@ def test_an_erased_talker_and_an_earlier_meeting_leave_every_screen() -> None:
 
 def test_one_recogniser_serves_500_readers(monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [("1", "hello", True)])
-    started, start = list[object](), asyncio.create_subprocess_exec
+    started, start = list[tuple[str, ...]](), asyncio.create_subprocess_exec
 
     def count(*words: str, **options: Any) -> Any:
         started.append(words)
         return start(*words, **options)
 
-    async def read(session: aiohttp.ClientSession) -> None:
-        async with session.ws_connect("/v1/rooms/aspen/captions") as feed:
+    async def read(session: aiohttp.ClientSession, url: URL) -> None:
+        async with session.ws_connect(url) as feed:
             while "hello" not in await feed.receive_str():
                 pass
 
     async def story() -> None:
         connector = aiohttp.TCPConnector(limit=0)
-        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(access.url, connector=connector) as session:
-            await asyncio.gather(*(read(session) for _ in range(READERS)))
+        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(connector=connector) as session:
+            url = await feed_url(Client(access.url))
+            await asyncio.gather(*(read(session, url) for _ in range(READERS)))
 
     monkeypatch.setattr(asyncio, "create_subprocess_exec", count)
     asyncio.run(story())
-    assert len(started) == 1
+    assert sum("captions" in words for words in started) == 1
 
 
 def test_a_reader_who_never_reads_is_dropped_and_holds_up_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -127,13 +137,27 @@ def test_the_page_on_a_phone(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) ->
         async with venue(ScriptedRoom(), "sesame") as access, browser(tmp_path) as page:
             owner = Client(access.url, "sesame")
             await page.resize(390, 844)
-            await page.open((await owner.request("GET", *CURRENT, "invitation"))["url"])
+            invitation = await owner.request("GET", *CURRENT, "invitation")
+            await page.open(invitation["site"])
+            await page.call("Page.enable")
+            await page.call("Page.addScriptToEvaluateOnNewDocument", source=SPY)
+            await page.type("input", "0")
+            await page.until("document.querySelector('#state').textContent.includes('No open meeting')")
+            assert await page.accessibility_faults() == {} and "English" in (await page.texts("#about"))[0]
+            await page.shoot("code")
+            await page.evaluate("document.querySelector('form').reset()")
+            await page.type("input", invitation["code"].lower().replace("-", " "))
             await page.until("document.querySelector('#drafts')?.textContent.includes('And now')")
             await owner.request("PATCH", *CURRENT, "talkers", "2", body={"name": "Ada"})
             await page.until("document.querySelector('#lines').textContent.includes('Ada')")
             assert (await page.texts("#lines b:not([hidden]) span"))[:3] == ["Talker 1", "Ada", "Talker 1"]
             assert said[-1][1] in (await page.texts("#lines p"))[-1]
             assert await page.evaluate(at_end) and await page.evaluate(size) >= 24
+            await page.shoot("captions")
+            await page.click("#save")
+            saved = await page.until("window.saved?.text()")
+            assert saved.count("Ada") == 7 and all(text in saved for _, text, _ in said)
+            assert await page.evaluate("window.locked") == "screen"
             for scheme in ("light", "dark"):
                 await page.call(
                     "Emulation.setEmulatedMedia", features=[{"name": "prefers-color-scheme", "value": scheme}]

@@ -217,7 +217,7 @@ def test_a_child_process_does_not_outlive_a_proxy_that_is_killed(tmp_path: Path)
     async def story() -> None:
         room, inner, outer = ScriptedRoom(), free_access(), free_access()
         words = ["door", f"aspen={inner.url}", "--port", str(outer.port), "--archive", "nats://127.0.0.1:1"]
-        command = [sys.executable, "-m", "micmesh", *words, "--state", str(tmp_path)]
+        command = [sys.executable, "-m", "micmesh", *words, "--attendee-port", "0", "--state", str(tmp_path)]
         async with room.serving(inner), aiohttp.ClientSession(outer.url) as session:
             with psutil.Popen(command, stderr=subprocess.DEVNULL) as door:
                 try:

@@ -1,7 +1,8 @@
 """Runs the reverse proxy, which serves a whole venue at one address: the pages, and every room's live API.
 
-It also keeps the meetings, checks tokens, and erases what has expired. The venue's secret goes in MICMESH_TOKEN, and
-the archive's in MICMESH_ARCHIVE_TOKEN.
+Attendees get a port and a process of their own, which serve nothing but captions. The proxy also keeps the meetings,
+checks tokens, and erases what has expired. The venue's secret goes in MICMESH_TOKEN, and the archive's in
+MICMESH_ARCHIVE_TOKEN.
 
 example:
   micmesh door aspen=https://aspen.venue:8700 birch=https://birch.venue:8700 --state /var/lib/micmesh \\
@@ -10,6 +11,8 @@ example:
 
 import argparse
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import uvloop
@@ -26,6 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
     parser.add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
     add_server_arguments(parser)
+    parser.add_argument("--attendee-port", type=int, metavar="N", help="for captions on phones (default: PORT + 10)")
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -37,7 +41,19 @@ def run(arguments: argparse.Namespace) -> int:
         gateways[room] = ",".join(str(parse_url(each)) for each in url.split(","))
     require_strong(arguments.token)
     archive, token = archive_urls(arguments.archive), os.environ.get("MICMESH_ARCHIVE_TOKEN") or None
-    venue, access = Venue(gateways, arguments.state, archive, token, arguments.recogniser), access_from(arguments)
+    if arguments.recogniser:
+        _try_recogniser(arguments.recogniser)
+    access, port = access_from(arguments), arguments.attendee_port
+    venue = Venue(
+        gateways, arguments.state, archive, token, arguments.recogniser, access.port + 10 if port is None else port
+    )
     log_as_json()
     uvloop.run(serve_proxy(venue, access))
     return 0
+
+
+def _try_recogniser(name: str) -> None:
+    """In a process of its own, so that its libraries and its model stay out of the proxy."""
+    script = "import sys; from micmesh.client.asr import load_recogniser; load_recogniser(sys.argv[1])"
+    if (tried := subprocess.run([sys.executable, "-c", script, name], capture_output=True, text=True)).returncode:
+        raise InputError(tried.stderr.strip().rpartition("\n")[2].partition(": ")[2])

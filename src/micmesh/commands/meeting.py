@@ -63,6 +63,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("name", metavar="NAME")
         elif action == "channel":
             add("channel", type=int, metavar="N")
+        elif action == "invite":
+            add("--new-code", action="store_true", help="shut out everyone who has the present one")
         elif action == "export":
             add("--out", type=Path, required=True, metavar="FILE.zip", help="a new file")
             add_ungated(sub)
@@ -81,9 +83,9 @@ async def _act(client: Client, arguments: argparse.Namespace) -> None:
         return
     path = "rooms", arguments.room, "meetings", getattr(arguments, "id", None) or "current"
     if arguments.action == "invite":
-        url = (await client.request("GET", *path, "invitation"))["url"]
-        segno.make_qr(url).terminal(compact=True)
-        print(url)
+        invitation = await client.request("POST" if arguments.new_code else "GET", *path, "invitation")
+        segno.make_qr(invitation["url"]).terminal(compact=True)
+        print("{url}\nor type the code {code} at {site}".format(**invitation))
     elif arguments.action == "export":
         await _export(client, path, arguments.out, gated=not arguments.ungated)
     else:

@@ -5,19 +5,24 @@ It needs the venue's secret, in MICMESH_TOKEN. The roles:
   audio     also hears the talkers, from now on
   archive   finds, exports and erases meetings, and hears their history
   operate   opens and mutes meetings, looks after the nodes, and hears the talkers and the raw microphones
+  staff     is archive and operate together
+  owner     may also make and revoke tokens
   gateway   is not a token: it prints the secrets for that room's gateway, which open no other room;
             for the archive's, set MICMESH_ARCHIVE_TOKEN too
 
 examples:
   micmesh token audio aspen --who "AV desk" --hours 10
   micmesh token gateway aspen > aspen.env
+  micmesh token revoke 3fa9c01d77b2 --url https://venue:8700     (the token itself, or its id from the access log)
 """
 
 import argparse
+import asyncio
 import os
 from typing import get_args
 
 from micmesh.archive.servers import gateway_token
+from micmesh.client.live import DEFAULT_URL, Client
 from micmesh.commands.connecting import require_strong
 from micmesh.common import InputError, room_secret
 from micmesh.proxy import tokens
@@ -26,8 +31,9 @@ _MOST_HOURS = 24 * 366
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("role", choices=[*get_args(tokens.Role), "gateway"], metavar="ROLE")
+    parser.add_argument("role", choices=[*get_args(tokens.Role), "gateway", "revoke"], metavar="ROLE")
     parser.add_argument("room", metavar="ROOM")
+    parser.add_argument("--url", default=DEFAULT_URL, help="of the proxy, to revoke (default: %(default)s)")
     parser.add_argument("--who", metavar="NAME", help="who will hold it, for the access log")
     parser.add_argument("--hours", type=float, default=12, help="until it expires (default: %(default)g)")
 
@@ -36,6 +42,11 @@ def run(arguments: argparse.Namespace) -> int:
     if not (secret := os.environ.get("MICMESH_TOKEN")):
         raise InputError("set MICMESH_TOKEN to the venue's secret, as for `micmesh door`")
     require_strong(secret)
+    if arguments.role == "revoke":
+        id = grant.id if (grant := tokens.read(secret, arguments.room)) else arguments.room
+        asyncio.run(Client(arguments.url, secret).request("DELETE", "tokens", id))
+        print(f"The token {id} is revoked.")
+        return 0
     if arguments.role == "gateway":
         print(f"MICMESH_TOKEN={room_secret(secret, arguments.room)}")
         if archive_token := os.environ.get("MICMESH_ARCHIVE_TOKEN"):

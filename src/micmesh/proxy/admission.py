@@ -1,23 +1,21 @@
-"""Who may do what, the access log, and the limit on guessing."""
+"""Who may do what, what the access log calls it, and the limits on each client."""
 
 import hmac
-import json
-import logging
 import time
 from collections import OrderedDict
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from dataclasses import dataclass
-from pathlib import Path
 
 from aiohttp import web
 
 from micmesh.archive.spans import stamp
 from micmesh.proxy import tokens
+from micmesh.proxy.access_log import AccessLog
+from micmesh.proxy.connections import Connection, Seats, connection_of
 from micmesh.proxy.meetings import Meetings
 from micmesh.proxy.tokens import EVERY_ROOM, Grant, Role
 from micmesh.web.access import Access, RefusalError, offered_token
-
-GRANT = web.RequestKey[Grant | None]("grant")
+from micmesh.web.server import HUNG_UP
 
 _ROOM = "/v1/rooms/{room}"
 _MEETING = f"{_ROOM}/meetings/{{meeting}}"
@@ -43,6 +41,10 @@ _RULES: dict[str, tuple[tuple[Role, ...], str | None]] = {
     f"DELETE {_MEETING}": (("archive",), "delete"),
     f"GET {_MEETING}/export": (("archive",), "export"),
     f"GET {_MEETING}/invitation": (("operate",), "invite"),
+    f"POST {_MEETING}/invitation": (("operate",), "change the code"),
+    "GET /v1/tokens": (("owner",), None),
+    "POST /v1/tokens": (("owner",), "issue a token"),
+    "DELETE /v1/tokens/{token}": (("owner",), "revoke a token"),
     **{f"POST {_MEETING}/{action}": (("operate",), action) for action in ("mute", "unmute", "close")},
     f"PATCH {_MEETING}/talkers/{{talker}}": (_STAFF, "name"),
     f"DELETE {_MEETING}/talkers/{{talker}}": (("archive",), "erase"),
@@ -52,33 +54,29 @@ _OWNER = "owner"  # whoever holds the venue's secret, or is on this machine if t
 _FREE_GUESSES = 10
 _GUESS_EVERY_S = 6.0
 _ADDRESSES_KEPT = 10_000
+_CONNECTIONS_A_TOKEN = 32  # to one room
+_KINDS_OF_STRANGER = 16  # the log counts addresses in so many groups, so that no number of them can fill it
 
-_log = logging.getLogger(__name__)
 
-
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Attempt:
     route: str  # the method and the path's pattern
     path: str
     room: str | None
-    address: str
+    connection: Connection
     headers: Mapping[str, str]  # must ignore case
     query: Mapping[str, str]
+    meeting: str | None = None
+    is_identified: bool = False
+    grant: Grant | None = None  # once identified, None is the owner, who may do everything
+    is_logged: bool = False
+
+    @property
+    def rule(self) -> tuple[tuple[Role, ...], str | None]:
+        return _RULES.get(self.route, (("operate",), None if self.route.startswith("GET ") else "operate"))
 
 
-class AccessLog:
-    """One JSON object a line, only ever appended. The file is opened for each line, so that it can be rotated."""
-
-    def __init__(self, path: Path) -> None:
-        self._path = path
-
-    def write(self, who: str, did: str, **details: object) -> None:
-        line = {"at": stamp(time.time()), "who": who, "did": did, **details}
-        try:
-            with self._path.open("a") as file:
-                print(json.dumps(line), file=file)
-        except OSError as error:  # a full disk must not keep anyone from muting a room
-            _log.error("cannot write the access log", extra={"problem": str(error), "line": line})
+ATTEMPT = web.RequestKey[Attempt]("attempt")
 
 
 class _GuessLimiter:
@@ -98,34 +96,73 @@ class _GuessLimiter:
 
 
 class Admission:
-    def __init__(self, access: Access, meetings: Meetings, log: AccessLog) -> None:
+    def __init__(
+        self,
+        access: Access,
+        rooms: Container[str],
+        meetings: Meetings,
+        log: AccessLog,
+        revoked: Container[str],
+        seats: Seats,
+    ) -> None:
         self._access = access
+        self._rooms = rooms
         self._meetings = meetings
         self._log = log
+        self._revoked = revoked
+        self._seats = seats
         self._guesses = _GuessLimiter()
 
-    def admit(self, attempt: Attempt) -> Grant | None:
-        """Raises RefusalError unless it may be served. None is the owner, who may do everything."""
-        route = attempt.route.replace("HEAD ", "GET ")
-        roles, action = _RULES.get(route, (("operate",), None if route.startswith("GET ") else "operate"))
-        if grant := self._identify(attempt):
+    def admit(self, attempt: Attempt) -> None:
+        """Raises RefusalError unless it may be served. Either way, `answered` must follow."""
+        if attempt.meeting in (None, "current") and (meeting := self._meetings.current(attempt.room or "")):
+            attempt.meeting = meeting.id
+        attempt.grant, attempt.is_identified = (grant := self._identify(attempt)), True
+        client = grant and (grant.id, attempt.room if attempt.room in self._rooms else None)
+        if grant:
             self.require_current(grant)
-            if grant.role not in roles:
+            if grant.roles.isdisjoint(roles := attempt.rule[0]):
                 raise RefusalError(403, f"this needs a token for {' or '.join(roles)}, and yours is for {grant.role}")
-            if route not in _LISTS and not grant.covers(attempt.room or EVERY_ROOM):
+            if attempt.route not in _LISTS and not grant.covers(attempt.room or EVERY_ROOM):
                 raise RefusalError(403, f"your token is only for room {grant.room!r}")
-        if action:
-            who, role = (grant.who, grant.role) if grant else (_OWNER, _OWNER)
-            details = {"role": role, "room": attempt.room, "address": attempt.address, "path": attempt.path}
-            self._log.write(who, action, **details, **({"resumes": True} if "from" in attempt.query else {}))
-        return grant
+            if attempt.route.startswith("GET ") and self._seats.held_by(client) >= _CONNECTIONS_A_TOKEN:
+                raise RefusalError(429, f"your token has {_CONNECTIONS_A_TOKEN} connections to this room already")
+        attempt.connection.take_seat(self._seats, client)
+
+    def answered(self, attempt: Attempt, status: int) -> None:
+        """Logs it, once. Only a change that was allowed always gets a line of its own."""
+        grant, action, is_refused = attempt.grant, attempt.rule[1], status in (401, 403, 429)
+        if attempt.is_logged or not (action or is_refused):
+            return
+        attempt.is_logged, address = True, attempt.connection.address
+        who = grant.who if grant else _OWNER if attempt.is_identified else "unknown"
+        did = action or "look"
+        details: dict[str, object] = {"status": status, **({"role": grant.role, "token": grant.id} if grant else {})}
+        details |= {"room": attempt.room and attempt.room[:64], "meeting": attempt.meeting and attempt.meeting[:32]}
+        details |= {"address": address, "path": attempt.path[:200]}
+        details |= {"resumes": True} if "from" in attempt.query else {}
+        if not attempt.is_identified:
+            self._log.write_or_count(hash(address) % _KINDS_OF_STRANGER, who, did, **details)
+        elif 400 <= status < HUNG_UP:
+            self._log.write_or_count((grant and grant.id, action, status), who, did, **details)
+        elif attempt.route.startswith("GET "):
+            kind = grant and grant.id, action, status, attempt.room, attempt.meeting
+            self._log.write_or_count(kind, who, did, **details)
+        else:
+            self._log.write(who, did, **details)
 
     def admit_request(self, request: web.Request) -> None:
-        """For the proxy's own endpoints, which find the result at `request[GRANT]`."""
-        if (resource := request.match_info.route.resource) is not None:  # or else it is about to get a 404 or 405
-            route, room = f"{request.method} {resource.canonical}", request.match_info.get("room")
-            attempt = Attempt(route, request.path, room, request.remote or "", request.headers, request.query)
-            request[GRANT] = self.admit(attempt)
+        """For the proxy's own endpoints, which find the result at `request[ATTEMPT]`."""
+        if (resource := request.match_info.route.resource) is not None:  # otherwise it is about to get a 404 or 405
+            route = f"{request.method.replace('HEAD', 'GET')} {resource.canonical}"
+            room, meeting = request.match_info.get("room"), request.match_info.get("meeting")
+            connection = connection_of(request)
+            request[ATTEMPT] = Attempt(route, request.path, room, connection, request.headers, request.query, meeting)
+            self.admit(request[ATTEMPT])
+
+    def answered_request(self, request: web.Request, status: int) -> None:
+        if ATTEMPT in request:
+            self.answered(request[ATTEMPT], status)
 
     def require_current(self, grant: Grant | None) -> None:
         """Raises RefusalError once a grant has lapsed. Whatever holds a connection open asks again and again."""
@@ -133,8 +170,8 @@ class Admission:
             return
         if time.time() >= grant.expires_at:
             raise RefusalError(401, f"your token expired at {stamp(grant.expires_at)}; ask for a new one")
-        if grant.meeting and not ((meeting := self._meetings.current(grant.room)) and meeting.id == grant.meeting):
-            raise RefusalError(401, "the meeting that your token is for has ended")
+        if grant.id in self._revoked:
+            raise RefusalError(401, "your token has been revoked")
 
     def require_listening(self, room: str) -> None:
         if (meeting := self._meetings.current(room)) is None or meeting.state == "muted":
@@ -142,7 +179,7 @@ class Admission:
 
     def history_from(self, grant: Grant | None, room: str) -> float:
         """The oldest sound that a client may have. Only an archivist gets more than they could have heard live."""
-        if grant is None or grant.role == "archive":
+        if grant is None or "archive" in grant.roles:
             return 0.0
         meeting = self._meetings.latest(room)
         return max(grant.issued_at, meeting.opened_at if meeting else 0.0)
@@ -153,13 +190,12 @@ class Admission:
             return None
         if not (offered := offered_token(attempt.headers, attempt.query)):
             raise RefusalError(401, "this needs a token; `micmesh token` makes one")
-        # A signature cannot be guessed, so a guesser does not lock out the attendees who share their address.
+        # A signature cannot be guessed, so a guesser does not lock out those who share their address.
         if grant := tokens.read(secret, offered):
             return grant
-        if (wait_s := self._guesses.wait_s(attempt.address)) > 0:
+        if (wait_s := self._guesses.wait_s(attempt.connection.address)) > 0:
             raise RefusalError(429, f"too many wrong tokens from your address; try again in {wait_s + 1:.0f} s")
         if hmac.compare_digest(offered.encode(errors="replace"), secret.encode()):
             return None
-        self._guesses.count(attempt.address)
-        self._log.write("unknown", "offer a wrong token", address=attempt.address)
+        self._guesses.count(attempt.connection.address)
         raise RefusalError(401, "the token is wrong; `micmesh token` makes one")

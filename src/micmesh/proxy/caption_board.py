@@ -1,5 +1,6 @@
 """What a meeting's readers see, and the small messages that keep their pages up to date. docs/api.md has the format."""
 
+import secrets
 from collections import deque
 from typing import Any
 
@@ -33,6 +34,7 @@ class CaptionBoard:
         self._finished: list[Caption] = []
         self._unsent: dict[str, Caption] = {}  # drafts by stream, longest waiting first
         self._credit_bytes = 0
+        self._edition = ""  # changes whenever a line is withdrawn
 
     def add(self, caption: Caption) -> None:
         if caption.final:
@@ -43,7 +45,9 @@ class CaptionBoard:
 
     def snapshot(self) -> bytes:
         drafts = {stream: (0, text) for stream, text in self._drafts.items()}
-        return msgspec.json.encode({"reset": True, **self._header, "lines": list(self._lines), "drafts": drafts})
+        return msgspec.json.encode(
+            {"reset": True, "edition": self._edition, **self._header, "lines": list(self._lines), "drafts": drafts}
+        )
 
     def tick(self, meeting: Meeting | None, has_failed: bool = False) -> bytes | None:
         """The next message for every reader, if anything has changed."""
@@ -53,7 +57,7 @@ class CaptionBoard:
         self._meeting_id = meeting.id if meeting else None
         if is_reset:
             self._lines = deque((line for line in self._lines if line[0] in shown), _HISTORY_LINES)
-            self._drafts = {}
+            self._drafts, self._edition = {}, secrets.token_hex(4)
 
         def belongs(caption: Caption) -> bool:
             if meeting is None or caption.start < meeting.opened_at - 1:

@@ -10,7 +10,7 @@ from zipfile import ZipFile
 from aiohttp import web
 
 from micmesh.proxy.meetings import Meeting
-from micmesh.proxy.programs import child
+from micmesh.proxy.programs import MICMESH, child
 from micmesh.web.access import RefusalError
 
 _NICENESS = 19
@@ -54,7 +54,7 @@ class Exporter:
     async def _make(self, meeting: Meeting, meeting_file: Path, gate: Sequence[str]) -> Path:
         folder = self._scratch / f"meeting-{meeting.id}"
         words = ["archive", "export", self._source, meeting.room, "--meeting", str(meeting_file), "--out", str(folder)]
-        async with child([*words, *gate, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
+        async with child([*MICMESH, *words, *gate, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
             _, complaint = await process.communicate()
         if process.returncode:
             why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")

@@ -22,7 +22,7 @@ class FleetRelay:
         return [web.get(fleet, self._list), *changes]
 
     async def _relay(self, request: web.Request) -> web.StreamResponse:
-        room, resource = request.match_info["room"], request.url.parts[4:]
+        room, resource = request.match_info["room"], request.rel_url.parts[4:]
         status, body = await self._gateways.relay(request.method, room, resource, await request.read())
         return web.Response(status=status, body=body, content_type="application/json")
 

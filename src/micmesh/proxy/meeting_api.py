@@ -1,27 +1,25 @@
 """The endpoints that open, mute, find, erase and export meetings. docs/meetings.md describes them."""
 
 import math
+import textwrap
 import time
 from datetime import datetime
 from typing import Annotated
 
-import segno
 from aiohttp import web
 from msgspec import Meta, Struct
-from yarl import URL
 
 from micmesh.common import InputError
 from micmesh.outputs.desk import CHANNELS
-from micmesh.proxy import tokens
-from micmesh.proxy.admission import GRANT
+from micmesh.proxy.admission import ATTEMPT
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meetings import Meeting, Meetings, Talker
+from micmesh.proxy.meetings import Meeting, Meetings, Talker, new_code
+from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.proxy.reconciler import Reconciler
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response, read_json
 
 _HOUR_S = 3600
-_INVITATION_S = 24 * _HOUR_S
 
 
 class _Opening(Struct, forbid_unknown_fields=True):
@@ -36,11 +34,11 @@ class _TalkerChange(Struct, forbid_unknown_fields=True):
 
 
 class MeetingApi:
-    def __init__(self, meetings: Meetings, reconciler: Reconciler, gateways: Gateways, secret: str | None) -> None:
+    def __init__(self, meetings: Meetings, reconciler: Reconciler, gateways: Gateways, attendee_port: int) -> None:
         self._meetings = meetings
         self._reconciler = reconciler
         self._gateways = gateways
-        self._secret = secret
+        self._attendee_port = attendee_port
 
     def routes(self) -> list[web.RouteDef]:
         meeting = "/v1/rooms/{room}/meetings/{meeting}"
@@ -51,6 +49,7 @@ class MeetingApi:
             web.delete(meeting, self._delete),
             *(web.post(f"{meeting}/{action}", self._switch) for action in ("mute", "unmute", "close")),
             web.get(f"{meeting}/invitation", self._invitation),
+            web.post(f"{meeting}/invitation", self._invitation),
             web.patch(f"{meeting}/talkers/{{talker}}", self._change_talker),
             web.delete(f"{meeting}/talkers/{{talker}}", self._erase_talker),
         ]
@@ -85,7 +84,7 @@ class MeetingApi:
         await self._save(meeting)
 
     async def _search(self, request: web.Request) -> web.StreamResponse:
-        grant, words = request[GRANT], request.query.get("q", "").casefold().split()
+        grant, words = request[ATTEMPT].grant, request.query.get("q", "").casefold().split()
         found = [
             self.describe(meeting)
             for meeting in reversed(self._meetings.all())
@@ -97,13 +96,14 @@ class MeetingApi:
         self._gateways.url(room := request.match_info["room"])
         asked, now = await read_json(request, _Opening), time.time()
         meeting = self._meetings.open(room, asked.title.strip(), now, asked.retention_days, now + asked.hours * _HOUR_S)
+        request[ATTEMPT].meeting = meeting.id
         return await self._apply(meeting, 201)
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         return json_response(self.describe(self.find(request)))
 
     async def _switch(self, request: web.Request) -> web.StreamResponse:
-        meeting, action = self.find(request), request.url.name
+        meeting, action = self.find(request), request.rel_url.name
         if meeting.state == "closed" and action != "close":
             raise RefusalError(409, f"the meeting {meeting.title!r} has ended; open a new one")
         {"mute": self._meetings.mute, "unmute": self._meetings.unmute, "close": self._meetings.close}[action](meeting)
@@ -135,13 +135,12 @@ class MeetingApi:
     async def _invitation(self, request: web.Request) -> web.StreamResponse:
         if (meeting := self.find(request)).state == "closed":
             raise RefusalError(409, f"the meeting {meeting.title!r} has ended")
-        wanted = {"room": meeting.room}
-        if self._secret:
-            for_s = meeting.closes_at - time.time() if meeting.closes_at else _INVITATION_S
-            wanted["token"] = tokens.issue(self._secret, "attendee", "captions", meeting.room, for_s, meeting.id)
-        # After the #, a token stays out of every log and Referer.
-        url = f"{request.url.origin()}/captions#{URL().with_query(wanted).raw_query_string}"
-        return json_response({"url": url, "qr": segno.make_qr(url).svg_data_uri(light="#fff", omitsize=True)})
+        if request.method == "POST":
+            meeting.code = new_code()
+            await self._save(meeting)
+        site, code = origin_of(request).with_port(self._attendee_port), "-".join(textwrap.wrap(meeting.code, 3))
+        link = link_and_qr(site / "captions", room=meeting.room, token=code)
+        return json_response({**link, "site": str(site), "code": code})
 
     async def _apply(self, meeting: Meeting, status: int = 200) -> web.Response:
         is_latest = meeting is self._meetings.latest(meeting.room)

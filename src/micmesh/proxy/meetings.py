@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import os
 import secrets
 import time
 from collections.abc import Collection
@@ -10,15 +9,21 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
-from micmesh.common import MALFORMED, InputError
 from micmesh.outputs.desk import CHANNELS
 from micmesh.protocol.messages import ListeningState
+from micmesh.proxy.files import read_file, replace_file
 from micmesh.web.access import RefusalError
 
 DAY_S = 86_400
 _PROMPT_S = 1.0  # if a mute is confirmed later than this, some of it may have been saved
+_CODE_LETTERS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"  # Crockford's: none is taken for another
+
+
+def new_code() -> str:
+    """45 bits, so that guessing needs no limit, which would let one guesser lock out a hall."""
+    return "".join(secrets.choice(_CODE_LETTERS) for _ in range(9))
 
 
 class Talker(Struct, omit_defaults=True):
@@ -42,6 +47,7 @@ class Meeting(Struct):
     retention_days: float | None  # counted from its close; None keeps it for ever
     closes_at: float | None = None  # at the latest, in case nobody closes it
     closed_at: float | None = None
+    code: str = field(default_factory=new_code)  # with which attendees read its captions
     listening: ListeningState = ListeningState()
     talkers: dict[int, Talker] = {}  # by number, in order of first speech
     erasures: list[Erasure] = []  # ordered, and not yet done
@@ -114,10 +120,7 @@ class Meeting(Struct):
 
 
 def read_meeting(path: Path) -> Meeting:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=Meeting)
-    except (OSError, *MALFORMED) as error:
-        raise InputError(f"cannot read the meeting {path} ({error}); restore the file, or remove it") from None
+    return read_file(path, Meeting)
 
 
 class Meetings:
@@ -207,7 +210,7 @@ class Meetings:
                 self._meetings.pop(meeting.id, None)
                 self._saved.pop(meeting.id, None)
             elif (content := msgspec.json.encode(meeting)) != self._saved.get(meeting.id):
-                await asyncio.to_thread(_replace, self.path_of(meeting), content)
+                await asyncio.to_thread(replace_file, self.path_of(meeting), content)
                 self._saved[meeting.id] = content
 
     def _revise(self, meeting: Meeting, /, **changes: object) -> None:
@@ -218,16 +221,3 @@ class Meetings:
 def _revision_after(revision: int) -> int:
     """Milliseconds, so that a proxy that has lost its folder still outbids what the nodes hold."""
     return max(revision + 1, round(1000 * time.time()))
-
-
-def _replace(path: Path, content: bytes) -> None:
-    with (draft := path.with_suffix(".draft")).open("wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)

@@ -15,7 +15,7 @@ from aiohttp import web
 
 from micmesh.common import InputError
 from micmesh.outputs.desk import require_source
-from micmesh.proxy.admission import GRANT, Admission
+from micmesh.proxy.admission import ATTEMPT, Admission
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import Meetings
 from micmesh.proxy.programs import ChildClients
@@ -57,9 +57,8 @@ class _Encoders:
     async def _start(self, room: str) -> None:
         async with AsyncExitStack() as stack:
             path = str(Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="micmesh-")), "outputs"))
-            process = await stack.enter_async_context(
-                self._clients.start("outputs", room, ["--socket", path], _NICENESS)
-            )
+            encoder = self._clients.start("outputs", room, ["--socket", path], _NICENESS)
+            process = await stack.enter_async_context(encoder)
             if not (process.stdout and await process.stdout.readline()):
                 raise RefusalError(503, "the encoder did not start; the proxy needs `pip install 'micmesh[outputs]'`")
             connector, endless = aiohttp.UnixConnector(path), aiohttp.ClientTimeout()
@@ -119,7 +118,7 @@ class OutputApi:
             try:
                 async with encoder.get(f"/ogg/{source}") as answer:
                     async for pages in answer.content.iter_any():
-                        self._admission.require_current(request[GRANT])
+                        self._admission.require_current(request[ATTEMPT].grant)
                         await asyncio.wait_for(response.write(pages), _STUCK_S)
             except TimeoutError:
                 transport.abort()
@@ -142,10 +141,10 @@ class OutputApi:
                         raise RefusalError(400, reply["error"])
                     answer.set_result(reply["answer"])
                     while not socket.closed:
-                        self._admission.require_current(request[GRANT])
+                        self._admission.require_current(request[ATTEMPT].grant)
                         with contextlib.suppress(TimeoutError):
                             await socket.receive(_RECHECK_S)
-            except (RefusalError, aiohttp.ClientError, TypeError) as error:
+            except (RefusalError, aiohttp.ClientError, OSError, TypeError) as error:
                 if not answer.done():
                     answer.set_result(error if isinstance(error, RefusalError) else RefusalError(503, "try again"))
             finally:

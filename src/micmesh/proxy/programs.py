@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import os
+import socket
 import sys
 from asyncio.subprocess import DEVNULL, PIPE, Process
 from collections.abc import AsyncIterator, Mapping, Sequence
+from typing import Any
 
 from micmesh.orphans import PARENT_PID
 from micmesh.proxy import tokens
@@ -16,14 +18,13 @@ _TOKEN_S = 366 * 86_400
 
 @contextlib.asynccontextmanager
 async def child(
-    words: Sequence[str], secrets: Mapping[str, str], niceness: int, *, stderr: int | None = None
+    command: Sequence[str], secrets: Mapping[str, str], niceness: int, **options: Any
 ) -> AsyncIterator[Process]:
-    """Runs a micmesh command, with no secret but those given. It is killed on leaving, or if the proxy is."""
+    """Runs it with no secret but those given. It is killed on leaving, or if the proxy is. Raises OSError."""
     environment = {name: value for name, value in os.environ.items() if not name.endswith("_TOKEN")} | dict(secrets)
     environment[PARENT_PID] = str(os.getpid())
-    process = await asyncio.create_subprocess_exec(
-        *MICMESH, *words, stdin=DEVNULL, stdout=PIPE, stderr=stderr, env=environment
-    )
+    options.setdefault("stdin", DEVNULL)
+    process = await asyncio.create_subprocess_exec(*command, stdout=PIPE, env=environment, **options)
     try:
         with contextlib.suppress(ProcessLookupError):
             os.setpriority(os.PRIO_PROCESS, process.pid, max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
@@ -37,13 +38,14 @@ async def child(
 class ChildClients:
     """Starts commands that are clients of this proxy like any other, each with an audio token for one room."""
 
-    url: str  # on loopback, and with no TLS
-
-    def __init__(self, secret: str | None) -> None:
+    def __init__(self, secret: str | None, listener: socket.socket) -> None:
+        """The listener is on loopback, with no TLS."""
         self._secret = secret
+        self._url = "http://{}:{}".format(*listener.getsockname())
 
     def start(
         self, command: str, room: str, options: Sequence[str], niceness: int
     ) -> contextlib.AbstractAsyncContextManager[Process]:
         token = self._secret and tokens.issue(self._secret, f"the proxy's {command}", "audio", room, _TOKEN_S)
-        return child([command, "--url", self.url, *options, "--", room], {"MICMESH_TOKEN": token or ""}, niceness)
+        words = [*MICMESH, command, "--url", self._url, *options, "--", room]
+        return child(words, {"MICMESH_TOKEN": token or ""}, niceness)

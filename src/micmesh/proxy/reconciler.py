@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import Literal
 
 from micmesh.common import InputError
-from micmesh.proxy.admission import AccessLog
+from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.tombstones import Tombstone

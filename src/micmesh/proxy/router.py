@@ -3,96 +3,64 @@
 import asyncio
 import re
 from collections.abc import Callable
-from http import HTTPStatus
-from typing import cast
-
-import msgspec
-from multidict import CIMultiDict
-from yarl import URL
+from functools import partial
 
 from micmesh.proxy.admission import Admission, Attempt
+from micmesh.proxy.connections import Connection, Head
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.tokens import Grant
 from micmesh.web.access import HISTORY_FROM, RefusalError
-from micmesh.web.server import MAX_LINE_BYTES, limit_buffers
+from micmesh.web.server import HUNG_UP, limit_buffers
 
-_FOR_A_GATEWAY = re.compile(
-    rb"GET (?P<target>/v1/rooms/[^/?\s]+/(?P<resource>live|status|(?:streams|nodes)/\w+/pcm)(?:\?\S*)?) HTTP/"
-)
-_ROUTES = {b"streams": "streams/{stream}/pcm", b"nodes": "nodes/{node}/pcm"}
+_FOR_A_GATEWAY = re.compile(r"/v1/rooms/[^/]+/(?:(?P<plain>live|status)|(?P<source>stream|node)s/\w+/pcm)")
 _PASSED_ON = re.compile(r"connection|upgrade|sec-websocket-[a-z]+", re.IGNORECASE)
-_HEAD_WITHIN_S = 10.0
 _HOLD_S = 3.0  # a client that comes while its gateway restarts is held, and served as soon as the gateway is up
 _CONNECT_WITHIN_S = 0.5
 _RETRY_S = 0.05
 _RECHECK_S = 0.5
 
 
-class Router(asyncio.Protocol):
-    """Reads the head of a connection's request, then hands the connection to a gateway or to the proxy's own server."""
-
-    _transport: asyncio.Transport
+class Router:
+    """Hands each connection to a gateway, or to the proxy's own server."""
 
     def __init__(self, gateways: Gateways, admission: Admission, own: Callable[[], asyncio.Protocol]) -> None:
         self._gateways = gateways
         self._admission = admission
         self._own = own
-        self._received = b""
-        self._joining: asyncio.Task[None] | None = None
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._timeout = asyncio.get_running_loop().call_later(_HEAD_WITHIN_S, self._transport.abort)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._timeout.cancel()
-        if self._joining:
-            self._joining.cancel()
-
-    def data_received(self, data: bytes) -> None:
-        self._received += data
-        head, complete, _ = self._received.partition(b"\r\n\r\n")
-        if self._joining or (not complete and len(head) < 2 * MAX_LINE_BYTES):
+    async def handle(self, connection: Connection, head: Head) -> None:
+        if head.method != "GET" or not (asked := _FOR_A_GATEWAY.fullmatch(head.url.raw_path)):
+            connection.hand_to(self._own(), head.raw + head.rest)
             return
-        self._timeout.cancel()
-        if request := _FOR_A_GATEWAY.match(head):
-            self._transport.pause_reading()
-            self._joining = asyncio.create_task(self._join(request, head))
-        else:
-            own = self._own()
-            self._transport.set_protocol(own)
-            own.connection_made(self._transport)
-            own.data_received(self._received)
-
-    async def _join(self, request: re.Match[bytes], head: bytes) -> None:
-        url = URL(request["target"].decode("latin-1"), encoded=True)
-        fields = (line.partition(":") for line in re.split(r"[\r\n]+", head.decode("latin-1"))[1:])
-        headers = CIMultiDict((name, value.strip()) for name, _, value in fields)
-        room, resource = url.parts[3], request["resource"]
-        route = "GET /v1/rooms/{room}/" + _ROUTES.get(resource.partition(b"/")[0], resource.decode())
-        address = (self._transport.get_extra_info("peername") or [""])[0]
+        room, source = head.url.parts[3], asked["source"]
+        route = "GET /v1/rooms/{room}/" + (asked["plain"] or f"{source}s/{{{source}}}/pcm")
+        attempt = Attempt(route, head.url.path, room, connection, head.headers, head.url.query)
         try:
-            grant = self._admission.admit(Attempt(route, url.path, room, address, headers, url.query))
-            if resource.endswith(b"/pcm"):  # the other two wait for the room to listen
-                self._gateways.url(room)
+            self._admission.admit(attempt)
+            self._gateways.url(room)
+            if source:  # the other two wait for the room to listen
                 self._admission.require_listening(room)
             upstream = await self._connect(room)
-        except RefusalError as refusal:
-            self._refuse(refusal)
+        except (RefusalError, asyncio.CancelledError) as failure:
+            self._admission.answered(attempt, failure.status if isinstance(failure, RefusalError) else HUNG_UP)
+            raise
+        if connection.transport.is_closing():
+            upstream.abort()
             return
-        limit_buffers(self._transport)
-        limit_buffers(upstream)
-        self._transport.set_protocol(_Copier(upstream))
-        # The head is made afresh, so the gateway sees neither the client's token nor a limit that the client wrote.
-        passed = {name: value for name, value in headers.items() if _PASSED_ON.fullmatch(name)}
+        for transport in (connection.transport, upstream):
+            limit_buffers(transport)
+        upstream.set_protocol(_Copier(connection.transport, partial(self._admission.answered, attempt)))
+        connection.hand_to(_Copier(upstream), self._head_for(head, attempt.grant, room) + head.rest)
+        if attempt.grant:
+            self._close_when_lapsed(attempt.grant, upstream)
+
+    def _head_for(self, head: Head, grant: Grant | None, room: str) -> bytes:
+        """It is made afresh, so the gateway sees neither the client's token nor a limit that the client wrote."""
+        passed = {name: value for name, value in head.headers.items() if _PASSED_ON.fullmatch(name)}
         passed |= self._gateways.headers(room)
         passed |= {"Host": "localhost", HISTORY_FROM: str(self._admission.history_from(grant, room))}
-        target = re.sub(rb"(?<=[?&])token=[^&]*", b"", request["target"]).decode("latin-1")
-        lines = [f"GET {target} HTTP/1.1", *map(": ".join, passed.items()), "", ""]
-        upstream.write("\r\n".join(lines).encode("latin-1") + self._received[len(head) + 4 :])
-        self._transport.resume_reading()
-        if grant:
-            self._close_when_lapsed(grant, upstream)
+        target = head.url.without_query_params("token").raw_path_qs
+        return "\r\n".join([f"GET {target} HTTP/1.1", *map(": ".join, passed.items()), "", ""]).encode("latin-1")
 
     def _close_when_lapsed(self, grant: Grant, upstream: asyncio.Transport) -> None:
         """The client then reconnects, and is told why it is refused."""
@@ -111,48 +79,47 @@ class Router(asyncio.Protocol):
                     assert gateway.host and gateway.port
                     try:
                         async with asyncio.timeout(_CONNECT_WITHIN_S):  # its machine may be gone, and a standby lead
-                            upstream, copier = await asyncio.get_running_loop().create_connection(
-                                _Copier, gateway.host, gateway.port, ssl=gateway.scheme == "https"
+                            upstream, _ = await asyncio.get_running_loop().create_connection(
+                                asyncio.Protocol, gateway.host, gateway.port, ssl=gateway.scheme == "https"
                             )
                     except OSError:
                         await asyncio.sleep(_RETRY_S)
                     else:
                         if gateway == self._gateways.url(room):
-                            copier.other = self._transport
                             self._gateways.tie(room, upstream)
                             return upstream
                         upstream.abort()
         except TimeoutError:
             raise RefusalError(503, f"the gateway of room {room!r} does not answer; try again") from None
 
-    def _refuse(self, refusal: RefusalError) -> None:
-        body = msgspec.json.encode({"error": str(refusal)})
-        self._transport.write(
-            f"HTTP/1.1 {refusal.status} {HTTPStatus(refusal.status).phrase}\r\nContent-Type: application/json\r\n"
-            f"Content-Length: {len(body)}\r\nConnection: close\r\n\r\n".encode()
-            + body
-        )
-        self._transport.close()
-
 
 class _Copier(asyncio.Protocol):
     """One direction of a connection. It buffers nothing, so a slow reader slows only its own gateway connection."""
 
-    def __init__(self, other: asyncio.Transport | None = None) -> None:
-        self.other = other
+    def __init__(self, other: asyncio.Transport, answered: Callable[[int], None] | None = None) -> None:
+        """`answered` is given the status of the HTTP answer that this direction begins with."""
+        self._other = other
+        self._answered = answered
 
     def data_received(self, data: bytes) -> None:
-        if self.other and not self.other.is_closing():
-            self.other.write(data)
+        if self._answered:
+            self._report(int(status) if (status := data[9:12]).isdigit() else 502)
+        if not self._other.is_closing():
+            self._other.write(data)
 
     def pause_writing(self) -> None:
-        if self.other and not self.other.is_closing():
-            self.other.pause_reading()
+        if not self._other.is_closing():
+            self._other.pause_reading()
 
     def resume_writing(self) -> None:
-        if self.other and not self.other.is_closing():
-            self.other.resume_reading()
+        if not self._other.is_closing():
+            self._other.resume_reading()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        if self.other:
-            self.other.close()
+        self._report(HUNG_UP)
+        self._other.close()
+
+    def _report(self, status: int) -> None:
+        if answered := self._answered:
+            self._answered = None
+            answered(status)

@@ -4,18 +4,24 @@ import asyncio
 import gc
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from contextlib import AsyncExitStack
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
+from typing import get_args
 
 import aiohttp
 import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from micmesh import vital
 from micmesh.archive.stores import Servers
-from micmesh.proxy.admission import GRANT, AccessLog, Admission
+from micmesh.proxy.access_log import AccessLog
+from micmesh.proxy.admission import ATTEMPT, Admission
+from micmesh.proxy.attendee_process import AttendeeProcess
 from micmesh.proxy.captioning import Captioning
+from micmesh.proxy.connections import Acceptor, Seats, file_limit
 from micmesh.proxy.exporting import Exporter
 from micmesh.proxy.fleet_api import FleetRelay
 from micmesh.proxy.gateways import Gateways
@@ -23,17 +29,19 @@ from micmesh.proxy.meeting_api import MeetingApi
 from micmesh.proxy.meetings import Meetings
 from micmesh.proxy.metrics import exposition
 from micmesh.proxy.output_api import OutputApi
+from micmesh.proxy.pages import page_routes
 from micmesh.proxy.programs import ChildClients
 from micmesh.proxy.reconciler import Reconciler
 from micmesh.proxy.router import Router
+from micmesh.proxy.token_api import TokenApi
+from micmesh.proxy.tokens import Role
 from micmesh.web.access import Access, RefusalError
 from micmesh.web.alarms import Alarm
-from micmesh.web.server import http_protocol, json_response, listening
+from micmesh.web.server import bind, http_protocol, json_response
 from micmesh.web.status import RoomStatus
 
-_PAGE = Path(__file__).with_name("page")
-_PAGES = {"/": "index.html", "/captions": "captions.html", "/meetings": "meetings.html", "/fleet": "fleet.html"}
-_PAGE_HEADERS = {"Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'"}
+_PAGES = {"/": "index.html", "/meetings": "meetings.html", "/fleet": "fleet.html"}
+_MOST_STRANGERS = 512
 _LAB_WITHIN = aiohttp.ClientTimeout(total=5)
 _STATUS_FRESH_S = 0.5
 _RECOGNISER_NICENESS = 15  # the rooms' own processes come first
@@ -42,10 +50,11 @@ _RECOGNISER_NICENESS = 15  # the rooms' own processes come first
 @dataclass(frozen=True)
 class Venue:
     gateways: Mapping[str, str]  # each room's gateway's URL, then a comma and its standby's if it has one
-    state: Path  # a folder for the meetings and the access log
+    state: Path  # a folder for the meetings, the revoked tokens and the access log
     archive_urls: Sequence[str]
     archive_token: str | None = None
     recogniser: str | None = None  # as `micmesh captions --recogniser`
+    attendee_port: int = 0  # 0 is any that is free
     lab_url: str | None = None
     lab_opens_at: float | None = None  # the lab has a meeting open in each room from this time
 
@@ -56,30 +65,34 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
     for room in venue.gateways:
         if venue.lab_opens_at is not None and not meetings.latest(room):
             meetings.open(room, "Simulated meeting", venue.lab_opens_at, None, None)
-    admission = Admission(access, meetings, access_log)
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
-        gateways = Gateways(venue.gateways, access.token, session)
+    files, tls, token_api = file_limit(), access.tls(), TokenApi(venue.state / "tokens.json", access.token)
+    admitted = Seats(files // 4, oldest_leaves=False)  # each may take a second file, towards its gateway
+    admission = Admission(access, venue.gateways, meetings, access_log, token_api.revoked, admitted)
+    async with AsyncExitStack() as stack:
+        places = replace(access, port=venue.attendee_port), Access(port=0), access
+        for_attendees, for_children, for_staff = [stack.enter_context(bind(place)) for place in places]
+        session = await stack.enter_async_context(aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)))
+        gateways, clients = Gateways(venue.gateways, access.token, session), ChildClients(access.token, for_children)
         reconciler = Reconciler(meetings, gateways, Servers(venue.archive_urls, venue.archive_token).delete, access_log)
-        meeting_api = MeetingApi(meetings, reconciler, gateways, access.token)
-        clients = ChildClients(access.token)
-        endpoints = _Endpoints(venue, access.token, session, gateways, admission, meetings, meeting_api, clients)
+        options = ["--json", *(["--recogniser", venue.recogniser] if venue.recogniser else [])]
+        recogniser = partial(clients.start, "captions", options=options, niceness=_RECOGNISER_NICENESS)
+        captioning = Captioning(gateways, meetings, recogniser, AttendeeProcess(for_attendees, access), access_log)
+        meeting_api = MeetingApi(meetings, reconciler, gateways, for_attendees.getsockname()[1])
+        endpoints = _Endpoints(venue, access.token, session, gateways, admission, meetings, meeting_api, captioning)
         output_api = OutputApi(gateways, meetings, reconciler, admission, clients)
-        routes = [*endpoints.routes(), *meeting_api.routes(), *output_api.routes()]
-
-        def router() -> Router:
-            return Router(gateways, admission, own)
-
-        async with (
-            http_protocol(routes, access, admission.admit_request) as own,
-            listening(router, access),
-            listening(router, Access(port=0)) as clients.url,
-            asyncio.TaskGroup() as tasks,
+        routes = [route for api in (endpoints, meeting_api, output_api, token_api) for route in api.routes()]
+        own = http_protocol(routes, access, admission.admit_request, admission.answered_request)
+        router = Router(gateways, admission, await stack.enter_async_context(own))
+        strangers = Seats(min(_MOST_STRANGERS, files // 4), oldest_leaves=True)
+        gc.freeze()
+        async with vital.alongside(
+            Acceptor(router.handle, strangers, tls).serve(for_staff),
+            Acceptor(router.handle, strangers, None).serve(for_children),
+            gateways.follow_the_leaders(),
+            captioning.run(),
+            access_log.run(),
         ):
-            gc.freeze()
-            tasks.create_task(reconciler.run())
-            tasks.create_task(gateways.follow_the_leaders())
-            for captioning in endpoints.captioning.values():
-                tasks.create_task(captioning.run())
+            await reconciler.run()
 
 
 class _Endpoints:
@@ -92,13 +105,9 @@ class _Endpoints:
         admission: Admission,
         meetings: Meetings,
         meeting_api: MeetingApi,
-        clients: ChildClients,
+        captioning: Captioning,
     ) -> None:
-        options = ["--json", *(["--recogniser", venue.recogniser] if venue.recogniser else [])]
-        recogniser = partial(clients.start, "captions", options=options, niceness=_RECOGNISER_NICENESS)
-        self.captioning = {
-            room: Captioning(partial(meetings.current, room), partial(recogniser, room)) for room in gateways
-        }
+        self._captioning = captioning
         self._venue = venue
         self._secret = secret
         self._session = session
@@ -110,10 +119,9 @@ class _Endpoints:
         self._poll: asyncio.Future[list[RoomStatus]] | None = None
         self._polled_at_s = 0.0
 
-    def routes(self) -> list[web.AbstractRouteDef]:
+    def routes(self) -> list[web.RouteDef]:
         return [
-            *(web.get(path, self._page) for path in _PAGES),
-            web.static("/page", _PAGE),
+            *page_routes(_PAGES),
             web.get("/health", self._health),
             web.get("/metrics", self._metrics),
             web.get("/v1/rooms", self._rooms),
@@ -123,9 +131,6 @@ class _Endpoints:
             web.get("/v1/lab/faults", self._lab),
             web.post("/v1/lab/faults", self._lab),
         ]
-
-    async def _page(self, request: web.Request) -> web.StreamResponse:
-        return web.FileResponse(_PAGE / _PAGES[request.path], headers=_PAGE_HEADERS)
 
     async def _health(self, _: web.Request) -> web.StreamResponse:
         rooms = await self._statuses()
@@ -139,16 +144,18 @@ class _Endpoints:
         return web.Response(body=exposition(await self._statuses()), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _rooms(self, request: web.Request) -> web.StreamResponse:
-        grant = request[GRANT]
+        grant = request[ATTEMPT].grant
         rooms = [room for room in await self._statuses() if grant is None or grant.covers(room.room)]
         rooms.sort(key=lambda room: (room.reachable, -len(room.troubles), -(room.degraded_share or 0)))
         latest = [self._meeting_api.describe(it) for room in rooms if (it := self._meetings.latest(room.room))]
         meetings = {it["room"]: it for it in latest if it["state"] != "closed" or not it["confirmed"]}
-        return json_response({"rooms": rooms, "meetings": meetings, "lab": self._venue.lab_url is not None})
+        me = {"who": grant and grant.who, "roles": sorted(grant.roles) if grant else get_args(Role)}
+        return json_response({"rooms": rooms, "meetings": meetings, "me": me, "lab": self._venue.lab_url is not None})
 
     async def _captions(self, request: web.Request) -> web.StreamResponse:
         self._gateways.url(room := request.match_info["room"])
-        return await self.captioning[room].serve(request, partial(self._admission.require_current, request[GRANT]))
+        require_current = partial(self._admission.require_current, request[ATTEMPT].grant)
+        return await self._captioning.rooms[room].staff.serve(request, require_current)
 
     async def _export(self, request: web.Request) -> web.StreamResponse:
         meeting = self._meeting_api.find(request)

@@ -2,8 +2,9 @@
 
 import hmac
 import math
+import secrets
 import time
-from typing import Literal, TypeAlias
+from typing import Literal, TypeAlias, get_args
 
 import jwt
 import msgspec
@@ -11,26 +12,38 @@ from msgspec import Struct, field
 
 from micmesh.common import MALFORMED
 
-Role: TypeAlias = Literal["captions", "audio", "archive", "operate"]
+Role: TypeAlias = Literal["captions", "audio", "archive", "operate", "staff", "owner"]
 
 EVERY_ROOM = "*"
+_INCLUDED: dict[Role, tuple[Role, ...]] = {"staff": ("archive", "operate"), "owner": get_args(Role)}
 
 
-class Grant(Struct, frozen=True, omit_defaults=True):
+class Grant(Struct, frozen=True):
     who: str = field(name="sub")
     role: Role
     room: str
     issued_at: float = field(name="iat")
     expires_at: int = field(name="exp")
-    meeting: str | None = None  # if set, the token is good only while that meeting is open
+    id: str = field(name="jti")  # by which it is logged and revoked
+
+    @property
+    def roles(self) -> set[Role]:
+        return {self.role, *_INCLUDED.get(self.role, ())}
 
     def covers(self, room: str) -> bool:
         return self.room in (EVERY_ROOM, room)
 
 
-def issue(secret: str, who: str, role: Role, room: str, for_s: float, meeting: str | None = None) -> str:
+def new_grant(who: str, role: Role, room: str, for_s: float) -> Grant:
     now = time.time()
-    grant = Grant(who, role, room, math.ceil(1000 * now) / 1000, round(now + for_s), meeting)
+    return Grant(who, role, room, math.ceil(1000 * now) / 1000, round(now + for_s), secrets.token_hex(6))
+
+
+def issue(secret: str, who: str, role: Role, room: str, for_s: float) -> str:
+    return signed(secret, new_grant(who, role, room, for_s))
+
+
+def signed(secret: str, grant: Grant) -> str:
     return jwt.encode(msgspec.to_builtins(grant), _signing_key(secret), "HS256", headers={"typ": None})
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import socket
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
@@ -18,8 +19,11 @@ from micmesh.web.access import Access, RefusalError
 T = TypeVar("T")
 
 MAX_LINE_BYTES = 32_768  # room for a `from=` that names a thousand streams
+MAX_BODY_BYTES = 16_384
 CLOSING_S = 1.0  # for a WebSocket's closing handshake
+HUNG_UP = 499  # no answer was sent; the number is nginx's
 _BUFFER_BYTES = 131_072
+_BACKLOG = 4096  # a hall scans its QR code all at once
 
 # aiohttp logs a traceback for each malformed request, which would let anyone fill the disk.
 _malformed_requests = logging.getLogger("micmesh.malformed_requests")
@@ -43,8 +47,10 @@ def require_room(request: web.Request, room: str) -> None:
         raise RefusalError(404, f"there is no room {asked!r}; this is the gateway of {room!r}")
 
 
-async def accept_websocket(request: web.Request, autoping: bool = True) -> web.WebSocketResponse:
-    accepted = web.WebSocketResponse(compress=False, max_msg_size=1024, timeout=CLOSING_S, autoping=autoping)
+async def accept_websocket(
+    request: web.Request, autoping: bool = True, closing_s: float = CLOSING_S
+) -> web.WebSocketResponse:
+    accepted = web.WebSocketResponse(compress=False, max_msg_size=1024, timeout=closing_s, autoping=autoping)
     handshake = "".join(value for name, value in request.headers.items() if name.lower().startswith("sec-websocket"))
     if not handshake.isascii() or not accepted.can_prepare(request):
         raise RefusalError(400, "this address is a WebSocket; open it with a WebSocket client")
@@ -60,9 +66,15 @@ def limit_buffers(transport: asyncio.BaseTransport) -> None:
 
 @asynccontextmanager
 async def http_protocol(
-    routes: Iterable[web.AbstractRouteDef], access: Access, admit: Callable[[web.Request], None] | None = None
+    routes: Iterable[web.AbstractRouteDef],
+    access: Access,
+    admit: Callable[[web.Request], None] | None = None,
+    answered: Callable[[web.Request, int], None] = lambda *_: None,
 ) -> AsyncIterator[web.Server]:
-    """A factory of protocols that serve these routes. `admit` replaces the check of `access`'s one token."""
+    """A factory of protocols that serve these routes. `admit` replaces the check of `access`'s one token.
+
+    `answered` is given each request with its status, as the answer begins or the client hangs up.
+    """
     admit = admit or (lambda request: access.admit(request.headers, request.query, request.match_info.get("room", "")))
 
     @web.middleware
@@ -77,14 +89,21 @@ async def http_protocol(
             response = json_response({"error": f"{error.reason}; docs/api.md lists what is served"}, error.status)
         except (ConnectionError, UnicodeError, web.RequestPayloadError):
             response = json_response({"error": "the request is malformed or cut short"}, 400)
+        except asyncio.CancelledError:
+            answered(request, HUNG_UP)
+            raise
         except Exception:
             _log.exception("request failed", extra={"path": request.path})
             raise
         response.force_close()  # the proxy routes a connection by its first request, so there must be no second
         return response
 
-    app = web.Application(middlewares=[guard], client_max_size=16_384)
+    async def begins(request: web.Request, response: web.StreamResponse) -> None:
+        answered(request, response.status)
+
+    app = web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
     app.add_routes(routes)
+    app.on_response_prepare.append(begins)
     runner = web.AppRunner(
         app,
         access_log=None,
@@ -101,17 +120,29 @@ async def http_protocol(
         await runner.cleanup()
 
 
+def bind(access: Access) -> socket.socket:
+    family = socket.AF_INET6 if ":" in access.host else socket.AF_INET
+    try:
+        listener = socket.create_server((access.host, access.port), family=family, backlog=_BACKLOG)
+    except OSError as error:
+        problem = os.strerror(error.errno) if error.errno and error.errno > 0 else "no such address"
+        raise InputError(f"cannot listen on {access.url} ({problem}); choose another port or host") from None
+    listener.setblocking(False)
+    _log.info("listening", extra={"url": url_of(listener, access)})
+    return listener
+
+
+def url_of(listener: socket.socket, access: Access) -> str:
+    """It is news if the port was 0."""
+    return replace(access, port=listener.getsockname()[1]).url
+
+
 @asynccontextmanager
 async def listening(protocol: Callable[[], asyncio.Protocol], access: Access) -> AsyncIterator[str]:
-    """Gives its URL, which is news if the port was 0."""
-    loop = asyncio.get_running_loop()
+    """Gives its URL."""
+    tls, listener = access.tls(), bind(access)
+    server = await asyncio.get_running_loop().create_server(protocol, sock=listener, ssl=tls)
     try:
-        server = await loop.create_server(protocol, access.host, access.port, ssl=access.tls(), reuse_address=True)
-    except OSError as error:
-        raise InputError(f"cannot listen on {access.url} ({error.strerror}); choose another port or host") from None
-    url = replace(access, port=server.sockets[0].getsockname()[1]).url
-    _log.info("listening", extra={"url": url})
-    try:
-        yield url
+        yield url_of(listener, access)
     finally:
         server.close()

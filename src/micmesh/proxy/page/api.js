@@ -9,17 +9,22 @@ export class Refused extends Error {
   }
 }
 
-// A token in the address is kept for this tab, and taken out of sight.
-const given = new URLSearchParams(location.search).get("token");
-if (given) {
-  sessionStorage.token = given;
-  history.replaceState(null, "", location.pathname + location.hash);
+// A link signs this browser in: its token is kept, and taken out of sight.
+function signIn() {
+  const inHash = new URLSearchParams(location.hash.slice(1)).get("token");
+  const given = inHash ?? new URLSearchParams(location.search).get("token");
+  if (!given) return false;
+  localStorage.token = given;
+  history.replaceState(null, "", location.pathname + (inHash ? "" : location.hash));
+  return true;
 }
+signIn();
+addEventListener("hashchange", () => signIn() && location.reload());
 
 export const ask = async (...words) => (await request(...words)).json();
 
 export async function request(path, method = "GET", body = undefined) {
-  const headers = sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {};
+  const headers = localStorage.token ? { Authorization: `Bearer ${localStorage.token}` } : {};
   const response = await fetch(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body) });
   if (!response.ok) throw new Refused(response.status, (await response.json()).error);
   return response;
@@ -27,7 +32,7 @@ export async function request(path, method = "GET", body = undefined) {
 
 // Keeps a WebSocket open until the function that this returns is called.
 export function follow(path, onMessage) {
-  const query = sessionStorage.token ? `?token=${encodeURIComponent(sessionStorage.token)}` : "";
+  const query = localStorage.token ? `?token=${encodeURIComponent(localStorage.token)}` : "";
   let socket, retry;
   const connect = () => {
     socket = new WebSocket(`${location.origin.replace("http", "ws")}/v1/${path}${query}`);

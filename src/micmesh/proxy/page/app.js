@@ -25,13 +25,13 @@ function route() {
 }
 
 function askForToken(why) {
-  if (sessionStorage.token) notify(why);
+  if (localStorage.token) notify(why);
   view?.close();
   main.className = "";
   main.replaceChildren(fromTemplate("login"));
   main.querySelector("form").onsubmit = (event) => {
     event.preventDefault();
-    sessionStorage.token = event.target.token.value;
+    localStorage.token = event.target.token.value;
     location.reload();
   };
 }

@@ -1,23 +1,24 @@
-// The attendee's page. Its address is /captions#room=ROOM&token=TOKEN.
+// The attendee's page. A QR code leads to /captions#room=ROOM&token=CODE; without that, it asks for the code.
 
 import { CaptionFeed } from "./feed.js";
 
 const SIZES_REM = [1.25, 1.75, 2.25, 3, 4];
-const MOST_LINES = 1000;
+const MOST_LINES = 5000;
 const RECONNECT_MS = 1000;
 
-const [main, lines, drafts, state, latest] = ["main", "#lines", "#drafts", "#state", "#latest"].map((selector) =>
+const [main, lines, drafts, state, latest, save, form] = ["main", "#lines", "#drafts", "#state", "#latest", "#save", "form"].map((selector) =>
   document.querySelector(selector),
 );
 const asked = new URLSearchParams(location.hash.slice(1));
 const path = `/v1/rooms/${encodeURIComponent(asked.get("room"))}/captions`;
-const query = asked.has("token") ? `?token=${encodeURIComponent(asked.get("token"))}` : "";
+const query = `?token=${encodeURIComponent(asked.get("token"))}`;
 const feed = new CaptionFeed();
+let edition;
 let isFollowing = true;
 let scrolledTo = 0;
 
 function paragraph(stream, text, start) {
-  const line = Object.assign(document.createElement("p"), { stream });
+  const line = Object.assign(document.createElement("p"), { stream, start });
   const [who, when] = [document.createElement("b"), document.createElement("time")];
   if (start) when.textContent = new Date(1000 * start).toLocaleTimeString([], { timeStyle: "short" });
   who.append(document.createElement("span"), " ", when);
@@ -42,12 +43,18 @@ function describe(meeting) {
 }
 
 function show(message) {
-  if (message.reset) lines.replaceChildren();
+  if (message.reset) {
+    // A phone that comes back keeps the lines that are too old to be sent again, unless something has been erased.
+    const first = message.edition === edition ? Math.min(...message.lines.map(([, start]) => start)) : -Infinity;
+    lines.replaceChildren(...[...lines.children].filter((line) => line.start < first));
+    edition = message.edition;
+  }
   for (const [stream, start, text] of message.lines) {
     if (text) lines.append(label(paragraph(stream, text, start), lines.lastChild));
   }
   while (isFollowing && lines.childElementCount > MOST_LINES) lines.firstChild.remove();
   if (message.names) for (const line of lines.children) label(line, line.previousSibling);
+  save.hidden = !lines.firstChild;
   drafts.replaceChildren();
   for (const [stream, text] of feed.drafts) {
     if (text) drafts.append(label(paragraph(stream, text), drafts.lastChild ?? lines.lastChild));
@@ -67,13 +74,37 @@ function connect() {
   socket.onclose = async () => {
     // A browser hides why a WebSocket was refused, which a plain request brings.
     const answer = await fetch(path + query).catch(() => null);
-    if ([401, 403, 404].includes(answer?.status)) {
-      const { error } = await answer.json();
-      return say(`${error[0].toUpperCase()}${error.slice(1)}.`);
+    if (answer?.status === 401) {
+      drafts.replaceChildren();
+      form.hidden = Boolean(lines.firstChild);
+      return say("This meeting has ended, or it has a new code.");
     }
     say("The connection was lost. Trying again…");
     setTimeout(connect, RECONNECT_MS * (1 + 4 * Math.random())); // a whole hall must not come back at once
   };
+}
+
+async function enterCode(event) {
+  event.preventDefault();
+  const token = form.code.value.trim();
+  const answer = await fetch(`/v1/room?token=${encodeURIComponent(token)}`).catch(() => null);
+  if (!answer?.ok) return say(answer ? "No open meeting has this code." : "There is no connection. Try again.");
+  location.hash = new URLSearchParams({ room: (await answer.json()).room, token });
+}
+
+function saveText() {
+  const text = [...lines.children].map(({ firstChild: who, lastChild: said }) =>
+    who.hidden ? said.textContent : `\n${who.textContent}\n${said.textContent}`,
+  );
+  const href = URL.createObjectURL(new Blob([[document.title, ...text, ""].join("\n")], { type: "text/plain;charset=utf-8" }));
+  Object.assign(document.createElement("a"), { href, download: `${document.title}.txt` }).click();
+}
+
+// A browser lends a wake lock only over TLS, and takes it back whenever the page is hidden.
+async function keepAwake() {
+  if (document.hidden) return;
+  const lock = await navigator.wakeLock?.request("screen").catch(() => null);
+  document.getElementById("dark").hidden = Boolean(lock);
 }
 
 function resize(step) {
@@ -91,10 +122,18 @@ main.onscroll = () => {
   scrolledTo = main.scrollTop;
   latest.hidden = isFollowing;
 };
+form.onsubmit = enterCode;
+save.onclick = saveText;
 latest.onclick = () => (main.scrollTop = main.scrollHeight);
 document.getElementById("smaller").onclick = () => resize(-1);
 document.getElementById("larger").onclick = () => resize(1);
 addEventListener("hashchange", () => location.reload());
 resize(0);
-if (asked.has("room")) connect();
-else say("Scan the room's QR code to read its captions.");
+if (asked.has("room")) {
+  connect();
+  keepAwake();
+  document.addEventListener("visibilitychange", keepAwake);
+} else {
+  form.hidden = false;
+  say("");
+}

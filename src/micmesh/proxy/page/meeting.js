@@ -29,7 +29,9 @@ export class MeetingBar {
       this.#send(`/${this.#meeting.id}/${this.#meeting.state === "muted" ? "unmute" : "mute"}`);
     bar.querySelector("[data-do=close]").onclick = () =>
       confirm(`End “${this.#meeting.title}”?`) && this.#send(`/${this.#meeting.id}/close`);
-    bar.querySelector("[data-do=invite]").onclick = () => this.#invite().catch((error) => notify(error.message));
+    bar.querySelector("[data-do=invite]").onclick = () => this.#invite("GET").catch((error) => notify(error.message));
+    bar.querySelector("[data-do=new-code]").onclick = () =>
+      confirm("Shut out everyone who has this code?") && this.#invite("POST").catch((error) => notify(error.message));
   }
 
   update(meeting) {
@@ -50,12 +52,14 @@ export class MeetingBar {
     );
   }
 
-  async #invite() {
-    const { url, qr } = await ask(`${this.#path}/${this.#meeting.id}/invitation`);
+  async #invite(method) {
+    const { url, qr, site, code } = await ask(`${this.#path}/${this.#meeting.id}/invitation`, method);
     const dialog = this.#bar.querySelector("dialog");
     dialog.querySelector("h2").textContent = this.#meeting.title;
     dialog.querySelector("img").src = qr;
     dialog.querySelector("a").href = url;
+    dialog.querySelector(".site").textContent = site.replace("http://", "");
+    dialog.querySelector(".code").textContent = code;
     dialog.showModal();
   }
 }

@@ -1,0 +1,71 @@
+"""The proxy's side of the attendees' server. It holds the port, and starts the process when someone comes to it."""
+
+import asyncio
+import logging
+import socket
+import sys
+from asyncio.subprocess import PIPE, Process
+from collections.abc import Mapping
+from contextlib import suppress
+
+import msgspec
+
+from micmesh.proxy.attendees import Bulletin
+from micmesh.proxy.programs import child
+from micmesh.web.access import Access
+
+_NICENESS = 10
+_RESTART_AFTER_S = 1.0
+_STUCK_BYTES = 2**24  # of bulletins that it has not read
+
+_log = logging.getLogger(__name__)
+
+
+class AttendeeProcess:
+    def __init__(self, listener: socket.socket, access: Access) -> None:
+        self.readers: dict[str, int] = {}  # by room
+        self._listener = listener
+        self._options = [str(listener.fileno()), str(access.tls_cert or ""), str(access.tls_key or "")]
+        self._process: Process | None = None
+        self._snapshots: dict[str, bytes] = {}  # that the process has
+
+    def publish(self, rooms: Mapping[str, tuple[str | None, bytes | None, bytes]]) -> None:
+        """Takes each room's code, change and snapshot."""
+        if not (self._process and (pipe := self._process.stdin)) or pipe.is_closing():
+            return
+        if pipe.transport.get_write_buffer_size() > _STUCK_BYTES:
+            with suppress(ProcessLookupError):
+                self._process.kill()
+            return
+        bulletins = {}
+        for room, (code, change, snapshot) in rooms.items():
+            is_known, self._snapshots[room] = self._snapshots.get(room) == snapshot, snapshot
+            bulletins[room] = Bulletin(
+                code, change.decode() if change else None, None if is_known else snapshot.decode()
+            )
+        pipe.write(msgspec.json.encode(bulletins) + b"\n")
+
+    async def run(self) -> None:
+        command = [sys.executable, "-m", "micmesh.proxy.attendees", *self._options]
+        while True:
+            await self._until_someone_comes()
+            try:
+                async with child(command, {}, _NICENESS, stdin=PIPE, pass_fds=[self._listener.fileno()]) as process:
+                    assert process.stdout is not None
+                    self._process, self._snapshots = process, {}
+                    async for line in process.stdout:
+                        self.readers = msgspec.json.decode(line, type=dict[str, int])
+                    problem = f"exit status {await process.wait()}"
+            except OSError as error:
+                problem = str(error)
+            self._process, self.readers = None, {}
+            _log.error("the attendees' server has failed", extra={"problem": problem})
+            await asyncio.sleep(_RESTART_AFTER_S)
+
+    async def _until_someone_comes(self) -> None:
+        loop, has_come = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_reader(self._listener, has_come.set)
+        try:
+            await has_come.wait()
+        finally:
+            loop.remove_reader(self._listener)

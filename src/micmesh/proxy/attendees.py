@@ -1,0 +1,107 @@
+"""The attendees' server: the captions and their page, at a port and in a process of their own.
+
+It holds no secret and reaches no gateway, so all that an attendee can slow or break is this process. The proxy writes
+it a line of `Bulletin`s each tick, and it answers with each room's number of readers.
+"""
+
+import asyncio
+import hmac
+import socket
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+import msgspec
+import uvloop
+from aiohttp import web
+from msgspec import Struct
+
+from micmesh import vital
+from micmesh.common import log_as_json
+from micmesh.proxy.connections import Acceptor, Connection, Head, Seats, connection_of, file_limit
+from micmesh.proxy.pages import page_routes
+from micmesh.proxy.readers import Readers
+from micmesh.web.access import Access, RefusalError, offered_token
+from micmesh.web.server import http_protocol, json_response
+
+_MOST_STRANGERS = 2048
+_MOST_READERS = 6000
+_LONGEST_LINE_BYTES = 2**26
+_AS_MEANT = str.maketrans("OIL", "011", "- ")
+
+
+class Bulletin(Struct, array_like=True):
+    code: str | None  # of the room's open meeting
+    change: str | None  # for its readers
+    snapshot: str | None  # for a new reader; None if it is the same as before
+
+
+class _Hall:
+    def __init__(self, seats: Seats) -> None:
+        self._seats = seats
+        self._codes: dict[str, bytes] = {}  # these three are by room
+        self._snapshots: dict[str, bytes] = {}
+        self._readers = defaultdict[str, Readers](Readers)
+
+    def routes(self) -> list[web.RouteDef]:
+        pages = page_routes(dict.fromkeys(("/", "/captions"), "captions.html"), ("captions.[cj]*", "feed.js"))
+        return [*pages, web.get("/v1/room", self._room), web.get("/v1/rooms/{room}/captions", self._captions)]
+
+    async def publish(self, line: bytes) -> None:
+        bulletins = msgspec.json.decode(line, type=dict[str, Bulletin])
+        self._codes = {room: it.code.encode() for room, it in bulletins.items() if it.code}
+        self._snapshots |= {room: it.snapshot.encode() for room, it in bulletins.items() if it.snapshot}
+        for room, it in bulletins.items():
+            await self._readers[room].send(it.change.encode() if it.change else None, self._snapshots[room])
+        print(msgspec.json.encode({room: len(it) for room, it in self._readers.items()}).decode(), flush=True)
+
+    async def _room(self, request: web.Request) -> web.StreamResponse:
+        code = _code_in(request)
+        return json_response({"room": self._require(code, *self._codes)})
+
+    async def _captions(self, request: web.Request) -> web.StreamResponse:
+        code, connection = _code_in(request), connection_of(request)
+        room = self._require(code, request.match_info["room"])
+        connection.take_seat(self._seats, connection.address)
+        return await self._readers[room].serve(request, lambda: self._require(code, room))
+
+    def _require(self, code: bytes, *rooms: str) -> str:
+        """The one of these rooms whose meeting has that code."""
+        for room in rooms:
+            if room in self._codes and hmac.compare_digest(code, self._codes[room]):
+                return room
+        raise RefusalError(401, "no open meeting has this code")
+
+
+def _code_in(request: web.Request) -> bytes:
+    return offered_token(request.headers, request.query).upper().translate(_AS_MEANT).encode(errors="replace")
+
+
+async def _serve(listener: socket.socket, access: Access) -> None:
+    """Until the proxy has gone."""
+    files, bulletins = file_limit(), asyncio.StreamReader(_LONGEST_LINE_BYTES)
+    strangers = Seats(min(_MOST_STRANGERS, files // 4), oldest_leaves=True)
+    hall = _Hall(Seats(min(_MOST_READERS, files * 2 // 3), oldest_leaves=False))
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(bulletins), sys.stdin)
+    await hall.publish(await bulletins.readline() or b"{}")
+
+    async def handle(connection: Connection, head: Head) -> None:
+        connection.hand_to(protocol(), head.raw + head.rest)
+
+    async with (
+        http_protocol(hall.routes(), access, admit=lambda _: None) as protocol,
+        vital.alongside(Acceptor(handle, strangers, access.tls()).serve(listener)),
+    ):
+        async for line in bulletins:
+            await hall.publish(line)
+
+
+def _main(fileno: str, tls_cert: str, tls_key: str) -> None:
+    log_as_json()
+    (listener := socket.socket(fileno=int(fileno))).setblocking(False)
+    cert, key = (Path(name) if name else None for name in (tls_cert, tls_key))
+    uvloop.run(_serve(listener, Access(tls_cert=cert, tls_key=key)))
+
+
+if __name__ == "__main__":
+    _main(*sys.argv[1:])

@@ -1,0 +1,267 @@
+"""Takes in connections, and keeps each client to its share of the process's files and of its time.
+
+A connection is a stranger until its request has been admitted. Strangers' heads are parsed one at a time, and their
+addresses take turns, so a flood lengthens only its own queue. After its request a client may say next to nothing.
+"""
+
+import asyncio
+import logging
+import re
+import resource
+import socket
+import ssl
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import cast
+from weakref import WeakValueDictionary
+
+import h11
+import msgspec
+from aiohttp import web
+from multidict import CIMultiDict
+from yarl import URL
+
+from micmesh.web.access import RefusalError
+from micmesh.web.server import MAX_BODY_BYTES, MAX_LINE_BYTES
+
+_HEAD_WITHIN_S = 10.0
+_MOST_HEAD_BYTES = MAX_LINE_BYTES + 8192
+_MOST_HEAD_LINES = 64
+_MOST_HEAD_PIECES = 128  # a head that comes a byte at a time costs a wake-up for each
+_END_OF_HEAD = re.compile(rb"\n\r?\n")
+_CHATTER_BYTES = 1024  # of pings, pongs and a close, at once
+_CHATTER_BYTES_PER_S = 128
+_RETRY_ACCEPT_S = 0.05
+
+_log = logging.getLogger(__name__)
+
+
+def file_limit() -> int:
+    """Raises this process's limit on open files as far as it may go. The usual 1,024 is less than a hall of phones."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 2**16)), hard))
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+class Seats:
+    """Room for so many connections. When it is full, the client that has the most gives one up."""
+
+    def __init__(self, capacity: int, *, oldest_leaves: bool) -> None:
+        self._free = capacity
+        self._oldest_leaves = oldest_leaves
+        self._by_client: dict[Hashable, dict[Connection, None]] = {}  # each in order of arrival
+
+    def held_by(self, client: Hashable) -> int:
+        return len(self._by_client.get(client, ()))
+
+    def add(self, client: Hashable, connection: "Connection") -> None:
+        self._by_client.setdefault(client, {})[connection] = None
+        self._free -= 1
+        if self._free < 0:
+            order = 1 if self._oldest_leaves else -1  # which also decides between clients that have as many
+            greediest = max([*self._by_client.values()][::order], key=len)
+            [*greediest][::order][0].abort()
+
+    def remove(self, client: Hashable, connection: "Connection") -> None:
+        del self._by_client[client][connection]
+        self._free += 1
+        if not self._by_client[client]:
+            del self._by_client[client]
+
+
+@dataclass(frozen=True, slots=True)
+class Head:
+    method: str
+    url: URL
+    headers: CIMultiDict[str]
+    raw: bytes
+    rest: bytes  # what came after it
+
+
+class Acceptor:
+    def __init__(
+        self, handle: Callable[["Connection", Head], Awaitable[None]], strangers: Seats, tls: ssl.SSLContext | None
+    ) -> None:
+        """`handle` gives the connection to a protocol, or raises RefusalError."""
+        self.handle, self.strangers, self.tls = handle, strangers, tls
+        self.connections: set[Connection] = set()
+        self._turn = asyncio.Lock()
+        self._queues = WeakValueDictionary[str, asyncio.Lock]()
+
+    async def serve(self, listener: socket.socket) -> None:
+        """Runs until it is cancelled."""
+        try:
+            while True:
+                try:
+                    accepted, (address, *_) = await asyncio.get_running_loop().sock_accept(listener)
+                except OSError:  # that client has gone, or there is no file to spare
+                    await asyncio.sleep(_RETRY_ACCEPT_S)
+                else:
+                    Connection(self, accepted, address)
+                    await asyncio.sleep(0)
+        finally:
+            for connection in list(self.connections):
+                connection.abort()
+
+    @asynccontextmanager
+    async def turn_of(self, address: str) -> AsyncIterator[None]:
+        async with self._queues.setdefault(address, asyncio.Lock()), self._turn:
+            await asyncio.sleep(0)  # live frames are copied between any two turns
+            yield
+
+
+class Connection(asyncio.Protocol):
+    """Stays between its transport and the protocol that serves it, so that it can count what the client sends."""
+
+    transport: asyncio.Transport
+
+    def __init__(self, acceptor: Acceptor, accepted: socket.socket, address: str) -> None:
+        self.address = address
+        self._acceptor = acceptor
+        self._socket: socket.socket | None = accepted  # until the event loop has taken it over
+        self._received = bytearray()
+        self._pieces = 0
+        self._has_head = asyncio.Event()
+        self._inner: asyncio.Protocol | None = None
+        self._body_bytes = 0  # that may still come
+        self._chatter_bytes, self._heard_at_s = float(_CHATTER_BYTES), time.monotonic()
+        self._seat: tuple[Seats, Hashable] | None = None
+        self._task = asyncio.create_task(self._greet())  # a failure ends only this connection
+        acceptor.connections.add(self)
+        self.take_seat(acceptor.strangers, address)
+
+    def take_seat(self, seats: Seats, client: Hashable) -> None:
+        self._leave_seat()
+        if self in self._acceptor.connections:
+            self._seat = seats, client
+            seats.add(client, self)
+
+    def hand_to(self, inner: asyncio.Protocol, data: bytes) -> None:
+        if not self.transport.is_closing():
+            self._inner = inner
+            inner.connection_made(self.transport)
+            self.transport.resume_reading()
+            inner.data_received(data)
+
+    def abort(self) -> None:
+        self._end()
+        if self._socket:
+            self._socket.close()
+        elif hasattr(self, "transport"):
+            self.transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._end()
+        if self._inner:
+            self._inner.connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        if self._inner is None:
+            self._add_to_head(data)
+        elif self._may_send(len(data)):
+            self._inner.data_received(data)
+        else:
+            self.abort()
+
+    def pause_writing(self) -> None:
+        if self._inner:
+            self._inner.pause_writing()
+
+    def resume_writing(self) -> None:
+        if self._inner:
+            self._inner.resume_writing()
+
+    async def _greet(self) -> None:
+        try:
+            async with asyncio.timeout(_HEAD_WITHIN_S):
+                await self._open()
+                await self._has_head.wait()
+            async with self._acceptor.turn_of(self.address):
+                head = self._parse()
+            await self._acceptor.handle(self, head)
+        except RefusalError as refusal:
+            self._refuse(refusal)
+        except OSError:  # too slow, gone, or speaking no TLS
+            self.abort()
+        except Exception:
+            _log.exception("request failed")
+            self.abort()
+
+    async def _open(self) -> None:
+        if tls := self._acceptor.tls:
+            async with self._acceptor.turn_of(self.address):  # a handshake costs more than a request
+                pass
+        accepted, self._socket = self._socket, None
+        assert accepted is not None
+        await asyncio.get_running_loop().connect_accepted_socket(lambda: self, accepted, ssl=tls)
+
+    def _add_to_head(self, data: bytes) -> None:
+        searched = max(len(self._received) - 2, 0)
+        self._received += data
+        self._pieces += 1
+        if len(self._received) > _MOST_HEAD_BYTES or _END_OF_HEAD.search(self._received, searched):
+            self.transport.pause_reading()
+            self._has_head.set()
+        elif self._pieces > _MOST_HEAD_PIECES:
+            self.abort()
+
+    def _parse(self) -> Head:
+        end = _END_OF_HEAD.search(self._received, 0, _MOST_HEAD_BYTES)
+        if not end or self._received.count(b"\n", 0, end.end()) > _MOST_HEAD_LINES:
+            raise RefusalError(431, "the request's head is too long")
+        raw, rest = bytes(self._received[: end.end()]), bytes(self._received[end.end() :])
+        self._received.clear()
+        (parser := h11.Connection(h11.SERVER, _MOST_HEAD_BYTES)).receive_data(raw)
+        try:
+            request = parser.next_event()
+            if not isinstance(request, h11.Request) or raw.count(b"&") > _MOST_HEAD_LINES:
+                raise ValueError
+            url = URL(request.target.decode(), encoded=True)
+        except (h11.ProtocolError, ValueError):
+            raise RefusalError(400, "the request is malformed") from None
+        headers = CIMultiDict((name.decode(), value.decode("latin-1")) for name, value in request.headers)
+        if request.method != b"GET":
+            self._body_bytes = MAX_BODY_BYTES
+        if int(headers.get("Content-Length", 0)) > self._body_bytes or not self._may_send(len(rest)):
+            raise RefusalError(413, "the request is too long")
+        return Head(request.method.decode(), url, headers, raw, rest)
+
+    def _may_send(self, count: int) -> bool:
+        """The request's body, and then what a token bucket allows."""
+        of_body, now_s = min(count, self._body_bytes), time.monotonic()
+        earned = (now_s - self._heard_at_s) * _CHATTER_BYTES_PER_S
+        self._chatter_bytes = min(self._chatter_bytes + earned, _CHATTER_BYTES) - (count - of_body)
+        self._body_bytes, self._heard_at_s = self._body_bytes - of_body, now_s
+        return self._chatter_bytes >= 0
+
+    def _refuse(self, refusal: RefusalError) -> None:
+        body = msgspec.json.encode({"error": str(refusal)})
+        self.transport.write(
+            f"HTTP/1.1 {refusal.status} {HTTPStatus(refusal.status).phrase}\r\nContent-Type: application/json\r\n"
+            f"Content-Length: {len(body)}\r\nConnection: close\r\n\r\n".encode()
+            + body
+        )
+        self.transport.close()
+
+    def _end(self) -> None:
+        self._acceptor.connections.discard(self)
+        self._leave_seat()
+        self._task.cancel()
+
+    def _leave_seat(self) -> None:
+        if seat := self._seat:
+            self._seat = None
+            seat[0].remove(seat[1], self)
+
+
+def connection_of(request: web.Request) -> Connection:
+    if request.transport is None or not isinstance(connection := request.transport.get_protocol(), Connection):
+        raise ConnectionResetError
+    return connection

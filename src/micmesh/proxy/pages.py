@@ -1,0 +1,50 @@
+"""The web pages' files. They are served from memory, so that a flood of requests occupies no thread and no disk."""
+
+import re
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import segno
+from aiohttp import web
+from yarl import URL
+
+from micmesh.web.access import RefusalError
+
+_FOLDER = Path(__file__).with_name("page")
+_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
+_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; img-src data:; media-src blob: 'self'; frame-ancestors 'none'",
+    "Referrer-Policy": "same-origin",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+
+
+def page_routes(pages: Mapping[str, str], parts: Iterable[str] = ("*.css", "*.js")) -> list[web.RouteDef]:
+    """`pages` has each path's file. The files that match `parts` are under /page/."""
+    files = {path: _FOLDER / name for path, name in pages.items()}
+    files |= {f"/page/{file.name}": file for pattern in parts for file in _FOLDER.glob(pattern)}
+    bodies = {path: file.read_bytes() for path, file in files.items()}
+
+    async def get(request: web.Request) -> web.StreamResponse:
+        path = request.path
+        return web.Response(
+            body=bodies[path], content_type=_TYPES[files[path].suffix], charset="utf-8", headers=_HEADERS
+        )
+
+    return [web.get(path, get) for path in files]
+
+
+def origin_of(request: web.Request) -> URL:
+    """The address by which this client knows the proxy."""
+    with suppress(ValueError):
+        if re.fullmatch(r"([\w.-]{1,253}|\[[0-9a-fA-F:.]{2,45}\])(:[0-9]{1,5})?", request.host, re.ASCII):
+            return URL(str(request.url.origin()))
+    raise RefusalError(400, "the request's Host is not an address")
+
+
+def link_and_qr(page: URL, **secrets: str) -> dict[str, str]:
+    """The secrets go after the #, where they stay out of every log and Referer."""
+    url = f"{page.with_path(page.path)}#{URL().with_query(secrets).raw_query_string}"
+    return {"url": url, "qr": segno.make_qr(url).svg_data_uri(light="#fff", omitsize=True)}

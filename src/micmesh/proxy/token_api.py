@@ -1,0 +1,74 @@
+"""The owner's endpoints, which make links that sign people in, list them, and revoke any one token."""
+
+import asyncio
+import time
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from micmesh.proxy import tokens
+from micmesh.proxy.files import read_file, replace_file
+from micmesh.proxy.meetings import DAY_S
+from micmesh.proxy.pages import link_and_qr, origin_of
+from micmesh.proxy.tokens import EVERY_ROOM, Grant, Role
+from micmesh.web.access import RefusalError
+from micmesh.web.server import json_response, read_json
+
+
+class _Register(Struct):
+    issued: list[Grant] = []  # through this API; `micmesh token` needs no proxy, so its tokens are not listed
+    revoked: set[str] = set()
+
+
+class _Wish(Struct, forbid_unknown_fields=True):
+    who: Annotated[str, Meta(max_length=80, pattern=r"\S")]
+    role: Role
+    room: Annotated[str, Meta(max_length=64)] = EVERY_ROOM
+    days: Annotated[float, Meta(gt=0, le=366)] = 90
+
+
+class TokenApi:
+    def __init__(self, path: Path, secret: str | None) -> None:
+        self._register = read_file(path, _Register) if path.exists() else _Register()
+        self.revoked = self._register.revoked
+        self._path = path
+        self._secret = secret
+        self._writing = asyncio.Lock()
+
+    def routes(self) -> list[web.RouteDef]:
+        revoke = web.delete("/v1/tokens/{token}", self._revoke)
+        return [web.get("/v1/tokens", self._list), web.post("/v1/tokens", self._issue), revoke]
+
+    async def _list(self, _: web.Request) -> web.StreamResponse:
+        return json_response({"tokens": self._current()})
+
+    async def _issue(self, request: web.Request) -> web.StreamResponse:
+        if not self._secret:
+            raise RefusalError(409, "this proxy has no secret, so it lets in everyone on its machine and nobody else")
+        wish = await read_json(request, _Wish)
+        grant = tokens.new_grant(wish.who.strip(), wish.role, wish.room, wish.days * DAY_S)
+        self._register.issued = [*self._current(), grant]
+        await self._save()
+        token = tokens.signed(self._secret, grant)
+        return json_response({"id": grant.id, "token": token, **link_and_qr(origin_of(request), token=token)}, 201)
+
+    async def _revoke(self, request: web.Request) -> web.StreamResponse:
+        id = request.match_info["token"]
+        if len(id) != 12 or id.strip("0123456789abcdef"):
+            raise RefusalError(404, "a token's id is the 12 characters that the access log has as `token`")
+        self.revoked.add(id)
+        await asyncio.shield(self._save())
+        return await self._list(request)
+
+    def _current(self) -> list[Grant]:
+        return [it for it in self._register.issued if it.expires_at > time.time() and it.id not in self.revoked]
+
+    async def _save(self) -> None:
+        async with self._writing:
+            try:
+                await asyncio.to_thread(replace_file, self._path, msgspec.json.encode(self._register))
+            except OSError as error:
+                raise RefusalError(503, f"it is done, but a restart of the proxy would undo it: {error}") from None
