@@ -29,8 +29,10 @@ def encode(track: Track, nodes: Sequence[int]) -> bytes:
     talker = np.array((_bytes(track.voice * _STEPS_PER_VOICE / step), step, track.hearings % 2**32, age_slots), _TALKER)
     paths = np.empty(len(columns), _NODE)
     paths["node"] = np.array(nodes)[columns]
-    paths["delay"] = np.round(track.paths.delays[columns] * _STEPS_PER_SAMPLE)
-    paths["strength"] = _bytes(track.paths.strengths[columns] * 127)
+    # All who use the loudspeakers have the same clearest paths. Only the mouth tells a head which of them is speaking.
+    delays, strengths = track.mouth if track.directness > 0.5 else track.paths
+    paths["delay"] = np.round(delays[columns] * _STEPS_PER_SAMPLE)
+    paths["strength"] = _bytes(strengths[columns] * 127)
     paths["score"] = _bytes(track.scores_db[columns] * _STEPS_PER_DB)
     return talker.tobytes() + paths.tobytes()
 
