@@ -43,6 +43,7 @@ current, or names the page that replaced it.
 | [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
+| [library.md](library.md) | `micmesh.separate` runs the mesh's stages in a plain loop, with no radio and no lab. |
 | [meetings.md](meetings.md) | The proxy owns the meetings, nodes listen under a lease, and a gateway's secrets open only its own room. |
 | [audience.md](audience.md) | 500 readers and all the outputs cost a room under a millisecond, because the heavy work is in child processes. |
 | [outside-the-lab.md](outside-the-lab.md) | A multicast socket for each topic, and a sample clock fitted to the times at which sound arrives. |

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import pytest
 
-import micmesh  # noqa: F401  # before any test imports numpy, which would otherwise spin a BLAS thread on every core
+import micmesh.commands  # noqa: F401  # before any test imports numpy, which would spin a BLAS thread on every core
 
 
 @pytest.hookimpl(optionalhook=True)

@@ -1,9 +1,17 @@
-"""Turns a room of scattered wireless microphones into one clean live stream per talker."""
+"""Turns a room of scattered wireless microphones into one clean live stream per talker.
 
-import os
+`separate` does that for recordings, `Pipeline` does it block by block, and `Client` listens to a running mesh.
+"""
 
-# A venue is a thousand small processes: a pool of BLAS threads in each would only fight the others.
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-os.environ.setdefault("OMP_NUM_THREADS", "1")
+import importlib
 
 __version__ = "0.3.0.dev0"
+
+# Each is imported when it is first used, so that a node loads none of them. Type checkers read __init__.pyi.
+_HOMES = {"Client": "client", "Pipeline": "offline.pipeline", "separate": "offline.separation"}
+
+
+def __getattr__(name: str) -> object:
+    if name not in _HOMES:
+        raise AttributeError(f"module 'micmesh' has no attribute {name!r}")
+    return getattr(importlib.import_module(f"micmesh.{_HOMES[name]}"), name)

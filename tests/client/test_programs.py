@@ -26,6 +26,7 @@ EXAMPLES = [
     pytest.param(code, id=f"{name} {number}")
     for name in ("README.md", "docs/api.md")
     for number, code in enumerate(re.findall(r"```python\n(.*?)```", (ROOT / name).read_text(), re.DOTALL))
+    if "micmesh.separate" not in code  # tests/offline runs that one
 ]
 
 

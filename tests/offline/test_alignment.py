@@ -1,15 +1,13 @@
 """Alignment of made-up recordings, whose true positions are known to a fraction of a sample."""
 
-from pathlib import Path
-
 import numpy as np
 import pytest
 
 from micmesh.dsp.primitives.resample import read_at
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
-from micmesh.lab.offline.alignment import align
-from micmesh.lab.offline.recordings import Recording, mended
-from micmesh.lab.offline.slips import find_slips
+from micmesh.offline.alignment import align
+from micmesh.offline.recording import Recording, mended
+from micmesh.offline.slips import find_slips
 
 MINUTE = 60 * RATE_HZ
 RANDOM = np.random.default_rng(0)
@@ -48,7 +46,7 @@ def test_devices_may_start_over_a_minute_apart() -> None:
     assert alignment.position(0, alignment.common(1, 0)) == pytest.approx(late, abs=1)
 
 
-def test_dropped_blocks_are_found_and_mended_but_a_new_talker_is_no_slip(tmp_path: Path) -> None:
+def test_dropped_blocks_are_found_and_mended_but_a_new_talker_is_no_slip() -> None:
     talkers = bursts(20 * RATE_HZ), bursts(20 * RATE_HZ)
     travels = ((0, 300), (100, 150), (170, 120), (300, 0))  # of each talker's sound to each device
     sounds = [np.concatenate([np.roll(*each) for each in zip(talkers, its, strict=True)]) for its in travels]
@@ -58,5 +56,5 @@ def test_dropped_blocks_are_found_and_mended_but_a_new_talker_is_no_slip(tmp_pat
     slips = find_slips(recordings, align(recordings, lambda share: None))
     assert [[slip.missing for slip in its] for its in slips] == [[], [], pytest.approx([3000, 128], abs=4), []]
     assert [slip.position / RATE_HZ for slip in slips[2]] == pytest.approx([10, 30], abs=1.5)
-    recordings[2] = mended(recordings[2], slips[2], tmp_path / "mended")
+    recordings[2] = mended(recordings[2], slips[2])
     assert not any(find_slips(recordings, align(recordings, lambda share: None)))

@@ -12,10 +12,10 @@ from scipy.signal import correlate
 
 from micmesh.commands.cli import main
 from micmesh.common import RATE_HZ, Samples
-from micmesh.lab.offline.recordings import load, load_channels
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
+from micmesh.offline.files import load, load_channels
 
 STARTS_S = [0.0, 1.5, 0.4, 6.0, 2.2]
 DRIFTS_PPM = [-90, 100, 20, -55, 25]

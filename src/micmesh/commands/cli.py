@@ -46,6 +46,7 @@ _EXTRAS = dict.fromkeys(
 ) | {
     "captions": "captions",
     "outputs": "outputs",
+    "separate": "files",
     "train-filter": "train",
     "replay-filter": "train",
     "train-speaker": "train",

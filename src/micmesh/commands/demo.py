@@ -9,6 +9,7 @@ import argparse
 import itertools
 from pathlib import Path
 
+from micmesh.commands.folders import require_unused
 from micmesh.commands.run import DEFAULT_PORT, summarise
 from micmesh.lab import scenario as scenarios
 from micmesh.lab.check.report import check_run
@@ -17,7 +18,6 @@ from micmesh.lab.realtime.launcher import run_real
 from micmesh.lab.realtime.placement import LOOPBACK, is_free, on_one_machine, require_free
 from micmesh.lab.rooms import render
 from micmesh.lab.rooms.workers import job_limit
-from micmesh.lab.runs import run_folder
 from micmesh.lab.runs.run_folder import Job
 from micmesh.lab.scenario import Scenario
 from micmesh.node.settings import NodeSettings
@@ -44,7 +44,7 @@ def run(arguments: argparse.Namespace) -> int:
     scenario = sized_for(cores, arguments.seconds)
     folders = (Path("runs") / f"demo-{number}" for number in itertools.count(1))
     folder = arguments.out or next(folder for folder in folders if not folder.exists())
-    run_folder.require_unused(folder)
+    require_unused(folder)
     require_free(arguments.port)
     (room,) = scenario.rooms
     print(

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from micmesh.commands.folders import require_unused
 from micmesh.common import InputError
 from micmesh.lab import scenario as scenarios
 from micmesh.lab.emulation.faults import Outage, outage_entries
@@ -35,7 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    run_folder.require_unused(arguments.out)
+    require_unused(arguments.out)
     manifests = {part: Manifest.load(part) for part in arguments.parts}
     parts = sorted(manifests, key=lambda part: "0" not in manifests[part].machines)
     if "0" not in manifests[parts[0]].machines:

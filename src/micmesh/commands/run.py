@@ -11,13 +11,13 @@ import os
 import sys
 from pathlib import Path
 
+from micmesh.commands.folders import require_unused
 from micmesh.commands.stations import add_caution, settings_from
 from micmesh.common import InputError
 from micmesh.lab import scenario as scenarios
 from micmesh.lab.realtime.launcher import earlier_part, run_real
 from micmesh.lab.realtime.placement import Machine, Placement, on_one_machine, on_several_machines, require_free
 from micmesh.lab.rooms import render
-from micmesh.lab.runs import run_folder
 from micmesh.lab.runs.run_folder import Job, Manifest
 from micmesh.lab.scenario import Scenario
 from micmesh.lab.simulator.run import run_virtual
@@ -48,9 +48,9 @@ def run(arguments: argparse.Namespace) -> int:
     settings = settings_from(arguments)
     placement = _placement(scenario, arguments)
     if placement is None or earlier_part(arguments.out, placement) is None:
-        run_folder.require_unused(arguments.out)
+        require_unused(arguments.out)
         if arguments.disks:
-            run_folder.require_unused(arguments.disks, "--disks")
+            require_unused(arguments.disks, "--disks")
     if not arguments.virtual and placement is None:
         require_free(arguments.port)
     scenes = render(scenario, arguments.speech, placement.rooms_here if placement else None, arguments.noises)

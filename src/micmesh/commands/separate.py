@@ -17,6 +17,7 @@ import json
 import sys
 import tempfile
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -24,14 +25,14 @@ import numpy as np
 import soundfile
 from tqdm import tqdm
 
-from micmesh.commands.stations import add_caution, settings_from
-from micmesh.common import InputError
+from micmesh.commands.folders import require_unused
+from micmesh.common import InputError, Samples
 from micmesh.dsp.primitives.units import RATE_HZ, SLOT_S
-from micmesh.lab.offline.alignment import Alignment, align, in_step
-from micmesh.lab.offline.playback import Programme, Voice, play
-from micmesh.lab.offline.recordings import Recording, Slip, load, load_channels, mended, sound_files
-from micmesh.lab.offline.slips import find_slips
-from micmesh.lab.runs.run_folder import require_unused
+from micmesh.offline.alignment import in_step
+from micmesh.offline.files import load, load_channels, sound_files
+from micmesh.offline.programme import Programme, Voice, play, put_in_step
+from micmesh.offline.recording import Allocate, Slip
+from micmesh.offline.slips import find_slips
 
 _PEAK = 0.9
 _BAR = "{l_bar}{bar}| {remaining} to go"
@@ -40,44 +41,47 @@ _BAR = "{l_bar}{bar}| {remaining} to go"
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("folder", type=Path, metavar="FOLDER", help="the recordings, or one file of them all")
     parser.add_argument("--out", type=Path, metavar="DIR", help="a new or empty folder (default: talkers, beside them)")
-    add_caution(parser, default=0)  # nobody is promised anything frame by frame here, and the guard costs dear
+    meaning = "of the guard: 0 gains most, and at 1 a frame is seldom worse than the best device (default: %(default)g)"
+    parser.add_argument("--caution", type=float, default=0, help=meaning)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    files, settings = sound_files(arguments.folder), settings_from(arguments)
+    if not arguments.caution >= 0:
+        raise InputError("--caution must be 0 or more")
+    files = sound_files(arguments.folder)
     out = arguments.out or files[0].parent / "talkers"
     require_unused(out)
     with tempfile.TemporaryDirectory(prefix="micmesh-") as scratch:
-        recordings, alignment, slips = _read(files, Path(scratch))
-        programme = Programme(recordings, alignment)
+        on_disk = partial(_zeros_on_disk, Path(scratch))
+        programme = _read(files, Path(scratch), on_disk)
         out.mkdir(parents=True, exist_ok=True)
         with _bar("separating") as bar:
-            voices = play(programme, settings, Path(scratch), bar.update)
+            voices = play(programme, arguments.caution, bar.update, on_disk)
         if not voices:
             raise InputError(f"no talker was found in {arguments.folder}; it takes some seconds of clear speech")
-        _write(out, voices, programme, alignment, slips)
+        _write(out, voices, programme)
     return 0
 
 
-def _read(files: Sequence[Path], scratch: Path) -> tuple[Sequence[Recording], Alignment, list[list[Slip]]]:
+def _zeros_on_disk(scratch: Path, shape: tuple[int, ...]) -> Samples:
+    with tempfile.TemporaryFile(dir=scratch) as file:
+        return np.memmap(file, np.float32, "w+", shape=shape)
+
+
+def _read(files: Sequence[Path], scratch: Path, allocate: Allocate) -> Programme:
     if len(files) == 1:
         channels = load_channels(files[0], scratch)
-        return channels, in_step(channels), [[] for _ in channels]
+        return Programme(channels, in_step(channels))
     recordings = [load(file, scratch) for file in tqdm(files, f"{'reading':10}", bar_format=_BAR, delay=1)]
     with _bar("aligning") as bar:
-        alignment = align(recordings, bar.update)
-    slips = find_slips(recordings, alignment)
-    if any(slips):
-        for index, its in enumerate(slips):
-            if its:
-                recordings[index] = mended(recordings[index], its, scratch / f"{index}.mended")
-                print(f"{files[index].name} slipped {len(its)} time(s), by {_total_ms(its):.0f} ms in all: mended")
-        with _bar("realigning") as bar:
-            alignment = align(recordings, bar.update)
-        for file, its in zip(files, find_slips(recordings, alignment), strict=True):
-            if its:
-                print(f"warning: {file.name} still slips, by {_total_ms(its):.0f} ms; try without it", file=sys.stderr)
-    return recordings, alignment, slips
+        programme = put_in_step(recordings, bar.update, allocate)
+    for index, slips in programme.slips.items():
+        print(f"{files[index].name} slipped {len(slips)} time(s), by {_total_ms(slips):.0f} ms in all: mended")
+    if programme.slips:
+        for file, left in zip(files, find_slips(programme.recordings, programme.alignment), strict=True):
+            if left:
+                print(f"warning: {file.name} still slips, by {_total_ms(left):.0f} ms; try without it", file=sys.stderr)
+    return programme
 
 
 def _total_ms(slips: Sequence[Slip]) -> float:
@@ -89,12 +93,10 @@ def _bar(stage: str) -> "tqdm[NoReturn]":
     return tqdm(desc=f"{stage:10}", total=1 + 1e-9, bar_format=_BAR, mininterval=1, delay=1)
 
 
-def _write(
-    out: Path, voices: Sequence[Voice], programme: Programme, alignment: Alignment, slips: list[list[Slip]]
-) -> None:
-    talkers = []
+def _write(out: Path, voices: Sequence[Voice], programme: Programme) -> None:
+    alignment, talkers = programme.alignment, []
     for number, voice in enumerate(voices, 1):
-        name, gain = f"talker-{number}.wav", _PEAK / max(int(voice.samples.max()), -int(voice.samples.min()), 1)
+        name, gain = f"talker-{number}.wav", _PEAK / max(voice.samples.max(), -voice.samples.min(), 1e-9)
         with soundfile.SoundFile(out / name, "w", RATE_HZ, 1, "PCM_16") as file:
             for piece in np.array_split(voice.samples, len(voice.samples) // 2**20 + 1):
                 file.write(piece * gain)
@@ -105,11 +107,11 @@ def _write(
     devices = [
         {
             "file": recording.name,
-            "started_s": round((round(alignment.common(index, 0)) - programme.begins) / RATE_HZ, 4),
+            "started_s": round((round(alignment.common(index, 0)) - programme.span.start) / RATE_HZ, 4),
             "drift_ppm": round(alignment.drift_ppm(index), 2),
             "slips": [
                 {"at_s": round(it.position / RATE_HZ), "missing_ms": round(1000 * it.missing / RATE_HZ, 1)}
-                for it in slips[index]
+                for it in programme.slips.get(index, ())
             ],
         }
         for index, recording in enumerate(programme.recordings)

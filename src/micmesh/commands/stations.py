@@ -26,9 +26,9 @@ def open_radio(arguments: argparse.Namespace, name: bytes, local_s: Callable[[in
     return MulticastRadio(name, local_s, arguments.interface, arguments.radio_port)
 
 
-def add_caution(parser: argparse.ArgumentParser, default: float = 1.0) -> None:
+def add_caution(parser: argparse.ArgumentParser) -> None:
     meaning = "trades gain for the 1 dB promise: more is safer, 0 is no guard (default: %(default)g)"
-    parser.add_argument("--caution", type=float, default=default, help=meaning)
+    parser.add_argument("--caution", type=float, default=1.0, help=meaning)
     meaning = "between its talker's turns a stream is silent, or open to its microphone when in doubt (%(default)s)"
     parser.add_argument("--rests", choices=["silent", "open"], default="silent", help=meaning)
 

@@ -19,7 +19,7 @@ from scipy.sparse.csgraph import minimum_spanning_tree
 
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples, Spectra
-from micmesh.lab.offline.recordings import SHORTEST_S, Recording
+from micmesh.offline.recording import SHORTEST_S, Recording
 
 Pair: TypeAlias = tuple[int, int]  # of recordings
 
@@ -119,7 +119,7 @@ def _starts(recordings: Sequence[Recording]) -> tuple[Floats, list[Pair]]:
     a, b = min(tree, key=lambda pair: likeness[pair])
     if likeness[a, b] < _LEAST_LIKENESS:
         stray = recordings[min(a, b, key=lambda recording: likeness[recording].sum())].name
-        raise InputError(f"{stray} does not match the other files; they must be of one room, started within 2 minutes")
+        raise InputError(f"{stray} does not match the others; they must be of one room, started within 2 minutes")
     nearest = np.argsort(-likeness)[:, : min(_NEIGHBOURS, len(recordings) - 1)].tolist()
     pairs = {*tree, *((min(a, b), max(a, b)) for a, row in enumerate(nearest) for b in row)}
     return rough + starts - (rough + starts).min(), sorted(pairs)

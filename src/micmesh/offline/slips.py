@@ -13,8 +13,8 @@ from scipy import fft
 from scipy.ndimage import maximum_filter1d
 
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Spectra
-from micmesh.lab.offline.alignment import Alignment, Pair
-from micmesh.lab.offline.recordings import Recording, Slip
+from micmesh.offline.alignment import Alignment, Pair
+from micmesh.offline.recording import Recording, Slip
 
 _SIZE = 2**15  # a second, and as much again of zeros
 _BINS = slice(200, 6150)  # 100 Hz to 3 kHz

@@ -1,0 +1,61 @@
+"""`micmesh.Pipeline`: separates talkers block by block, as the sound comes."""
+
+import math
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, Samples
+from micmesh.offline.arrays import as_samples, require_microphones, whole_rate
+from micmesh.offline.resampler import Resampler
+from micmesh.offline.stages import Stages
+
+
+class Pipeline:
+    """Takes blocks of any length from microphones that share a clock, and gives back as much of each talker.
+
+    >>> pipeline = Pipeline(rate_hz=48_000)
+    >>> pipeline.push(np.zeros((8, 960))).shape  # no talker has been found yet
+    (0, 960)
+
+    A talker is found after a second or two of speech, and has the same row from then on. `caution` is the guard's: 0
+    gains most, and at 1 a frame is seldom worse than the best microphone.
+    """
+
+    def __init__(self, *, rate_hz: int, caution: float = 0.0) -> None:
+        rate_hz = whole_rate(rate_hz)
+        self._down, self._up = Resampler(rate_hz, RATE_HZ), Resampler(RATE_HZ, rate_hz)
+        self._stages = Stages(caution)
+        self._rows: dict[int, int] = {}  # by stream
+        self._unfiltered: Samples | None = None  # less than a slot
+        wait_s = self._down.delay_s + (BLOCK + FRAME_OFFSET) / RATE_HZ + self._up.delay_s
+        self.delay = math.ceil(wait_s * rate_hz)  # samples by which the talkers lag the microphones: about 0.1 s
+        self._unsent = np.zeros((0, self.delay), np.float32)
+        self._too_early = BLOCK - FRAME_OFFSET  # samples of the first frame that lie before the sound began
+
+    def push(self, block: ArrayLike) -> Samples:
+        """(microphone, sample) in; (talker, sample) out, as long as the block, and `delay` samples behind it."""
+        samples = as_samples(block)
+        require_microphones(samples.shape)
+        if self._unfiltered is None:
+            self._unfiltered = samples[:, :0]
+        if len(samples) != len(self._unfiltered):
+            raise ValueError(
+                f"this block has {len(samples)} microphones and the first had {len(self._unfiltered)}; "
+                "blocks are (microphone, sample), with zeros for a microphone that is away"
+            )
+        sound = np.hstack([self._unfiltered, self._down.push(samples)])
+        *slots, self._unfiltered = np.hsplit(sound, range(BLOCK, sound.shape[1] + 1, BLOCK))
+        pieces = [self._unsent, *(self._up.push(self._filter(slot)) for slot in slots)]
+        talkers = np.hstack([np.pad(piece, ((0, len(self._rows) - len(piece)), (0, 0))) for piece in pieces])
+        sent, self._unsent = np.hsplit(talkers, [samples.shape[1]])
+        return sent
+
+    def _filter(self, slot: Samples) -> Samples:
+        frames = self._stages.push(list(slot[:, None]))
+        rows = [self._rows.setdefault(stream, len(self._rows)) for stream in frames]
+        talkers = np.zeros((len(self._rows), BLOCK), np.float32)
+        for row, frame in zip(rows, frames.values(), strict=True):
+            talkers[row] = frame.samples
+        too_early, self._too_early = self._too_early, 0
+        return talkers[:, too_early:]

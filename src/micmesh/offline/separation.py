@@ -1,0 +1,102 @@
+"""`micmesh.separate`: one signal for each talker, from whole recordings in memory."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from micmesh.common import InputError
+from micmesh.dsp.primitives.resample import read_at
+from micmesh.dsp.primitives.units import RATE_HZ, Samples
+from micmesh.offline import alignment
+from micmesh.offline.arrays import as_samples, require_microphones, whole_rate
+from micmesh.offline.programme import Programme, play, put_in_step
+from micmesh.offline.recording import SHORTEST_S, Recording, of_channels, of_device
+from micmesh.offline.resampler import resampled
+
+_LEAST_S = 1
+# Recordings of one length whose clocks seem to differ by less than both of these came from one sound card.
+_IN_STEP_START = 0.02 * RATE_HZ
+_IN_STEP_DRIFT = 4  # samples in all; a talker who sways looks like this much
+_PIECE = 2**16
+
+
+def separate(
+    microphones: ArrayLike | Sequence[ArrayLike], *, rate_hz: int, in_step: bool | None = None, caution: float = 0.0
+) -> Samples:
+    """Finds the talkers in recordings of one room, and returns each one's voice as (talker, sample).
+
+    `microphones` is (microphone, sample), or a list of recordings of any lengths that started within two minutes of
+    each other. The result has the rate, start and length of the first of them that has sound, and 8 kHz of bandwidth.
+    Talkers are in the order in which they first speak, each as the nearest microphone would have heard them alone.
+
+    `in_step` says whether the microphones shared a clock; without it, that is found from the sound. `caution` is the
+    guard's: 0 gains most, and at 1 a frame is seldom worse than the best microphone. Bad input is a ValueError.
+
+    >>> separate(np.zeros((4, 48_000)), rate_hz=48_000).shape  # nobody speaks
+    (0, 48000)
+    """
+    rate_hz = whole_rate(rate_hz)
+    sounds = _sounds(microphones, rate_hz)
+    if not (heard := {number: sound for number, sound in enumerate(sounds) if np.ptp(sound)}):
+        return np.zeros((0, len(sounds[0])), np.float32)
+    length = len(next(iter(heard.values())))
+    try:
+        programme = _programme({n: resampled(it[None], rate_hz, RATE_HZ).T for n, it in heard.items()}, in_step)
+    except InputError as error:
+        raise ValueError(str(error)) from None
+    voices = play(programme, caution, lambda _: None)
+    talkers = np.zeros((len(voices), length), np.float32)
+    for talker, voice in zip(talkers, voices, strict=True):
+        samples = resampled(_on_first_clock(voice.samples, programme)[None], RATE_HZ, rate_hz)[0, :length]
+        talker[: len(samples)] = samples
+    return talkers
+
+
+def _sounds(microphones: ArrayLike | Sequence[ArrayLike], rate_hz: int) -> list[Samples]:
+    if isinstance(microphones, list | tuple) and microphones and np.ndim(microphones[0]) == 1:
+        sounds = [as_samples(sound) for sound in microphones]
+        for sound in sounds:
+            require_microphones((len(sounds), *sound.shape))
+    else:
+        require_microphones((array := as_samples(np.asarray(microphones))).shape)
+        sounds = list(array)
+    if (seconds := min(map(len, sounds)) / rate_hz) < _LEAST_S:
+        raise ValueError(f"a microphone has {seconds:.2f} s of sound, and it takes some seconds to find a talker")
+    return sounds
+
+
+def _programme(sounds: dict[int, Samples], in_step: bool | None) -> Programme:
+    """Each sound is (sample, 1), by the number of its microphone."""
+    lengths = {len(sound) for sound in sounds.values()}
+    if in_step or (in_step is None and len(lengths) == 1):
+        tracks = np.hstack([np.pad(sound, ((0, max(lengths) - len(sound)), (0, 0))) for sound in sounds.values()])
+        channels = _at_least_two(of_channels(tracks))
+        if in_step or min(lengths) < SHORTEST_S * RATE_HZ or _share_a_clock(channels):
+            return Programme(channels, alignment.in_step(channels))
+    if min(lengths) < SHORTEST_S * RATE_HZ:
+        raise ValueError(f"it takes {SHORTEST_S} s from each microphone to put them in step")
+    devices = [of_device(f"microphone {number}", sound) for number, sound in sounds.items()]
+    return put_in_step(_at_least_two([device for device in devices if device is not None]), lambda _: None)
+
+
+def _at_least_two(recordings: list[Recording]) -> list[Recording]:
+    if len(recordings) < 2:
+        raise ValueError("it takes 2 microphones with sound of their own, and all but one are silent or copies")
+    return recordings
+
+
+def _share_a_clock(channels: list[Recording]) -> bool:
+    try:
+        found = alignment.align(channels, lambda _: None)
+    except InputError:
+        return True  # the sound says nothing of their clocks, and their lengths are the same
+    starts, ends = found.positions[:, [0, -1]].T
+    return bool(np.ptp(starts) < _IN_STEP_START and np.ptp(ends - starts) < _IN_STEP_DRIFT)
+
+
+def _on_first_clock(samples: Samples, programme: Programme) -> Samples:
+    starts = np.arange(0, len(programme.recordings[0]) + _PIECE, _PIECE)
+    edges = np.array([programme.alignment.common(0, start) for start in starts.tolist()]) - programme.span.start
+    steps = np.diff(edges) / _PIECE
+    return np.concatenate([read_at(samples, edge, step, _PIECE) for edge, step in zip(edges, steps, strict=False)])

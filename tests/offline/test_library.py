@@ -1,0 +1,130 @@
+"""`micmesh.separate` and `micmesh.Pipeline`, as someone would use them after a plain install."""
+
+import doctest
+import re
+import subprocess
+import sys
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import soxr
+from scipy.io import wavfile
+
+import micmesh
+from micmesh.common import RATE_HZ, Samples, to_pcm16
+from micmesh.lab.rooms import render
+from micmesh.lab.scenario import parse
+from micmesh.lab.scene import Scene
+from micmesh.offline import pipeline, programme, separation
+from micmesh.offline.resampler import Resampler, resampled
+
+NODES = range(4)
+NOISE = np.random.default_rng(0).normal(0, 0.01, (3, 2 * RATE_HZ))
+EXTRAS = ("aiohttp", "av", "soundfile", "soxr", "tqdm", "micmesh.lab")
+
+
+@cache
+def room() -> Scene:
+    keys = {"nodes": len(NODES), "talkers": 2, "at_once": 1.7, "size_m": [7, 5, 3], "rt60_s": 0.3, "sway_cm": 0}
+    return Scene.load(render(parse({"duration_s": 13, "room": [keys]}))["aspen"])
+
+
+def recorded(rate_hz: int) -> Samples:
+    return np.array([soxr.resample(room().mic(node, 0, room().samples), RATE_HZ, rate_hz) for node in NODES])
+
+
+def least_gain_db(voices: Samples, rate_hz: int) -> float:
+    """From 7 to 12 s, with no allowance for delay or level: each talker's best voice over their best microphone."""
+
+    def best_db(signals: Samples, images: Samples) -> float:
+        errors = np.square(signals[:, None, 7 * RATE_HZ : 12 * RATE_HZ] - images).sum(axis=2)
+        return float(10 * np.log10((np.square(images).sum(axis=1) / errors).max()))
+
+    voices, gains_db = soxr.resample(voices.T, rate_hz, RATE_HZ).T, []
+    for talker in range(2):
+        images = np.array([room().image(talker, node, 7 * RATE_HZ, 12 * RATE_HZ) for node in NODES])
+        gains_db.append(best_db(voices, images) - best_db(recorded(RATE_HZ), images))
+    return min(gains_db)
+
+
+def test_the_readme_separates_a_file_with_only_a_plain_install(tmp_path: Path) -> None:
+    readme = (Path(__file__).parents[2] / "README.md").read_text()
+    (code,) = (it for it in re.findall(r"```python\n(.*?)```", readme, re.DOTALL) if "micmesh.separate" in it)
+    wavfile.write(tmp_path / "meeting.wav", 44_100, to_pcm16(recorded(44_100).T))
+    without_extras = f"import sys; sys.modules.update(dict.fromkeys({EXTRAS}))\n"
+    subprocess.run([sys.executable, "-c", without_extras + code], cwd=tmp_path, check=True)
+    voices = np.array([wavfile.read(file)[1] for file in tmp_path.glob("talker-*.wav")])
+    assert voices.shape == (2, 13 * 44_100)
+    assert least_gain_db(voices, 44_100) > 4
+
+
+def test_recordings_with_their_own_starts_and_clocks_come_back_on_the_first_ones() -> None:
+    sounds = list(recorded(RATE_HZ))
+    for node, (start_s, ppm) in enumerate([(1.5, 90), (0.3, -60), (0.8, 20)], 1):
+        sounds[node] = soxr.resample(sounds[node][round(start_s * RATE_HZ) :], 1, 1 + ppm / 1e6)
+    voices = micmesh.separate(sounds, rate_hz=RATE_HZ)
+    assert voices.shape == (2, len(sounds[0]))
+    spoken = [np.square(room().dry(talker, 0, 13 * RATE_HZ)).reshape(-1, 800).mean(axis=1) for talker in range(2)]
+    likeness = np.corrcoef(np.sqrt([*np.square(voices).reshape(2, -1, 800).mean(axis=2), *spoken]))[:2, 2:]
+    assert sorted(likeness.argmax(axis=1)) == [0, 1] and likeness.max(axis=1).min() > 0.8
+
+
+def test_a_talker_whom_the_rehearsal_did_not_meet_keeps_their_first_words(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(programme, "_REHEARSAL", 0)
+    voices = micmesh.separate(recorded(RATE_HZ)[:, : 5 * RATE_HZ], rate_hz=RATE_HZ)
+    assert np.flatnonzero(np.abs(voices[0]) > 1e-6)[0] <= room().turns[0].start
+
+
+def test_the_pipeline_gives_as_much_as_it_takes_a_fixed_time_later() -> None:
+    live, sound = micmesh.Pipeline(rate_hz=48_000), recorded(48_000)
+    blocks = np.hsplit(sound, np.sort(np.random.default_rng(0).integers(0, sound.shape[1], 400)))
+    given = [live.push(block) for block in blocks]
+    assert [each.shape[1] for each in given] == [block.shape[1] for block in blocks]
+    voices = np.hstack([np.pad(each, ((0, 2 - len(each)), (0, 0))) for each in given])
+    assert live.delay < 0.1 * 48_000
+    assert least_gain_db(voices[:, live.delay :], 48_000) > 3
+    with pytest.raises(ValueError, match="3 microphones and the first had 4"):
+        live.push(sound[:3, :100])
+
+
+@pytest.mark.parametrize(("from_hz", "to_hz"), [(44_100, 16_000), (16_000, 48_000), (8000, 16_000), (16_000, 16_000)])
+def test_a_tone_is_resampled_within_70_db_in_blocks_of_any_size(from_hz: int, to_hz: int) -> None:
+    tone, true = (np.sin(2 * np.pi * 3000 * np.arange(hz) / hz).astype(np.float32)[None] for hz in (from_hz, to_hz))
+    whole, resampler = resampled(tone, from_hz, to_hz), Resampler(from_hz, to_hz)
+    assert np.abs(whole - true)[:, 300:-300].max() < 10 ** (-70 / 20)
+    pieces = np.hstack([resampler.push(block) for block in np.hsplit(tone, [1, 2, 50, 51, 3000])])
+    np.testing.assert_allclose(pieces, whole[:, : pieces.shape[1]], atol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("microphones", "options", "problem"),
+    [
+        (NOISE.T, {}, "give its transpose"),
+        (NOISE[0], {}, "takes 2 to 250 microphones"),
+        (NOISE[:1], {}, "takes 2 to 250 microphones"),
+        ([], {}, "takes 2 to 250 microphones"),
+        (NOISE * [[1], [np.nan], [1]], {}, "NaN"),
+        (NOISE[[0, 0]], {}, "silent or copies"),
+        (NOISE * [[1], [0], [0]], {}, "silent or copies"),
+        (NOISE[:, :1000], {}, "0.06 s of sound"),
+        ([NOISE[0], NOISE[1, 100:]], {}, "10 s from each microphone"),
+        (NOISE * 1j, {}, "real numbers"),
+        (NOISE, {"rate_hz": 16}, "rate_hz"),
+        (NOISE, {"caution": -1}, "caution"),
+    ],
+)
+def test_bad_input_gets_a_clear_answer(microphones: Any, options: dict[str, Any], problem: str) -> None:
+    options = {"rate_hz": RATE_HZ} | options
+    with pytest.raises(ValueError, match=problem):
+        micmesh.separate(microphones, **options)
+
+
+def test_noise_has_no_talkers_and_the_examples_run() -> None:
+    assert micmesh.separate(NOISE, rate_hz=RATE_HZ).shape == (0, 2 * RATE_HZ)
+    assert [tuple(doctest.testmod(module)) for module in (separation, pipeline)] == [(0, 1), (0, 2)]
+    guide = (Path(__file__).parents[2] / "docs/library.md").read_text()
+    (code,) = re.findall(r"```python\n(.*?)```", guide, re.DOTALL)
+    exec(code, {})
