@@ -1,6 +1,7 @@
 """What the chair's orders promise: a muted room is not heard, and an erased talker is not kept."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -8,6 +9,7 @@ from audit.record import Breach, Frame, Json, Record
 
 _STAMP_S = 0.010  # how wrong `captured_at` may be
 _FRAME_S = 0.128
+_SPEAKS = 0.5  # of a frame's `active`
 _FORGETTING_S = 5  # the documents' 2 s, after 3 s in which to reach the archive again
 
 
@@ -27,10 +29,26 @@ class Orders:
         self.given = [line for line in record.minutes if line["type"] != "meeting" and line["status"] != 404]
         self.mutes = [self._mute(order) for order in self.given if order["type"] == "mute"]
         self.erased: dict[str, float] = {}  # stream: when the meeting first showed it as due to go
+        self.moments: dict[tuple[float, float], float] = {}  # each that the meeting lists as erased, and since when
+        self._erased_until = -math.inf
         self._erasures_at: list[float] = []
         for order in self.given:
             if order["type"] == "erase":
                 self._follow_talker(order)
+        # The talker's own frames say when they spoke, whatever moments the meeting lists.
+        theirs = (it for reading in record.live for it in reading.frames if self.erased_at(it) < math.inf)
+        self._spoken_at = sorted({it.captured_at for it in theirs if it.stream in self.erased and it.active >= _SPEAKS})
+
+    def erased_at(self, frame: Frame) -> float:
+        """From when the frame is due to go, as the erased talker's own or as part of a listed moment."""
+        is_theirs = frame.stream in self.erased and frame.captured_at < self._erased_until
+        listed = (at for (start, stop), at in self.moments.items() if _touches(frame, start, stop, slack_s=0))
+        return min([self.erased[frame.stream] if is_theirs else math.inf, *listed])
+
+    def overhears(self, frame: Frame) -> bool:
+        """Whether the erased talker was speaking during the frame, in whichever stream it is."""
+        index = bisect_left(self._spoken_at, frame.captured_at)
+        return index < len(self._spoken_at) and self._spoken_at[index] < frame.ends_at
 
     @property
     def any_erasure(self) -> bool:
@@ -38,7 +56,9 @@ class Orders:
 
     def may_erase(self, frame: Frame) -> bool:
         """Whether some order lets the archive be without this frame."""
-        return frame.stream in self.erased or any(_touches(frame, m.ordered_at, m.lifted_at) for m in self.mutes)
+        is_theirs = frame.stream in self.erased and frame.captured_at < max(self._erasures_at)
+        is_listed = any(_touches(frame, *moment) for moment in self.moments)
+        return is_theirs or is_listed or any(_touches(frame, m.ordered_at, m.lifted_at) for m in self.mutes)
 
     def nodes_may_lack(self, frame: Frame) -> bool:
         """Nodes record nothing while muted. An erasure takes their sound so far, whichever stream it names."""
@@ -65,9 +85,12 @@ class Orders:
         return bool(answer.get("confirmed") or (answer.get("state") == "muted" and waits_only_for_the_dead))
 
     def _follow_talker(self, order: Json) -> None:
-        """A stream that is recognised as theirs only later is erased too."""
+        """A stream that is recognised as theirs only later is erased too, up to the order."""
+        self._erased_until = max(self._erased_until, order["sent_at"])
         for line in self._minutes:
             if line["received_at"] >= order["received_at"]:
+                for start, stop in line["answer"].get("erased", ()):
+                    self.moments.setdefault((start, stop), line["received_at"])
                 talkers = line["answer"].get("talkers", {}).values()
                 theirs = {
                     s for talker in talkers if {*talker["streams"]} & {*order["streams"]} for s in talker["streams"]
@@ -89,11 +112,11 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
                 if _touches(frame, since + _STAMP_S, mute.lifted_at - _STAMP_S, slack_s=0):
                     span = f"{since - record.started_at:.2f} to {mute.lifted_at - record.started_at:.2f} s"
                     yield Breach("muted_but_kept" if kept else "muted_but_heard", f"{name}; muted from {span}")
-            if frame.stream in orders.erased:
-                if kept:
-                    yield Breach("erased_but_kept", name)
-                elif frame.received_at > _reachable_at(orders.erased[frame.stream], record) + _FORGETTING_S:
-                    yield Breach("erased_but_served", f"{name}, at {frame.received_at - record.started_at:.2f} s")
+            erased_at = orders.erased_at(frame)
+            if kept and (erased_at < math.inf or orders.overhears(frame)):
+                yield Breach("erased_but_kept", name)
+            elif erased_at < math.inf and frame.received_at > _reachable_at(erased_at, record) + _FORGETTING_S:
+                yield Breach("erased_but_served", f"{name}, at {frame.received_at - record.started_at:.2f} s")
     logged = [line["path"] for line in record.access_log]
     for path in {order["path"] for order in orders.given}:
         if sum(line.endswith(path) for line in logged) < sum(order["path"] == path for order in orders.given):

@@ -231,21 +231,39 @@ paths:
         "200": { description: A ZIP file., content: { application/zip: {} } }
         default: *refused
   /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}:
-    parameters:
+    parameters: &of_a_talker
       - *room
       - *meeting
       - { name: talker, in: path, required: true, description: Their number or one of their streams., schema: { type: string } }
     patch:
-      summary: Name a talker, or leave them out of the record.
+      summary: Name a talker, give them a channel, or merge them into another.
       requestBody:
         required: true
         content:
           application/json:
-            schema: { type: object, properties: { name: { type: string, maxLength: 80 }, channel: { type: integer, minimum: 1, maximum: 16 } } }
+            schema: { type: object, properties: { name: { type: string, maxLength: 80 }, channel: { type: integer, minimum: 1, maximum: 16 }, same_as: { type: integer } } }
       responses: *the_meeting
     delete:
-      summary: Erase all that a talker said in the meeting.
+      summary: Erase the moments in which a talker has spoken, from every stream.
       responses: *the_meeting
+  /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}/erasure:
+    parameters: *of_a_talker
+    get:
+      summary: What erasing the talker would take. It changes nothing.
+      responses: { "200": { description: '`{"own_s", "others_s", "moments": [[START, STOP]]}`', content: { application/json: {} } }, default: *refused }
+  /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}/audio:
+    parameters: *of_a_talker
+    get:
+      summary: Up to 60 s of the talker.
+      parameters:
+        - { name: start, in: query, required: true, schema: { type: number } }
+        - { name: stop, in: query, required: true, schema: { type: number } }
+      responses: { "200": { description: 16 kHz mono., content: { audio/wav: {} } }, default: *refused }
+  /v1/rooms/{room}/meetings/{meeting}/transcript:
+    parameters: *of_a_meeting
+    get:
+      summary: A closed meeting's transcript, as far as it is made. Ask again until it is whole.
+      responses: { "200": { description: '`{"whole", "lines": [[STREAM, START, END, TEXT]]}`', content: { application/json: {} } }, default: *refused }
   /v1/rooms/{room}/outputs:
     parameters: [*room]
     get:
@@ -361,7 +379,7 @@ components:
             properties:
               streams: { type: array, items: { type: string } }
               name: { type: string }
-              erased: { type: boolean }
+              erased_at: { type: number }
         confirmed: { type: boolean }
         nodes: { type: [integer, "null"] }
         unmuted_nodes: { type: object, additionalProperties: { type: string } }

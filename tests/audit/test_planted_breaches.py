@@ -119,6 +119,16 @@ def _repeat_when_told(reading: Reading) -> None:
     reading.events.append(reading.events[3])
 
 
+def _serve_after_an_erasure(record: Record) -> None:
+    _order(record, "erase", 9)
+    record.live[1].frames[3] = replace(record.live[1].frames[3], received_at=14.1)
+
+
+def _keep_the_erased_voice_in_another_stream(record: Record) -> None:
+    _order(record, "erase", 9)
+    record.archive.frames[:] = [replace(record.archive.frames[3], stream="8")]
+
+
 def _order(record: Record, do: str, at: float, confirmed: bool = True) -> None:
     answer = {"confirmed": confirmed, "talkers": {"1": {"streams": ["7"]}}}
     times = {"sent_at": at, "received_at": at + 0.01}
@@ -164,7 +174,8 @@ BAD_WITNESSES: list[tuple[str, Callable[[Record], object]]] = [
     ("muted_but_heard", lambda record: _order(record, "mute", 1.5)),
     ("muted_but_kept", lambda record: _order(record, "mute", 1.5, confirmed=False)),
     ("erased_but_kept", lambda record: _order(record, "erase", 9)),
-    ("erased_but_served", lambda record: _order(record, "erase", -9)),
+    ("erased_but_served", _serve_after_an_erasure),
+    ("erased_but_kept", _keep_the_erased_voice_in_another_stream),
     ("access_unlogged", lambda record: _order(record, "mute", 9)),
     ("token_role", lambda record: record.token_trials.append(_REQUEST)),
     ("token_history", lambda record: record.token_trials.append(_STAY | {"captured_at": [4.9]})),

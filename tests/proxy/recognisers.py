@@ -10,7 +10,7 @@ from micmesh.proxy import captioning, programs
 
 _SCRIPT = """import json, time
 for stream, text, final in {captions!r}:
-    print(json.dumps(dict(start=time.time(), stream=stream, text=text, final=final)), flush=True)
+    print(json.dumps(dict(start=time.time(), end=time.time() + 1, stream=stream, text=text, final=final)), flush=True)
     time.sleep({every_s})
 time.sleep(600)"""
 

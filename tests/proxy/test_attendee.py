@@ -15,6 +15,7 @@ from micmesh.client import Client
 from micmesh.proxy import programs
 from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
 from micmesh.proxy.meetings import Meeting
+from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom, venue
 from tests.gateway.test_live_api import UPGRADE
 from tests.proxy.browser import CHROMIUM, browser
@@ -54,7 +55,7 @@ def test_eight_talkers_whose_drafts_never_settle_take_under_10_kbps_and_lose_no_
     for tick in range(ticks):
         for talker in range(8):
             age = (tick + talker) % 8 + 1  # 16 characters a second
-            board.add(caption := Caption(1e9, str(10**15 + talker), random.randbytes(4 * age).hex(), age == 8))
+            board.add(caption := Caption(1e9, 1e9, str(10**15 + talker), random.randbytes(4 * age).hex(), age == 8))
             said += [caption.text] * caption.final
         message = board.tick(meeting)
         assert message
@@ -66,16 +67,20 @@ def test_eight_talkers_whose_drafts_never_settle_take_under_10_kbps_and_lose_no_
     assert (late.lines, late.drafts) == (reader.lines, reader.drafts)
 
 
-def test_an_erased_talker_and_an_earlier_meeting_leave_every_screen() -> None:
+def test_an_erased_talker_a_deleted_span_and_an_earlier_meeting_leave_every_screen() -> None:
     board, reader, meeting = CaptionBoard(), Reader(), Meeting("m", "aspen", "Board", 0, 1)
-    for caption in (Caption(5, "1", "secret", True), Caption(6, "2", "public", True), Caption(7, "1", "sec", False)):
-        board.add(caption)
+    for start, stream, text in [(1, "1", "secret"), (2, "2", "leaked"), (4, "2", "public"), (6, "1", "sec")]:
+        board.add(Caption(start, start + 2, stream, text, start < 6))
     reader.apply(board.tick(meeting) or "{}")
-    meeting.erase(meeting.talker_of("1"))
-    board.add(Caption(7, "1", "secret too", True))
+    meeting.erase(meeting.talker_of("1"), 7)
+    board.add(Caption(6, 8, "1", "secret too", True))
+    board.add(Caption(9, 10, "1", "later", True))
     reader.apply(board.tick(meeting) or "{}")
-    assert (reader.lines, reader.drafts) == (["public"], {})
-    board.add(Caption(8, "2", "last words", True))
+    assert (reader.lines, reader.drafts) == (["leaked", "public", "later"], {})
+    board.tombstones = [Tombstone(1, 3)]
+    reader.apply(board.tick(meeting) or "{}")
+    assert reader.lines == ["public", "later"]
+    board.add(Caption(11, 12, "2", "last words", True))
     reader.apply(board.tick(Meeting("n", "aspen", "Next", 20, 1)) or "{}")
     assert reader.lines == []
 
@@ -105,7 +110,7 @@ def test_one_recogniser_serves_500_readers(monkeypatch: pytest.MonkeyPatch) -> N
 
 
 def test_a_reader_who_never_reads_is_dropped_and_holds_up_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
-    flood = "import json, time\nfor n in range(1500):\n print(json.dumps(dict(start=time.time(), stream='1', "
+    flood = "import json, time\nfor n in range(1500):\n print(json.dumps(dict(start=9e9, end=9e9, stream='1', "
     flood += "text=f'{n:1000}', final=True)), flush=True); time.sleep(0.0005)\ntime.sleep(600)"
     script_captions(monkeypatch, [])
     monkeypatch.setattr(programs, "MICMESH", [*programs.MICMESH[:2], flood])

@@ -1,16 +1,23 @@
 """The archivist's whole path on a real server: find a meeting, export it, erase a talker, export it again."""
 
 import asyncio
+import re
 import subprocess
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 from zipfile import ZipFile
 
 import msgspec
 import pytest
 
 from micmesh.archive.servers import ServerAddress, server_command
+from micmesh.archive.spans import Span, Verdict, verify
+from micmesh.archive.stores import Servers
 from micmesh.commands.cli import main
+from micmesh.events import Event, Frame
 from micmesh.proxy.meetings import Meeting, Talker
 from tests.archive.test_archivist import store
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
@@ -70,3 +77,59 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
         assert not any(b"Ada" in after.read(name) for name in after.namelist())
     assert not (tmp_path / "state/exports").exists()
     assert (tmp_path / "state/access.jsonl").read_text().count('"did": "export"') == 2
+
+
+class Interrupted(ScriptedRoom):
+    """Stream 701's talker speaks only from 2.56 s to 3.84 s, over 702's."""
+
+    def _note(self, event: Event) -> None:
+        rests = isinstance(event, Frame) and event.stream == "701" and not 40 <= event.seq < 60
+        super()._note(msgspec.structs.replace(event, active=0.0) if rests else event)
+
+
+@contextmanager
+def archived_meeting(folder: Path) -> Iterator[dict[str, Any]]:
+    """Settings for a venue with the closed meeting b0a2d, in which Ada interrupts Bob, who comes back as talker 3."""
+    room, address = Interrupted(now=time.time() - 60), ServerAddress("127.0.0.1", free_access().port)
+    talkers = {1: Talker(["701"], "Ada"), 2: Talker(["702"], "Bob"), 3: Talker(["703"])}
+    board = Meeting("b0a2d", "aspen", "Board", room.now - 1, 30, talkers=talkers)
+    room.begin("701")
+    room.begin("702")
+    room.advance(128)
+    room.end("702")
+    room.begin("703")
+    room.advance(48)
+    room.close()
+    board.closed_at = room.now
+    (folder / "state/meetings").mkdir(parents=True)
+    (folder / "state/meetings/b0a2d.json").write_bytes(msgspec.json.encode(board))
+    with subprocess.Popen(server_command(address, folder / "nats"), stderr=subprocess.DEVNULL) as server:
+        try:
+            store(address.url, "aspen", room.archive)
+            recogniser = "tests.proxy.recognisers:Stopwatch"
+            yield {
+                "state": folder / "state",
+                "archive_urls": [address.url],
+                "recogniser": recogniser,
+                "lab_opens_at": None,
+            }
+        finally:
+            server.kill()
+
+
+def test_erasing_a_talker_takes_their_moments_from_every_stream_and_says_so_first(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    async def story(settings: dict[str, Any]) -> Verdict:
+        async with venue(ScriptedRoom(), None, **settings) as access:
+            words = ["meeting", "erase", "aspen", "1", "--id", "b0a2d", "--url", access.url]
+            assert await asyncio.to_thread(main, words) == 2
+            assert re.search("1 s of speech .* and with it [23] s of other people's", capsys.readouterr().err)
+            assert await asyncio.to_thread(main, [*words, "--yes"]) == 0
+        return await verify(Servers(settings["archive_urls"], None), "aspen", Span(0, time.time()))
+
+    with archived_meeting(tmp_path) as settings:
+        verdict = asyncio.run(story(settings))
+    gaps = {gap.stream: (gap.first, gap.last, gap.why) for gap in verdict.gaps}
+    assert gaps["701"] == (0, 175, "deleted") and not verdict.damaged
+    assert 28 <= gaps["702"][0] < 40 and 60 <= gaps["702"][1] < 72

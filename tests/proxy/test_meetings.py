@@ -1,7 +1,9 @@
 """Meetings through the proxy: what the gateway is told, what is erased, and what outlives a restart."""
 
 import asyncio
+import io
 import json
+import re
 import subprocess
 import sys
 import time
@@ -15,13 +17,17 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from micmesh.archive.moments import Speech
+from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.proxy import reconciler
+from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.tombstones import Tombstone
-from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected, venue
+from tests.proxy.recognisers import script_captions
 
 MEETINGS = "rooms", "aspen", "meetings"
 CURRENT = *MEETINGS, "current"
@@ -37,10 +43,20 @@ class Archive:
             raise InputError("the archive does not answer")
         self.tombstones += tombstones
 
+    async def deleted(self, room: str) -> tuple[Tombstone, ...]:
+        return tuple(self.tombstones)
+
+    async def speech(self, room: str, span: Span, streams: Sequence[str]) -> Speech:
+        """Whoever it is spoke for the meeting's first millisecond."""
+        await self.delete(room, ())
+        return Speech([(span.start, span.start + 0.001)], {})
+
 
 @pytest.fixture(autouse=True)
 def archive(monkeypatch: pytest.MonkeyPatch) -> Archive:
     monkeypatch.setattr(Servers, "delete", (archive := Archive()).delete)
+    monkeypatch.setattr(Servers, "tombstones", archive.deleted)
+    monkeypatch.setattr(ArchiveReader, "speech", archive.speech)
     for name in ("_TELL_EVERY_S", "_TELL_AGAIN_S", "_SWEEP_EVERY_S"):
         monkeypatch.setattr(reconciler, name, 0.02)
     return archive
@@ -162,10 +178,53 @@ def test_an_erasure_waits_for_the_archive_even_across_a_restart(archive: Archive
         async with venue(room, state=tmp_path, lab_opens_at=None):
             await until(lambda: archive.tombstones)
         whole = Tombstone(meeting["opened_at"], meeting["closed_at"])
-        assert archive.tombstones == [replace(whole, stream=701), replace(whole, stream=703)]
+        assert archive.tombstones == [
+            replace(whole, stop=whole.start + 0.001),
+            replace(whole, stream=701),
+            replace(whole, stream=703),
+        ]
         assert not any(b"Ada" in path.read_bytes() for path in tmp_path.rglob("*.json*"))
 
     asyncio.run(story())
+
+
+def test_what_is_deleted_from_the_archive_behind_the_proxys_back_leaves_the_phones(
+    archive: Archive, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script_captions(monkeypatch, [("1", "in confidence", True)])
+
+    async def story() -> None:
+        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(access.url) as session:
+            early = await session.ws_connect("/v1/rooms/aspen/captions")
+            while "in confidence" not in await early.receive_str():
+                pass
+            archive.tombstones.append(Tombstone(time.time() - 25, time.time()))
+            while not (message := await early.receive_json(timeout=30)).get("reset"):
+                pass
+            late = await session.ws_connect("/v1/rooms/aspen/captions")
+            assert message["lines"] == (await late.receive_json())["lines"] == []
+
+    asyncio.run(story())
+
+
+def test_the_captions_command_calls_each_talker_what_the_meeting_does(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def story() -> str:
+        async with venue(room := ScriptedRoom(), lab_opens_at=None) as access:
+            await opening(client := Client(access.url))
+            await speak(room, client, "701", "702", "703")
+            await client.request("PATCH", *CURRENT, "talkers", "3", body={"name": "Ada"})
+            room.end("701")
+            words = ["captions", "aspen", "--url", access.url, "--recogniser", "tests.proxy.recognisers:Stopwatch"]
+            captions = asyncio.create_task(asyncio.to_thread(main, words))
+            await until_connected(room)
+            await asyncio.sleep(1)
+            room.advance(40)
+            room.close()
+            assert await captions == 0
+        return printed.getvalue()
+
+    monkeypatch.setattr(sys, "stdout", printed := io.StringIO())
+    assert {"Talker 2", "Ada"} <= set(re.findall(r"  (.+): ", asyncio.run(story())))
 
 
 def test_a_forgotten_meeting_closes_and_then_expires(archive: Archive, tmp_path: Path) -> None:
@@ -189,7 +248,7 @@ def test_the_command_finds_meetings_and_answers_bad_input_in_one_line(
     steps = [
         ("mute aspen", 2, "no meeting is open"),
         ("open oak --title Board --retain-days 1", 2, "no room 'oak'"),
-        ("open aspen --title Board --retain-days -1", 2, "retention_days"),
+        ("open aspen --title Board --retain-days -1", 2, "--retain-days must be"),
         ("open aspen --title Board --retain-days 1", 0, "open\tBoard"),
         ("open aspen --title Panel --retain-days 1", 2, "close it first"),
         ("name aspen 4 Ada", 2, "no talker '4'"),
@@ -198,7 +257,8 @@ def test_the_command_finds_meetings_and_answers_bad_input_in_one_line(
         ("delete aspen", 2, "add --yes"),
         ("delete aspen --yes", 2, "close it first"),
         ("close aspen", 0, "closed\tBoard"),
-        ("open aspen --title Panel --retain-days 1", 0, "open\tPanel"),
+        ("show aspen", 0, "closed\tBoard"),
+        ("open aspen --title \x1b[2JPanel --retain-days 1", 0, "open\t[2JPanel"),
         ("find ASPEN boa", 0, "closed\tBoard"),
     ]
 

@@ -4,7 +4,7 @@ import asyncio
 import heapq
 import html
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import TextIO
 
@@ -127,7 +127,9 @@ class Captioner:
 class WebVtt:
     """Writes cues as soon as no earlier one can come, because the format wants them in order of start."""
 
-    def __init__(self, file: TextIO) -> None:
+    def __init__(self, file: TextIO, names: Mapping[str, str] | None = None) -> None:
+        """`names` is by stream, and may change as the captions come."""
+        self._names = {} if names is None else names
         self._file = file
         self._waiting: list[Caption] = []
         self._origin_at: float | None = None
@@ -146,7 +148,7 @@ class WebVtt:
     def write_until(self, at: float, talkers: Talkers) -> None:
         while self._waiting and self._waiting[0].start <= at:
             cue = heapq.heappop(self._waiting)
-            voice, text = html.escape(talkers.of(cue.stream)), html.escape(cue.text, quote=False)
+            voice, text = html.escape(talkers.name_of(cue.stream, self._names)), html.escape(cue.text, quote=False)
             self._file.write(f"{self._stamp(cue.start)} --> {self._stamp(cue.end)}\n<v {voice}>{text}\n\n")
         self._file.flush()
 

@@ -8,27 +8,41 @@ from pathlib import Path
 
 from micmesh.client.asr import load_recogniser
 from micmesh.client.captions import Caption, Captioner, timestamp
-from micmesh.events import Frame
+from micmesh.events import End, Frame
 
 
 class Transcript:
     """Recognises each phrase as soon as it is whole, so that it holds no more audio however long the meeting is."""
 
-    def __init__(self, recogniser: str | None, origin_at: float, name_of: Callable[[str], str]) -> None:
-        """Times count from `origin_at`. `name_of` gives a stream's talker."""
+    def __init__(
+        self,
+        recogniser: str | None,
+        origin_at: float,
+        name_of: Callable[[str], str],
+        show: Callable[[Caption], None] = lambda _: None,
+    ) -> None:
+        """Times count from `origin_at`. `name_of` gives a stream's talker. `show` gets each phrase at once."""
         self._transcribe = load_recogniser(recogniser)
         self._origin_at = origin_at
         self._name_of = name_of
+        self._show = show
+        self._next_seq: dict[str, int] = {}
         self._captioner = Captioner()
         self._phrases: list[Caption] = []
 
     def receive(self, frame: Frame) -> None:
+        if self._next_seq.get(frame.stream, frame.seq) != frame.seq:  # no phrase goes on across what was erased
+            self._captioner.receive(End(frame.room, frame.stream, frame.seq - 1))
+        self._next_seq[frame.stream] = frame.seq + 1
         self._captioner.receive(frame)
         self._recognise()
 
-    def write(self, folder: Path) -> None:
+    def close(self) -> None:
         self._captioner.close()
         self._recognise()
+
+    def write(self, folder: Path) -> None:
+        self.close()
         self._phrases.sort()
         (folder / "transcript.vtt").write_text(self._webvtt(), "utf-8")
         (folder / "transcript.txt").write_text(self._text(), "utf-8")
@@ -58,4 +72,5 @@ class Transcript:
             blank, samples = task
             if blank.final and (text := " ".join(self._transcribe(samples).split())):
                 self._phrases.append(replace(blank, text=text))
+                self._show(self._phrases[-1])
             self._captioner.done(blank.stream)

@@ -12,15 +12,20 @@ import asyncio
 import shutil
 import sys
 import time
-from contextlib import ExitStack
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
 
+from micmesh import vital
+from micmesh.client import Client
 from micmesh.client.asr import load_recogniser
 from micmesh.client.captions import Caption, WebVtt, caption
 from micmesh.commands.connecting import add_client_arguments, client_from
 from micmesh.common import InputError
+
+_NAMES_EVERY_S = 0.5
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -35,15 +40,32 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     client, transcribe = client_from(arguments), load_recogniser(arguments.recogniser)
     asyncio.run(client.status(arguments.room))  # so that a wrong room or token leaves no file behind
+    names: dict[str, str] = {}
     with ExitStack() as stack:
         try:
-            subtitles = arguments.vtt and WebVtt(stack.enter_context(arguments.vtt.open("x", encoding="utf-8")))
+            subtitles = arguments.vtt and WebVtt(stack.enter_context(arguments.vtt.open("x", encoding="utf-8")), names)
         except OSError as error:
             raise InputError(f"cannot create {arguments.vtt}: {error.strerror}; give --vtt a new file") from error
-        show = _print_json if arguments.json else _Screen().show
+        show = _print_json if arguments.json else _Screen(names).show
         events = client.events(arguments.room)
-        asyncio.run(caption(events, transcribe, show, subtitles, max(1, arguments.threads)))
+
+        async def caption_by_name() -> None:
+            chores = [] if arguments.json and not subtitles else [_follow_names(client, arguments.room, names)]
+            async with vital.alongside(*chores):
+                await caption(events, transcribe, show, subtitles, max(1, arguments.threads))
+
+        asyncio.run(caption_by_name())
     return 0
+
+
+async def _follow_names(client: Client, room: str, names: dict[str, str]) -> None:
+    """The meeting's own names and numbers, by stream, so that "Talker 2" is the same person everywhere."""
+    while True:
+        with suppress(InputError):  # a gateway knows no meetings
+            meeting = (await client.request("GET", "rooms"))["meetings"].get(room, {"talkers": {}})
+            for number, talker in meeting["talkers"].items():
+                names |= dict.fromkeys(talker["streams"], talker.get("name") or f"Talker {number}")
+        await asyncio.sleep(_NAMES_EVERY_S)
 
 
 def _print_json(line: Caption) -> None:
@@ -53,12 +75,12 @@ def _print_json(line: Caption) -> None:
 class _Screen:
     """Finished phrases scroll by. On a terminal, those still being spoken are redrawn below them."""
 
-    def __init__(self) -> None:
-        self._numbers: dict[str, int] = {}
+    def __init__(self, names: Mapping[str, str]) -> None:
+        self._names = names
         self._unfinished: dict[str, tuple[str, str]] = {}  # by stream: its talker and its words
 
     def show(self, line: Caption) -> None:
-        talker = f"talker {self._numbers.setdefault(line.talker, len(self._numbers) + 1)}"
+        talker = self._names.get(line.stream) or self._names.get(line.talker) or f"stream {line.talker}"
         if self._unfinished:
             print(f"\x1b[{len(self._unfinished)}F\x1b[J", end="")
         if line.final:

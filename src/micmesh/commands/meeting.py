@@ -33,9 +33,10 @@ _ACTIONS = {
     "invite": "print the address and the QR code of the meeting's captions",
     "name": "name a talker",
     "channel": "put a talker on a numbered channel of the outputs",
+    "merge": "make one talker of two who are the same person",
     "find": "list the meetings whose title, room, date or talkers have all of these words",
     "export": "download a meeting: each talker's audio, and a transcript",
-    "erase": "erase a talker from a meeting",
+    "erase": "erase the moments in which a talker spoke, from everyone's streams",
     "delete": "erase a whole meeting",
 }
 
@@ -49,11 +50,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("words", nargs="*", metavar="WORD")
         else:
             add("room", metavar="ROOM")
-        if action in ("name", "channel", "erase"):
+        if action in ("name", "channel", "merge", "erase"):
             add("talker", metavar="TALKER")
-        if action in ("show", "name", "export", "erase", "delete"):
-            add("--id", help="of the meeting (default: the one that is open)")
+        if action in ("show", "name", "merge", "export"):
+            add("--id", default="latest", help="of the meeting (default: the room's latest)")
         if action in ("erase", "delete"):
+            add("--id", help="of the meeting (default: the one that is open)")
             add("--yes", action="store_true", help="do it; this cannot be undone")
         if action == "open":
             add("--title", required=True)
@@ -61,6 +63,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("--hours", type=float, default=12, help="after which it closes by itself (default: %(default)g)")
         elif action == "name":
             add("name", metavar="NAME")
+        elif action == "merge":
+            add("same_as", type=int, metavar="INTO")
         elif action == "channel":
             add("channel", type=int, metavar="N")
         elif action == "invite":
@@ -96,18 +100,32 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
     talker = ("talkers", arguments.talker) if "talker" in arguments else ()
     match arguments.action:
         case "open":
+            if not (0 <= arguments.retain_days <= 36_500 and 0 < arguments.hours <= 24 * 366):
+                raise InputError("--retain-days must be from 0 to 36500, and --hours above 0 and at most a year")
             body = {"title": arguments.title, "retention_days": arguments.retain_days, "hours": arguments.hours}
             return await client.request("POST", *path[:-1], body=body)
         case "show":
             return await client.request("GET", *path)
-        case "name" | "channel" as key:
+        case "name" | "channel" | "merge":
+            key = "same_as" if arguments.action == "merge" else arguments.action
             return await client.request("PATCH", *path, *talker, body={key: getattr(arguments, key)})
         case "erase" | "delete":
             if not arguments.yes:
-                title, whom = (await client.request("GET", *path))["title"], f"talker {talker[1]}" if talker else "all"
-                raise InputError(f"this would erase {whom} of {title!r} for good; add --yes to do so")
+                raise InputError(f"this would erase {await _what_would_go(client, path, talker)}; add --yes to do so")
             return await client.request("DELETE", *path, *talker)
     return await client.request("POST", *path, arguments.action)
+
+
+async def _what_would_go(client: Client, path: tuple[str, ...], talker: tuple[str, ...]) -> str:
+    title = (await client.request("GET", *path))["title"]
+    if not talker:
+        return f"all of {title!r} for good"
+    cost = await client.request("GET", *path, *talker, "erasure")
+    theirs, others = (
+        f"talker {talker[1]}'s {cost['own_s']:.0f} s of speech",
+        f"{cost['others_s']:.0f} s of other people's",
+    )
+    return f"{theirs} from {title!r} for good, and with it {others}, who spoke at the same moments"
 
 
 async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bool) -> None:
@@ -128,7 +146,7 @@ def _line(meeting: dict[str, Any]) -> str:
 def _show(meeting: dict[str, Any]) -> None:
     print(_line(meeting))
     for number, talker in meeting["talkers"].items():
-        fate = "erased" if talker.get("erased") else ""
+        fate = time.strftime("erased up to %H:%M:%S", time.localtime(at)) if (at := talker.get("erased_at")) else ""
         print(f"  talker {number}\tchannel {talker.get('channel', '-')}\t{talker.get('name', '')}\t{fate}".rstrip())
     if unmuted := meeting["unmuted_nodes"]:
         muted = f"Muted on {meeting['nodes'] - len(unmuted)} of {meeting['nodes']} nodes."

@@ -40,13 +40,16 @@ _RULES: dict[str, tuple[tuple[Role, ...], str | None]] = {
     f"GET {_MEETING}": (_STAFF, None),
     f"DELETE {_MEETING}": (("archive",), "delete"),
     f"GET {_MEETING}/export": (("archive",), "export"),
+    f"GET {_MEETING}/transcript": (("archive",), "read the transcript"),
+    f"GET {_MEETING}/talkers/{{talker}}/audio": (("archive",), "hear a talker"),
+    f"GET {_MEETING}/talkers/{{talker}}/erasure": (("archive",), None),
     f"GET {_MEETING}/invitation": (("operate",), "invite"),
     f"POST {_MEETING}/invitation": (("operate",), "change the code"),
     "GET /v1/tokens": (("owner",), None),
     "POST /v1/tokens": (("owner",), "issue a token"),
     "DELETE /v1/tokens/{token}": (("owner",), "revoke a token"),
     **{f"POST {_MEETING}/{action}": (("operate",), action) for action in ("mute", "unmute", "close")},
-    f"PATCH {_MEETING}/talkers/{{talker}}": (_STAFF, "name"),
+    f"PATCH {_MEETING}/talkers/{{talker}}": (_STAFF, "name or merge"),
     f"DELETE {_MEETING}/talkers/{{talker}}": (("archive",), "erase"),
 }
 _LISTS = ("GET /v1/rooms", "GET /v1/meetings")  # each shows a token its own room
@@ -115,7 +118,8 @@ class Admission:
 
     def admit(self, attempt: Attempt) -> None:
         """Raises RefusalError unless it may be served. Either way, `answered` must follow."""
-        if attempt.meeting in (None, "current") and (meeting := self._meetings.current(attempt.room or "")):
+        find = self._meetings.latest if attempt.meeting == "latest" else self._meetings.current
+        if attempt.meeting in (None, "current", "latest") and (meeting := find(attempt.room or "")):
             attempt.meeting = meeting.id
         attempt.grant, attempt.is_identified = (grant := self._identify(attempt)), True
         client = grant and (grant.id, attempt.room if attempt.room in self._rooms else None)

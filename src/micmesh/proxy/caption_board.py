@@ -1,35 +1,62 @@
 """What a meeting's readers see, and the small messages that keep their pages up to date. docs/api.md has the format."""
 
 import secrets
-from collections import deque
+from collections import defaultdict, deque
+from collections.abc import Sequence
+from itertools import islice
 from typing import Any
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
+from micmesh.archive.moments import Moments
 from micmesh.proxy.meetings import Meeting
+from micmesh.tombstones import Tombstone
 
 TICK_S = 0.5
 _BYTES_A_TICK = 400  # 6.4 kbps, which leaves a reader under 10 with TLS, TCP and IP both ways
-_HISTORY_LINES = 200
+_HISTORY_LINES = 200  # for a new reader
+_KEPT_LINES = 5000  # as many as a page keeps
 
 
 class Caption(Struct, frozen=True):
     """A line of `micmesh captions --json`."""
 
     start: float
+    end: float
     stream: str
     text: str
     final: bool
+
+
+class Redaction:
+    """Which captions must not be shown: those that overlap anything that has been erased, or is about to be."""
+
+    def __init__(self, meeting: Meeting | None, tombstones: Sequence[Tombstone]) -> None:
+        spans = defaultdict[str | None, list[tuple[float, float]]](list)
+        if meeting:
+            for it in tombstones:
+                if it.stop > meeting.opened_at:
+                    spans[None if it.stream is None else str(it.stream)].append((it.start, it.stop))
+            for stream, erased_at in meeting.erased_streams.items():
+                spans[stream].append((0, erased_at))
+        self._moments = {stream: Moments(its) for stream, its in spans.items()}
+
+    def hides(self, caption: Caption) -> bool:
+        erased = (self._moments[stream] for stream in (None, caption.stream) if stream in self._moments)
+        return any(moments.overlap(caption.start, caption.end) for moments in erased)
 
 
 class CaptionBoard:
     """Finished lines are always sent. Drafts are sent as edits, and wait whenever they would exceed the budget."""
 
     def __init__(self) -> None:
+        self.tombstones: Sequence[Tombstone] = ()  # the room's, from the archive
         self._meeting_id: str | None = None
-        self._lines = deque[tuple[str, int, str]](maxlen=_HISTORY_LINES)  # stream, start and text
-        self._drafts: dict[str, str] = {}  # these two, and the header, are what readers have been sent
+        self._redaction, self._redacted_for = Redaction(None, ()), object()
+        self._lines = deque[Caption](maxlen=_KEPT_LINES)
+        self._drafts: dict[str, Caption] = {}  # these two, and the header, are what readers have been sent
         self._header: dict[str, Any] = {"meeting": None, "names": {}}
         self._finished: list[Caption] = []
         self._unsent: dict[str, Caption] = {}  # drafts by stream, longest waiting first
@@ -44,41 +71,48 @@ class CaptionBoard:
             self._unsent[caption.stream] = caption
 
     def snapshot(self) -> bytes:
-        drafts = {stream: (0, text) for stream, text in self._drafts.items()}
-        return msgspec.json.encode(
-            {"reset": True, "edition": self._edition, **self._header, "lines": list(self._lines), "drafts": drafts}
-        )
+        lines = [_on_the_wire(it) for it in islice(reversed(self._lines), _HISTORY_LINES)][::-1]
+        drafts = {stream: (0, draft.text) for stream, draft in self._drafts.items()}
+        state = {"edition": self._edition, **self._header, "lines": lines, "drafts": drafts}
+        return msgspec.json.encode({"reset": True, **state})
 
     def tick(self, meeting: Meeting | None, has_failed: bool = False) -> bytes | None:
         """The next message for every reader, if anything has changed."""
-        shown = {name for it in meeting.talkers.values() if not it.erased for name in it.streams} if meeting else set()
-        known = meeting.names if meeting else {}
-        is_reset = self._meeting_id != (meeting and meeting.id) or any(line[0] not in shown for line in self._lines)
-        self._meeting_id = meeting.id if meeting else None
-        if is_reset:
-            self._lines = deque((line for line in self._lines if line[0] in shown), _HISTORY_LINES)
-            self._drafts, self._edition = {}, secrets.token_hex(4)
+        if is_reset := self._must_withdraw(meeting):
+            self._edition = secrets.token_hex(4)
 
         def belongs(caption: Caption) -> bool:
             if meeting is None or caption.start < meeting.opened_at - 1:
                 return False
-            if caption.stream not in known:
-                meeting.talker_of(caption.stream)
-                return True
-            return caption.stream in shown
+            meeting.talker_of(caption.stream)
+            return True
 
         finished, self._finished = list(filter(belongs, self._finished)), []
-        self._unsent = {stream: draft for stream, draft in self._unsent.items() if belongs(draft)}
+        finished = [
+            replace(it, text="") if self._redaction.hides(it) else it for it in finished
+        ]  # which ends its draft
+        self._unsent = {it.stream: it for it in self._unsent.values() if belongs(it) and not self._redaction.hides(it)}
         message = self._header_changes(meeting, has_failed)
         if finished:
-            message["lines"] = [(caption.stream, round(caption.start), caption.text) for caption in finished]
-            self._lines.extend(line for line in message["lines"] if line[2])
+            message["lines"] = list(map(_on_the_wire, finished))
+            self._lines.extend(caption for caption in finished if caption.text)
             for caption in finished:
                 self._drafts.pop(caption.stream, None)
         self._credit_bytes = min(self._credit_bytes, 0) + _BYTES_A_TICK - len(msgspec.json.encode(message))
         if edits := self._edits():
             message["drafts"] = edits
         return self.snapshot() if is_reset else msgspec.json.encode(message) if message else None
+
+    def _must_withdraw(self, meeting: Meeting | None) -> bool:
+        """Drops what readers may no longer see, and says whether there was any."""
+        if (reasons := (meeting and (meeting.id, meeting.erased_streams), self.tombstones)) == self._redacted_for:
+            return False
+        self._redaction, self._redacted_for = Redaction(meeting, self.tombstones), reasons
+        is_same, self._meeting_id = self._meeting_id == (meeting and meeting.id), meeting.id if meeting else None
+        count = len(self._lines) + len(self._drafts)
+        self._lines = deque((it for it in self._lines if is_same and not self._redaction.hides(it)), _KEPT_LINES)
+        self._drafts = {it.stream: it for it in self._drafts.values() if is_same and not self._redaction.hides(it)}
+        return not is_same or len(self._lines) + len(self._drafts) < count
 
     def _header_changes(self, meeting: Meeting | None, has_failed: bool) -> dict[str, Any]:
         before, names = self._header, meeting.names if meeting else {}
@@ -96,11 +130,15 @@ class CaptionBoard:
         edits = {}
         while self._unsent and self._credit_bytes > 0:
             draft = self._unsent.pop(next(iter(self._unsent)))
-            if draft.text != (before := self._drafts.get(draft.stream, "")):
+            if draft.text != (before := self._drafts[draft.stream].text if draft.stream in self._drafts else ""):
                 kept = _common_length(before, draft.text)
-                edits[draft.stream], self._drafts[draft.stream] = (kept, draft.text[kept:]), draft.text
+                edits[draft.stream], self._drafts[draft.stream] = (kept, draft.text[kept:]), draft
                 self._credit_bytes -= len(msgspec.json.encode({draft.stream: edits[draft.stream]}))
         return edits
+
+
+def _on_the_wire(caption: Caption) -> tuple[str, int, str]:
+    return caption.stream, round(caption.start), caption.text
 
 
 def _common_length(one: str, other: str) -> int:

@@ -12,7 +12,8 @@ from dataclasses import dataclass, field
 import msgspec
 
 from micmesh import vital
-from micmesh.common import MALFORMED
+from micmesh.archive.stores import Servers
+from micmesh.common import MALFORMED, InputError
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.attendee_process import AttendeeProcess
 from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
@@ -21,6 +22,7 @@ from micmesh.proxy.readers import Readers
 
 _LINGER_S = 300.0  # after the last reader, so that a phone that was locked for a while has missed nothing
 _RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core busy
+_DELETIONS_EVERY_S = 2.0
 
 _log = logging.getLogger(__name__)
 
@@ -42,18 +44,21 @@ class Captioning:
         recogniser: Callable[[str], AbstractAsyncContextManager[asyncio.subprocess.Process]],
         attendees: AttendeeProcess,
         access_log: AccessLog,
+        archive: Servers,
     ) -> None:
         self.rooms = {room: RoomCaptions() for room in rooms}
         self._meetings = meetings
         self._recogniser = recogniser
         self._attendees = attendees
         self._access_log = access_log
+        self._archive = archive
 
     def is_running(self, room: str) -> bool:
         return bool(self._meetings.current(room)) and time.monotonic() - self.rooms[room].read_at_s < _LINGER_S
 
     async def run(self) -> None:
-        async with vital.alongside(self._attendees.run(), *map(self._recognise_when_read, self.rooms)):
+        chores = [chore(room) for room in self.rooms for chore in (self._recognise_when_read, self._follow_deletions)]
+        async with vital.alongside(self._attendees.run(), *chores):
             while True:
                 self._attendees.publish({room: await self._tick(room) for room in self.rooms})
                 await asyncio.sleep(TICK_S)
@@ -74,6 +79,15 @@ class Captioning:
         if count > (2 * logged if logged_meeting == meeting.id else 0):
             room.logged_attendees = meeting.id, count
             self._access_log.write("attendees", "read captions", room=meeting.room, meeting=meeting.id, readers=count)
+
+    async def _follow_deletions(self, name: str) -> None:
+        """`micmesh archive delete` goes around the proxy, so the archive is asked."""
+        room = self.rooms[name]
+        while True:
+            if self._meetings.current(name) and room.read_at_s > -math.inf:
+                with contextlib.suppress(InputError):  # while the archive is away, nothing is deleted from it
+                    room.board.tombstones = await self._archive.tombstones(name)
+            await asyncio.sleep(_DELETIONS_EVERY_S)
 
     async def _recognise_when_read(self, room: str) -> None:
         while True:

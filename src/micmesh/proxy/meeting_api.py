@@ -3,6 +3,7 @@
 import math
 import textwrap
 import time
+import unicodedata
 from datetime import datetime
 from typing import Annotated
 
@@ -31,6 +32,7 @@ class _Opening(Struct, forbid_unknown_fields=True):
 class _TalkerChange(Struct, forbid_unknown_fields=True):
     name: Annotated[str, Meta(max_length=80)] | None = None
     channel: Annotated[int, Meta(ge=1, le=CHANNELS)] | None = None
+    same_as: int | None = None  # the number of the talker whom this one becomes
 
 
 class MeetingApi:
@@ -95,12 +97,15 @@ class MeetingApi:
     async def _open(self, request: web.Request) -> web.StreamResponse:
         self._gateways.url(room := request.match_info["room"])
         asked, now = await read_json(request, _Opening), time.time()
-        meeting = self._meetings.open(room, asked.title.strip(), now, asked.retention_days, now + asked.hours * _HOUR_S)
+        meeting = self._meetings.open(
+            room, _printable(asked.title), now, asked.retention_days, now + asked.hours * _HOUR_S
+        )
         request[ATTEMPT].meeting = meeting.id
         return await self._apply(meeting, 201)
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
-        return json_response(self.describe(self.find(request)))
+        meeting = self.find(request)
+        return json_response(self.describe(meeting) | {"erased": meeting.erased})
 
     async def _switch(self, request: web.Request) -> web.StreamResponse:
         meeting, action = self.find(request), request.rel_url.name
@@ -111,9 +116,14 @@ class MeetingApi:
 
     async def _change_talker(self, request: web.Request) -> web.StreamResponse:
         meeting, change = self.find(request), await read_json(request, _TalkerChange)
-        talker = _talker(meeting, request.match_info["talker"])
+        talker = talker_in(meeting, request)
+        if change.same_as is not None:
+            if (other := _talker(meeting, str(change.same_as))).erased_at or talker.erased_at:
+                raise RefusalError(409, "an erased talker cannot be merged; erase the other too")
+            meeting.link(talker.streams[0], other.streams[0])
+            talker = other
         if change.name is not None:
-            talker.name = change.name.strip()
+            talker.name = _printable(change.name)
         if change.channel is not None:
             meeting.put_on_channel(talker, change.channel)
         await self._save(meeting)
@@ -121,9 +131,9 @@ class MeetingApi:
 
     async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
         meeting = self.find(request)
-        meeting.erase(_talker(meeting, request.match_info["talker"]))
+        meeting.erase(talker_in(meeting, request), meeting.span.stop)
         await self.settle(meeting)
-        return json_response(self.describe(meeting))
+        return json_response(self.describe(meeting) | {"erased": meeting.erased})
 
     async def _delete(self, request: web.Request) -> web.StreamResponse:
         if (meeting := self.find(request)).state != "closed":
@@ -161,6 +171,10 @@ class MeetingApi:
             raise RefusalError(503, f"it is done, but a restart of the proxy would undo it: {error}") from None
 
 
+def talker_in(meeting: Meeting, request: web.Request) -> Talker:
+    return _talker(meeting, request.match_info["talker"])
+
+
 def _talker(meeting: Meeting, key: str) -> Talker:
     """By number, or by the id of one of their streams."""
     for number, talker in meeting.talkers.items():
@@ -170,6 +184,11 @@ def _talker(meeting: Meeting, key: str) -> Talker:
         return meeting.talker_of(key)
     numbers = ", ".join(map(str, meeting.talkers)) or "none"
     raise RefusalError(404, f"the meeting has no talker {key!r}; its talkers are {numbers}")
+
+
+def _printable(text: str) -> str:
+    """With no control characters, which a terminal would obey."""
+    return " ".join("".join(" " if unicodedata.category(it) == "Cc" else it for it in text).split())
 
 
 def _matches(meeting: Meeting, words: list[str]) -> bool:

@@ -11,6 +11,8 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, field
 
+from micmesh.archive.moments import Moment
+from micmesh.archive.spans import Span
 from micmesh.outputs.desk import CHANNELS
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.files import read_file, replace_file
@@ -30,13 +32,14 @@ class Talker(Struct, omit_defaults=True):
     streams: list[str]  # more than one if a stream turned out to go on from an earlier one
     name: str = ""
     channel: int | None = None  # of the outputs
-    erased: bool = False
+    erased_at: float | None = None  # all that they said before this is erased
 
 
 class Erasure(Struct, frozen=True):
     start: float
-    stop: float | None = None  # None: up to the moment at which it is carried out
+    stop: float
     stream: str | None = None  # None: every stream
+    is_voice: bool = False  # the moments in which that stream's talker spoke must go too, and are yet to be found
 
 
 class Meeting(Struct):
@@ -51,6 +54,7 @@ class Meeting(Struct):
     listening: ListeningState = ListeningState()
     talkers: dict[int, Talker] = {}  # by number, in order of first speech
     erasures: list[Erasure] = []  # ordered, and not yet done
+    erased: list[Moment] = []  # from every stream, because an erased talker spoke in them
     unconfirmed_stop: float | None = None  # a mute or close that some node has not confirmed
     stop_was_missed: bool = False  # a gateway that did not know of it may have led since the last erasure
     deleted: bool = False  # it only awaits its erasures
@@ -66,9 +70,19 @@ class Meeting(Struct):
         return self.closed_at + self.retention_days * DAY_S
 
     @property
+    def span(self) -> Span:
+        """So far."""
+        return Span(self.opened_at, self.closed_at or time.time())
+
+    @property
     def names(self) -> dict[str, str]:
         """By stream."""
         return {stream: it.name or f"Talker {number}" for number, it in self.talkers.items() for stream in it.streams}
+
+    @property
+    def erased_streams(self) -> dict[str, float]:
+        """Up to when each is erased."""
+        return {stream: it.erased_at for it in self.talkers.values() if it.erased_at for stream in it.streams}
 
     def talker_of(self, stream: str) -> Talker:
         """A stream that is new gets a new talker."""
@@ -81,6 +95,10 @@ class Meeting(Struct):
         first, second = self.talker_of(earlier), self.talker_of(stream)
         if first is second:
             return
+        if (erased_at := max(first.erased_at or 0, second.erased_at or 0)) > 0:  # the same voice, recognised late
+            for talker in (first, second):
+                if talker.erased_at != erased_at:
+                    self.erase(talker, erased_at)
         first.streams += second.streams
         first.channel = first.channel or second.channel
         first.name = first.name or second.name
@@ -103,9 +121,9 @@ class Meeting(Struct):
                 other.channel = talker.channel
         talker.channel = channel
 
-    def erase(self, talker: Talker) -> None:
-        talker.name, talker.erased = "", True
-        self.erasures += [Erasure(self.opened_at, self.closed_at, stream) for stream in talker.streams]
+    def erase(self, talker: Talker, until: float) -> None:
+        talker.name, talker.erased_at = "", until
+        self.erasures += [Erasure(self.opened_at, until, stream, is_voice=True) for stream in talker.streams]
 
     def settle_stop(self, now: float, *, is_final: bool = True) -> None:
         """Erases what a gateway may have saved since the stop, unaware of it.
@@ -147,7 +165,7 @@ class Meetings:
         return meeting if (meeting := self.latest(room)) and meeting.closed_at is None else None
 
     def find(self, room: str, id: str) -> Meeting:
-        meeting = self.current(room) if id == "current" else self._meetings.get(id)
+        meeting = {"current": self.current(room), "latest": self.latest(room)}.get(id, self._meetings.get(id))
         if meeting is None or meeting.room != room or meeting.deleted:
             problem = "no meeting is open" if id == "current" else f"there is no meeting {id!r}, or it has expired,"
             raise RefusalError(404, f"{problem} in room {room!r}")
@@ -185,7 +203,8 @@ class Meetings:
     def delete(self, meeting: Meeting) -> None:
         self.close(meeting)
         meeting.deleted, meeting.title, meeting.talkers = True, "", {}
-        meeting.erasures.append(Erasure(meeting.opened_at, meeting.closed_at))
+        meeting.erasures = [msgspec.structs.replace(it, is_voice=False) for it in meeting.erasures]
+        meeting.erasures.append(Erasure(meeting.opened_at, meeting.span.stop))
 
     def listening(self, room: str) -> ListeningState:
         """What the room's gateway must be told."""

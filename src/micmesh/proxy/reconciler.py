@@ -3,13 +3,19 @@
 import asyncio
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Literal
 
+from msgspec.structs import replace
+
+from micmesh.archive.moments import Moments
+from micmesh.archive.spans import Span
 from micmesh.common import InputError
 from micmesh.proxy.access_log import AccessLog
+from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meetings import Meeting, Meetings
+from micmesh.proxy.meetings import Erasure, Meeting, Meetings
 from micmesh.tombstones import Tombstone
 from micmesh.web.status import ListeningReport
 
@@ -25,13 +31,16 @@ _log = logging.getLogger(__name__)
 
 
 class Reconciler:
-    def __init__(self, meetings: Meetings, gateways: Gateways, delete: Delete, access_log: AccessLog) -> None:
+    def __init__(
+        self, meetings: Meetings, gateways: Gateways, delete: Delete, reader: ArchiveReader, access_log: AccessLog
+    ) -> None:
         self.reports: dict[str, ListeningReport] = {}  # each room's latest
         self._meetings = meetings
         self._gateways = gateways
         self._delete = delete
         self._access_log = access_log
-        self._erasing = asyncio.Lock()
+        self._reader = reader
+        self._erasing = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by room
 
     async def run(self) -> None:
         await asyncio.gather(self._keep_sweeping(), *map(self._keep_telling, self._gateways))
@@ -39,10 +48,8 @@ class Reconciler:
     async def tell(self, room: str) -> bool:
         """Whether the room's gateway now holds what the meetings say."""
         state = self._meetings.listening(room)
-        report, last = (
-            await self._gateways.ask("PUT", room, "listening", ListeningReport, state),
-            self.reports.get(room),
-        )
+        report = await self._gateways.ask("PUT", room, "listening", ListeningReport, state)
+        last = self.reports.get(room)
         if (meeting := self._meetings.latest(room)) and meeting.unconfirmed_stop is not None:
             meeting.stop_was_missed |= report is None or last is None or report.boot != last.boot
         if report is None:
@@ -67,25 +74,40 @@ class Reconciler:
     async def tell_the_nodes(self, room: str) -> bool:
         """As `tell`, but after a mute it also gives the nodes a moment to confirm."""
         give_up_at_s = time.monotonic() + _CONFIRM_WITHIN_S
-        while (
-            (is_told := await self.tell(room)) and self.reports[room].unmuted_nodes and time.monotonic() < give_up_at_s
-        ):
+        while await self.tell(room):
+            if not self.reports[room].unmuted_nodes or time.monotonic() > give_up_at_s:
+                return True
             await asyncio.sleep(_CONFIRM_EVERY_S)
-        return is_told
+        return False
 
     async def erase(self, meeting: Meeting) -> None:
         """Carries out its erasures. Raises InputError."""
-        async with self._erasing:
-            if not (erasures := list(meeting.erasures)):
-                return
-            now = time.time()
-            why: Literal["deleted", "expired"] = "expired" if meeting.expires_at < now else "deleted"
-            tombstones = [
-                Tombstone(it.start, it.stop or now, None if it.stream is None else int(it.stream), why)
-                for it in erasures
+        async with self._erasing[meeting.room]:
+            try:
+                await self._find_moments(meeting)
+            finally:  # the others need not wait for a voice that cannot be looked for
+                if erasures := [it for it in meeting.erasures if not it.is_voice]:
+                    why: Literal["deleted", "expired"] = "expired" if meeting.expires_at < time.time() else "deleted"
+                    tombstones = [
+                        Tombstone(it.start, it.stop, None if it.stream is None else int(it.stream), why)
+                        for it in erasures
+                    ]
+                    await self._delete(meeting.room, tombstones)
+                    done = set(erasures)
+                    meeting.erasures = [it for it in meeting.erasures if it not in done]
+
+    async def _find_moments(self, meeting: Meeting) -> None:
+        """They are noted on disk before a voice's own streams go, since only those streams can show them."""
+        while first := next((it for it in meeting.erasures if it.is_voice), None):
+            voice = [it for it in meeting.erasures if it.is_voice and it.stop == first.stop]
+            streams = [str(it.stream) for it in voice]
+            moments = (await self._reader.speech(meeting.room, Span(first.start, first.stop), streams)).moments
+            meeting.erased = Moments([*meeting.erased, *moments]).spans
+            meeting.erasures = [
+                *(Erasure(*moment) for moment in moments),
+                *(replace(it, is_voice=False) if it in voice else it for it in meeting.erasures),
             ]
-            await self._delete(meeting.room, tombstones)
-            del meeting.erasures[: len(erasures)]
+            await self._save(meeting)
 
     async def _keep_telling(self, room: str) -> None:
         while True:

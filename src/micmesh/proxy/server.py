@@ -19,6 +19,8 @@ from micmesh import vital
 from micmesh.archive.stores import Servers
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.admission import ATTEMPT, Admission
+from micmesh.proxy.archive_reader import ArchiveReader
+from micmesh.proxy.archivist_api import ArchivistApi
 from micmesh.proxy.attendee_process import AttendeeProcess
 from micmesh.proxy.captioning import Captioning
 from micmesh.proxy.connections import Acceptor, Seats, file_limit
@@ -73,14 +75,20 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
         for_attendees, for_children, for_staff = [stack.enter_context(bind(place)) for place in places]
         session = await stack.enter_async_context(aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)))
         gateways, clients = Gateways(venue.gateways, access.token, session), ChildClients(access.token, for_children)
-        reconciler = Reconciler(meetings, gateways, Servers(venue.archive_urls, venue.archive_token).delete, access_log)
+        archive = Servers(venue.archive_urls, venue.archive_token)
+        reader = ArchiveReader(venue.archive_urls, venue.archive_token, venue.recogniser)
+        reconciler = Reconciler(meetings, gateways, archive.delete, reader, access_log)
         options = ["--json", *(["--recogniser", venue.recogniser] if venue.recogniser else [])]
         recogniser = partial(clients.start, "captions", options=options, niceness=_RECOGNISER_NICENESS)
-        captioning = Captioning(gateways, meetings, recogniser, AttendeeProcess(for_attendees, access), access_log)
+        attendees = AttendeeProcess(for_attendees, access)
+        captioning = Captioning(gateways, meetings, recogniser, attendees, access_log, archive)
         meeting_api = MeetingApi(meetings, reconciler, gateways, for_attendees.getsockname()[1])
         endpoints = _Endpoints(venue, access.token, session, gateways, admission, meetings, meeting_api, captioning)
         output_api = OutputApi(gateways, meetings, reconciler, admission, clients)
-        routes = [route for api in (endpoints, meeting_api, output_api, token_api) for route in api.routes()]
+        archivist_api = ArchivistApi(meeting_api, archive, reader)
+        routes = [
+            route for api in (endpoints, meeting_api, archivist_api, output_api, token_api) for route in api.routes()
+        ]
         own = http_protocol(routes, access, admission.admit_request, admission.answered_request)
         router = Router(gateways, admission, await stack.enter_async_context(own))
         strangers = Seats(min(_MOST_STRANGERS, files // 4), oldest_leaves=True)
@@ -90,6 +98,7 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
             Acceptor(router.handle, strangers, None).serve(for_children),
             gateways.follow_the_leaders(),
             captioning.run(),
+            archivist_api.run(),
             access_log.run(),
         ):
             await reconciler.run()

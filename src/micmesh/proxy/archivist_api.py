@@ -1,0 +1,128 @@
+"""The endpoints with which an archivist reads and hears a meeting, and learns what erasing a talker would take."""
+
+import asyncio
+import math
+import time
+from dataclasses import dataclass, field
+
+from aiohttp import web
+
+from micmesh import vital
+from micmesh.archive.spans import Span
+from micmesh.archive.stores import Servers
+from micmesh.common import InputError
+from micmesh.proxy.archive_reader import ArchiveReader
+from micmesh.proxy.caption_board import Caption, Redaction
+from micmesh.proxy.meeting_api import MeetingApi, talker_in
+from micmesh.proxy.meetings import Meeting
+from micmesh.web.access import RefusalError
+from micmesh.web.server import json_response
+
+_LONGEST_CLIP_S = 60
+_READERS_AT_ONCE = 4
+_KEPT_S = 900.0  # a transcript stays in memory for so long after it was last asked for
+_TEND_EVERY_S = 0.2
+
+
+@dataclass
+class _Transcript:
+    meeting: Meeting
+    asked_at_s: float = 0.0
+    lines: list[Caption] = field(default_factory=list)
+    is_whole: bool = False
+    problem: str = ""
+
+    @property
+    def is_wanted(self) -> bool:
+        return not self.meeting.deleted and time.monotonic() < self.asked_at_s + _KEPT_S
+
+
+class ArchivistApi:
+    def __init__(self, meeting_api: MeetingApi, archive: Servers, reader: ArchiveReader) -> None:
+        self._meeting_api = meeting_api
+        self._archive = archive
+        self._reader = reader
+        self._readers = asyncio.Semaphore(_READERS_AT_ONCE)
+        self._transcripts: dict[str, _Transcript] = {}  # by meeting
+
+    def routes(self) -> list[web.RouteDef]:
+        meeting = "/v1/rooms/{room}/meetings/{meeting}"
+        return [
+            web.get(f"{meeting}/transcript", self._transcript),
+            web.get(f"{meeting}/talkers/{{talker}}/audio", self._audio),
+            web.get(f"{meeting}/talkers/{{talker}}/erasure", self._erasure),
+        ]
+
+    async def run(self) -> None:
+        """Makes the transcripts that are asked for, one at a time, since each takes a core."""
+        while True:
+            self._forget_the_unwanted()
+            if it := next((it for it in self._transcripts.values() if not (it.is_whole or it.problem)), None):
+                async with vital.alongside(self._transcribe(it)):
+                    while it.is_wanted and not (it.is_whole or it.problem):
+                        await asyncio.sleep(_TEND_EVERY_S)
+                        self._forget_the_unwanted()
+            await asyncio.sleep(_TEND_EVERY_S)
+
+    def _forget_the_unwanted(self) -> None:
+        self._transcripts = {id: it for id, it in self._transcripts.items() if it.is_wanted}
+
+    async def _transcribe(self, transcript: _Transcript) -> None:
+        try:
+            await self._reader.transcribe(transcript.meeting.room, transcript.meeting.span, transcript.lines)
+        except InputError as error:
+            transcript.problem = f"cannot make the transcript: {error}"
+        else:
+            transcript.is_whole = True
+
+    async def _transcript(self, request: web.Request) -> web.StreamResponse:
+        """It answers at once with what is ready. Whatever has been erased since that was made is left out."""
+        if (meeting := self._meeting_api.find(request)).state != "closed":
+            raise RefusalError(409, "the transcript is made once the meeting has ended")
+        await self._meeting_api.settle(meeting)
+        try:
+            redaction = Redaction(meeting, await self._archive.tombstones(meeting.room))
+        except InputError as error:
+            raise RefusalError(503, str(error)) from None
+        transcript = self._transcripts.setdefault(meeting.id, _Transcript(meeting))
+        transcript.asked_at_s = time.monotonic()
+        if transcript.problem:
+            raise RefusalError(503, self._transcripts.pop(meeting.id).problem)
+        transcript.lines[:] = [line for line in transcript.lines if not redaction.hides(line)]
+        lines = [(it.stream, it.start, it.end, it.text) for it in sorted(transcript.lines, key=lambda it: it.start)]
+        return json_response({"whole": transcript.is_whole, "lines": lines})
+
+    async def _audio(self, request: web.Request) -> web.StreamResponse:
+        talker = talker_in(meeting := self._meeting_api.find(request), request)
+        try:
+            start, stop = (float(request.query[name]) for name in ("start", "stop"))
+        except (KeyError, ValueError):
+            start = stop = math.nan
+        if not 0 < stop - start <= _LONGEST_CLIP_S or stop <= meeting.span.start or start >= meeting.span.stop:
+            raise RefusalError(
+                400, f"give start and stop as Unix times in the meeting, at most {_LONGEST_CLIP_S} s apart"
+            )
+        await self._meeting_api.settle(meeting)
+        span = Span(max(start, meeting.span.start), min(stop, meeting.span.stop))
+        try:
+            async with self._readers:
+                clip = await self._reader.clip(meeting.room, span, talker.streams)
+        except InputError as error:
+            raise RefusalError(503, str(error)) from None
+        return web.Response(body=clip, content_type="audio/wav", headers={"Cache-Control": "no-store"})
+
+    async def _erasure(self, request: web.Request) -> web.StreamResponse:
+        talker = talker_in(meeting := self._meeting_api.find(request), request)
+        try:
+            async with self._readers:
+                speech = await self._reader.speech(meeting.room, meeting.span, talker.streams)
+        except InputError as error:
+            raise RefusalError(503, str(error)) from None
+        own_s = sum(seconds for stream, seconds in speech.speech_s.items() if stream in talker.streams)
+        return json_response(
+            {
+                "own_s": round(own_s, 1),
+                "others_s": round(sum(speech.speech_s.values()) - own_s, 1),
+                "moments": speech.moments,
+            }
+        )
