@@ -42,11 +42,16 @@ def check_takeovers(record: Record, talkers: Mapping[str, int]) -> Iterator[Brea
 
 
 def check_joins(record: Record, orders: Orders, excused: Mapping[str, Frame], nodes: int) -> Iterator[Breach]:
-    """Whoever reads history may lack a moment that no living node could supply. The steady client may lack none."""
+    """The steady client may lack no moment. In history, a linked stream has each that a living node could supply."""
+    linked = _chains((link["stream"], link["as"]) for reading in record.live for link in reading.of("same_talker"))
 
     def is_owed(moment: Frame, reading: Reading) -> bool:
-        is_had = reading is record.live[0] or witnesses(record, nodes, moment.captured_at, math.inf)
-        return bool(is_had) and not (orders.may_erase(moment) or orders.nodes_may_lack(moment))
+        if orders.may_erase(moment) or orders.nodes_may_lack(moment):
+            return False
+        others = [it for it in reading.frames if it.stream in linked.get(moment.stream, ()) and not it.lost]
+        is_made_good = sum(_shared_s([moment], others)) >= moment.ends_at - moment.captured_at - _SEAM_S
+        is_had = bool(witnesses(record, nodes, moment.captured_at, math.inf))
+        return reading is record.live[0] or (is_had and not is_made_good)
 
     chains = set(_chains(record.takeovers.items()).values())
     for reading in (*record.live, record.archive):
@@ -61,11 +66,8 @@ def check_joins(record: Record, orders: Orders, excused: Mapping[str, Frame], no
             for one, other in combinations(sorted(chain), 2):
                 if (repeated_s := sum(_shared_s(streams[one], streams[other]))) > _LONGEST_REPEAT_S:
                     yield Breach("order_repeat", f"{reading.name}: {one} and {other} share {repeated_s:.2f} s")
-    linked = _chains((link["stream"], link["as"]) for reading in record.live for link in reading.of("same_talker"))
     for frame in (frame for frame in excused.values() if is_owed(frame, record.archive)):
-        others = [it for it in record.archive.frames if it.stream in linked.get(frame.stream, ()) and not it.lost]
-        if sum(_shared_s([frame], others)) < frame.ends_at - frame.captured_at - _SEAM_S:
-            yield Breach("saved_moment_missing", f"faults took {frame}, and no linked stream has its moment")
+        yield Breach("saved_moment_missing", f"faults took {frame}, and no linked stream has its moment")
 
 
 def _shared_s(frames: list[Frame], others: list[Frame]) -> Iterator[float]:

@@ -71,6 +71,14 @@ def archived_further(frames: int) -> MadeUpRun:
     return never_live(run, "0", range(SEAM, SEAM + frames))
 
 
+def fetched_again(linked: bool) -> MadeUpRun:
+    """Faults took the earlier stream's last frames, and a third stream has their moments."""
+    again = named("2", stream(0)[LAST.start : LAST.stop], epoch=2, degraded=True)
+    run = MadeUpRun(room(), taken_over(0).drafts + again, [KILL], other_events=[link("1", "0")], ends=False)
+    run.other_events += [link("2", "0") | {"takeover": False}] * linked
+    return unsaved(with_event(run, End(run.room, "2", len(LAST) - 1), 5), LAST)
+
+
 def saved_again(on: tuple[int, int], digest: str | None = None) -> MadeUpRun:
     run = taken_over()
     frame = run.archive[9]
@@ -118,6 +126,11 @@ CASES: dict[str, tuple[Callable[[], MadeUpRun], dict[str, int]]] = {
     "such frames, whose moment no living node had": (
         lambda: unsaved(taken_over(0, (KILL, wiped(EVERY_NODE))), LAST),
         {},
+    ),
+    "such frames, fetched again into a linked stream": (lambda: fetched_again(linked=True), {}),
+    "such frames, fetched again with no link": (
+        lambda: fetched_again(linked=False),
+        {"saved_moment_missing": 3, "order_gap": 1},
     ),
     "a copy on one keeper": (lambda: unsaved(taken_over(), LAST, (0,)), {"saved_live_not_archived": 3}),
     "a copy on a keeper that kept its disk": (

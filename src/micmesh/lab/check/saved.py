@@ -11,12 +11,12 @@ from micmesh.events import digest
 from micmesh.lab.check.archived import Archived
 from micmesh.lab.check.damage import Damage
 from micmesh.lab.check.findings import Findings
-from micmesh.lab.check.history import History, Stream, Table, joined
+from micmesh.lab.check.history import History, Stream, Table
 from micmesh.lab.check.labels import flag
 from micmesh.lab.check.run import Run
 from micmesh.lab.check.signals import Indices, Mask, chunks
 from micmesh.lab.check.sound import Sound
-from micmesh.lab.check.takeovers import LEAST_GAP_S, covered_s
+from micmesh.lab.check.takeovers import is_made_good
 
 _CLOCK_RESOLUTION_S = 2e-6  # times are logged to a microsecond
 
@@ -107,7 +107,8 @@ def check_saved(
         flag(findings, "saved_live_not_archived", stream, missing & ~may_lack)
         flag(findings, "saved_never_said", stream, unsaved & ~missing & damage.can_save)
         if may_lack.any() and damage.can_archive:
-            holes = may_lack & damage.recorded(sound.spans_s, np.inf) & ~_is_made_good(sound, history, sounds, archived)
+            holes = may_lack & damage.recorded(sound.spans_s, np.inf)
+            holes &= ~is_made_good(sound.spans_s, stream.id, history, sounds, archived)
             flag(findings, "saved_moment_missing", stream, holes, at_s=sound.timing.starts_s)
     return excused
 
@@ -143,11 +144,3 @@ def _may_lack(stream: Stream, missing: Mask, history: History, syncs: NDArray[np
         copies = own[(own["seq"] == frame["seq"]) & (own["digest"] == frame["digest"])]
         may_lack[row] = damage.excuses(frame["emitted_s"], replaced, copies, syncs)
     return may_lack
-
-
-def _is_made_good(sound: Sound, history: History, sounds: Mapping[str, Sound], archived: Archived) -> Mask:
-    """The frames whose moment the archive has in a linked stream."""
-    linked = joined(history.links + archived.links).get(sound.stream.id, frozenset()) - {sound.stream.id}
-    spans_s = [archived.spans_s(name, sounds.get(name))[~archived.frames(name)["lost"]] for name in linked]
-    covers_s = covered_s(sound.spans_s, np.concatenate([np.empty((0, 2)), *spans_s]))
-    return np.asarray(covers_s >= np.diff(sound.spans_s)[:, 0] - LEAST_GAP_S)

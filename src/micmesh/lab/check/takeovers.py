@@ -12,9 +12,10 @@ from micmesh.lab.check.damage import Damage
 from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.history import History, Takeover, joined
 from micmesh.lab.check.run import Fault
+from micmesh.lab.check.signals import Mask
 from micmesh.lab.check.sound import Sound
 
-LEAST_GAP_S = 0.032  # half a frame; anything less is a difference of clocks
+_LEAST_GAP_S = 0.032  # half a frame; anything less is a difference of clocks
 _LONGEST_REPEAT_S = 1.0
 _NOTICED_S = 5.0  # a gateway that still publishes this long after its fault has got over it
 _TELLING_S = 1.0  # of checked frames; with less, a stream of fallbacks only shows who else was speaking
@@ -37,7 +38,7 @@ def check_takeovers(history: History, sounds: Mapping[str, Sound], faults: list[
 def check_joins(
     history: History, sounds: Mapping[str, Sound], archived: Archived, damage: Damage, findings: Findings
 ) -> None:
-    """Promise 2 excuses a hole in the archive that no living node could have filled."""
+    """By promise 2, any linked stream may fill a hole in the archive, and one that no living node could is excused."""
     links = [(takeover.stream, takeover.earlier) for takeover in history.takeovers]
     for chain in set(joined(links).values()):
         live = {name: sounds[name].spans_s for name in sorted(chain) if name in sounds}
@@ -45,10 +46,21 @@ def check_joins(
     for chain in set(joined(links + archived.takeovers).values()) if damage.can_archive else ():
         kept = {name: archived.spans_s(name, sounds.get(name)) for name in sorted(chain) if name in archived.streams}
         holes_s = _holes_s(kept)
+        holes_s = holes_s[~is_made_good(holes_s, min(chain), history, sounds, archived)]
         _flag_seams(kept, holes_s[damage.recorded(holes_s, np.inf)], "archive", findings)
 
 
-def covered_s(spans_s: Floats, by_s: Floats) -> Floats:
+def is_made_good(
+    spans_s: Floats, stream: str, history: History, sounds: Mapping[str, Sound], archived: Archived
+) -> Mask:
+    """The spans whose sound the archive has, in a stream or in any that is linked to it."""
+    linked = joined(history.links + archived.links).get(stream, ())
+    kept_s = [archived.spans_s(name, sounds.get(name))[~archived.frames(name)["lost"]] for name in linked]
+    covered_s = _covered_s(spans_s, np.concatenate([np.empty((0, 2)), *kept_s]))
+    return np.asarray(covered_s >= np.diff(spans_s)[:, 0] - _LEAST_GAP_S)
+
+
+def _covered_s(spans_s: Floats, by_s: Floats) -> Floats:
     """How much of each span lies within any of some others."""
     if not len(by_s):
         return np.zeros(len(spans_s))
@@ -82,12 +94,12 @@ def _holes_s(streams: Mapping[str, Floats]) -> Floats:
     spans_s = np.concatenate([np.empty((0, 2)), *streams.values()])
     spans_s = spans_s[np.argsort(spans_s[:, 0])]
     between_s = np.stack([np.maximum.accumulate(spans_s[:-1, 1]), spans_s[1:, 0]], axis=1)
-    return np.asarray(between_s[between_s[:, 1] - between_s[:, 0] > LEAST_GAP_S])
+    return np.asarray(between_s[between_s[:, 1] - between_s[:, 0] > _LEAST_GAP_S])
 
 
 def _flag_seams(streams: Mapping[str, Floats], holes_s: Floats, where: str, findings: Findings) -> None:
     for start_s, stop_s in holes_s.round(3).tolist():
         findings.add("order_gap", streams=list(streams), where=where, at_s=start_s, until_s=stop_s)
     for one, other in combinations(streams, 2):
-        if (repeated_s := covered_s(streams[one], streams[other]).sum()) > _LONGEST_REPEAT_S:
+        if (repeated_s := _covered_s(streams[one], streams[other]).sum()) > _LONGEST_REPEAT_S:
             findings.add("order_repeat", streams=[one, other], where=where, repeated_s=round(float(repeated_s), 3))
