@@ -62,6 +62,7 @@ paths:
       summary: Every stream of a room, with labels (WebSocket).
       parameters:
         - { name: from, in: query, description: "STREAM:SEQ,... to resume at; empty for the whole history.", schema: { type: string } }
+        - { name: signal, in: query, description: "The clear signal, in place of the streams.", schema: { enum: [clear] } }
       responses: &websocket
         "101": { description: A WebSocket. }
         default: *refused

@@ -54,6 +54,15 @@ class Frame(_Tagged, frozen=True, tag="frame"):
         )
 
 
+class Clear(Frame, frozen=True, tag="clear"):
+    """A frame of the clear signal: the same talker with no guard and no late echoes. It is never saved.
+
+    Its labels are those of the stream's own frame, and its digest covers its own audio.
+    """
+
+    stand_in: bool = False  # no clear audio was made or came in time, so this is the stream's own
+
+
 class Saved(_Tagged, frozen=True, tag="saved"):
     stream: str
     seq: int
@@ -115,11 +124,11 @@ class Gap(_Tagged, frozen=True, tag="gap"):
         return [msgspec.structs.replace(self, last=other.last)] if joins else [self, other]
 
 
-Event: TypeAlias = Frame | Saved | Groups | End | SameTalker | Gap
+Event: TypeAlias = Frame | Clear | Saved | Groups | End | SameTalker | Gap
 
 _encode = msgspec.json.Encoder().encode
 _decode = msgspec.json.Decoder(Event).decode
-_decode_frame = msgspec.json.Decoder(Frame).decode
+_decode_frame = msgspec.json.Decoder(Frame | Clear).decode
 
 
 def to_audio(waveform: NDArray[np.floating]) -> bytes:
@@ -155,7 +164,7 @@ def from_message(message: bytes | str) -> Event:
             event: Event = _decode(message)
             return event
         header, _, audio = message.partition(b"\n")
-        frame = _decode_frame(header)
+        frame: Frame = _decode_frame(header)
     except MALFORMED as error:
         raise ValueError(f"not an event: {error}") from error
     if len(audio) not in (0, 2 * frame.samples):

@@ -7,12 +7,13 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from micmesh.common import RATE_HZ
-from micmesh.events import Groups
+from micmesh.events import Clear, Groups
 from micmesh.lab.check import sound
 from micmesh.lab.check.report import check_run
+from micmesh.lab.runs.run_writer import RunWriter
 from micmesh.lab.scene import Scene
 from tests.check.made_up import STARTED_AT, Draft, MadeUpRun, drafts, drifting, fault, small_room
 
@@ -322,3 +323,15 @@ def test_word_errors_count_a_missing_talker_and_a_double(tmp_path: Path) -> None
     assert twice["talker_wer"] > once["wer"] + 0.6 < twice["wer"]
     assert once["gated_wer"] == once["talker_wer"] == once["wer"] == twice["gated_wer"]
     assert MadeUpRun(scene, []).report(tmp_path / "never", words=True)["wer"] == 1
+
+
+def test_a_clear_frame_is_late_by_its_own_receipt_and_so_is_one_that_never_came(tmp_path: Path) -> None:
+    run = MadeUpRun(room(), cleaned(0))
+    assert run.report(tmp_path)["clear_late_share"] is None
+    with RunWriter(tmp_path, clear=True) as writer:
+        for draft in (draft for draft in run.drafts if draft.seq % 10):
+            clear = Clear(**asdict(draft.event(run.room)), stand_in=draft.seq % 10 > 6)
+            writer.write(clear, STARTED_AT + draft.true_s + (0.26 if draft.seq % 10 == 1 else 0.24))
+    report = check_run(tmp_path, html=False)
+    assert report["late_share"] == 0
+    assert (report["clear_late_share"], report["clear_stand_in_share"]) == pytest.approx((0.2, 0.3), abs=0.02)

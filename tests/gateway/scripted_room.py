@@ -20,11 +20,14 @@ from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import TAIL_BATCHES, Recent, extent_up_to
+from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.listening import ListeningAnnouncer
+from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import ListeningState, Muted
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.proxy.server import Venue, serve_proxy
 from micmesh.web.access import Access
@@ -66,6 +69,8 @@ class ScriptedRoom:
         self._next_seq: dict[str, int] = {}
         self._epoch = 0
         self._unstored: list[Event] = []
+        link = Link(GATEWAY_ID, self.keys, Random(0))
+        self.clear = ClearFrames(link, Timekeeper(link, Random(0)), PlanFollower(link), RepairBudget())
         self.restart()
 
     def restart(self, tail_batches: int = TAIL_BATCHES) -> None:
@@ -152,7 +157,7 @@ class ScriptedRoom:
 
     @asynccontextmanager
     async def serving(self, access: Access) -> AsyncIterator[None]:
-        api = LiveApi(self.name, self.recent, self.monitor, lambda: nullcontext(self), lambda: self.now)
+        api = LiveApi(self.name, self.recent, self.monitor, lambda: nullcontext(self), lambda: self.now, self.clear)
         routes = [*api.routes(), *listening_routes(self.name, self.listening, self.recent, time.time)]
         async with http_protocol(routes, access) as protocol, listening(protocol, access):
             yield

@@ -20,7 +20,7 @@ FAULTS = """fault = [
 
 def test_kills_and_pauses_strike_real_processes_and_the_run_is_recorded(tmp_path: Path) -> None:
     run = tmp_path / "run"
-    with launched(write_scenario(tmp_path, f"duration_s = 12\n{FAULTS}"), "--out", run) as launcher:
+    with launched(write_scenario(tmp_path, f"duration_s = 12\n{FAULTS}"), "--clear", "--out", run) as launcher:
         wait_for_line(launcher, "kill 1")
         family = psutil.Process(launcher.pid).children(recursive=True)
         assert launcher.wait() == 0
@@ -28,6 +28,9 @@ def test_kills_and_pauses_strike_real_processes_and_the_run_is_recorded(tmp_path
 
     record = manifest(run)
     assert record["crashes"] == []
+    assert [event["seq"] for event in log(run, "clear") if event["type"] == "clear"] == [
+        event["seq"] for event in log(run, "events") if event["type"] == "frame"
+    ]
     killed, paused, gone = record["faults"]
     assert (killed["nodes"], paused["nodes"], gone["nodes"], gone["until"]) == ([1], [2], [3], None)
     clocks = {node: [entry for entry in log(run, "clocks") if entry["node"] == node] for node in range(6)}

@@ -21,13 +21,16 @@ def contents(run: Path) -> dict[Path, bytes]:
 def test_a_seed_gives_the_same_bytes_alone_or_beside_another_room(tmp_path: Path) -> None:
     scenario = write_scenario(tmp_path, f"duration_s = 8\n{FAULTS}")
     for out in ("first", "second"):
-        assert main(["run", scenario, "--virtual", "--out", str(tmp_path / out)]) == 0
+        assert main(["run", scenario, "--virtual", "--clear", "--out", str(tmp_path / out)]) == 0
     assert contents(tmp_path / "first") == contents(tmp_path / "second")
     alone = log(tmp_path / "first", "events")
     assert {event["type"] for event in alone} == {"frame", "saved", "groups", "end"}
+    clear, frames = log(tmp_path / "first", "clear"), [event for event in alone if event["type"] == "frame"]
+    places = [[(it["stream"], it["seq"]) for it in each if "digest" in it] for each in (clear, frames)]
+    assert places[0] == places[1] and any(event.get("stand_in") is False for event in clear)
 
     scenario = write_scenario(tmp_path, f"duration_s = 8\n{FAULTS}", '[[room]]\nname = "b"\nnodes = 2\ntalkers = 0')
-    assert main(["run", scenario, "--virtual", "--out", str(tmp_path / "pair")]) == 0
+    assert main(["run", scenario, "--virtual", "--clear", "--out", str(tmp_path / "pair")]) == 0
     assert [event for event in log(tmp_path / "pair", "events") if event["room"] == "aspen"] == alone
     assert [fault["room"] for fault in manifest(tmp_path / "pair")["faults"]] == ["aspen", "b"] * 2
 

@@ -104,11 +104,17 @@ def test_ffmpeg_opens_the_mix_a_talker_and_a_channel_as_ogg_opus(monkeypatch: py
             while len((await owner.request("GET", "rooms", "aspen", "outputs"))["streams"]) < 2:
                 await asyncio.sleep(0.02)
             await owner.request("PATCH", *path, body={"channel": 5})
-            sources = "mix", "talker-1", "channel-5", "channel-2"
+            sources = "mix", "talker-1", "channel-5", "channel-2", "talker-1-clear"
             heard = await asyncio.gather(
                 *(record(f"{url}/v1/rooms/aspen/outputs/{it}.ogg?token={token}") for it in sources)
             )
-            assert list(map(carries, heard)) == [[True, True], [True, False], [False, True], [False, False]]
+            assert list(map(carries, heard)) == [
+                [True, True],
+                [True, False],
+                [False, True],
+                [False, False],
+                [True, False],
+            ]
             await until_nobody_listens(room)
 
     asyncio.run(story())

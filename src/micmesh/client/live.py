@@ -35,22 +35,25 @@ class Client:
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._patience_s = patience_s
 
-    async def frames(self, room: str, *, from_start: bool = False) -> AsyncGenerator[Frame, None]:
-        """Every stream of a room, in order, until the room closes. Only frames that a `Gap` stands for are missing."""
-        async with aclosing(self.events(room, from_start=from_start)) as events:
+    async def frames(self, room: str, *, from_start: bool = False, clear: bool = False) -> AsyncGenerator[Frame, None]:
+        """Every stream of a room, in order, until the room closes. Only frames that a `Gap` stands for are missing.
+
+        With `clear`, they are the clear signal's: better for listeners and recognisers, but never saved.
+        """
+        async with aclosing(self.events(room, from_start=from_start, clear=clear)) as events:
             async for event in events:
                 if isinstance(event, Frame):
                     yield event
 
-    async def events(self, room: str, *, from_start: bool = False) -> AsyncGenerator[Event, None]:
+    async def events(self, room: str, *, from_start: bool = False, clear: bool = False) -> AsyncGenerator[Event, None]:
         """As `frames`, with the `saved`, `groups`, `end` and `gap` events too."""
-        progress = Progress(from_start)
+        progress, signal = Progress(from_start), {"signal": "clear"} if clear else {}
         clock = asyncio.get_running_loop().time
         give_up_at = clock() + _FIRST_CONTACT_S
         async with self._session() as session:
             while True:
                 try:
-                    async with await self._connect(session, room, progress) as socket:
+                    async with await self._connect(session, room, progress.query() | signal) as socket:
                         give_up_at = math.inf
                         async for message in socket:
                             if message.type is aiohttp.WSMsgType.ERROR:
@@ -88,9 +91,9 @@ class Client:
                 file.write(chunk)
 
     async def _connect(
-        self, session: aiohttp.ClientSession, room: str, progress: Progress
+        self, session: aiohttp.ClientSession, room: str, query: Mapping[str, str]
     ) -> aiohttp.ClientWebSocketResponse[bool]:
-        url = self._url.joinpath("v1", "rooms", room, "live").with_query(progress.query())
+        url = self._url.joinpath("v1", "rooms", room, "live").with_query(query)
         try:
             async with asyncio.timeout(_HANDSHAKE_S):
                 return await session.ws_connect(url, heartbeat=_QUIET_S)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
+from micmesh.events import Clear, End, Event, Frame, Gap, Groups, SameTalker, Saved
 
 _FINISHED_STREAMS_NAMED = 32  # older ones lie too far back for a resume to meet, and would only lengthen the URL
 
@@ -19,6 +19,8 @@ class Progress:
     def record(self, event: Event) -> bool:
         """Returns whether the event is new. A frame always counts as new, so that the client hides no server fault."""
         match event:
+            case Clear():
+                self._next_seq[event.stream] = event.seq + 1
             case Frame():
                 self._next_seq[event.stream] = event.seq + 1
                 self._unsaved[event.stream].add(event.seq)

@@ -22,7 +22,7 @@ from micmesh import vital
 from micmesh.client import Client
 from micmesh.client.asr import load_recogniser
 from micmesh.client.captions import Caption, WebVtt, caption
-from micmesh.commands.connecting import add_client_arguments, client_from
+from micmesh.commands.connecting import add_clear, add_client_arguments, client_from
 from micmesh.common import InputError
 
 _NAMES_EVERY_S = 0.5
@@ -34,6 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print lines of JSON, unfinished phrases too")
     parser.add_argument("--threads", type=int, default=3, help="talkers to recognise at once (default: %(default)s)")
     parser.add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
+    add_clear(parser, default=True)
     add_client_arguments(parser)
 
 
@@ -47,7 +48,7 @@ def run(arguments: argparse.Namespace) -> int:
         except OSError as error:
             raise InputError(f"cannot create {arguments.vtt}: {error.strerror}; give --vtt a new file") from error
         show = _print_json if arguments.json else _Screen(names).show
-        events = client.events(arguments.room)
+        events = client.events(arguments.room, clear=arguments.clear)
 
         async def caption_by_name() -> None:
             chores = [] if arguments.json and not subtitles else [_follow_names(client, arguments.room, names)]

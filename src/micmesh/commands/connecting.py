@@ -22,6 +22,11 @@ def add_ungated(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--ungated", action="store_true", help=meaning)
 
 
+def add_clear(parser: argparse.ArgumentParser, *, default: bool) -> None:
+    meaning = "use the clear signal, which has no guard and no late echoes, and not the stream that is archived"
+    parser.add_argument("--clear", action=argparse.BooleanOptionalAction, default=default, help=meaning)
+
+
 def client_from(arguments: argparse.Namespace) -> Client:
     return Client(arguments.url, arguments.token)
 

@@ -18,7 +18,7 @@ from contextlib import aclosing, suppress
 import uvloop
 
 from micmesh.client import Client
-from micmesh.commands.connecting import add_client_arguments, add_ungated, client_from
+from micmesh.commands.connecting import add_clear, add_client_arguments, add_ungated, client_from
 from micmesh.common import InputError
 from micmesh.events import End, Frame
 from micmesh.gate import Gate
@@ -28,15 +28,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room")
     parser.add_argument("stream", nargs="?")
     add_ungated(parser)
+    add_clear(parser, default=False)
     add_client_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    uvloop.run(_listen(client_from(arguments), arguments.room, arguments.stream, gated=not arguments.ungated))
+    client, gated = client_from(arguments), not arguments.ungated
+    uvloop.run(_listen(client, arguments.room, arguments.stream, gated=gated, clear=arguments.clear))
     return 0
 
 
-async def _listen(client: Client, room: str, stream: str | None, *, gated: bool) -> None:
+async def _listen(client: Client, room: str, stream: str | None, *, gated: bool, clear: bool) -> None:
     live = {entry["stream"]: entry["nodes"] for entry in (await client.status(room))["streams"]}
     meetings = {room: {"state": "open"}}
     with suppress(InputError):  # a gateway's own address has no list of rooms
@@ -52,14 +54,14 @@ async def _listen(client: Client, room: str, stream: str | None, *, gated: bool)
     if sys.stdout.isatty():
         raise InputError("this writes raw audio; pipe it, for one into `ffplay -f s16le -ar 16000 -`")
     with suppress(BrokenPipeError):
-        async with aclosing(_frames(client, room, stream, gated=gated)) as frames:
+        async with aclosing(_frames(client, room, stream, gated=gated, clear=clear)) as frames:
             async for frame in frames:
                 await asyncio.to_thread(os.write, sys.stdout.fileno(), frame.pcm)
 
 
-async def _frames(client: Client, room: str, stream: str, *, gated: bool) -> AsyncGenerator[Frame]:
+async def _frames(client: Client, room: str, stream: str, *, gated: bool, clear: bool) -> AsyncGenerator[Frame]:
     gate = Gate()
-    async with aclosing(client.events(room)) as events:
+    async with aclosing(client.events(room, clear=clear)) as events:
         async for event in events:
             if isinstance(event, End) and event.stream == stream:
                 break

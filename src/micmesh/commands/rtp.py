@@ -1,8 +1,8 @@
 """Sends a room to a mixing desk as RTP: 24-bit PCM at 48 kHz, with up to eight sources as its channels.
 
 A SOURCE is mix, talker-N, or channel-1 to channel-16; the default is the first eight channels. With -ungated after its
-name, it is not muted between turns. The receiver opens the SDP file.
-This is not yet AES67, which needs PTP. docs/outputs.md is the guide.
+name, it is not muted between turns. With -clear (mix-clear), it has no guard and no late echoes.
+The receiver opens the SDP file. This is not yet AES67, which needs PTP. docs/outputs.md is the guide.
 
 examples:
   micmesh rtp aspen --to 239.69.0.1:5004 --sdp aspen.sdp
@@ -21,7 +21,7 @@ from micmesh import vital
 from micmesh.client import Client
 from micmesh.commands.connecting import add_client_arguments, client_from
 from micmesh.common import InputError
-from micmesh.outputs.desk import Desk, require_source
+from micmesh.outputs.desk import Desk, is_clear, require_source
 from micmesh.outputs.rtp import MOST_CHANNELS, MULTICAST_TTL, Packetiser, describe
 
 
@@ -38,6 +38,8 @@ def run(arguments: argparse.Namespace) -> int:
     sources, client = list(map(require_source, arguments.sources)), client_from(arguments)
     if len(sources) > MOST_CHANNELS:
         raise InputError(f"one RTP stream carries {MOST_CHANNELS} sources; start a second for the rest")
+    if len({*map(is_clear, sources)}) > 1:
+        raise InputError("one RTP stream carries clear sources or the others; start a second for the rest")
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
         host, _, port = arguments.to.rpartition(":")
         try:
@@ -63,6 +65,6 @@ async def _serve(client: Client, room: str, sources: Sequence[str], sender: sock
                     with contextlib.suppress(OSError):  # the receiver may come and go
                         sender.send(packet)
 
-    desk = Desk(client, room)
+    desk = Desk(client, room, clear=is_clear(sources[0]))
     async with vital.alongside(send()):
         await desk.run()

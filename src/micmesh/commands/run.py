@@ -33,6 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--noises", type=Path, metavar="DIR", help="recorded noises, as KIND/*.ogg (default: made-up ones)")
     add("--port", type=int, help="of the live API and the page (default: any that is free)")
     add("--virtual", action="store_true", help="run on virtual time: the same bytes for the same seed")
+    add("--clear", action="store_true", help="also ask for the clear signal, and record it in RUN/clear")
     add_caution(parser)
     add("--disks", type=Path, metavar="DIR", help="where nodes and the archive keep their data (default: RUN/disks)")
     add = parser.add_argument_group("several machines, numbered from 0").add_argument
@@ -54,7 +55,7 @@ def run(arguments: argparse.Namespace) -> int:
     if not arguments.virtual and placement is None:
         require_free(arguments.port)
     scenes = render(scenario, arguments.speech, placement.rooms_here if placement else None, arguments.noises)
-    job = Job(scenario, scenes, settings, arguments.out)
+    job = Job(scenario, scenes, settings, arguments.out, arguments.clear)
     if arguments.virtual:
         return summarise(run_virtual(job), job.folder)
     placement = placement or on_one_machine(scenario, arguments.port)

@@ -58,7 +58,7 @@ async def serve(
     recent = Recent()
     monitor = Monitor(room, core.link, recent, core.alarms)
     core.observers.append(monitor.receive)
-    api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s)
+    api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s, core.clear)
     fleet = FleetApi(Registrar(keys, SystemRandom()), lobby, monitor, devices.clock.now_s)
 
     async def tell_term(_: web.Request) -> web.StreamResponse:

@@ -18,9 +18,9 @@ class RepairBudget:
     def __init__(self) -> None:
         self.rtt = RttEstimator()
         self.is_short = False  # repairs have been using all that they may
+        self.live_kbps = 0.0  # all traffic but repairs
         self._use = 0.0
         self._bearable_kbps = float(_MOST_KBPS)  # halves while there is a queue, since the channel may have shrunk
-        self._live_kbps = 0.0
         self._free_at_s = -math.inf
         self._measured_at_s = -math.inf
         self._sent_bytes = 0
@@ -34,7 +34,7 @@ class RepairBudget:
     @property
     def has_spare_air(self) -> bool:
         """Whether there is room for protection that is sent ahead of any loss."""
-        return self._live_kbps < _ROOMY_KBPS and self.rtt.median_s < _ROOMY_RTTS * self.rtt.clear_s
+        return self.live_kbps < _ROOMY_KBPS and self.rtt.median_s < _ROOMY_RTTS * self.rtt.clear_s
 
     def spend(self, size: int, now_s: float) -> None:
         """Counts a repair and its answers. A negative size gives back what was set aside and not needed."""
@@ -47,7 +47,7 @@ class RepairBudget:
             own_kbps = (sent_bytes - self._sent_bytes - self._spent_bytes) / _BYTES_PER_KBIT / span_s
             self._use += 0.5 * (min(self._spent_bytes / span_s / self._bytes_per_s, 1) - self._use)
             self.is_short = self._use > (0.35 if self.is_short else 0.6)
-            self._live_kbps += 0.4 * (nodes_kbps + own_kbps - self._live_kbps)
+            self.live_kbps += 0.4 * (nodes_kbps + own_kbps - self.live_kbps)
             regained_kbps = min(self._bearable_kbps + _REGAINED_KBPS_A_SECOND * span_s, _MOST_KBPS)
             self._bearable_kbps = (
                 max(self._bearable_kbps / 2, _CONGESTED_KBPS) if self.rtt.is_congested else regained_kbps
@@ -56,4 +56,4 @@ class RepairBudget:
 
     @property
     def _bytes_per_s(self) -> float:
-        return _BYTES_PER_KBIT * min(max(_CEILING_KBPS - self._live_kbps, _LEAST_KBPS), self._bearable_kbps)
+        return _BYTES_PER_KBIT * min(max(_CEILING_KBPS - self.live_kbps, _LEAST_KBPS), self._bearable_kbps)

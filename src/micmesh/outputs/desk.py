@@ -17,7 +17,8 @@ from micmesh.outputs.mixer import BLOCK, Mixer, soft_clip
 CHANNELS = 16
 
 _UNGATED = "-ungated"  # after a source's name, this leaves its streams open between their talkers' turns
-_SOURCE = re.compile(rf"(mix|talker-[1-9][0-9]{{0,3}}|channel-([1-9]|1[0-6]))({_UNGATED})?")
+_CLEAR = "-clear"  # and this, before it, takes them from the clear signal
+_SOURCE = re.compile(rf"(mix|talker-[1-9][0-9]{{0,3}}|channel-([1-9]|1[0-6]))({_CLEAR})?({_UNGATED})?")
 _BACKLOG_BLOCKS = 100
 _ROUTING_EVERY_S = 1.0
 _ROUTING_SOONEST_S = 0.1
@@ -29,21 +30,30 @@ def require_source(source: str) -> str:
     return source
 
 
+def is_clear(source: str) -> bool:
+    return _CLEAR in source
+
+
 class Desk:
-    def __init__(self, client: Client, room: str) -> None:
+    """Has either the clear sources or the others."""
+
+    def __init__(self, client: Client, room: str, *, clear: bool = False) -> None:
+        self._clear = clear
         self._client = client
         self._room = room
         self._now_s = asyncio.get_running_loop().time
-        now_s = self._now_s()
-        self._mixers = {"": Mixer(now_s), _UNGATED: Mixer(now_s, gated=False)}  # by suffix; they keep the same time
+        self._mixers: dict[str, Mixer] = {}  # by suffix; they keep the same time
         self._routing: dict[str, list[str]] = {}  # by stream: the sources that carry it, besides the mix
         self._met_new_stream = asyncio.Event()
         self._taps: dict[asyncio.Queue[Samples], Sequence[str]] = {}
+        self._is_tapped, self._is_untapped = asyncio.Event(), asyncio.Event()
 
     async def run(self) -> None:
         """Until the room closes. Raises InputError if it is refused."""
+        now_s = self._now_s()
+        self._mixers = {"": Mixer(now_s), _UNGATED: Mixer(now_s, gated=False)}
         async with vital.alongside(self._keep_routing(), self._play()):
-            async for event in self._client.events(self._room):
+            async for event in self._client.events(self._room, clear=self._clear):
                 if isinstance(event, Frame):
                     now_s = self._now_s()
                     for mixer in self._mixers.values():
@@ -55,14 +65,27 @@ class Desk:
                     for mixer in self._mixers.values():
                         mixer.end(event.stream)
 
+    async def run_while_tapped(self) -> None:
+        """For ever. It follows the room only while it has an output."""
+        while await self._is_tapped.wait():
+            async with vital.alongside(self.run()):
+                await self._is_untapped.wait()
+
     @contextlib.contextmanager
     def tap(self, sources: Sequence[str]) -> Iterator[asyncio.Queue[Samples]]:
         """Blocks of (source, sample). An output that falls 2 s behind loses its oldest, and holds up no other."""
-        self._taps[blocks := asyncio.Queue[Samples](_BACKLOG_BLOCKS)] = sources
+        self._taps[blocks := asyncio.Queue[Samples](_BACKLOG_BLOCKS)] = [it.replace(_CLEAR, "") for it in sources]
+        self._note_taps()
         try:
             yield blocks
         finally:
             del self._taps[blocks]
+            self._note_taps()
+
+    def _note_taps(self) -> None:
+        true, false = (self._is_tapped, self._is_untapped) if self._taps else (self._is_untapped, self._is_tapped)
+        true.set()
+        false.clear()
 
     async def _play(self) -> None:
         while True:

@@ -27,6 +27,7 @@ _TIMEOUT_S = TIMEOUT_RTTS * RTT_S
 RECORDED_AGE_S = 2 * SLOT_S - FRAME_OFFSET / RATE_HZ
 NEXT_RECORDED_AGE_S = RECORDED_AGE_S + SLOT_S
 EMIT_BY_S = DEADLINE_S - _CLIENT_S  # a head's frame that is not published by then is replaced by a degraded one
+CLEAR_DUE_S = DEADLINE_S - 0.025  # then the promised frame stands in for a clear one that has not come
 LIVE_AGE_S = DEADLINE_S + 0.05  # an older frame is late whatever is done, so nothing hurries for it
 
 # The gateway falls back one timeout before a due age, within (earliest, latest) bounds.

@@ -70,6 +70,7 @@ class WienerFilter:
         self.trace: Trace | None = None
         self._seen: Observation | None = None
         self._has_unlearned_frame = False
+        self._post_filtered: dict[int, tuple[int, Floats, Spectra]] = {}  # by talker: row of the fit, gains, voice
         # By source, and not divided by the room's level: each part's last power; the mean power; the last reference's.
         self._past: Floats = np.zeros((0, len(PARTS) + 2, BINS), np.float32)
         self._chances: Floats = np.zeros((0, 2), np.float32)
@@ -135,6 +136,20 @@ class WienerFilter:
             self.model.learned_frames[[*wanted]],
         )
 
+    def filter_also(self, talker: int, spectra: Spectra) -> tuple[Spectra, Spectra] | None:
+        """A talker's voice in the latest frame, and what that frame's filter makes of other `spectra` (mic, bin).
+
+        None if the talker was silent, or if the filter has since learned from the frame, and so is no longer the same.
+        """
+        if not (self._has_unlearned_frame and self.trace and talker in self._post_filtered):
+            return None
+        (row, gains, voice), seen, reference = self._post_filtered[talker], self.trace.seen, self.references[talker]
+        frame = spectra * (seen.present[:, None] / seen.amplitude)
+        other, whitened = self.model.apply(self.trace.fit, row, frame)
+        own = whitened * (seen.present[reference] / self.trace.fit.precision[row])
+        # The first solve's filter is not kept, so the second's stands in for it.
+        return voice * seen.amplitude, post_filter(np, gains, other, frame[reference], other, own) * seen.amplitude
+
     def learn(self) -> None:
         """Learns from the latest frame, unless that is done."""
         if not (self._has_unlearned_frame and self.trace):
@@ -182,6 +197,7 @@ class WienerFilter:
         )
         by_bin = np.moveaxis(gains, -1, 0)[..., CELL_OF_BIN]
         voices = post_filter(np, by_bin, fit.voices[rows], at_reference, first, self.innovation(fit, rows))
+        self._post_filtered = dict(zip(talkers, zip(rows, by_bin.swapaxes(0, 1), voices, strict=True), strict=True))
         weights, low = seen.level * JUDGED, self.model.bands[0]
         mic_snr = np.zeros((len(rows), 2), np.float32)
         for snr, row, talker in zip(mic_snr, rows, talkers, strict=True):

@@ -100,6 +100,18 @@ class SpatialModel:
         parts = self.bands[band].covariances.spread(fit.sources[row], solution.whitened)
         return np.asarray((parts * solution.power[:, row, None]).sum(0))
 
+    def apply(self, fit: Fit, row: int, frame: Spectra) -> tuple[Spectra, Spectra]:
+        """What the last solve's filter for one source makes of another frame: its `voices`, and its `whitened`."""
+        source, voices, at_reference = fit.sources[row], [], []
+        for band, solution in zip(self.bands, fit.bands, strict=True):
+            whitened, reference = (
+                band.covariances.whiten(frame[band.mics, band.bins]),
+                band.covariances.references[source],
+            )
+            voices.append((band.covariances.spread(source, whitened)[:, reference] * solution.power[:, row]).sum(0))
+            at_reference.append(whitened[reference])
+        return np.concatenate(voices), np.concatenate(at_reference)
+
     def learn(self, fit: Fit, learning: NDArray[np.bool_], amplitude: Floats, present: NDArray[np.bool_]) -> None:
         """Learns some of the last fit's sources, and updates the one that has waited longest.
 

@@ -16,7 +16,7 @@ from micmesh.dsp.mwf.normaliser import GainNormaliser
 from micmesh.dsp.mwf.risk_features import RiskFeatures
 from micmesh.dsp.mwf.windows import Windows
 from micmesh.dsp.primitives.stft import OVERLAP
-from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples
+from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples, Spectra
 
 Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream, then node: delay and strength
 
@@ -45,6 +45,7 @@ class Separator:
         self._outputs: dict[int, _Output] = {}
         self._paths: Paths = {}
         self._unheard_slots = np.zeros(0, int)
+        self._channel_gains = np.zeros(0, np.float32)
         self.gains: Floats = np.zeros(0, np.float32)  # by which each talker's reference was scaled in the last frame
 
     def arrange(self, channels: Sequence[Channel], talkers: Mapping[int, Channel], wanted: Collection[int]) -> None:
@@ -83,6 +84,22 @@ class Separator:
         risks = self.filter.network.risks([*map(self._source_of, self._outputs)], np.array(features))
         parts = zip(self._outputs, synthesise(found.voices), risks, strict=True)
         return {stream: self._filtered(stream, samples, Outlook.read(risk), used) for stream, samples, risk in parts}
+
+    def heard(self) -> tuple[Sequence[Channel], Samples]:
+        """The channels, and the two blocks of each that the last `push` saw, with zeros for one that was lost."""
+        return self._channels, self._windows.arrived_samples
+
+    def filter_also(self, windows: Samples, streams: Collection[int]) -> dict[int, tuple[Spectra, Spectra]]:
+        """For each of these streams whose talker sounded: the last window's voice, and other `windows` filtered alike.
+
+        `windows` has a row for each channel. Call it between a `push` that filtered those streams and `learn`.
+        """
+        spectra, sources = analyse(windows * self._channel_gains[:, None]), {s: self._source_of(s) for s in streams}
+        return {
+            stream: (pair[0] / self.gains[source], pair[1] / self.gains[source])
+            for stream, source in sources.items()
+            if (pair := self.filter.filter_also(source, spectra))
+        }
 
     def learn(self) -> None:
         """The work that can wait until the frame is sent. The next `push` does it if nobody has."""
@@ -144,7 +161,7 @@ class Separator:
         with np.errstate(all="ignore"):
             found = self.filter.separate(spectra, present, wanted)
         if np.isfinite(found.voices.sum() + found.activity.sum()):
-            self.gains = gains[self._references]
+            self._channel_gains, self.gains = gains, gains[self._references]
             undo = 1 / self.gains[wanted, None]
             return found._replace(
                 voices=found.voices * undo, references=found.references * undo, error=found.error * undo[:, 0] ** 2

@@ -19,6 +19,11 @@ class Windows:
         """(row, sample). Where a block did not arrive, an older one is still there."""
         return self._blocks.reshape(len(self._blocks), -1)
 
+    @property
+    def arrived_samples(self) -> Samples:
+        """(row, sample), with zeros where a block did not arrive."""
+        return (self._blocks * self._arrived[..., None]).reshape(len(self._blocks), -1)
+
     def rearrange(self, rows: list[int]) -> None:
         """Takes each channel's former row, or -1 if it is new."""
         self._blocks = np.pad(self._blocks, ((0, 1), (0, 0), (0, 0)))[rows]

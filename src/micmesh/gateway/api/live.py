@@ -13,10 +13,12 @@ from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Event, Frame, to_audio, to_message
 from micmesh.gateway.api.catch_up import CatchUp
+from micmesh.gateway.api.clear import clear_runs
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed, Past
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.versions import as_sent
 from micmesh.web.access import HISTORY_FROM, TOO_SLOW, DropError, RefusalError
 from micmesh.web.server import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
@@ -40,10 +42,12 @@ class LiveApi:
         monitor: Monitor,
         open_past: Callable[[], AbstractAsyncContextManager[Past]],
         unix_s: Callable[[], float],
+        clear: ClearFrames,
     ) -> None:
         self._room = room
         self._recent = recent
         self._monitor = monitor
+        self._clear = clear
         self._open_past = open_past
         self._unix_s = unix_s
 
@@ -57,8 +61,12 @@ class LiveApi:
 
     async def _live(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
-        cursor = Cursor.resuming(request.query) if "from" in request.query else None
-        return await self._send(request, self._events(cursor, _history_from(request)))
+        if (signal := request.query.get("signal")) not in (None, "clear"):
+            raise RefusalError(400, "signal= must be clear, or be left out")
+        # A client of the clear signal gets no `saved`, so it has missed none.
+        query = {key: value for key, value in request.query.items() if not (signal and key == "saved")}
+        runs = self._events(Cursor.resuming(query) if "from" in query else None, _history_from(request))
+        return await self._send(request, clear_runs(runs, self._clear, self._unix_s) if signal else runs)
 
     async def _stream_pcm(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
@@ -79,7 +87,7 @@ class LiveApi:
         require_room(request, self._room)
         return json_response(self._monitor.status(self._unix_s()))
 
-    async def _events(self, cursor: Cursor | None, history_from: float) -> Messages:
+    async def _events(self, cursor: Cursor | None, history_from: float) -> AsyncGenerator[list[Event], None]:
         async with self._open_past() as past, aclosing(Feed(self._recent, past, cursor, self._unix_s).runs()) as runs:
             async for run in runs:
                 yield [it for it in run if not (isinstance(it, Frame) and it.captured_at < history_from)]

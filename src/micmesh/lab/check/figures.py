@@ -19,6 +19,7 @@ Figures: TypeAlias = dict[str, Any]
 _WORD_FIGURES = (
     "wer",
     "gated_wer",
+    "clear_wer",
     "talker_wer",
     "wer_best_mic",
     "wer_dry",
@@ -144,7 +145,7 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
 
 def _words(outcomes: Sequence[Outcome]) -> Figures:
     def rate(name: str) -> float | None:
-        rooms = [outcome.words[name] for outcome in outcomes if outcome.words]
+        rooms = [outcome.words[name] for outcome in outcomes if name in outcome.words]
         spoken = sum(room.spoken for room in rooms)
         return sum(room.errors for room in rooms) / spoken if spoken else None
 
@@ -160,6 +161,8 @@ def _delivery(outcomes: Sequence[Outcome]) -> Figures:
         "delay_p50_ms": 1000 * np.quantile(delays_s, 0.5).item() if spoken else None,
         "delay_p99_ms": 1000 * np.quantile(delays_s, 0.99).item() if spoken else None,
         "late_share": np.mean(delays_s > DEADLINE_S).item() if spoken else None,
+        "clear_late_share": _share("clear_late", "clear_frames", counts),
+        "clear_stand_in_share": _share("clear_stand_ins", "clear_frames", counts),
         "degraded_share": counts["degraded"] / len(delays_s) if spoken else None,
         "single_mic_share": counts["single_mic"] / len(delays_s) if spoken else None,
         "switches_per_min": counts["switches"] * 60 * RATE_HZ / counts["speech_samples"] if spoken else None,

@@ -6,17 +6,18 @@ from collections.abc import Iterator
 import msgspec
 
 from micmesh.events import Event, Frame, from_message
+from micmesh.lab.check.clear import CLEAR_LOG, clear_stream
 from micmesh.lab.check.history import History, Stream
 from micmesh.lab.check.run import Run
 
 _READ_BYTES = 1 << 18
 
 
-def replay(run: Run, room: str, history: History) -> Iterator[Event]:
+def replay(run: Run, room: str, history: History, *, clear: bool = False) -> Iterator[Event]:
     """Skips a line that is no event; reading the history has reported it."""
-    streams = {stream.id: stream for stream in history.streams}
+    streams = {stream.id: clear_stream(run, room, stream) if clear else stream for stream in history.streams}
     unread, read = {name: bytearray() for name in streams}, Counter[str]()
-    for line in run.lines("events.jsonl", f'"{room}"'):
+    for line in run.lines(CLEAR_LOG if clear else "events.jsonl", f'"{room}"'):
         try:
             event = from_message(line.decode())
         except ValueError:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from micmesh.common import Floats
 from micmesh.lab.check import operations
 from micmesh.lab.check.archived import read_archive
+from micmesh.lab.check.clear import clear_counts
 from micmesh.lab.check.damage import Damage
 from micmesh.lab.check.fallbacks import fallback_losses_db
 from micmesh.lab.check.findings import Findings
@@ -110,6 +111,7 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
         score_talker(talker, [sound for sound in sounds if sound.talker == talker], best_mic, truth, faults)
         for talker, best_mic in enumerate(evidence.best_mics)
     ]
+    counts.update(clear_counts(run, name, [(sound, speech_frames(sound, truth)) for sound in sounds]))
     counts.update(_link_counts(history, sounds, talkers))
     counts.update(identity_counts(sounds, truth, presence, history.identity))
     ghosts = {sound.stream.id for sound in sounds if sound.talker is None}.union(*(t.doubles for t in talkers))

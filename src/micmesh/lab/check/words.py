@@ -17,6 +17,7 @@ from micmesh.client.captions import Caption, caption
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import Event, Frame
 from micmesh.gate import Gate
+from micmesh.lab.check.clear import clear_stream, has_clear
 from micmesh.lab.check.replay import replay
 from micmesh.lab.check.room import Evidence, WordErrors
 from micmesh.lab.check.signals import SETTLE, Reader, in_band
@@ -68,6 +69,9 @@ def word_errors(evidence: Evidence, scene: Scene) -> dict[str, WordErrors]:
         "wer_dry": [read(partial(scene.dry, talker), scene.samples) for talker in said],
         "caption_wer": _captions(evidence, recogniser, left_out),
     }
+    if has_clear(evidence.run):
+        clear = (clear_stream(evidence.run, evidence.truth.room.name, sound.stream) for sound in sounds)
+        heard["clear_wer"] = [read(stream.audio, stream.edges[-1]) for stream in clear]
     in_order = sorted(zip(sounds, streams, strict=True), key=lambda pair: pair[0].timing.starts[0])
     own = {talker: " ".join(text for sound, text in in_order if sound.talker == talker) for talker in said}
     spoken = sum(len(text.split()) for text in said.values())
@@ -98,11 +102,11 @@ def _said(scene: Scene) -> dict[int, str]:
 
 
 def _captions(evidence: Evidence, recogniser: Recogniser, left_out: set[str]) -> list[str]:
-    """The final captions of each talker that the client can tell apart."""
+    """The final captions of each talker that the client can tell apart, from the clear signal if the run has it."""
     history, lines = evidence.history, list[Caption]()
 
     async def events() -> AsyncIterator[Event]:
-        for event in replay(evidence.run, evidence.truth.room.name, history):
+        for event in replay(evidence.run, evidence.truth.room.name, history, clear=has_clear(evidence.run)):
             yield event
 
     asyncio.run(caption(events(), recogniser.transcribe, lines.append))

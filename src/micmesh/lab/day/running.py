@@ -121,7 +121,7 @@ def _run_room(day: Day, room: DrawnRoom) -> RoomResult:
         with _timed(cpu_s, "render"):
             scenes = render(scenario, day.speech, noises=day.noises)
         with _timed(cpu_s, "run"):
-            manifest = run_virtual(Job(scenario, scenes, day.settings, folder))
+            manifest = run_virtual(Job(scenario, scenes, day.settings, folder, clear=day.words))
         with _timed(cpu_s, "check"):
             report = check_run(folder, words=day.words)
     ((name, figures),) = report["rooms"].items()

@@ -1,8 +1,10 @@
 """What each of a run's processes does. The fork server imports this module, and so all that they need, first."""
 
+import asyncio
 import os
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
 from typing import NoReturn
@@ -136,16 +138,20 @@ def run_proxy(site: Site) -> None:
 
 def run_recorder(site: Site) -> None:
     log_as_json()
-    uvloop.run(
-        record(
-            site.placement.proxy_url,
-            list(site.placement.hosts),
-            site.job.folder,
-            token=site.placement.token,
-            deadline_at=site.time.started_at + site.job.scenario.duration_s + CLOSING_S,
-            unix_s=site.time.lab.unix_s,
-        )
+    recording = partial(
+        record,
+        site.placement.proxy_url,
+        list(site.placement.hosts),
+        site.job.folder,
+        token=site.placement.token,
+        deadline_at=site.time.started_at + site.job.scenario.duration_s + CLOSING_S,
+        unix_s=site.time.lab.unix_s,
     )
+
+    async def record_signals() -> None:
+        await asyncio.gather(recording(), *([recording(clear=True)] if site.job.clear else []))
+
+    uvloop.run(record_signals())
 
 
 def run_command(words: Sequence[str]) -> NoReturn:

@@ -13,14 +13,21 @@ _WRITE_EVERY_S = 0.1
 
 
 async def record(
-    url: str, rooms: Sequence[str], folder: Path, *, token: str | None, deadline_at: float, unix_s: Callable[[], float]
+    url: str,
+    rooms: Sequence[str],
+    folder: Path,
+    *,
+    token: str | None,
+    deadline_at: float,
+    unix_s: Callable[[], float],
+    clear: bool = False,
 ) -> None:
     """Returns when every room has closed (all its streams ended and saved), or at `deadline_at`."""
     client = Client(url, token)
     received: list[tuple[Event, float]] = []
 
     async def follow(room: str) -> None:
-        async for event in client.events(room, from_start=True):
+        async for event in client.events(room, from_start=True, clear=clear):
             received.append((event, unix_s()))
 
     def take() -> list[tuple[Event, float]]:
@@ -29,7 +36,7 @@ async def record(
         return batch
 
     gc.freeze()
-    with RunWriter(folder) as writer:
+    with RunWriter(folder, clear=clear) as writer:
         following = asyncio.gather(*map(follow, rooms))
         try:
             while not following.done() and unix_s() < deadline_at:

@@ -17,8 +17,8 @@ from micmesh.common import InputError
 from micmesh.lab.scenario import Scenario
 from micmesh.node.settings import NodeSettings
 
-_LOGS = ("events", "plans", "clocks", "syncs", "air", "notes", "offsets", "footprints")
-_TREES = ("streams", "archive", "logs")
+_LOGS = ("events", "clear", "plans", "clocks", "syncs", "air", "notes", "offsets", "footprints")
+_TREES = ("streams", "clear", "archive", "logs")
 
 
 class Crash(Struct):
@@ -66,6 +66,7 @@ class Job:
     scenes: Mapping[str, Path]  # of the simulated rooms that this machine needs
     settings: NodeSettings
     folder: Path
+    clear: bool = False  # a second client records the clear signal
 
     def manifest(self, started_at: float, *, virtual: bool) -> Manifest:
         scenario = msgspec.json.decode(msgspec.json.encode(self.scenario))

@@ -1,4 +1,7 @@
-"""Writes what a client received into a run folder: events.jsonl, and streams/ROOM/STREAM.flac."""
+"""Writes what a client received into a run folder: events.jsonl, and streams/ROOM/STREAM.flac.
+
+A client of the clear signal writes clear.jsonl and clear/ROOM/STREAM.flac.
+"""
 
 from pathlib import Path
 from typing import Self
@@ -34,10 +37,10 @@ class _Track:
 class RunWriter:
     """Records events exactly as given. It mends nothing, so that a gap or a repeat stays there for the checker."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, *, clear: bool = False) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        self._folder = folder
-        self._events = (folder / "events.jsonl").open("wb")
+        self._folder = folder / ("clear" if clear else "streams")
+        self._events = (folder / ("clear.jsonl" if clear else "events.jsonl")).open("wb")
         self._tracks: dict[tuple[str, str], _Track] = {}
         self._ended: set[tuple[str, str]] = set()
 
@@ -45,7 +48,7 @@ class RunWriter:
         self._events.write(b'%s,"received_at":%.6f}\n' % (labels(event)[:-1], received_at))
         if isinstance(event, Frame) and (key := (event.room, event.stream)) not in self._ended:
             if key not in self._tracks:
-                self._tracks[key] = _Track(self._folder / "streams" / event.room / f"{event.stream}.flac")
+                self._tracks[key] = _Track(self._folder / event.room / f"{event.stream}.flac")
             self._tracks[key].add(event.pcm)
         elif isinstance(event, End) and (key := (event.room, event.stream)) in self._tracks:
             self._ended.add(key)

@@ -1,6 +1,7 @@
 """A world with all that a run has: nodes, a gateway, an archive and a client. It still needs no folder."""
 
 from collections.abc import Callable
+from functools import partial
 
 from micmesh.devices.protocols import Microphone
 from micmesh.dsp.speaker.embedding import SpeakerNet
@@ -10,6 +11,7 @@ from micmesh.gateway.versions import as_sent
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.equipment import CLOSING_S, Boot
 from micmesh.lab.scenario import Room, Scenario
+from micmesh.lab.simulator.clear_client import VirtualClearClient
 from micmesh.lab.simulator.client import VirtualClient
 from micmesh.lab.simulator.hosting import HostedGateway, VirtualArchive
 from micmesh.lab.simulator.world import STARTED_AT, World
@@ -39,7 +41,12 @@ class VirtualRoom:
         self._duration_s = scenario.duration_s
         self._make_node = make_node
         self._receive = receive
-        self._client = VirtualClient(self._deliver)
+        self._client = VirtualClient(self._hear)
+        self._clear_client: VirtualClearClient | None = None
+
+    def record_clear(self, receive: Callable[[Event, float], None]) -> None:
+        """Adds a client of the clear signal. Call it before the world runs."""
+        self._clear_client = VirtualClearClient(self.world, partial(self._deliver, receive))
 
     @property
     def gateway(self) -> HostedGateway | None:
@@ -56,13 +63,21 @@ class VirtualRoom:
         if boot.me < GATEWAY_ID:
             return self._make_node(boot)
         core = Gateway(self._name, boot.key, boot.random, boot.files, self._has_standby, self._speaker_net)
+        if self._clear_client:
+            self._clear_client.ask(core.clear)
         core.close(STARTED_AT + self._duration_s)
         hosted = self._gateways[boot.me] = HostedGateway(
             core, boot.me, self._name, self.world, self.archive.memory, self._client
         )
         return hosted
 
-    def _deliver(self, event: Event) -> None:
+    def _hear(self, event: Event) -> None:
         self.world.faults.observer.see_event(event)
+        self._deliver(self._receive, event)
+        if self._clear_client:
+            leader = max((hosted.core for hosted in self._gateways.values()), key=lambda core: core.term)
+            self._clear_client.hear(event, leader.clear)
+
+    def _deliver(self, receive: Callable[[Event, float], None], event: Event) -> None:
         now = STARTED_AT + self.world.now_s
-        self._receive(as_sent(event, now), now + _CLIENT_DELAY_S)
+        receive(as_sent(event, now), now + _CLIENT_DELAY_S)

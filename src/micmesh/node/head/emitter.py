@@ -68,6 +68,10 @@ class Emitter:
             elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
 
+    def sent(self, slot: int) -> dict[int, bytes]:
+        """The coded audio of that slot's frames, by stream."""
+        return {frame.stream: frame.coded for frame in self._emitted.values() if frame.slot == slot}
+
     def send_again(self, wanted: FrameRequest) -> None:
         if frame := self._emitted.get((wanted.stream, wanted.slot)):
             self._link.send(Topic.FRAMES, frame)

@@ -10,12 +10,13 @@ from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.dsp.tracking.snapshot import paths_in
 from micmesh.node.head.assignment import Assignment, assignment_of
+from micmesh.node.head.clear import ClearEmitter
 from micmesh.node.head.emitter import Emitter
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.head.overload import OverloadDetector
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import FrameRequest, Overloaded, Topic, inbox_topic
+from micmesh.protocol.messages import ClearWanted, FrameRequest, Overloaded, Topic, inbox_topic
 from micmesh.protocol.plan import Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
@@ -40,13 +41,14 @@ class Head:
         floor: NoiseFloor,
     ) -> None:
         self._link = link
-        link.listen(self, lazy=[Topic.PATHS])
+        link.listen(self, lazy=[Topic.PATHS, Topic.CLEAR_WANTED])
         self._plans = plans
         self._time = time
         self._signatures = signatures
         self._jitter_buffer = JitterBuffer(link)
         self._separator = Separator()
         self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator, floor)
+        self._clear = ClearEmitter(link, self._separator)
         self._own: dict[int, Samples] = {}
         self._plan: Plan | None = None
         self._assignment = Assignment()
@@ -66,6 +68,9 @@ class Head:
             crossed = self._due_s is not None and wanted.slot + 1 == self._pushed_slot  # asked while it was being made
             if not crossed:
                 self._emitter.send_again(wanted)
+                self._clear.send_again(wanted)
+        elif isinstance(wanted, ClearWanted):
+            self._clear.hear_wish(wanted, self._time.room_s(heard.at_s))
         else:
             self._jitter_buffer.receive(heard, self._time.room_s(heard.at_s))
 
@@ -74,6 +79,9 @@ class Head:
         self._tune()
         self._shed(room_s)
         self._complain(room_s)
+        has_time = self.overload.can_spare(room_s) and not self._own
+        if self._clear.deliver(room_s, can_spare=has_time and not self._plans.congestion_level):
+            return now_s
         if self._own:
             slot = min(self._own)
             if (look_at_s := self._wait(slot, room_s)) is not None:
@@ -83,6 +91,7 @@ class Head:
             return now_s  # the frames go out before the filter learns from them
         if not self.overload.is_resting(room_s):
             self._separator.learn()
+            self._clear.learn()
             self._aim()
         return math.inf
 
@@ -152,6 +161,8 @@ class Head:
         self._emitter.move_on(slot)
         if plan.from_slot < slot:
             self._emitter.deliver(plan, slot - 1, estimates, self.overload.on_probation)
+            emitted = {group.stream: estimates[group.stream] for group in self._assignment.emits}
+            self._clear.take(slot - 1, emitted, self._emitter.sent(slot - 1))
 
     def _blocks(self, slot: int) -> dict[Channel, Samples]:
         blocks = self._jitter_buffer.take(slot, [group.reference for group in self._assignment.groups])

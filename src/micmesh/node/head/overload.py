@@ -49,6 +49,11 @@ class OverloadDetector:
     def is_light(self, room_s: float) -> bool:
         return room_s < self._light_until_s
 
+    def can_spare(self, room_s: float) -> bool:
+        """Whether there is time for work that nothing promises. It is false well before `level` is anything."""
+        is_strained = self._slow_share > _STRAINED_SHARE / 2 or self._lost_share > _LOSING_SHARE / 2
+        return not (is_strained or self.on_probation or self.is_light(room_s))
+
     def level(self, room_s: float) -> OverloadLevel | None:
         """None unless it suffers from having to queue for a processor."""
         if not self._queues:

@@ -112,7 +112,7 @@ class Authenticator:
             return self._others_in(self._heads)
         if topic == Topic.REPLICATION:
             return [*self._own_keepers, GATEWAY_ID]
-        if topic in (Topic.ACKS, Topic.REPORTS):
+        if topic in (Topic.ACKS, Topic.REPORTS, Topic.CLEAR):
             return [GATEWAY_ID]
         role = self._roles.get(Topic(topic))
         return self._others_in(role) if role else None

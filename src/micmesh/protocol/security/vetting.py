@@ -3,6 +3,7 @@
 import math
 
 from micmesh.protocol.messages import (
+    ClearWanted,
     Closed,
     Erase,
     Heartbeat,
@@ -18,7 +19,18 @@ from micmesh.protocol.messages import (
 )
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 
-GATEWAY_ONLY = (Closed, Erase, HighestEpoch, Listening, RecoverRequest, Relabel, ReplicaSet, Replicate, VersionsRequest)
+GATEWAY_ONLY = (
+    ClearWanted,
+    Closed,
+    Erase,
+    HighestEpoch,
+    Listening,
+    RecoverRequest,
+    Relabel,
+    ReplicaSet,
+    Replicate,
+    VersionsRequest,
+)
 
 FREE_COUNTER = 2**23  # half of all: over a year of ten plans a minute
 _HEADROOM = 4096

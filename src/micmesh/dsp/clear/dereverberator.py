@@ -1,0 +1,45 @@
+"""Removes late echoes from the filter's estimates, with no second filter and no more delay.
+
+Within one frame the filter is linear. So filtering the microphones less their echoes is the same as taking the filtered
+echoes from the filtered microphones, and the second of those is already made.
+"""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from micmesh.dsp.clear.wpe import EchoPredictor
+from micmesh.dsp.mwf.grid import synthesise
+from micmesh.dsp.mwf.separator import Separator
+from micmesh.dsp.primitives.stft import OVERLAP
+from micmesh.dsp.primitives.units import BLOCK, Samples, Spectra
+
+_TRUST = 0.85  # of a predicted echo, since some of it is the prediction's own error
+
+
+class Dereverberator:
+    """Call `echoes` after each `push` of the separator, before it learns. `learn` can wait until the frame is sent."""
+
+    def __init__(self, separator: Separator) -> None:
+        self._separator = separator
+        self._predictor = EchoPredictor()
+        self._tails: dict[int, Samples] = {}  # by stream: what the last window gives to the next frame
+
+    def echoes(self, streams: Collection[int]) -> dict[int, Samples]:
+        """What to subtract from the latest estimate of each of these streams. With none, it only keeps up."""
+        self._predictor.push(*self._separator.heard())
+        pairs = self._separator.filter_also(self._predictor.predict(), streams) if streams else {}
+        tails, self._tails, frames = self._tails, {}, {}
+        for stream, (voice, echo) in pairs.items():
+            samples = synthesise(voice - _no_louder(voice - _TRUST * echo, voice))
+            samples[:OVERLAP] += tails.get(stream, 0)
+            frames[stream], self._tails[stream] = samples[:BLOCK], samples[BLOCK:]
+        return frames
+
+    def learn(self) -> None:
+        self._predictor.learn()
+
+
+def _no_louder(spectrum: Spectra, limit: Spectra) -> Spectra:
+    """Where removing an echo adds power, the prediction is wrong."""
+    return np.asarray(spectrum * np.minimum(abs(limit) / (abs(spectrum) + 1e-20), 1), np.complex64)

@@ -1,0 +1,107 @@
+"""The gateway's side of the clear signal: asks the heads for it, shares out its air, and pairs it with frames.
+
+Playout knows nothing of it. A client of the clear signal follows the same events as any other, and each frame's audio
+is exchanged as it leaves. So the labels and the order are the same, and a missing clear frame can delay nobody else.
+"""
+
+import math
+from collections import Counter, deque
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.structs import asdict, replace
+
+from micmesh import events
+from micmesh.dsp import codec
+from micmesh.dsp.codec.framing import frame_start_s
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.gateway.repair_budget import RepairBudget
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import ClearFrame, ClearWanted, Topic
+from micmesh.protocol.messages.clear import CLEAR_ACTIVE
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+from micmesh.protocol.timing import CLEAR_DUE_S
+
+_MOST_KBPS = 280
+_CEILING_KBPS = 3500  # of all traffic together
+_OVERHEAD_BYTES = 90  # of a datagram, besides its audio
+_FRAME_BYTES = 120, 480  # least and most; below the least, the promised frame sounds better
+_MOST_DEREVERBERATED = 4  # talkers at once, on average
+_ASK_EVERY_S = 0.25
+_HOLD_OFF_S = 5.0  # after any sign of congestion
+_METERED_SLOTS = 16
+_KEPT_SLOTS = 160  # for a client that joins or resumes
+_BYTES_PER_KBIT = 125
+
+
+class ClearFrames:
+    def __init__(self, link: Link, time: Timekeeper, plans: PlanFollower, budget: RepairBudget) -> None:
+        # One for each client, called when a clear frame has come. The heads are asked only while there are any.
+        self.watchers: list[Callable[[], None]] = []
+        self._link = link
+        self._time = time
+        self._plans = plans
+        self._budget = budget
+        self._audio: dict[tuple[int, int], bytes | None] = {}  # by stream and slot; None if the frame itself serves
+        self._metered = deque[ClearFrame]()
+        self._asks_at_s = self._shed_until_s = -math.inf
+
+    def receive(self, heard: Heard) -> None:
+        if isinstance(frame := heard.message, ClearFrame) and self._is_credible(heard.sender, frame, heard.at_s):
+            with suppress(ValueError):
+                self._audio[frame.stream, frame.slot] = frame.coded and events.to_audio(codec.decode(frame.coded))
+                self._metered.append(frame)
+            for watcher in self.watchers:
+                watcher()
+
+    def step(self, now_s: float) -> float:
+        """For the gateway that leads. Returns when to call it again."""
+        if not (self.watchers or self._audio):
+            return math.inf
+        if now_s >= self._asks_at_s:
+            self._asks_at_s, slot = now_s + _ASK_EVERY_S, self._slot_at(now_s)
+            self._audio = {key: audio for key, audio in self._audio.items() if abs(slot - key[1]) < _KEPT_SLOTS}
+            self._metered = deque(frame for frame in self._metered if abs(slot - frame.slot) < _METERED_SLOTS)
+            if self.watchers:
+                self._link.send(Topic.CLEAR_WANTED, self._wish(now_s))
+        return self._asks_at_s
+
+    def due_at_s(self, frame: events.Frame) -> float:
+        """Until when a client should wait for the clear version of a published frame."""
+        is_owed = bool(frame.audio) or frame.active >= CLEAR_ACTIVE
+        is_awaited = is_owed and frame.captured_at > self._shed_until_s and self._key(frame) not in self._audio
+        return frame.captured_at + CLEAR_DUE_S if is_awaited else -math.inf
+
+    def version_of(self, frame: events.Frame) -> events.Clear:
+        """The frame's own audio stands in for a clear one that has not come, or was not worth sending."""
+        if (audio := self._audio.get(self._key(frame))) is None:
+            return events.Clear(**asdict(frame), stand_in=True)
+        labels = frame.stream, frame.seq, frame.epoch, frame.nodes, frame.reference, frame.degraded
+        digest = events.digest(*labels, audio or bytes(2 * frame.samples))
+        return events.Clear(**asdict(replace(frame, audio=audio, digest=digest)))
+
+    def _wish(self, now_s: float) -> ClearWanted:
+        """Shares what air is spare among as many talkers as have lately spoken at once."""
+        at_once = Counter(slot for _, slot in {(frame.stream, frame.slot) for frame in self._metered if frame.coded})
+        used_bytes = sum(len(frame.coded or b"") + _OVERHEAD_BYTES for frame in self._metered)
+        others_kbps = self._budget.live_kbps - used_bytes / (_METERED_SLOTS * SLOT_S) / _BYTES_PER_KBIT
+        slot_bytes = min(_CEILING_KBPS - others_kbps, _MOST_KBPS) * _BYTES_PER_KBIT * SLOT_S
+        frame_bytes = int(slot_bytes / max(at_once.values(), default=1)) - _OVERHEAD_BYTES
+        if self._plans.congestion_level or self._budget.rtt.is_congested or frame_bytes < _FRAME_BYTES[0]:
+            self._shed_until_s = now_s + _HOLD_OFF_S
+        frame_bytes = 0 if now_s < self._shed_until_s else min(frame_bytes, _FRAME_BYTES[1])
+        return ClearWanted(frame_bytes, at_once.total() <= _MOST_DEREVERBERATED * _METERED_SLOTS)
+
+    def _is_credible(self, sender: int, frame: ClearFrame, at_s: float) -> bool:
+        """Whether it was asked for, is of the present, and comes from the stream's head."""
+        plan = self._plans.at(frame.slot)
+        is_head = plan is not None and any((g.stream, g.head) == (frame.stream, sender) for g in plan.groups)
+        return bool(self.watchers) and is_head and abs(self._slot_at(at_s) - frame.slot) < _METERED_SLOTS
+
+    def _key(self, frame: events.Frame) -> tuple[int, int]:
+        return int(frame.stream), self._slot_at(frame.captured_at)
+
+    def _slot_at(self, unix_s: float) -> int:
+        """Of the frame that starts nearest to that time."""
+        return round((self._time.room_s(unix_s) - frame_start_s(0)) / SLOT_S)

@@ -1,0 +1,96 @@
+"""A head's side of the clear signal. It is made after the promised frames have left, and only with time to spare."""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from micmesh.dsp import codec
+from micmesh.dsp.clear.dereverberator import Dereverberator
+from micmesh.dsp.mwf.estimate import Estimate
+from micmesh.dsp.mwf.separator import Separator
+from micmesh.dsp.primitives.units import BLOCK, Samples
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import ClearFrame, ClearWanted, FrameRequest, Topic
+from micmesh.protocol.messages.clear import CLEAR_ACTIVE
+
+_WISH_LASTS_S = 2.0
+_HANGOVER_SLOTS = 4  # after speech; the last of them fades out
+_FADE = np.linspace(1, 0, BLOCK, dtype=np.float32)
+_STEP_PER_RMS = 0.02  # of the talker's usual speech: a finer step is wasted, so pauses cost little
+_KEPT_SLOTS = 4  # in case the gateway asks again
+
+
+class _Filtered(NamedTuple):
+    slot: int
+    estimates: Mapping[int, Estimate]  # of the streams that this head emits
+    promised: Mapping[int, bytes]  # the coded frames that it has sent of them
+
+
+class ClearEmitter:
+    def __init__(self, link: Link, separator: Separator) -> None:
+        self._link = link
+        self._separator = separator
+        self._wish, self._wished_at_s = ClearWanted(0, dereverberate=False), -math.inf
+        self._dereverberator: Dereverberator | None = None
+        self._filtered: _Filtered | None = None
+        self._spoke_in: dict[int, int] = {}  # by stream: the last slot with speech
+        self._sent: dict[tuple[int, int], ClearFrame] = {}  # by stream and slot
+
+    def hear_wish(self, wish: ClearWanted, room_s: float) -> None:
+        self._wish, self._wished_at_s = wish, room_s
+
+    def take(self, slot: int, estimates: Mapping[int, Estimate], promised: Mapping[int, bytes]) -> None:
+        """Notes the slot that has just been filtered, for `deliver`."""
+        self._filtered = _Filtered(slot, estimates, promised)
+
+    def deliver(self, room_s: float, *, can_spare: bool) -> bool:
+        """Call it before the separator learns or filters again. Returns whether it sent anything."""
+        filtered, self._filtered = self._filtered, None
+        if room_s > self._wished_at_s + _WISH_LASTS_S:
+            self._dereverberator, self._sent = None, {}
+            return False
+        if filtered is None or not filtered.estimates:
+            return False
+        slot = filtered.slot
+        self._sent = {key: frame for key, frame in self._sent.items() if frame.slot > slot - _KEPT_SLOTS}
+        self._spoke_in = {stream: at for stream, at in self._spoke_in.items() if at >= slot - _HANGOVER_SLOTS}
+        owed = _owed(filtered) if can_spare and self._wish.frame_bytes else {}
+        self._spoke_in |= {stream: slot for stream, estimate in owed.items() if estimate.active >= CLEAR_ACTIVE}
+        sounding = [stream for stream in owed if stream in self._spoke_in]
+        self._dereverberator = self._dereverberator or Dereverberator(self._separator)
+        echoes = self._dereverberator.echoes(sounding if self._wish.dereverberate else ())
+        for stream, estimate in owed.items():
+            coded: bytes | None = b""
+            if stream in sounding:
+                fade = _FADE if slot == self._spoke_in[stream] + _HANGOVER_SLOTS else 1
+                samples = (estimate.voice - echoes.get(stream, 0)) * fade
+                coded = self._encode(samples, estimate.usual_energy, filtered.promised.get(stream))
+            self._sent[stream, slot] = frame = ClearFrame(stream, slot, coded)
+            self._link.send(Topic.CLEAR, frame)
+        return bool(owed)
+
+    def learn(self) -> None:
+        if self._dereverberator:
+            self._dereverberator.learn()
+
+    def send_again(self, wanted: FrameRequest) -> None:
+        """Losses come in spells, so the gateway that lacks a promised frame may well lack the clear one."""
+        if frame := self._sent.get((wanted.stream, wanted.slot)):
+            self._link.send(Topic.CLEAR, frame)
+
+    def _encode(self, samples: Samples, usual_energy: float, promised: bytes | None) -> bytes | None:
+        """None if the promised frame is as near to these samples as their share of the air could get."""
+        coded = codec.encode(samples, _STEP_PER_RMS * math.sqrt(usual_energy / BLOCK), self._wish.frame_bytes)
+        errors = [np.square(codec.decode(each) - samples).sum() for each in (coded, promised) if each]
+        return None if errors[-1] < errors[0] else coded
+
+
+def _owed(filtered: _Filtered) -> dict[int, Estimate]:
+    """Leaves out the streams whose promised frame serves as well: those at rest, and those that were not filtered."""
+    return {
+        stream: estimate
+        for stream, estimate in filtered.estimates.items()
+        if estimate.outlook is not None and (estimate.active >= CLEAR_ACTIVE or filtered.promised.get(stream) != b"")
+    }
