@@ -60,7 +60,7 @@ def host(number: int) -> Iterator[None]:
     """What is started inside this runs on a new host of the `switch`, 192.0.2.NUMBER on its eth0."""
     with _new_namespace() as outside:
         _ip(f"link add eth0 type veth peer name port{number} netns {outside}")
-        _ip(f"address add 192.0.2.{number}/24 dev eth0", "link set eth0 up")
+        _ip(f"address add 192.0.2.{number}/24 dev eth0", "link set eth0 up", "route add default via 192.0.2.254")
         yield
     _ip(f"link set port{number} master switch up")
 

@@ -1,79 +1,135 @@
-"""Follows the first section of docs/operating.md, on three hosts in network namespaces."""
+"""Follows docs/start.md, on hosts in network namespaces."""
 
 import asyncio
 import os
 import re
-import shlex
 import signal
 import subprocess
 import sys
 from contextlib import ExitStack, suppress
+from io import BytesIO
 from pathlib import Path
+from zipfile import ZipFile
 
 import aiohttp
 import pytest
+from yarl import URL
 
+from micmesh.archive import spans
+from micmesh.archive.stores import Servers
+from micmesh.client import Client
+from micmesh.common import InputError
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
 from tests.field import hosts
 from tests.field.venue import playing
 
-GUIDE = (Path(__file__).parents[2] / "docs/operating.md").read_text()
-COMMANDS = re.findall(r"^(alder|birch|cedar)\$ (.*)", GUIDE, re.MULTILINE)
-NUMBERS = {"alder": 1, "birch": 2, "cedar": 3}
-GIVE_UP_S = 120
+GUIDE = (Path(__file__).parents[2] / "docs/start.md").read_text()
+(FIRST,), JOIN, *SPREAD = re.findall(r"^\$ (micmesh .*)", GUIDE, re.M), *re.findall(r"^\w+\$ (.*)", GUIDE, re.M)
+ADDRESSES = {"alder": "192.0.2.1", "birch": "192.0.2.2", "cedar": "192.0.2.3"}
+GIVE_UP_S = 150
 ROOM = {"nodes": 5, "talkers": 1, "size_m": [6, 5, 3], "rt60_s": 0.3}
+MEETING = "rooms", "main", "meetings", "latest"
 
 
-def start(stack: ExitStack, host: str, commands: list[str], folder: Path) -> list["subprocess.Popen[bytes]"]:
-    """The hosts here have no names, sound cards or disks of their own. All else is as the guide has it."""
-    blank = {name: value for name, value in os.environ.items() if not name.endswith("_TOKEN")}
-    disk, pipe, processes = shlex.quote(str(folder / host)), subprocess.PIPE, []
-    with hosts.host(NUMBERS[host]):
-        for command in commands:
-            command = re.sub("|".join(NUMBERS), lambda name: f"192.0.2.{NUMBERS[name[0]]}", command)
-            command = command.replace("/var/lib/micmesh", disk).replace("--device 2", "--stdin")
-            command = command.replace("--microphone default", f"--microphone - --disk {disk}")
-            command = command.replace("micmesh ", f"{sys.executable} -m micmesh ", 1)
-            process = subprocess.Popen(command, 0, stdin=pipe, stdout=pipe, env=blank, shell=True, process_group=0)
-            processes.append(stack.enter_context(process))
-            stack.callback(os.killpg, process.pid, signal.SIGKILL)
-    return processes
+class Machine:
+    """It has no name and no sound card, so names become addresses and cards are pipes. All else is as in the guide."""
+
+    def __init__(self, stack: ExitStack, name: str, folder: Path, cards: int) -> None:
+        """With no cards it has no PortAudio either."""
+        self.home, self.cards = folder / name, list[int]()
+        (self.home / "cards").mkdir(parents=True)
+        for card in range(cards):
+            os.mkfifo(path := self.home / "cards" / str(card))
+            self.cards.append(os.open(path, os.O_RDWR))
+            stack.callback(os.close, self.cards[-1])
+        environment = {name: value for name, value in os.environ.items() if not name.endswith("_TOKEN")}
+        environment |= {"HOME": str(self.home), "CARDS": str(self.home / "cards") if cards else ""}
+        environment["PYTHONPATH"] = os.pathsep.join([str(Path(__file__).with_name("piped_cards")), *sys.path])
+        with hosts.host(int(ADDRESSES[name][-1])):
+            pipe = subprocess.PIPE
+            self._shell = subprocess.Popen("sh", 0, stdin=pipe, stdout=pipe, env=environment, process_group=0)
+        stack.enter_context(self._shell)
+        stack.callback(os.killpg, self._shell.pid, signal.SIGKILL)
+
+    def type(self, command: str) -> None:
+        """After stopping what it was running."""
+        command = re.sub("|".join(ADDRESSES), lambda name: ADDRESSES[name[0]], command)
+        command = command.replace("micmesh ", f"{sys.executable} -m micmesh ", 1)
+        assert self._shell.stdin
+        self._shell.stdin.write(f'[ -z "$!" ] || kill $!; wait; {command} &\n'.encode())
+
+    def prints(self, pattern: str) -> str:
+        assert self._shell.stdout
+        while not (found := re.search(pattern, line := self._shell.stdout.readline().decode())):
+            print(line, end="")
+        return found[1]
 
 
-async def use_the_page(url: str, token: str) -> str:
-    """The requests that its buttons make. Returns the first finished caption."""
-    async with aiohttp.ClientSession(url, headers={"Authorization": f"Bearer {token}"}, raise_for_status=True) as page:
-        waiting: list[object] = []
-        while len(waiting) != ROOM["nodes"]:
-            await asyncio.sleep(0.5)
-            with suppress(aiohttp.ClientError):
-                waiting = (await (await page.get("/v1/rooms/aspen/fleet")).json())["waiting"]
-        await page.post("/v1/rooms/aspen/fleet", json={"nodes": waiting})
-        await page.post("/v1/rooms/aspen/meetings", json={"title": "A trial", "retention_days": 1})
-        async with page.ws_connect("/v1/rooms/aspen/captions") as captions:
-            while True:
-                for _, _, text in (await captions.receive_json()).get("lines", ()):
-                    if len(text.split()) > 2:
-                        assert (await (await page.get("/v1/rooms/aspen/status")).json())["totals"]["saved_frames"]
-                        return str(text)
+def signed_in(link: URL) -> Client:
+    return Client(str(link.origin()), link.fragment.removeprefix("token="))
 
 
-def test_three_blank_hosts_give_captions_in_under_ten_commands(tmp_path: Path) -> None:
+async def hold_a_meeting(owner: Client) -> None:
+    """With the requests that the pages make, until an attendee has read a caption."""
+    fleet: dict[str, list[object]] = {"members": [], "waiting": []}
+    while (len(fleet["members"]), len(fleet["waiting"])) != (4, 1):  # this machine's own need no approving
+        await asyncio.sleep(0.5)
+        with suppress(InputError):
+            fleet = await owner.request("GET", "rooms", "main", "fleet")
+    await owner.request("POST", "rooms", "main", "fleet", body={"nodes": fleet["waiting"]})
+    await owner.request("POST", *MEETING[:-1], body={"title": "A trial", "retention_days": 1})
+    page = URL((await owner.request("GET", *MEETING, "invitation"))["url"])
+    feed = page.with_path("/v1/rooms/main/captions").with_query(page.fragment)
+    async with aiohttp.ClientSession() as phone, phone.ws_connect(feed) as captions:
+        while not any(len(text.split()) > 2 for _, _, text in (await captions.receive_json()).get("lines", ())):
+            pass
+    assert (await owner.request("GET", "rooms"))["one_machine"]
+    await owner.request("POST", *MEETING, "close")
+    while (status := await owner.status("main"))["totals"]["saved_frames"] < status["totals"]["frames"]:
+        await asyncio.sleep(0.2)
+
+
+async def digests(token: str, *servers: str) -> list[str]:
+    archive = Servers([f"nats://{server}" for server in servers], token)
+    return [frame.digest async for frame, _ in spans.frames_of(archive, "main", spans.Span(0, 4e9))]
+
+
+async def export(owner: Client) -> bytes:
+    for _ in range(20):
+        with suppress(InputError):
+            await owner.download(packed := BytesIO(), *MEETING, "export")
+            return next(map(ZipFile(packed).read, (it for it in ZipFile(packed).namelist() if "provenance" in it)))
+        await asyncio.sleep(0.5)
+    raise AssertionError("the meeting cannot be exported")
+
+
+def test_one_command_gives_captions_and_more_machines_join_with_no_loss(tmp_path: Path) -> None:
     if reason := hosts.why_no_namespaces():
         pytest.skip(reason)
-    assert len(COMMANDS) < 10
+    assert FIRST == "micmesh host"
     scenario = parse({"duration_s": 20, "room": [ROOM]})
     scene = Scene.load(render(scenario)["aspen"])
-    typed = {host: [it for on, it in COMMANDS if on == host and not it.startswith("pip install")] for host in NUMBERS}
     with ExitStack() as stack:
         stack.enter_context(hosts.switch())
-        (alder,) = machines = start(stack, "alder", typed.pop("alder"), tmp_path)
-        assert alder.stdout
-        printed = (alder.stdout.readline() + alder.stdout.readline()).decode()
-        secret, url, token = re.findall(r"TOKEN=(\S+).*(http://[^/]+)/fleet\?token=(\S+)", printed, re.DOTALL)[0]
-        for host, commands in typed.items():
-            machines += start(stack, host, [command.replace("PRINTED", secret) for command in commands], tmp_path)
-        stack.enter_context(playing(scenario, scene, machines))
-        print(asyncio.run(asyncio.wait_for(use_the_page(url, token), GIVE_UP_S)))
+        alder, birch, cedar = (
+            Machine(stack, name, tmp_path, cards) for name, cards in zip(ADDRESSES, (4, 1, 0), strict=True)
+        )
+        stack.enter_context(playing(scenario, scene, alder.cards + birch.cards))
+        alder.type(FIRST)
+        birch.type(JOIN)
+        owner = signed_in(URL(alder.prints("(http://.*)")))
+        asyncio.run(asyncio.wait_for(hold_a_meeting(owner), GIVE_UP_S))
+        exported = asyncio.run(export(owner))
+
+        alder.type(SPREAD[0])
+        token = alder.prints("TOKEN=(.*)")
+        for machine, command in zip((birch, cedar), SPREAD[1:], strict=True):
+            machine.type(command.replace("PRINTED", token))
+        cedar.prints("(needs PortAudio)")
+        alder.prints("(http://.*)")
+        assert [path.name for path in alder.home.rglob("archive-?")] == ["archive-0"]
+        assert asyncio.run(export(owner)) == exported
+        on_the_others = asyncio.run(digests(token, "192.0.2.1:1", "192.0.2.2:4222", "192.0.2.3:4222"))
+        assert set(re.findall(r'"digest":"(\w+)"', exported.decode())) <= set(on_the_others)

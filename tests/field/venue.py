@@ -50,7 +50,8 @@ class Venue(ExitStack):
             words = ["node", f"node-{n}", "--stdin", "--disk", self._folder / f"node-{n}", *self._radio, *node_options]
             self._launch(f"node-{n}", words)
         self.started_at = time.time()
-        self.enter_context(playing(scenario, scene, [self.processes[f"node-{n}"] for n in range(room.nodes)]))
+        pipes = [self.processes[f"node-{n}"].stdin for n in range(room.nodes)]
+        self.enter_context(playing(scenario, scene, [pipe.fileno() for pipe in pipes if pipe]))
 
     async def open_meeting(self) -> None:
         """As the proxy would."""
@@ -71,9 +72,9 @@ class Venue(ExitStack):
 
 
 @contextmanager
-def playing(scenario: Scenario, scene: Scene, nodes: Sequence["subprocess.Popen[bytes]"]) -> Iterator[None]:
-    """Pipes the scene, over and over, to each node's standard input."""
-    pipes, stopped = [node.stdin.fileno() for node in nodes if node.stdin], threading.Event()
+def playing(scenario: Scenario, scene: Scene, pipes: Sequence[int]) -> Iterator[None]:
+    """Plays the scene, over and over, into a pipe for each node."""
+    stopped = threading.Event()
     player = threading.Thread(target=_play, args=(scenario, _Loop(scene), pipes, stopped))
     player.start()
     try:
@@ -83,7 +84,7 @@ def playing(scenario: Scenario, scene: Scene, nodes: Sequence["subprocess.Popen[
         player.join()
 
 
-def _play(scenario: Scenario, sound: "_Loop", pipes: list[int], stopped: threading.Event) -> None:
+def _play(scenario: Scenario, sound: "_Loop", pipes: Sequence[int], stopped: threading.Event) -> None:
     """Like a sound card, it hands over each period as it ends, and drops what nobody reads."""
     (room,) = scenario.rooms
     clocks = [Clock(scenario, room, node) for node in range(room.nodes)]

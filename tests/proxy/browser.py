@@ -56,6 +56,7 @@ class Browser:
             if value := await self.evaluate(script):
                 return value
             await asyncio.sleep(0.1)
+        await self.shoot("failure")
         raise AssertionError(f"never true: {script}; errors: {self.errors}")
 
     async def resize(self, width: int, height: int) -> None:
@@ -116,3 +117,12 @@ async def browser(profile: Path) -> AsyncIterator[Browser]:
         if process.returncode is None:
             os.killpg(process.pid, signal.SIGKILL)
         await process.wait()
+
+
+async def look_at(page: Browser, name: str) -> None:
+    """On a phone and at a desk, the page fits its width and axe finds nothing."""
+    for width, height in ((390, 844), (1440, 1000)):
+        await page.resize(width, height)
+        await page.shoot(name)
+        assert await page.evaluate("document.documentElement.scrollWidth") <= width, name
+        assert await page.accessibility_faults() == {}, name

@@ -18,7 +18,7 @@ from micmesh.proxy.meetings import Meeting
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom, venue
 from tests.gateway.test_live_api import UPGRADE
-from tests.proxy.browser import CHROMIUM, browser
+from tests.proxy.browser import CHROMIUM, browser, look_at
 from tests.proxy.recognisers import script_captions
 
 OVERHEAD_BYTES = 4 + 22 + 2 * 66  # of a message: WebSocket, TLS, and its TCP segment and acknowledgement on Ethernet
@@ -158,7 +158,8 @@ def test_the_page_on_a_phone(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) ->
             assert (await page.texts("#lines b:not([hidden]) span"))[:3] == ["Talker 1", "Ada", "Talker 1"]
             assert said[-1][1] in (await page.texts("#lines p"))[-1]
             assert await page.evaluate(at_end) and await page.evaluate(size) >= 24
-            await page.shoot("captions")
+            await look_at(page, "captions")
+            await page.resize(390, 844)
             await page.click("#save")
             saved = await page.until("window.saved?.text()")
             assert saved.count("Ada") == 7 and all(text in saved for _, text, _ in said)

@@ -15,7 +15,7 @@ from micmesh.protocol.messages import Heartbeat, NodeHealth, NodeStatusReport, S
 from micmesh.protocol.plan import Group, Plan
 from micmesh.web.server import http_protocol, json_response, listening
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
-from tests.proxy.browser import CHROMIUM, Browser, browser
+from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
 from tests.proxy.recognisers import script_captions
 
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
@@ -58,25 +58,29 @@ async def lab(struck: list[object]) -> AsyncIterator[str]:
 
 async def visit(page: Browser, url: str, struck: list[object]) -> None:
     await page.open(url)
+    await page.until("document.querySelector('.login')")
+    await look_at(page, "signed-out")
     await page.type(".login input", "sesame")
     await page.until("document.querySelectorAll('.room-card').length === 2")
     assert await page.texts(".room-card h2") == ["birch", "aspen"]
     assert await page.texts(".room-card .chips") == ["the gateway does not answer", "1 of 6 nodes not heard"]
 
+    await look_at(page, "venue")
     await page.click("[href$=aspen]")
     await page.until("document.querySelector('.caption')?.textContent.includes('good <b>morning</b>')")
     assert await page.texts(".node.member") == ["1", "2", "3", "4"]
     assert await page.texts(".node.silent") == ["5"]
     await page.until("document.querySelector('canvas').getContext('2d').getImageData(0, 0, 1e3, 40).data.some(Boolean)")
 
+    await look_at(page, "room")
     await page.evaluate(EAVESDROP)
     await page.click("[data-hear=clean]")
     await page.until("played.includes('0.05')")
     await page.click("[data-hear=raw]")
     await page.until("played.length > 5 && played.slice(-5).every((peak) => peak === '0.20')")
 
-    await page.click("[aria-label='node 3']")
-    assert await page.texts(".node-facts") == ["Node 3 · member · drift 30 ppm"]
+    await page.click("[aria-label=node-3]")
+    assert await page.texts(".node-facts") == ["node-3 · member · drift 30 ppm"]
     await page.click("[data-do=kill]")
     await page.until("document.querySelector('#notice').textContent.includes('Node 3')")
     await page.click("[data-do=split]")
@@ -95,6 +99,7 @@ async def visit(page: Browser, url: str, struck: list[object]) -> None:
     await page.until("document.querySelector('.meeting .state').textContent === 'Muted'")
     await page.click("[data-do=invite]")
     await page.until("document.querySelector('dialog[open] img')?.complete")
+    await look_at(page, "invitation")
     await page.open(await page.evaluate("document.querySelector('dialog a').href"))
     await page.until("document.querySelector('#state')?.textContent === 'The room is muted.'")
     assert await page.texts("#lines span") == ["Ada"]

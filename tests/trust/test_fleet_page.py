@@ -26,7 +26,7 @@ from micmesh.protocol.station import Arrival, Send, Tune
 from micmesh.web.alarms import Alarms
 from micmesh.web.server import http_protocol, json_response, listening
 from tests.gateway.scripted_room import free_access, proxy
-from tests.proxy.browser import CHROMIUM, Browser, browser
+from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
 
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
 BATTERIES = {"lectern": 81, "table-1": 9, "table-2": None}
@@ -101,8 +101,7 @@ async def visit(page: Browser, url: str, site: Site) -> None:
     await page.until("document.querySelector('#members').textContent.includes('battery 9% · version 0.3.0')")
     assert await page.texts("#members .state") == ["not heard", "low battery", ""]
     assert "low battery: table-1" in site.monitors["aspen"].status(time.time()).troubles
-    assert await page.accessibility_faults() == {}
-    assert await page.evaluate("document.documentElement.scrollWidth") == 390
+    await look_at(page, "nodes")
 
     await page.click("[aria-label='Find lectern']")
     await page.evaluate("""window.confirm = () => true;

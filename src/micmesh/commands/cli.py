@@ -28,7 +28,7 @@ COMMANDS = {
     "captions": "live text for each talker, and WebVTT",
     "separate": "turn your own recordings, one file a device, into one file a talker",
     "key": "make a key for a gateway or a node",
-    "host": "run this machine's share of a small venue: one room, on three machines",
+    "host": "run a whole room on this machine, with its microphones",
     "node": "run one microphone node, on a sound card or piped PCM",
     "gateway": "run a room's gateway",
     "archive-server": "run one of the archive's three servers",

@@ -1,81 +1,203 @@
-"""Runs this machine's share of a small venue: one room, on three machines. It restarts whatever exits.
+"""Runs a whole room on this machine: its archive, its gateway, its pages, and a node for each sound input.
 
-Each machine runs an archive server, and with --microphone a node. The first also runs the room's gateway and the
-reverse proxy. Start that one first: it makes the secrets, and prints the page's address and the secret that the other
-two need. docs/operating.md is the guide.
+It prints a link that signs you in, and restarts whatever exits. docs/start.md is the guide.
 
-example:
-  micmesh host aspen --hosts alder,birch,cedar --interface eth0 --microphone default
+examples:
+  micmesh host
+  micmesh host --join                        (on another machine: only add its sound inputs to the room)
+  micmesh host --hosts alder,birch,cedar     (on each of three machines: spread the archive over them)
 """
 
 import argparse
 import asyncio
-import logging
 import os
+import shutil
 import signal
 import socket
 import sys
-from asyncio.subprocess import DEVNULL
-from collections.abc import Mapping
+from collections.abc import Coroutine, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from micmesh.common import InputError, log_as_json, room_secret
-from micmesh.devices.keys import read_identity
+import msgspec
+
+from micmesh import vital
+from micmesh.archive.stores import Servers
+from micmesh.client import Client
+from micmesh.common import InputError, room_secret
+from micmesh.devices.keys import RosterFile, read_identity
+from micmesh.devices.multicast import own_address
+from micmesh.devices.sound import sound_inputs
+from micmesh.protocol.security.identity import fingerprint
 from micmesh.proxy import tokens
-from micmesh.proxy.programs import MICMESH
+from micmesh.proxy.programs import MICMESH, child
 
 _PROXY_PORT, _GATEWAY_PORT, _ARCHIVE_PORT = 8700, 8701, 4222
-_RESTART_AFTER_S = 2.0
+_LOCAL_SERVERS = [f"127.0.0.1:{_ARCHIVE_PORT + index}" for index in range(3)]
+_RETRY_S = 2.0
+_NODE_RETRY_S = 30.0
 _BAD_INPUT = 2  # a command's exit status
-_TOKEN_S = 12 * 3600
+_SIGNED_IN_S = 90 * 86_400
+_MOST_LOG_BYTES = 2**24
 _ARCHIVE_TOKEN = "MICMESH_ARCHIVE_TOKEN"
-_log = logging.getLogger(__name__)
+_CONVERTING = {"PA_ALSA_PLUGHW": "1"}  # lets ALSA convert for a card that has no 16 kHz, or no mono
+
+_Work = Coroutine[None, None, None]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument
-    add("room", metavar="ROOM")
-    add("--hosts", required=True, metavar="HOST,HOST,HOST", help="the three machines, in the same order on each")
+    add, disk = parser.add_argument, Path.home() / ".local/share/micmesh"
+    add("room", nargs="?", default="main", metavar="ROOM", help="its name (default: %(default)s)")
+    add("--microphone", action="append", metavar="DEVICE", help="only this sound card, or - for standard input")
     add("--interface", metavar="NAME", help="of the room's network (default: the one with the default route)")
-    add("--microphone", metavar="DEVICE", help="also be a node: `default`, a sound card, or - for standard input")
-    add("--disk", type=Path, default=Path("/var/lib/micmesh"), metavar="DIR", help="default: %(default)s")
+    add("--disk", type=Path, default=disk, metavar="DIR", help="for keys, sound and logs (default: %(default)s)")
+    part = parser.add_mutually_exclusive_group()
+    part.add_argument("--join", action="store_true", help="run only nodes, for a room that another machine hosts")
+    part.add_argument("--hosts", metavar="HOST,HOST,HOST", help="the archive's machines, starting with the first one")
 
 
 def run(arguments: argparse.Namespace) -> int:
-    room, hosts, disk = arguments.room, arguments.hosts.split(","), arguments.disk
-    index = _index_among(hosts)
-    if index and not os.environ.get(_ARCHIVE_TOKEN):
-        raise InputError(f"set {_ARCHIVE_TOKEN} to what `micmesh host` printed on {hosts[0]}")
-    disk.mkdir(parents=True, exist_ok=True)
-    radio = ["--interface", arguments.interface] if arguments.interface else []
-    programs, archive_token = [], os.environ.get(_ARCHIVE_TOKEN, "")
-    if index == 0:
-        venue = read_identity(disk / "venue.key")
-        secret = os.environ.get("MICMESH_TOKEN") or venue.derive(b"proxy").hex()
-        archive_token = archive_token or venue.derive(b"archive").hex()
-        archive = ["--archive", ",".join(f"nats://{host}:{_ARCHIVE_PORT}" for host in hosts)]
-        gateway = ["gateway", room, *archive, *radio, "--key", disk / f"{room}.key", "--port", _GATEWAY_PORT]
+    (arguments.disk / "logs").mkdir(parents=True, exist_ok=True)
+    arguments.disk.chmod(0o700)
+
+    async def until_terminated() -> None:
+        stopped = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
+        async with vital.alongside(_Host(arguments).run()):
+            await stopped.wait()
+
+    asyncio.run(until_terminated())
+    return 0
+
+
+class _Host:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self._arguments, self._room, self._disk = arguments, arguments.room, Path(arguments.disk)
+        self._address = own_address(arguments.interface)
+        interface = arguments.interface or (None if self._address else "lo")
+        self._radio = ["--interface", interface] if interface else []
+        self._archive_token = os.environ.get(_ARCHIVE_TOKEN, "")
+        self._remembered_hosts = self._disk / "hosts"
+        hosts = arguments.hosts or (self._remembered_hosts.read_text() if self._remembered_hosts.exists() else "")
+        self._hosts = hosts.split(",") if hosts else []
+
+    async def run(self) -> None:
+        index = _index_among(self._hosts) if self._hosts else 0
+        if self._arguments.join:
+            work = self._nodes()
+            _say("Approve this machine's nodes on the page Nodes.")
+        elif index == 0:
+            work = await self._first_machine()
+        elif self._archive_token:
+            work = [self._archive_server(index, self._hosts), *self._nodes()]
+        else:
+            raise InputError(f"set {_ARCHIVE_TOKEN} to what `micmesh host` printed on {self._hosts[0]}")
+        async with vital.alongside(*work):
+            await asyncio.Event().wait()
+
+    async def _first_machine(self) -> list[_Work]:
+        room, disk, venue = self._room, self._disk, read_identity(self._disk / "venue.key")
+        secret = venue.derive(b"proxy").hex()
+        self._archive_token = self._archive_token or venue.derive(b"archive").hex()
+        if self._hosts:
+            _say(f"On {self._hosts[1]} and {self._hosts[2]}, run the same after {_ARCHIVE_TOKEN}={self._archive_token}")
+            await self._spread_the_archive()
+        servers = [f"{host}:{_ARCHIVE_PORT}" for host in self._hosts] or _LOCAL_SERVERS
+        archive, key = ["--archive", ",".join(_urls(servers))], disk / f"{room}.key"
+        gateway = ["gateway", room, *archive, *self._radio, "--key", key, "--port", _GATEWAY_PORT]
         proxy = ["door", f"{room}=http://127.0.0.1:{_GATEWAY_PORT}", *archive, "--state", disk / "proxy"]
-        programs += [
-            (gateway, {"MICMESH_TOKEN": room_secret(secret, room), _ARCHIVE_TOKEN: archive_token}),
-            ([*proxy, "--host", hosts[0]], {"MICMESH_TOKEN": secret, _ARCHIVE_TOKEN: archive_token}),
+        secrets = {_ARCHIVE_TOKEN: self._archive_token}
+        return [
+            *(self._archive_server(index, servers) for index in range(1 if self._hosts else 3)),
+            self._keep_running("gateway", gateway, secrets | {"MICMESH_TOKEN": room_secret(secret, room)}),
+            self._keep_running("proxy", [*proxy, "--host", "0.0.0.0"], secrets | {"MICMESH_TOKEN": secret}),
+            *self._nodes(Client(f"127.0.0.1:{_PROXY_PORT}", secret), fingerprint(read_identity(key).public_key)),
+            self._sign_in(secret),
         ]
-        token = tokens.issue(secret, "technician", "operate", room, _TOKEN_S)
-        print(f"On {hosts[1]} and {hosts[2]}, run the same command after {_ARCHIVE_TOKEN}={archive_token}")
-        print(f"Then open http://{hosts[0]}:{_PROXY_PORT}/fleet?token={token}", flush=True)
-    server = ["archive-server", index, "--servers", arguments.hosts, "--rooms", arguments.room, "--disk", disk]
-    programs.append((server, {_ARCHIVE_TOKEN: archive_token}))
-    if microphone := arguments.microphone:
-        source = {"-": ["--stdin"], "default": []}.get(microphone, ["--device", microphone])
-        programs.append((["node", hosts[index][:40], "--disk", disk / "node", *radio, *source], {}))
-    log_as_json()
-    return asyncio.run(_supervise([([*map(str, words)], secrets) for words, secrets in programs]))
+
+    async def _sign_in(self, secret: str) -> None:
+        while not await _succeeds(Client(f"127.0.0.1:{_PROXY_PORT}", secret).rooms()):
+            await asyncio.sleep(0.2)
+        token = tokens.issue(secret, "owner", "owner", tokens.EVERY_ROOM, _SIGNED_IN_S)
+        link = f"http://{self._address or '127.0.0.1'}:{_PROXY_PORT}/#token={token}"
+        _say(f"Open this link to sign in. Keep it to yourself:\n\n{link}\n")
+
+    async def _spread_the_archive(self) -> None:
+        """Two of this machine's three servers retire, but only when the other machines have all that they held."""
+        retiring = [folder for index in (1, 2) if (folder := self._disk / f"archive-{index}").exists()]
+        if retiring and not self._remembered_hosts.exists():
+            _say("Waiting for them, and then copying the archive to them ...")
+            spread = [_LOCAL_SERVERS[0], *(f"{host}:{_ARCHIVE_PORT}" for host in self._hosts[1:])]
+            async with vital.alongside(*(self._archive_server(index, _LOCAL_SERVERS) for index in range(3))):
+                for servers in (_LOCAL_SERVERS, spread):
+                    while not await _succeeds(self._copy_among(servers)):
+                        await asyncio.sleep(_RETRY_S)
+        self._remembered_hosts.write_text(",".join(self._hosts))
+        for folder in retiring:  # no erasure would reach them
+            shutil.rmtree(folder)
+
+    async def _copy_among(self, servers: Sequence[str]) -> None:
+        """Raises InputError unless each of them then has every saved frame."""
+        archive = Servers(urls := _urls(servers), self._archive_token)
+        for repair in (True, False):
+            findings = await archive.scrub(self._room, repair=repair)
+            await asyncio.gather(*(Servers([url], self._archive_token).rooms() for url in urls))
+        if findings.flawed.total():
+            raise InputError("a server still lacks something")
+
+    def _archive_server(self, index: int, servers: Sequence[str]) -> _Work:
+        words = ["archive-server", index, "--servers", ",".join(servers), "--rooms", self._room, "--disk", self._disk]
+        return self._keep_running(f"archive-{index}", words, {_ARCHIVE_TOKEN: self._archive_token})
+
+    def _nodes(self, owner: Client | None = None, gateway: str | None = None) -> list[_Work]:
+        """With the room's own gateway at hand, new ones are approved at once."""
+        try:
+            devices = self._arguments.microphone or sound_inputs()
+        except InputError as error:
+            _say(f"No microphone here: {error}.")
+            return []
+        _say(f"Sound inputs: {len(devices)}. The logs are in {self._disk / 'logs'}.")
+        work, machine = list[_Work](), socket.gethostname().partition(".")[0][:30]
+        for number, device in enumerate(devices, 1):
+            (disk := self._disk / f"node-{number}").mkdir(exist_ok=True)
+            name, key = f"{machine}-{number}", disk / "node.key"
+            source = {"-": ["--stdin"], "default": []}.get(device, ["--device", device])
+            words = ["node", name, "--disk", disk, *self._radio, *source, *(["--trust", gateway] if gateway else [])]
+            work.append(self._keep_running(f"node-{number}", words, _CONVERTING))
+            if owner and not RosterFile(key).signed:
+                work.append(self._approve(owner, name, read_identity(key).public_key))
+        return work
+
+    async def _approve(self, owner: Client, name: str, public_key: bytes) -> None:
+        body = msgspec.to_builtins({"nodes": [{"name": name, "public_key": public_key}]})
+        while not await _succeeds(owner.request("POST", "rooms", self._room, "fleet", body=body)):
+            await asyncio.sleep(_RETRY_S / 4)
+
+    async def _keep_running(self, name: str, words: Sequence[object], environment: Mapping[str, str]) -> None:
+        """A server that refuses its input ends the host, since restarting would not mend it. A node does not."""
+        command, log = [*MICMESH, *map(str, words)], self._disk / "logs" / f"{name}.log"
+        stdin = sys.stdin if "--stdin" in words else asyncio.subprocess.DEVNULL
+        while True:
+            with log.open("wb" if log.exists() and log.stat().st_size > _MOST_LOG_BYTES else "ab") as output:
+                async with child(command, environment, 0, stdin=stdin, stdout=output, stderr=output) as process:
+                    status = await process.wait()
+            why = log.read_bytes()[-500:].decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
+            if status == _BAD_INPUT and words[0] != "node":
+                raise InputError(f"the {name} cannot start: {why}")
+            _say(f"{name} has stopped, and will be started again: {why if status == _BAD_INPUT else f'see {log}'}")
+            await asyncio.sleep(_NODE_RETRY_S if status == _BAD_INPUT else _RETRY_S)
+
+
+async def _succeeds(attempt: Coroutine[None, None, object]) -> bool:
+    with suppress(InputError):
+        await attempt
+        return True
+    return False
 
 
 def _index_among(hosts: list[str]) -> int:
     """This machine is the host whose address it can listen on."""
-    if len(set(hosts)) != 3:
+    if not len(set(hosts)) == len(hosts) == 3:
         raise InputError("--hosts must name three different machines")
     for index, host in enumerate(hosts):
         with suppress(OSError), socket.create_server((host, 0)):
@@ -83,26 +205,9 @@ def _index_among(hosts: list[str]) -> int:
     raise InputError(f"none of {', '.join(hosts)} is this machine; give names or addresses that all three can reach")
 
 
-async def _supervise(programs: list[tuple[list[str], dict[str, str]]]) -> int:
-    """Until SIGTERM or Ctrl-C, or until one of them refuses its input, which restarting would not mend."""
-    stopped = asyncio.Event()
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
-    tasks = [asyncio.create_task(_keep_running(*program)) for program in programs]
-    await asyncio.wait([*tasks, asyncio.create_task(stopped.wait())], return_when=asyncio.FIRST_COMPLETED)
-    return 0 if stopped.is_set() else _BAD_INPUT
+def _urls(servers: Sequence[str]) -> list[str]:
+    return [f"nats://{server}" for server in servers]
 
 
-async def _keep_running(words: list[str], secrets: Mapping[str, str]) -> None:
-    environment = {name: value for name, value in os.environ.items() if not name.endswith("_TOKEN")} | dict(secrets)
-    stdin = sys.stdin if "--stdin" in words else DEVNULL
-    while True:
-        process = await asyncio.create_subprocess_exec(*MICMESH, *words, stdin=stdin, env=environment)
-        try:
-            if await process.wait() == _BAD_INPUT:
-                return
-        finally:
-            with suppress(ProcessLookupError):
-                process.kill()
-            await process.wait()
-        _log.warning("restarting", extra={"program": words[0], "status": process.returncode})
-        await asyncio.sleep(_RESTART_AFTER_S)
+def _say(news: str) -> None:
+    print(news, flush=True)

@@ -1,6 +1,6 @@
 """Prints a signed, expiring token for one role in one room, or with '*' in every room.
 
-It needs the venue's secret, in MICMESH_TOKEN. The roles:
+MICMESH_TOKEN holds the venue's secret, or an owner's token and then the proxy is asked. The roles:
   captions  reads the captions, and gets no audio
   audio     also hears the talkers, from now on
   archive   finds, exports and erases meetings, and hears their history
@@ -33,7 +33,7 @@ _MOST_HOURS = 24 * 366
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("role", choices=[*get_args(tokens.Role), "gateway", "revoke"], metavar="ROLE")
     parser.add_argument("room", metavar="ROOM")
-    parser.add_argument("--url", default=DEFAULT_URL, help="of the proxy, to revoke (default: %(default)s)")
+    parser.add_argument("--url", default=DEFAULT_URL, help="of the proxy (default: %(default)s)")
     parser.add_argument("--who", metavar="NAME", help="who will hold it, for the access log")
     parser.add_argument("--hours", type=float, default=12, help="until it expires (default: %(default)g)")
 
@@ -43,11 +43,13 @@ def run(arguments: argparse.Namespace) -> int:
         raise InputError("set MICMESH_TOKEN to the venue's secret, as for `micmesh door`")
     require_strong(secret)
     if arguments.role == "revoke":
-        id = grant.id if (grant := tokens.read(secret, arguments.room)) else arguments.room
+        id = tokens.id_in(arguments.room) or arguments.room
         asyncio.run(Client(arguments.url, secret).request("DELETE", "tokens", id))
         print(f"The token {id} is revoked.")
         return 0
     if arguments.role == "gateway":
+        if tokens.id_in(secret):
+            raise InputError("a gateway's secrets are made from the venue's secret itself, not from a token")
         print(f"MICMESH_TOKEN={room_secret(secret, arguments.room)}")
         if archive_token := os.environ.get("MICMESH_ARCHIVE_TOKEN"):
             print(f"MICMESH_ARCHIVE_TOKEN={gateway_token(archive_token, arguments.room)}")
@@ -56,5 +58,9 @@ def run(arguments: argparse.Namespace) -> int:
         raise InputError("say with --who who will hold the token; the access log names them")
     if not 0 < arguments.hours <= _MOST_HOURS:
         raise InputError(f"--hours must be above 0 and at most {_MOST_HOURS}")
-    print(tokens.issue(secret, arguments.who, arguments.role, arguments.room, arguments.hours * 3600))
+    if tokens.id_in(secret):
+        wish = {"who": arguments.who, "role": arguments.role, "room": arguments.room, "days": arguments.hours / 24}
+        print(asyncio.run(Client(arguments.url, secret).request("POST", "tokens", body=wish))["token"])
+    else:
+        print(tokens.issue(secret, arguments.who, arguments.role, arguments.room, arguments.hours * 3600))
     return 0

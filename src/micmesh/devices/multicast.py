@@ -119,3 +119,12 @@ def _index_of(interface: str | None) -> int:
     except OSError:
         names = ", ".join(name for _, name in socket.if_nameindex())
         raise InputError(f"there is no network interface {interface!r}; this machine has {names}") from None
+
+
+def own_address(interface: str | None) -> str | None:
+    """This machine's, on that interface or on the default route. None if there is no such network. It sends nothing."""
+    with suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, _MEMBERSHIP.pack(b"", _index_of(interface)))
+        probe.connect((str(_FIRST_GROUP), DEFAULT_PORT))
+        return None if (address := str(probe.getsockname()[0])) == "0.0.0.0" else address
+    return None

@@ -3,11 +3,12 @@
 import logging
 import math
 import os
+import re
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 
@@ -37,12 +38,24 @@ def pipe(fileno: int) -> Source:
     return partial(os.read, fileno, 2**16)
 
 
-def sound_card(device: str | None, channels: int) -> Source:
-    instead = "or pipe PCM into `micmesh node --stdin`"
+def _sounddevice() -> Any:
     try:
         import sounddevice  # only here, since importing it fails on a machine without PortAudio
     except OSError:
-        raise InputError(f"a sound card needs PortAudio; install it (Debian: libportaudio2), {instead}") from None
+        raise InputError("a sound card needs PortAudio; install it (Debian: libportaudio2)") from None
+    return sounddevice
+
+
+def sound_inputs() -> list[str]:
+    """ALSA's name for each card that records. A sound server's devices, which repeat them, are left out."""
+    names = [card["name"] for card in _sounddevice().query_devices() if card["max_input_channels"]]
+    if not (inputs := re.findall(r"hw:\d+,\d+", " ".join(names))):
+        raise InputError("no sound card that records is free; plug one in, and close whatever is using it")
+    return inputs
+
+
+def sound_card(device: str | None, channels: int) -> Source:
+    sounddevice, instead = _sounddevice(), "or pipe PCM into `micmesh node --stdin`"
     cards = [f"{card['index']} ({card['name']})" for card in sounddevice.query_devices() if card["max_input_channels"]]
     if not cards:
         raise InputError(f"this machine has no sound card that records; plug one in, {instead}")

@@ -20,11 +20,11 @@ _TOKEN_S = 366 * 86_400
 async def child(
     command: Sequence[str], secrets: Mapping[str, str], niceness: int, **options: Any
 ) -> AsyncIterator[Process]:
-    """Runs it with no secret but those given. It is killed on leaving, or if the proxy is. Raises OSError."""
+    """Runs it with no secret but those given. It is killed on leaving, or if its parent is. Raises OSError."""
     environment = {name: value for name, value in os.environ.items() if not name.endswith("_TOKEN")} | dict(secrets)
     environment[PARENT_PID] = str(os.getpid())
-    options.setdefault("stdin", DEVNULL)
-    process = await asyncio.create_subprocess_exec(*command, stdout=PIPE, env=environment, **options)
+    options = {"stdin": DEVNULL, "stdout": PIPE, **options}
+    process = await asyncio.create_subprocess_exec(*command, env=environment, **options)
     try:
         with contextlib.suppress(ProcessLookupError):
             os.setpriority(os.PRIO_PROCESS, process.pid, max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))

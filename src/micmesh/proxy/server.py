@@ -14,6 +14,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
+from yarl import URL
 
 from micmesh import vital
 from micmesh.archive.stores import Servers
@@ -42,7 +43,7 @@ from micmesh.web.alarms import Alarm
 from micmesh.web.server import bind, http_protocol, json_response
 from micmesh.web.status import RoomStatus
 
-_PAGES = {"/": "index.html", "/meetings": "meetings.html", "/fleet": "fleet.html"}
+_PAGES = {"/": "index.html"} | {f"/{name}": f"{name}.html" for name in ("fleet", "meetings", "transcript", "people")}
 _MOST_STRANGERS = 512
 _LAB_WITHIN = aiohttp.ClientTimeout(total=5)
 _STATUS_FRESH_S = 0.5
@@ -117,6 +118,8 @@ class _Endpoints:
         captioning: Captioning,
     ) -> None:
         self._captioning = captioning
+        is_lab, machines = venue.lab_url is not None, {URL(url).host for url in venue.archive_urls}
+        self._about = {"lab": is_lab, "one_machine": len(machines) == 1 and not is_lab}
         self._venue = venue
         self._secret = secret
         self._session = session
@@ -159,7 +162,7 @@ class _Endpoints:
         latest = [self._meeting_api.describe(it) for room in rooms if (it := self._meetings.latest(room.room))]
         meetings = {it["room"]: it for it in latest if it["state"] != "closed" or not it["confirmed"]}
         me = {"who": grant and grant.who, "roles": sorted(grant.roles) if grant else get_args(Role)}
-        return json_response({"rooms": rooms, "meetings": meetings, "me": me, "lab": self._venue.lab_url is not None})
+        return json_response({"rooms": rooms, "meetings": meetings, "me": me, **self._about})
 
     async def _captions(self, request: web.Request) -> web.StreamResponse:
         self._gateways.url(room := request.match_info["room"])

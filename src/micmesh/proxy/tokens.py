@@ -56,5 +56,13 @@ def read(secret: str, token: str) -> Grant | None:
         return None
 
 
+def id_in(token: str) -> str | None:
+    """None if it is no token. Its signature is not checked."""
+    try:
+        return str(jwt.decode(token, options={"verify_signature": False})["jti"])
+    except (jwt.InvalidTokenError, KeyError, *MALFORMED):
+        return None
+
+
 def _signing_key(secret: str) -> jwt.Key:
     return jwt.Key.load(hmac.digest(secret.encode(), b"tokens", "sha256").hex(), "HS256")

@@ -10,6 +10,7 @@ class NodeStatus(Struct):
     drift_ppm: int
     x: int  # from -100 to 100, on a map drawn from coherence alone
     y: int
+    name: str = ""
 
 
 class StreamStatus(Struct):

@@ -21,6 +21,7 @@ from micmesh.protocol.messages import (
     signal_topic,
 )
 from micmesh.protocol.plan import GATEWAY_ID, Plan
+from micmesh.protocol.security.roster import Member
 from micmesh.web.alarms import Alarm, Alarms
 from micmesh.web.status import NodeStatus, RoomStatus, StreamStatus, Totals
 
@@ -104,7 +105,7 @@ class Monitor:
         status = RoomStatus(
             room=self._room,
             troubles=[],
-            nodes=[self._node_status(node, now) for node in sorted(self._link.keys.public_keys) if node != GATEWAY_ID],
+            nodes=[self._node_status(it, now) for it in sorted(self._link.keys.roster.members, key=lambda it: it.node)],
             air_kbps=self._air_kbps,
             unsaved_s=round(max(self._unsaved.values(), default=0) * SLOT_S, 3),
             clients=self.clients,
@@ -129,12 +130,13 @@ class Monitor:
     def hears(self, node: int, now: float) -> bool:
         return now - self._sketched_at.get(node, -math.inf) < _NODE_SILENT_S
 
-    def _node_status(self, node: int, now: float) -> NodeStatus:
+    def _node_status(self, member: Member, now: float) -> NodeStatus:
+        node = member.node
         health = self._health.get(node) or NodeHealth(node, False, False, 0, *_on_the_rim(node))
-        return NodeStatus(node, self.hears(node, now), health.faulty, health.drift_ppm, health.x, health.y)
+        return NodeStatus(node, self.hears(node, now), health.faulty, health.drift_ppm, health.x, health.y, member.name)
 
     def _stream_troubles(self, status: RoomStatus, frames: list[Frame], now: float) -> Iterator[tuple[Alarm, str]]:
-        if self._recent.opened_at is None:
+        if self._recent.opened_at is None and status.nodes:
             yield Alarm.CATCHING_UP, "the gateway is catching up"
         if lost := sum(frame.lost for frame in frames):
             yield Alarm.FRAMES_LOST, f"{lost * SLOT_S:.1f} s of sound lost"

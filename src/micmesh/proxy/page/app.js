@@ -1,6 +1,7 @@
 // Chooses the view from the address, and gives it the venue's status once a second.
 
 import { ask } from "./api.js";
+import { showFor } from "./frame.js";
 import { fromTemplate, notify } from "./parts.js";
 import { RoomView } from "./room.js";
 import { VenueView } from "./venue.js";
@@ -45,6 +46,8 @@ async function poll() {
     return setTimeout(poll, POLL_MS);
   }
   setTimeout(poll, POLL_MS);
+  showFor(venue.me);
+  document.getElementById("one-machine").hidden = !venue.one_machine;
   view ? view.update(venue) : route();
 }
 

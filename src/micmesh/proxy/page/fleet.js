@@ -1,6 +1,7 @@
 // The technician's list of one room's nodes: approve, find, move and revoke them.
 
 import { ask } from "./api.js";
+import { enter } from "./frame.js";
 import { fromTemplate, notify } from "./parts.js";
 
 const POLL_MS = 2000;
@@ -75,7 +76,7 @@ function show(fleet) {
 async function refresh() {
   try {
     if (!rooms.length) {
-      rooms = (await ask("rooms")).rooms.map((status) => status.room).sort();
+      rooms = (await enter()).rooms.map((status) => status.room).sort();
       const wanted = decodeURIComponent(location.hash.slice(1));
       chooser.replaceChildren(...rooms.map((room) => new Option(room, room, false, room === wanted)));
     }

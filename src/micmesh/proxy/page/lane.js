@@ -1,5 +1,6 @@
 // One talker: a name, the last seconds of level, captions, and the switch between clean and raw sound.
 
+import { may } from "./frame.js";
 import { element, fromTemplate } from "./parts.js";
 
 const SHOWN_S = 20;
@@ -32,6 +33,7 @@ export class Lane {
   update({ colour, talker: [number, { name, channel }], nodes, stream, hearing }) {
     this.item.style.setProperty("--colour", (this.#colour = colour));
     this.#name.placeholder = `Talker ${number}`;
+    this.#name.readOnly = !may("operate") && !may("archive");
     this.#name.title = `stream ${stream}`;
     if (document.activeElement !== this.#name) this.#name.value = name ?? "";
     const served = nodes.length ? `nodes ${nodes.join(" ")}` : "no node left";

@@ -1,6 +1,6 @@
 // A room's nodes, placed by their measured coherence and coloured by group.
 
-import { colourOf } from "./parts.js";
+import { colourOf, shortNames } from "./parts.js";
 
 const APART = 12.5;
 const EDGE = 102;
@@ -49,11 +49,13 @@ export class NodeMap {
   }
 
   update(status, chosen = null) {
-    const places = spread(status.nodes);
+    const [places, labels] = [spread(status.nodes), shortNames(status.nodes)];
     this.#halos.clear();
     this.#groups.replaceChildren(...status.streams.map((group) => this.#drawGroup(status, group, places)));
-    for (const { node, alive, faulty } of status.nodes) {
+    for (const { node, name, alive, faulty } of status.nodes) {
       const dot = this.#dotOf(node);
+      dot.lastChild.textContent = labels.get(node);
+      if (this.#onChoose) dot.setAttribute("aria-label", name);
       const group = status.streams.find(({ nodes }) => nodes.includes(node));
       const head = status.streams.some((stream) => stream.head === node);
       const states = { member: group, head, faulty, silent: !alive, chosen: node === chosen };
@@ -81,8 +83,8 @@ export class NodeMap {
 
   #dotOf(node) {
     if (!this.#dots.has(node)) {
-      const dot = shape("g", this.#onChoose ? { tabindex: 0, role: "button", "aria-label": `node ${node}` } : {});
-      dot.append(shape("circle", { r: 4.6 }), Object.assign(shape("text"), { textContent: node }));
+      const dot = shape("g", this.#onChoose ? { tabindex: 0, role: "button" } : {});
+      dot.append(shape("circle", { r: 4.6 }), shape("text"));
       dot.onclick = () => this.#onChoose?.(node);
       dot.onkeydown = (event) => event.key === "Enter" && dot.onclick();
       this.#dots.set(node, this.#nodes.appendChild(dot));

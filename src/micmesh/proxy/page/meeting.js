@@ -6,7 +6,7 @@ import { notify } from "./parts.js";
 const MOST_NAMED = 5;
 
 function describeMeeting(meeting) {
-  if (meeting?.state === "open") return "Listening";
+  if (meeting?.state === "open") return meeting.nodes === 0 ? "Open, but the room has no nodes to listen with" : "Listening";
   if (!meeting || meeting.confirmed) return meeting?.state === "muted" ? "Muted" : "Not listening";
   const unmuted = Object.values(meeting.unmuted_nodes);
   if (!unmuted.length) return "Mute not confirmed";

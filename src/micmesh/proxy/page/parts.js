@@ -52,3 +52,21 @@ export function notify(text) {
   clearTimeout(noticeTimer);
   noticeTimer = setTimeout(() => (notice.hidden = true), NOTICE_MS);
 }
+
+// What fits on a node's dot: the number that ends its name, if that tells the nodes apart, or else the name's ends.
+export function shortNames(nodes) {
+  const numbers = nodes.map(({ name }) => name.match(/\d{1,3}$/)?.[0]);
+  const isOwn = (number) => number && numbers.indexOf(number) === numbers.lastIndexOf(number);
+  const shorten = (name, number) => (isOwn(number) ? number : number ? name[0] + number : name.slice(0, 3));
+  return new Map(nodes.map(({ node, name }, index) => [node, shorten(name, numbers[index])]));
+}
+
+export const when = (at) => new Date(1000 * at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+
+export const talkerName = ([number, { name }]) => name || `Talker ${number}`;
+
+export function meetingFacts({ room, state, opened_at, closed_at, expires_at, erasing }) {
+  const length = closed_at ? `${Math.ceil((closed_at - opened_at) / 60)} min` : state;
+  const kept = expires_at && `kept until ${when(expires_at)}`;
+  return [room, when(opened_at), length, kept, erasing && "an erasure is under way"].filter(Boolean).join(" · ");
+}

@@ -2,10 +2,11 @@
 
 import { ask, follow, parseEvent } from "./api.js";
 import { CaptionFeed } from "./feed.js";
+import { may } from "./frame.js";
 import { Lane, levelDb, loudness } from "./lane.js";
 import { NodeMap } from "./map.js";
 import { MeetingBar } from "./meeting.js";
-import { colourOf, fromTemplate, measure, nodesHeard, notify, showFigures, showTroubles } from "./parts.js";
+import { colourOf, fromTemplate, measure, nodesHeard, notify, shortNames, showFigures, showTroubles } from "./parts.js";
 import { Player } from "./player.js";
 
 const DRAW_MS = 64;
@@ -40,7 +41,7 @@ export class RoomView {
       captions: () => this.#toggleCaptions(),
     };
     for (const [name, action] of Object.entries(actions)) this.#find(`[data-do=${name}]`).onclick = action;
-    if (sessionStorage.captions !== "off") this.#toggleCaptions();
+    if (sessionStorage.captions !== "off" && (may("audio") || may("operate"))) this.#toggleCaptions();
   }
 
   update({ rooms, meetings, lab }) {
@@ -80,7 +81,9 @@ export class RoomView {
       lane.item.remove();
       this.#lanes.delete(stream);
     }
-    for (const { stream, nodes } of status.streams) {
+    const labels = shortNames(status.nodes);
+    for (const { stream, nodes: numbers } of status.streams) {
+      const nodes = numbers.map((node) => labels.get(node));
       const hearing = this.#hearing?.stream === stream && this.#hearing.kind;
       const talker = Object.entries(this.#meeting?.talkers ?? {}).find(([, { streams }]) => streams.includes(stream));
       this.#laneOf(stream).update({ colour: colourOf(status, stream), talker: talker ?? ["", {}], nodes, stream, hearing });
@@ -94,7 +97,7 @@ export class RoomView {
     const node = nodes.find((entry) => entry.node === this.#chosen);
     const sends = streams.some((group) => group.nodes.includes(this.#chosen));
     const facts = node && [
-      `Node ${node.node}`,
+      node.name,
       !node.alive ? "not heard" : streams.some(({ head }) => head === node.node) ? "head" : sends ? "member" : "spare",
       node.node === coordinator && "coordinator",
       node.faulty && "faulty microphone",

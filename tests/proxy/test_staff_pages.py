@@ -1,0 +1,90 @@
+"""In Chromium: the owner lets an archivist in, who reads, hears, merges and erases in a meeting on a real archive."""
+
+import asyncio
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.gateway.scripted_room import ScriptedRoom, venue
+from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
+from tests.proxy.test_access import SECRET, token
+from tests.proxy.test_export import archived_meeting
+
+pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
+
+SPY = """window.confirm = (question) => (window.asked = question); const play = Audio.prototype.play;
+Audio.prototype.play = function () { return play.call(this).then(() => (window.played_s = this.duration)); }"""
+
+
+def shown(selector: str) -> str:
+    return (
+        f"[...document.querySelectorAll('{selector}')].filter((it) => it.checkVisibility()).map((it) => it.textContent)"
+    )
+
+
+async def let_an_archivist_in(page: Browser, url: str) -> str:
+    await page.open(f"{url}/#token={token('owner', '*')}")
+    await page.until("!location.hash && document.querySelector('#one-machine')?.checkVisibility()")
+    await page.open(f"{url}/people")
+    await page.until("document.querySelector('main ul')?.textContent === 'Nobody yet.'")
+    await page.evaluate("document.querySelector('[name=role]').value = 'archive'")
+    await page.type("[name=who]", "Grace")
+    await page.until("document.querySelector('#made').checkVisibility()")
+    await look_at(page, "people")
+    return str(await page.evaluate("document.querySelector('[name=url]').value"))
+
+
+async def work_on_the_meeting(page: Browser) -> None:
+    await page.until("document.querySelector('.meeting .state')?.textContent")
+    assert await page.evaluate(shown("nav a, main button")) == ["Rooms", "Meetings"]
+    await page.click("[href='/meetings']")
+    await page.until("!!document.querySelector('a.card')")
+    await look_at(page, "meetings")
+    await page.click("a.card")
+    await page.until("document.querySelector('#lines li') && !document.querySelector('#progress').textContent")
+    await page.evaluate(SPY)
+    assert set(await page.texts("#lines b")) >= {"Bob", "Talker 3"}
+
+    await page.type("[type=search]", "talker 3")
+    assert await page.evaluate(shown("#lines b")) == ["Talker 3"]
+    await page.click("#lines li:not([hidden]) button")
+    assert 2 < await page.until("window.played_s") < 5
+    await page.evaluate("document.querySelector('[type=search]').value = ''; window.played_s = 0")
+    await page.type("[type=search]", "<OF>")
+    await page.click("[aria-label='Hear Bob']")
+    await page.until("window.played_s")
+    await look_at(page, "transcript")
+
+    await page.evaluate(
+        """Object.assign(document.querySelector('[aria-label^="Talker 3 is"]'), { value: 2 }).onchange()"""
+    )
+    assert "Talker 3" not in await page.texts("#lines b")
+    lines = len(await page.texts("#lines b"))
+    await page.click("[aria-label='Erase Ada']")
+    await page.until("document.querySelector('#talkers span').textContent === 'erased'")
+    assert "1 s of their speech will go, and 2 s of other people's" in await page.evaluate("window.asked")
+    await page.until(f"document.querySelectorAll('#lines b').length < {lines}")
+    assert set(await page.texts("#lines b")) == {"Bob"}
+
+
+def test_an_archivist_is_let_in_by_a_link_works_on_a_meeting_and_is_shut_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(Path(__file__).parents[2])  # where the child process finds the recogniser
+
+    async def story(settings: dict[str, Any]) -> None:
+        async with venue(ScriptedRoom(), SECRET, **settings) as access, browser(tmp_path / "profile") as page:
+            await page.open(link := await let_an_archivist_in(page, access.url))
+            await work_on_the_meeting(page)
+            await page.open(f"{access.url}/people#token={token('owner', '*')}")
+            await page.until("!!document.querySelector('main li button')")
+            await page.evaluate(SPY)
+            await page.click("[aria-label='Revoke Grace']")
+            await page.until("document.querySelector('main ul').textContent === 'Nobody yet.'")
+            await page.open(link)
+            await page.until("document.querySelector('#notice')?.textContent.includes('revoked')")
+            assert page.errors == []
+
+    with archived_meeting(tmp_path) as settings:
+        asyncio.run(story(settings))
