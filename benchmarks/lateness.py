@@ -23,7 +23,7 @@ import numpy as np
 from micmesh import events
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Samples
-from micmesh.dsp.tracking.talker_tracker import Talker
+from micmesh.dsp.tracking.places import Place
 from micmesh.lab.emulation.channel import Channel, Reception
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.scenario import Radio, Room, Scenario
@@ -36,7 +36,7 @@ from micmesh.node.sender import sketcher
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol import messages, timing
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Frame, FrameRequest, Message, Ready, Replicate, Topic, inbox_topic
+from micmesh.protocol.messages import Frame, FrameRequest, Message, Ready, Replicate, Topic, VoiceReport, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
@@ -80,15 +80,15 @@ def _talks(case: Case, plan: Plan, stream: int, slot: int) -> bool:
     return (place + slot // _TURN_SLOTS) % case.streams < case.talking
 
 
-def _seat_talkers(tracker: stubs._ScriptedTracker) -> None:
+def _seat_talkers(tracker: stubs._ScriptedFinder) -> None:
     """Each talker has three near nodes, which take turns as the best."""
-    talkers = {}
-    for talker, stream in tracker._streams.items():
+    places = {}
+    for talker, track in tracker._tracks.items():
         best = int(tracker._true_s() / _REFERENCE_LASTS_S + 0.37 * talker) % 3
         scores = {each: Random(100 * talker + each).uniform(0, 10) for each in tracker._nodes}
         scores |= {3 * talker + each: 20.0 + 5 * (each == best) for each in range(3) if 3 * talker + each in scores}
-        talkers[stream] = Talker(tuple(sorted(scores, key=lambda each: -scores[each])), scores, 0)
-    tracker.talkers = talkers
+        places[track] = Place(tuple(sorted(scores, key=lambda each: -scores[each])), scores, 0)
+    tracker.places = places
 
 
 class _Head:
@@ -113,6 +113,9 @@ class _Head:
             self._buffer.receive(heard, self._time.room_s(heard.at_s))
         elif frame := self._emitted.get((wanted.stream, wanted.slot)):
             self._link.send(Topic.FRAMES, frame)
+
+    def take_voice_reports(self) -> list[VoiceReport]:
+        return []
 
     def resign(self) -> None:
         self._buffer.tune({})
@@ -262,7 +265,7 @@ _tally: Counter[str] = Counter()
 def _stand_ins(stack: ExitStack, case: Case, true_s: Callable[[], float]) -> None:
     stack.enter_context(stubs.stubbed_sound([stubs.ScriptedTalker(-math.inf, math.inf, 1)] * case.streams, true_s))
     for owner, name, stand_in in (
-        (stubs._ScriptedTracker, "_publish", _seat_talkers),
+        (stubs._ScriptedFinder, "_publish", _seat_talkers),
         (node, "Head", partial(_Head, case)),
         (sketcher, "sketch", lambda blocks: [bytes(_SKETCH_BYTES)] * len(blocks)),
         (codec, "encode", lambda block, step, target_bytes=_FINE_BYTES: _coded(target_bytes)),

@@ -15,7 +15,6 @@ from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.gateway.replication.replicator import Replicator
 from micmesh.gateway.versions import Entry
-from micmesh.gateway.voices.monitor import VoiceMonitor
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.protocol.link import Heard, Link
@@ -34,8 +33,8 @@ def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None, unti
     """The ages at which a node is asked for a frame that never comes, on a channel that is busy but for a while."""
     link = Link(GATEWAY_ID, keys_of(GATEWAY_ID), Random(0))
     time, plans = Timekeeper(link, Random(0)), PlanFollower(link)
-    listening, voices = ListeningAnnouncer(link, time), VoiceMonitor(link, plans, None)
-    context = GatewayContext(link, time, plans, ReceiveBuffer(), budget or RepairBudget(), listening, voices)
+    listening = ListeningAnnouncer(link, time)
+    context = GatewayContext(link, time, plans, ReceiveBuffer(), budget or RepairBudget(), listening)
     speculative = SpeculativeVersion(Replicator(link, context.received, context.budget, 1))
     requester = FrameRequester(7, context, Backfill(link, context.received, context.budget), speculative)
     blank, ages_ms = FrameVersion(7, 1, 1, 1, 0, (), (), False, 0, 0, b"", b""), []

@@ -98,9 +98,9 @@ def test_with_a_whole_group_dead_the_fallback_is_the_next_best_microphone_and_no
         assert plan
         coordinator = room.node(plan.coordinator)._coordinator
         assert coordinator
-        talkers = coordinator._tracker.talkers
+        places = coordinator._finder.places
         rankings = {
-            group.stream: [it for it in talkers[group.stream].ranking if it not in group.nodes]
+            group.stream: [it for it in places[group.track].ranking if it not in group.nodes]
             for group in plan.groups
             if plan.coordinator not in group.nodes
         }

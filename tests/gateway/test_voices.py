@@ -6,28 +6,18 @@ from importlib import resources
 import numpy as np
 import pytest
 
-from micmesh.dsp.primitives.units import BLOCK, Samples
-from micmesh.dsp.speaker.embedding import Embedding, SpeakerNet, trained_net
-from micmesh.dsp.speaker.scoring import SEGMENT_FRAMES, Voiceprint
+from micmesh.dsp.primitives.units import BLOCK
+from micmesh.dsp.speaker.embedding import trained_net
+from micmesh.dsp.speaker.scoring import Voiceprint
 from micmesh.events import End, SameTalker
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.rooms.synthetic import synthetic_readers
 from micmesh.protocol.messages import ListeningState
 
 
-class OneVoice(SpeakerNet):
-    def __init__(self, speech_log_odds: float = 9) -> None:
-        self._speech_log_odds = speech_log_odds
-        self._random = np.random.default_rng(0)
-
-    def embed(self, sound: Samples) -> Embedding:
-        vector = self._random.normal(1, 0.4, 64)
-        return Embedding(np.asarray(vector / np.linalg.norm(vector), np.float32), self._speech_log_odds)
-
-
 @pytest.mark.parametrize("meeting_ends", [False, True])
 def test_a_talker_is_known_again_after_every_node_reboots_but_not_after_the_meeting(meeting_ends: bool) -> None:
-    with StubbedRoom(talkers=1, speaker_net=OneVoice()) as room:
+    with StubbedRoom(talkers=1) as room:
         room.gateway.listening.set(ListeningState(1, "first", room.now - 60, None), room.now)
         room.run(8)
         room.strike(do="kill", target="any", count=99, for_s=1)
@@ -42,20 +32,16 @@ def test_a_talker_is_known_again_after_every_node_reboots_but_not_after_the_meet
         assert [event for event in room.archived() if isinstance(event, SameTalker)] == links
 
 
-def test_a_noise_gets_no_stream() -> None:
-    with StubbedRoom(talkers=1, speaker_net=OneVoice(speech_log_odds=-9)) as room:
-        room.run(5)
-        assert not room.frames
-
-
 def test_the_shipped_net_tells_a_man_from_a_woman_and_speech_from_knocks() -> None:
-    random, net, length = np.random.default_rng(0), trained_net(), SEGMENT_FRAMES * BLOCK
+    random, net, length = np.random.default_rng(0), trained_net(), 16 * BLOCK
     man, woman = (
         [net.embed(segment) for segment in next(reader.utterances(random)).samples[: 6 * length].reshape(6, -1)]
         for reader in synthetic_readers()[:2]
     )
     assert min(embedding.speech_log_odds for embedding in man + woman) > 0
-    first, later, other = (Voiceprint.of([it.vector for it in some]) for some in (man[:3], man[3:], woman))
+    first, later, other = (
+        sum((Voiceprint.of(it.vector, 1) for it in some), Voiceprint()) for some in (man[:3], man[3:], woman)
+    )
     assert first.log_likelihood_ratio(later) > 0 > first.log_likelihood_ratio(other)
     knocks = random.standard_normal(length) * np.exp(-(np.arange(length) % 5000) / 300)
     assert net.embed(knocks.astype(np.float32)).speech_log_odds < -3

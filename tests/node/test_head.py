@@ -33,7 +33,9 @@ def late_frames(filtering_s: float) -> list[Frame]:
     """What node 0 sends for talker 0, unguarded, while everyone talks, if each slot takes it so long."""
     link, mics = BareLink(0), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
-    groups = tuple(Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first) for first in range(TALKERS))
+    groups = tuple(
+        Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first, track=first) for first in range(TALKERS)
+    )
     plans.adopt(Plan(1, 0, 1, groups))
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0), codec.NoiseFloor())
     for slot in range(SLOTS):
@@ -65,7 +67,9 @@ def test_a_slow_head_goes_light_and_still_filters_every_frame() -> None:
 def test_an_acting_head_sends_the_plain_reference_when_a_spell_of_loss_takes_the_rest_of_its_group() -> None:
     link, mics = BareLink(1), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
-    groups = [Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first or 1) for first in range(TALKERS)]
+    groups = [
+        Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first or 1, track=first) for first in range(TALKERS)
+    ]
     plans.adopt(Plan(1, 0, 1, tuple(groups)))
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=0), codec.NoiseFloor())
     for slot in range(SLOTS):

@@ -7,9 +7,10 @@ from itertools import count
 import numpy as np
 from scipy.signal import oaconvolve
 
+from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
+from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.dsp.tracking.sketch import sketch
-from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.lab.rooms.synthetic import synthetic_readers
 
@@ -50,13 +51,14 @@ class ToyRoom:
 
     def feed(
         self,
-        tracker: TalkerTracker,
+        tracker: PlaceFinder,
         start_s: float,
         stop_s: float,
         arrives: Callable[[int, int], bool] = lambda *_: True,
+        talkers: Talkers | None = None,
     ) -> list[set[int]]:
-        """Tracks a span of time, and returns the streams that there were after each refresh."""
-        streams = []
+        """Tracks a span of time, and returns the tracks after each refresh. `talkers` hears no voice."""
+        tracks = []
         for slot in _slots(start_s, stop_s):
             blocks = self.sound[:, slot * BLOCK : (slot + 1) * BLOCK].astype(np.float32)
             for node, sketched in enumerate(sketch(blocks)):
@@ -64,12 +66,14 @@ class ToyRoom:
                     tracker.add(node, slot, sketched)
             if (slot + 1) % REFRESH_SLOTS == 0:
                 tracker.refresh(slot + 1)
-                streams.append(set(tracker.talkers))
-        return streams
+                if talkers:
+                    talkers.follow(tracker.news)
+                tracks.append(set(tracker.places))
+        return tracks
 
 
-def new_tracker(first_stream: int = 1) -> TalkerTracker:
-    return TalkerTracker(count(first_stream).__next__)
+def new_tracker(first_stream: int = 1) -> PlaceFinder:
+    return PlaceFinder(count(first_stream).__next__)
 
 
 def _slots(start_s: float, stop_s: float) -> Iterable[int]:

@@ -19,8 +19,8 @@ import numpy as np
 
 from micmesh.common import InputError
 from micmesh.dsp.tracking.nets import WEIGHTS_FILE, load_weights
+from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.dsp.tracking.snapshot import paths_in
-from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.dsp.tracking.tracker import Thresholds
 from micmesh.lab.replay.scoring import Score, score
@@ -70,6 +70,6 @@ def _record(folder: Path, speech: Path | None, noises: Path | None, scenario: Pa
 
 
 def _replay(weights: Path, thresholds: Thresholds, file: Path) -> Score:
-    tracker = TalkerTracker(count(1).__next__, load_weights(weights))
+    tracker = PlaceFinder(count(1).__next__, load_weights(weights))
     tracker.tracker.thresholds = thresholds
     return score(SketchedRoom.load(file), tracker, lambda stream: paths_in(tracker.snapshot(stream)), REFRESH_SLOTS)

@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
-from micmesh.gateway.voices.monitor import VoiceMonitor
 from micmesh.protocol.link import Link
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
@@ -20,5 +19,4 @@ class GatewayContext:
     received: ReceiveBuffer
     budget: RepairBudget
     listening: ListeningAnnouncer
-    voices: VoiceMonitor
     alarms: Alarms = field(default_factory=Alarms)

@@ -14,7 +14,6 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.log import AppendRequest, LogHead, NoAnswer, Tail
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
-from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.gateway import archive_care
 from micmesh.gateway.api.fleet import FleetApi, Lobby
 from micmesh.gateway.api.listening import listening_routes
@@ -52,7 +51,7 @@ async def serve(
         finally:
             await asyncio.shield(archive.close())  # a client that hangs up cancels its feed
 
-    core = Gateway(room, keys, SystemRandom(), devices.disk.load(), standby, trained_net())
+    core = Gateway(room, keys, SystemRandom(), devices.disk.load(), standby)
     if closing_at is not None:
         core.close(closing_at)
     recent = Recent()

@@ -20,15 +20,15 @@ from micmesh.node.sender.sketcher import Sketcher
 from micmesh.node.sender.spool import AudioSpool
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link, Role
-from micmesh.protocol.messages import Beacon, Signal, SnapshotRequest, Topic, TrackSnapshot, inbox_topic
+from micmesh.protocol.messages import Beacon, Message, Signal, Topic, inbox_topic
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.security.disk_cipher import DiskCipher
 from micmesh.protocol.security.keyring import Keyring
+from micmesh.protocol.snapshots import Snapshots
 from micmesh.protocol.station import Append, Arrival, Capture, Effect, Input, Overslept, Synced
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _UNTIMED_STEP_S = 0.1
-_SNAPSHOTS_KEPT = 64
 _RECEIVE_BATCHING_S = 3.2 * SLOT_S  # so that a member wakes to receive about as often as an idle node
 
 
@@ -49,7 +49,7 @@ class Node:
         self._election = Election(self._link, self._plans, random)
         self._keeper = Keeper(self._link, files)
         self._unattended = UnattendedStreams(self._link, self._plans)
-        self._snapshots: dict[int, bytes] = {}
+        self._snapshots = Snapshots(self._link)
         self._coordinator: Coordinator | None = None
         self._head: Head | None = None
         self._is_active: bool | None = None  # in a group or a head
@@ -116,20 +116,16 @@ class Node:
             self._eraser.receive(heard)
             self._unattended.receive(heard)
             self._election.receive(heard, self._coordinator.following if self._coordinator else 0)
-            if isinstance(message, TrackSnapshot):
-                self._cache_snapshot(message)
-            elif isinstance(message, SnapshotRequest):
-                for stream in sorted(self._snapshots.keys() & message.streams):
-                    self._link.send(Topic.SNAPSHOTS, TrackSnapshot(stream, self._snapshots[stream]))
+            self._snapshots.receive(heard)
         for role in roles:
             if role:
                 role.receive(heard)
 
-    def _cache_snapshot(self, snapshot: TrackSnapshot) -> None:
-        self._snapshots.pop(snapshot.stream, None)
-        self._snapshots[snapshot.stream] = snapshot.snapshot
-        if len(self._snapshots) > _SNAPSHOTS_KEPT:
-            del self._snapshots[next(iter(self._snapshots))]
+    def _tell_coordinator(self, message: Message, now_s: float) -> None:
+        if self._coordinator:  # the radio does not deliver a station's own datagrams
+            self._coordinator.receive(Heard(self._link.me, message, now_s))
+        elif self._plans.newest:
+            self._link.send(inbox_topic(self._plans.newest.coordinator), message)
 
     def _erase(self, start_s: float, stop_s: float) -> None:
         """Forgets the audio of a span of this node's own clock. A frame reaches into the next slot."""
@@ -174,6 +170,8 @@ class Node:
         for role in (self._head, self._member.fuser):
             if role:  # queued datagrams must not wait for a filter
                 wake_at_s = min(wake_at_s, now_s if self._link.sent_bytes > sent_bytes else role.step(now_s))
+        for report in self._head.take_voice_reports() if self._head else ():
+            self._tell_coordinator(report, now_s)
         return wake_at_s
 
     def _push_block(self, slot: int, block: Samples, room_s: float) -> None:
@@ -187,7 +185,9 @@ class Node:
         if not ((lately and me in lately.filterers) or (newest and me in newest.filterers)):
             self._leave_head()
         elif not self._head:
-            self._head = Head(self._link, self._plans, self._time, self._snapshots, self._settings, self._member.floor)
+            self._head = Head(
+                self._link, self._plans, self._time, self._snapshots.tracks, self._settings, self._member.floor
+            )
 
     def _leave_head(self) -> None:
         if self._head:

@@ -26,13 +26,20 @@ def next_serial(after: int, author: int, boot: int) -> int:
 
 
 class Group(Struct, array_like=True, frozen=True):
-    stream: Serial
+    """The nodes that filter one place. A *candidate* is a place whose talker is not known yet, and emits nothing."""
+
+    stream: Serial  # a candidate's is its track
     born_slot: Slot
     nodes: tuple[NodeId, ...]  # best first, and each sends its signal; empty if no node is left for this talker
     head: NodeId | None  # filters and emits the stream; another group's head while the standby head learns
     standby: NodeId | None = None  # filters without emitting, until it has learned enough to be head
-    moves: Annotated[int, Meta(ge=0, le=255)] = 0  # changes when its talker turns up elsewhere, and must be relearned
-    lead_slots: Annotated[int, Meta(ge=0, le=255)] = 0  # how long before `born_slot` its talker was first heard
+    moves: Annotated[int, Meta(ge=0, le=255)] = 0  # changes when its track jumps, and must be relearned
+    lead_slots: Annotated[int, Meta(ge=0, le=255)] = 0  # how long before `born_slot` its talker began to speak
+    track: Serial = 0  # the place, by which the heads know its source
+
+    @property
+    def is_candidate(self) -> bool:
+        return self.stream == self.track
 
     @property
     def reference(self) -> int:
@@ -46,6 +53,12 @@ class Plan(Struct, array_like=True, frozen=True, dict=True):
     coordinator: NodeId
     groups: tuple[Group, ...] = ()
     ended: tuple[Serial, ...] = ()  # only this ends a stream: one that is merely absent may be news to the author
+    links: tuple[tuple[Serial, Serial], ...] = ()  # the last few streams that go on from earlier ones, and from which
+
+    @cached_property
+    def published(self) -> tuple[Group, ...]:
+        """The groups that make streams."""
+        return tuple(group for group in self.groups if not group.is_candidate)
 
     @cached_property
     def senders(self) -> frozenset[int]:

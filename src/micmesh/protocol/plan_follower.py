@@ -22,7 +22,7 @@ class PlanFollower:
         self.heard_at_s = -math.inf  # when the newest plan's author last spoke
         self.gateway_heard_at_s: float | None = None  # when a gateway did, if one ever has
         self.congestion_level = 0
-        self.doubts: tuple[tuple[int, int | None], ...] = ()
+        self.doubts: tuple[tuple[int, int], ...] = ()
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
 
     @property
@@ -41,7 +41,7 @@ class PlanFollower:
         plan = next((plan for plan in reversed(self._plans) if plan.epoch == frame.epoch), None)
         return plan is not None and any(
             (group.stream, group.head) == (frame.stream, sender) and {*frame.nodes} <= {*group.nodes}
-            for group in plan.groups
+            for group in plan.published
         )
 
     def receive(self, heard: Heard) -> None:
@@ -72,8 +72,8 @@ class PlanFollower:
     def _append(self, plan: Plan) -> None:
         if self.newest is None or plan.epoch > self.newest.epoch:
             self._plans.append(plan)
-            groups = {str(group.stream): list(group.nodes) for group in plan.groups}
-            heads = {str(group.stream): group.head for group in plan.groups}
+            groups = {str(group.stream): list(group.nodes) for group in plan.published}
+            heads = {str(group.stream): group.head for group in plan.published}
             roles = {"coordinator": plan.coordinator, "heads": heads}
             self._link.emit(Note("plan", {"epoch": plan.epoch, "groups": groups, **roles}))
 

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from micmesh.dsp.primitives.units import Samples
 from micmesh.dsp.speaker.features import log_mel
 
+DIMENSIONS = 192
 FRONT_STRIDES = [(1, 1), (2, 2), (2, 1)]  # over bands and steps
 
 

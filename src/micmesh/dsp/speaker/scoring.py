@@ -1,56 +1,53 @@
 """Cosine scoring of voiceprints, calibrated by logistic regression with duration as a quality measure (Mandasari 2013).
 
-`benchmarks/speaker_trials.py` fits the weights, on readers that the net was not trained on.
+`benchmarks/identity` fits the weights, on the filtered sound of readers that the net was not trained on.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Self
 
 import numpy as np
 
-from micmesh.dsp.primitives.units import Floats, Samples
+from micmesh.dsp.primitives.units import Floats
+from micmesh.dsp.speaker.embedding import DIMENSIONS
 
-SEGMENT_FRAMES = 16  # of speech for each embedding: about a second
-_SAME_WITHIN = 0.5  # of the scatter
-_WEIGHTS = np.array([29.26, -21.45, -15.01, 13.74])
+_WEIGHTS = np.array([8.62, -10.05, -1.81, 5.86])
+_LEAST_S = 0.1
 
 
 @dataclass(frozen=True)
 class Voiceprint:
-    total: Samples  # the sum of its segments' embeddings
-    segments: int
+    """One voiceprint, or an array of them."""
 
-    @staticmethod
-    def of(vectors: Sequence[Samples]) -> "Voiceprint":
-        return Voiceprint(np.sum(vectors, axis=0), len(vectors))
+    sums: Floats = field(default_factory=lambda: np.zeros(DIMENSIONS + 1))  # each embedding times its seconds; seconds
+
+    @classmethod
+    def of(cls, vector: Floats, seconds: float) -> Self:
+        return cls(seconds * np.append(vector, 1.0))
+
+    @classmethod
+    def stack(cls, voiceprints: Sequence["Voiceprint"]) -> Self:
+        return cls(np.reshape([each.sums for each in voiceprints], (-1, DIMENSIONS + 1)))
 
     def __add__(self, other: "Voiceprint") -> "Voiceprint":
-        return Voiceprint(self.total + other.total, self.segments + other.segments)
+        return Voiceprint(self.sums + other.sums)
 
     def __sub__(self, other: "Voiceprint") -> "Voiceprint":
-        return Voiceprint(self.total - other.total, self.segments - other.segments)
+        return Voiceprint(self.sums - other.sums)
 
     @property
-    def direction(self) -> Samples:
-        return np.asarray(self.total / np.linalg.norm(self.total))
+    def seconds(self) -> Floats:
+        return self.sums[..., -1]
 
-    @property
-    def scatter(self) -> float:
-        """The variance of its segments' embeddings, summed over dimensions."""
-        return 1 - float(self.total @ self.total) / self.segments**2
-
-    def coincides_with(self, other: "Voiceprint") -> bool:
-        """Whether the two are as close as their own scatter leads one to expect of one voice.
-
-        The calibration cannot know of voices that the net hardly tells apart, such as a synthesiser's. This can.
-        """
-        return 1 - float(self.direction @ other.direction) < _SAME_WITHIN * min(self.scatter, other.scatter)
-
-    def log_likelihood_ratio(self, other: "Voiceprint") -> float:
-        """That the two are one person's rather than two people's. It is 0 if either is empty."""
-        return float(_WEIGHTS @ score_features(self, other)) if self.segments and other.segments else 0.0
+    def log_likelihood_ratio(self, other: "Voiceprint") -> Floats:
+        """That the two are one person's rather than two people's. It is 0 if either is empty. Arrays broadcast."""
+        return np.asarray(score_features(self, other) @ _WEIGHTS * (np.minimum(self.seconds, other.seconds) > _LEAST_S))
 
 
 def score_features(one: Voiceprint, other: Voiceprint) -> Floats:
-    cosine, shortness = float(one.direction @ other.direction), 1 / one.segments + 1 / other.segments
-    return np.outer([1, shortness**0.5], [cosine, 1]).ravel()
+    first, second = one.sums[..., :-1], other.sums[..., :-1]
+    cosine = np.vecdot(first, second) / np.sqrt(np.vecdot(first, first) * np.vecdot(second, second) + 1e-12)
+    nearness = -np.log(1.1 - cosine)
+    shortness = np.sqrt(1 / (np.abs(one.seconds) + 0.3) + 1 / (np.abs(other.seconds) + 0.3))
+    return np.stack([nearness, np.ones_like(nearness), shortness * nearness, shortness], axis=-1)

@@ -70,7 +70,7 @@ def _alone(tracks: Sequence[Track], slot: int) -> Floats:
                 track.weight,
                 track.directness,
                 busy,
-                track.stream is not None,
+                track.serial is not None and track.hearings > 12,
             ]
         )
     return np.array(rows)

@@ -17,7 +17,7 @@ _TALKER = np.dtype([("voice", "i1", VOICE_SIZE), ("voice_step", "<u2"), ("hearin
 _NODE = np.dtype([("node", "<u2"), ("delay", "<i2"), ("strength", "i1"), ("score", "i1")])
 _STEPS_PER_SAMPLE, _STEPS_PER_DB, _STEPS_PER_VOICE = 16, 4, 256
 _HEARSAY_WEIGHT = 5.0  # how many hearings another coordinator's scores count as
-_EVIDENCE = 30.0  # it has been given a stream, so it is beyond doubt
+_EVIDENCE = 30.0  # it has been confirmed, so it is beyond doubt
 
 
 def encode(track: Track, nodes: Sequence[int]) -> bytes:

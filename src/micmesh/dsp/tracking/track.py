@@ -1,4 +1,4 @@
-"""A track is what is known of one talker. A detection is a track that has been heard once."""
+"""A track is what is known of one place where somebody speaks. A detection is a track that has been heard once."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -48,7 +48,7 @@ class Track:
     hearings: int = 1
     history: int = 1  # bit n: it was heard n refreshes before `heard_slot`
     travel: float = 0.0  # how far it has moved in its last few hearings, in samples
-    stream: int | None = None
+    serial: int | None = None  # once it is confirmed
     rank: int = 0  # among the detections of its last hearing's window
     twins: dict[int, float] = field(default_factory=dict)  # its twin's rank then, and their coherence
 

@@ -113,7 +113,7 @@ class Monitor:
         )
         if plan := self._plan:
             status.epoch, status.coordinator = plan.epoch, plan.coordinator
-            status.streams = [StreamStatus(str(group.stream), group.nodes, group.head) for group in plan.groups]
+            status.streams = [StreamStatus(str(group.stream), group.nodes, group.head) for group in plan.published]
         lately = (event for _, event in self._recent.since(now - _WINDOW_S))
         if frames := [it for it in lately if isinstance(it, Frame) and not (it.degraded and it.seq < _BACKFILL_FRAMES)]:
             delays_ms = sorted(1000 * (frame.emitted_at - frame.captured_at) for frame in frames)

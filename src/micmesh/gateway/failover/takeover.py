@@ -105,7 +105,7 @@ class Takeover:
             return None
         known, plan, now_slot = recovery.replica_set, self._context.plans.newest, time.room_s(now_s) / SLOT_S
         if known and plan and recovery.has_quorum and (head or recovery.has_majority):
-            planned = {group.stream for group in plan.groups}
+            planned = {group.stream for group in plan.published}
             adoptions = adoption.from_the_tails(known.progress, recovery.versions())
             before_slot = min(known.progress.slot or now_slot, now_slot)
             return Succession({stream: it for stream, it in adoptions.items() if stream in planned}, before_slot)

@@ -1,24 +1,16 @@
 """Opens a new stream with its first words, which were spoken before the tracker was sure of their talker.
 
 The words come from the capture buffer of the stream's reference. They are fetched before anything is published, so
-that a node that does not answer only shortens the backfill, and a noise can be refused before it becomes a stream.
+that a node that does not answer only shortens the backfill.
 """
 
-import contextlib
-import math
-
-import numpy as np
-
-from micmesh.dsp.codec.framing import decode_frame
-from micmesh.dsp.speaker.scoring import SEGMENT_FRAMES
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.protocol.plan import Group
 
 _ONSET_SLOTS = 1  # speech begins at least this far into the tracker's first window; before it, another may be talking
-_MOST_LEAD_SLOTS = 30  # with the wait for a first filtered frame, backfill must stay under 3 s
+_MOST_LEAD_SLOTS = 36  # with the wait for a first filtered frame, backfill must stay under 3 s
 _FETCH_S = 0.5
-_REFUSED_S = 2.0  # a coordinator that keeps a refused stream for longer is obeyed
 _POLL_S = 0.01
 
 
@@ -34,16 +26,12 @@ class Opening:
         self._context = context
         self._backfill = Backfill(context.link, context.received, context.budget)
         self._fetch_until_s = now_s + _FETCH_S
-        self._refused_until_s: float | None = None
 
     def step(self, now_s: float) -> float:
-        if self._refused_until_s is None:
-            if now_s < self._fetch_until_s and self._fetch(now_s):
-                return now_s + _POLL_S
-            self._refused_until_s = now_s + _REFUSED_S if self._is_noise(now_s) else -math.inf
-        if now_s >= self._refused_until_s:
-            self.first_slot = self.group.born_slot if math.isfinite(self._refused_until_s) else self._fetched().start
-        return max(self._refused_until_s, now_s)
+        if now_s < self._fetch_until_s and self._fetch(now_s):
+            return now_s + _POLL_S
+        self.first_slot = self._fetched().start
+        return now_s
 
     def _fetch(self, now_s: float) -> bool:
         """Asks for the latest of the missing slots first. Returns whether any is missing."""
@@ -59,11 +47,3 @@ class Opening:
         node, received = self.group.reference, self._context.received.slots
         holes = [slot for slot in self.slots if node not in received[slot].signals]
         return range(max(holes, default=self.slots.start - 1) + 1, self.slots.stop)
-
-    def _is_noise(self, now_s: float) -> bool:
-        node, received = self.group.reference, self._context.received.slots
-        if len(slots := self._fetched()) >= SEGMENT_FRAMES // 2:
-            with contextlib.suppress(ValueError):  # the playout deals with a frame that cannot be decoded
-                sound = np.concatenate([decode_frame(received[slot].signals[node]) for slot in slots])
-                return self._context.voices.rejects(self.group.stream, sound, now_s)
-        return False

@@ -28,7 +28,7 @@ _GATEWAY_HOLDS_S = 300.0
 
 
 def groups_event(room: str, plan: Plan) -> Groups:
-    return Groups(room, plan.epoch, {str(group.stream): group.nodes for group in plan.groups})
+    return Groups(room, plan.epoch, {str(group.stream): group.nodes for group in plan.published})
 
 
 class _Draft(Struct, array_like=True, frozen=True):
@@ -169,7 +169,7 @@ class ArchiveWriter:
     def _has_emptied(self) -> bool:
         """The newest plan has no groups, and clients do not know that yet."""
         told = self.checkpoint.plan
-        return bool(self._plans) and not self._plans[-1].groups and (told is None or bool(told.groups))
+        return bool(self._plans) and not self._plans[-1].published and (told is None or bool(told.groups))
 
     def _draft(self, now_s: float, replica_set: ReplicaSet, nodes: tuple[int, ...]) -> None:
         positions = dict(self.checkpoint.positions)

@@ -4,7 +4,6 @@ import math
 from contextlib import ExitStack
 from typing import Any
 
-from micmesh.dsp.speaker.embedding import SpeakerNet
 from micmesh.events import Event, Frame
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.equipment import Boot
@@ -27,14 +26,13 @@ class StubbedRoom(ExitStack):
         seed: int = 1,
         standby_gateway: bool = False,
         loss: float = 0.02,
-        speaker_net: SpeakerNet | None = None,
     ) -> None:
         super().__init__()
         self.frames: list[tuple[Frame, float]] = []
         self.notices: list[tuple[Event, float]] = []
         room = Room(name="stubbed", nodes=nodes, standby_gateway=standby_gateway)
         scenario = Scenario(seed=seed, duration_s=10**6, radio=Radio(loss=loss), room_tables=(room,))
-        self._room = VirtualRoom(scenario, room, _make_node, ZigzagMicrophone, self._receive, speaker_net)
+        self._room = VirtualRoom(scenario, room, _make_node, ZigzagMicrophone, self._receive)
         self.world, self._name = self._room.world, room.name
         self.cast = [ScriptedTalker(-math.inf, math.inf, math.inf)] * talkers
         self.enter_context(stubbed_sound(self.cast, lambda: self.world.now_s))

@@ -1,7 +1,7 @@
 """Stand-ins for all that deals in acoustics. Time, elections, plans, senders, keepers and gateways stay real."""
 
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cache, partial
@@ -12,14 +12,16 @@ import numpy as np
 
 from micmesh.dsp import codec
 from micmesh.dsp.codec import framing
+from micmesh.dsp.identity.segments import Segment
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats, Samples
-from micmesh.dsp.tracking.talker_tracker import Talker
+from micmesh.dsp.speaker.embedding import DIMENSIONS
+from micmesh.dsp.tracking.places import Place, TrackNews
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.node import node
 from micmesh.node.coordinator import coordinator
 from micmesh.node.sender import sketcher
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Frame, FrameRequest, Ready, Topic, inbox_topic
+from micmesh.protocol.messages import Frame, FrameRequest, Ready, Topic, VoiceReport, inbox_topic
 from micmesh.protocol.plan import Group
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.station import Capture
@@ -59,19 +61,20 @@ class ScriptedTalker:
     moves_every_s: float
 
 
-class _ScriptedTracker:
-    """Knows the talkers from a script, but gives them streams as a real tracker would: its own, or those it adopts."""
+class _ScriptedFinder:
+    """Knows the talkers from a script, but gives them tracks as a real tracker would: its own, or those it adopts."""
 
     def __init__(
-        self, cast: Sequence[ScriptedTalker], true_s: Callable[[], float], new_stream: Callable[[], int]
+        self, cast: Sequence[ScriptedTalker], true_s: Callable[[], float], new_serial: Callable[[], int]
     ) -> None:
-        self.talkers: Mapping[int, Talker] = {}
-        self.faulty = self.moved = frozenset[int]()
-        self.doubts = ()
+        self.places: Mapping[int, Place] = {}
+        self.faulty = frozenset[int]()
+        self.news = TrackNews(0)
         self._cast = cast
         self._true_s = true_s
-        self._new_stream = new_stream
-        self._streams: dict[int, int] = {}  # by talker
+        self._new_serial = new_serial
+        self._tracks: dict[int, int] = {}  # by talker
+        self._twins: dict[int, int] = {}  # the talkers of adopted tracks that the next refresh will merge, by track
         self._nodes: set[int] = set()
         self._refreshes = 0
 
@@ -80,42 +83,53 @@ class _ScriptedTracker:
 
     def refresh(self, until_slot: int) -> None:
         self._refreshes += 1
+        merged = {track: self._tracks[talker] for track, talker in self._twins.items() if talker in self._tracks}
+        self._twins = {}
         for talker, script in enumerate(self._cast):
             if not script.arrives_s <= self._true_s() < script.leaves_s:
-                self._streams.pop(talker, None)
-            elif talker not in self._streams and self._refreshes > 1:
-                self._streams[talker] = self._new_stream()
+                self._tracks.pop(talker, None)
+            elif talker not in self._tracks and self._refreshes > 1:
+                self._tracks[talker] = self._new_serial()
+        self._publish()
+        strangers = {track: dict.fromkeys(self.places, -20.0) for track in self.places}
+        self.news = TrackNews(until_slot, frozenset(self.places), strangers, merged=merged)
+
+    def snapshot(self, serial: int) -> bytes:
+        return bytes([self._talkers()[serial]])
+
+    def adopt(self, serial: int, snapshot: bytes, slot: int) -> None:
+        for talker in snapshot:
+            self._tracks[talker], *later = sorted({serial, self._tracks.get(talker, serial)})
+            self._twins |= dict.fromkeys(later, talker)
         self._publish()
 
-    def snapshot(self, stream: int) -> bytes:
-        return bytes(talker for talker, its in self._streams.items() if its == stream)
-
-    def adopt(self, stream: int, snapshot: bytes, slot: int) -> None:
-        self._streams[snapshot[0]] = min(stream, self._streams.get(snapshot[0], stream))
-        self._publish()
-
-    def relabel(self, streams: Mapping[int, int | None]) -> None:
-        self._streams = {
-            talker: new for talker, its in self._streams.items() if (new := streams.get(its, its)) is not None
-        }
+    def keep(self, serials: Collection[int]) -> None:
+        self._tracks = {talker: track for talker, track in self._tracks.items() if track in serials}
         self._publish()
 
     def layout(self) -> Mapping[int, tuple[float, float]]:
         return {}
 
+    def _talkers(self) -> dict[int, int]:
+        return {track: talker for talker, track in self._tracks.items()} | self._twins
+
     def _publish(self) -> None:
-        talkers = {}
-        for talker, stream in self._streams.items():
+        places = {}
+        for track, talker in self._talkers().items():
             place = Random(1000 * talker + int(self._true_s() / self._cast[talker].moves_every_s))
             scores = {node: score for node in range(16) if (score := place.uniform(0, 20)) and node in self._nodes}
-            talkers[stream] = Talker(tuple(sorted(scores, key=lambda node: -scores[node])), scores, 0)
-        self.talkers = talkers
+            places[track] = Place(tuple(sorted(scores, key=lambda node: -scores[node])), scores, 0)
+        self.places = places
 
 
 class _ScriptedHead:
     """Emits when and what a real head would, but its filtered audio is only a mark of who made it."""
 
-    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, *_: object) -> None:
+    def __init__(
+        self, link: Link, plans: PlanFollower, time: Timekeeper, snapshots: Mapping[int, bytes], *_: object
+    ) -> None:
+        self._snapshots = snapshots
+        self._reports: list[VoiceReport] = []
         self._link = link
         self._plans = plans
         self._time = time
@@ -140,6 +154,10 @@ class _ScriptedHead:
                 self._emit(slot)
         return self._time.local_s(min(self._due_s.values())) if self._due_s else math.inf
 
+    def take_voice_reports(self) -> list[VoiceReport]:
+        reports, self._reports = self._reports, []
+        return reports
+
     def resign(self) -> None:
         self._due_s.clear()
 
@@ -148,7 +166,9 @@ class _ScriptedHead:
         plan = self._plans.at(slot)
         for group in plan.groups if plan else ():
             assert plan is not None
-            if group.head == self._link.me:
+            if group.head == self._link.me and (group.is_candidate or slot % 32 == 0):
+                self._reports += [_voice(group.track, talker, slot) for talker in self._snapshots.get(group.track, b"")]
+            if group.head == self._link.me and not group.is_candidate:
                 frame = Frame(
                     group.stream, slot, plan.epoch, group.reference, group.nodes, (), self._audio(group, slot)
                 )
@@ -166,6 +186,12 @@ class _ScriptedHead:
         return b""
 
 
+def _voice(track: int, talker: int, slot: int) -> VoiceReport:
+    """No two talkers sound at all alike."""
+    vector = np.eye(1, DIMENSIONS, talker, dtype=np.float32)[0]
+    return VoiceReport(track, (Segment(slot, slot, 16, False, 9.0, vector).encode(),))
+
+
 @cache
 def _constant(head: int) -> bytes:
     return codec.encode(np.array(0.01 * head + _HISS[:BLOCK], np.float32), 3e-4)
@@ -174,7 +200,7 @@ def _constant(head: int) -> bytes:
 @contextmanager
 def stubbed_sound(cast: Sequence[ScriptedTalker], true_s: Callable[[], float]) -> Iterator[None]:
     with (
-        patch.object(coordinator, "TalkerTracker", partial(_ScriptedTracker, cast, true_s)),
+        patch.object(coordinator, "PlaceFinder", partial(_ScriptedFinder, cast, true_s)),
         patch.object(framing, "highpass", lambda before, block, after: block),  # the stub sound is all rumble
         patch.object(node, "Head", _ScriptedHead),
         patch.object(sketcher, "sketch", lambda blocks: [b""] * len(blocks)),

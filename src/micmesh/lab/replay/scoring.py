@@ -13,8 +13,8 @@ import numpy as np
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.detection import steer
+from micmesh.dsp.tracking.places import Place
 from micmesh.dsp.tracking.sketch import unpack
-from micmesh.dsp.tracking.talker_tracker import Talker
 from micmesh.dsp.tracking.tdoa import TdoaVector
 from micmesh.dsp.tracking.track import WINDOW_SLOTS
 from micmesh.lab.replay.labels import SURE_COHERENCE, Labeller
@@ -30,7 +30,7 @@ _FILTER_GAIN_DB = 12.0
 
 class Replayed(Protocol):
     @property
-    def talkers(self) -> Mapping[int, Talker]: ...
+    def places(self) -> Mapping[int, Place]: ...
     def add(self, node: int, slot: int, sketch: bytes) -> None: ...
     def refresh(self, until_slot: int) -> None: ...
 
@@ -74,7 +74,7 @@ def score(
             tracker.refresh(slot)
             cpu_s += time.process_time() - began_s
             before, beliefs = beliefs, {}
-            for stream, talker in tracker.talkers.items():
+            for stream, talker in tracker.places.items():
                 belief = before.get(stream, _Belief(-1, slot, talker.ranking[0]))
                 if talker.last_heard_slot == slot and (heard := carried(room, labeller, paths_of(stream), slot)) >= 0:
                     belief = belief._replace(talker=heard, slot=slot)

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from functools import partial
 
 from micmesh.devices.protocols import Microphone
-from micmesh.dsp.speaker.embedding import SpeakerNet
 from micmesh.events import Event
 from micmesh.gateway.core import Gateway
 from micmesh.gateway.versions import as_sent
@@ -29,14 +28,12 @@ class VirtualRoom:
         make_node: Callable[[Boot], Station],
         make_microphone: Callable[[int, Clock], Microphone] | None,
         receive: Callable[[Event, float], None],
-        speaker_net: SpeakerNet | None = None,
     ) -> None:
         """`receive` gets what the client does, with the Unix time of receipt."""
         self.world = World(scenario, room, self._make_station, make_microphone)
         self.archive = VirtualArchive(self.world, scenario)
         self._gateways: dict[int, HostedGateway] = {}  # by process
         self._has_standby = room.standby_gateway
-        self._speaker_net = speaker_net
         self._name = room.name
         self._duration_s = scenario.duration_s
         self._make_node = make_node
@@ -62,7 +59,7 @@ class VirtualRoom:
     def _make_station(self, boot: Boot) -> Station:
         if boot.me < GATEWAY_ID:
             return self._make_node(boot)
-        core = Gateway(self._name, boot.key, boot.random, boot.files, self._has_standby, self._speaker_net)
+        core = Gateway(self._name, boot.key, boot.random, boot.files, self._has_standby)
         if self._clear_client:
             self._clear_client.ask(core.clear)
         core.close(STARTED_AT + self._duration_s)

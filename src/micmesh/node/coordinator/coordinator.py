@@ -4,8 +4,10 @@ from collections import deque
 
 from msgspec.structs import replace
 
+from micmesh.dsp.identity.segments import Segment
+from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.dsp.tracking.talker_tracker import TalkerTracker
+from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.node.coordinator.handover import Handover
 from micmesh.node.coordinator.load_shedding import LoadShedder
@@ -19,16 +21,18 @@ from micmesh.protocol.messages import (
     Outdated,
     Rankings,
     Ready,
-    Relabel,
     Sketches,
+    TalkerSnapshot,
     Topic,
-    Verdict,
+    VoiceReport,
+    inbox_topic,
     signal_topic,
 )
 from micmesh.protocol.plan import Group, Plan, next_serial
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import RateController
 from micmesh.protocol.send_schedule import BATCH_SLOTS
+from micmesh.protocol.snapshots import Snapshots
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _BEAT_EVERY_S = 2 * SLOT_S
@@ -37,26 +41,23 @@ _NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is 
 _IMPROVE_EVERY_S = 6.0
 _REPORT_EVERY_S = 2.0
 _RANKED_NODES = 40  # so many that some are left on either side of a partition
-_ENDED_REMEMBERED = _RELABELS_REMEMBERED = 12
+_ENDED_REMEMBERED = 12
 
 
 class Coordinator:
-    def __init__(
-        self, link: Link, plans: PlanFollower, time: Timekeeper, snapshots: dict[int, bytes], now_s: float
-    ) -> None:
+    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, snapshots: Snapshots, now_s: float) -> None:
         self._link = link
         self._plans = plans
         self._time = time
         self._members = Membership(now_s)
         self._rate_control = RateController(now_s, plans.congestion_level)
         self._load_shedder = LoadShedder(plans.newest, now_s)
-        self._tracker = TalkerTracker(self._new_serial)
-        self._handover = Handover(link, self._tracker, snapshots, now_s)
+        self._finder, self._talkers = PlaceFinder(self._new_serial), Talkers(self._new_serial)
+        self._handover = Handover(link, self._finder, self._talkers, snapshots, now_s)
         self._serial = 0
-        self._groups: dict[int, Group] = {}
+        self._groups: dict[int, Group] = {}  # by track
         self._ended = deque[int](maxlen=_ENDED_REMEMBERED)
         self._ready: set[tuple[int, int]] = set()
-        self._relabelled = deque[int](maxlen=_RELABELS_REMEMBERED)
         self._outbid = True  # whether a new plan is due even if the groups stay as they are
         self._has_new_scores = False
         self._news = 0  # how many more beats must wake their hearers
@@ -74,17 +75,19 @@ class Coordinator:
         match heard.message:
             case Sketches(first_slot=first_slot, sketches=sketches):
                 for slot, sketch in enumerate(sketches, first_slot):
-                    self._tracker.add(heard.sender, slot, sketch)
+                    self._finder.add(heard.sender, slot, sketch)
             case Heartbeat(plan=plan) | Outdated(plan=plan):
                 self._inherit(plan, heard.at_s)
             case Ready(stream=stream):
                 self._ready.add((stream, heard.sender))
             case Closed(stream=stream):
-                self._tracker.relabel({stream: self._new_serial()} if stream in self._tracker.talkers else {})
-                self._handover.orphaned_since_s.pop(stream, None)
-            case Relabel(number=number) as relabel if number not in self._relabelled:
-                self._relabelled.append(number)
-                self._relabel(relabel.verdict, relabel.stream, relabel.other)
+                self._talkers.renew(stream)
+                self._handover.orphans = {k: it for k, it in self._handover.orphans.items() if it[0].stream != stream}
+            case TalkerSnapshot() as snapshot:
+                self._handover.recall(snapshot, heard.sender)
+            case VoiceReport(track=track, segments=segments):
+                for segment in filter(None, map(Segment.decode, segments)):
+                    self._talkers.hear(track, segment)
 
     def step(self, now_s: float) -> float:
         slot = int(self._time.room_s(now_s) / SLOT_S) if self._time.locked else 0
@@ -95,15 +98,16 @@ class Coordinator:
         self._members.jammed = self._rate_control.needed > 0
         self._handover.adopt(slot - BATCH_SLOTS - REFRESH_SLOTS, self._time.locked, now_s)
         self._replan(slot, now_s)
-        if now_s >= self._beat_at_s or self._rate_control.level > self._plans.congestion_level:
+        has_news = self._rate_control.level > self._plans.congestion_level or self._talkers.doubts != self._plans.doubts
+        if now_s >= self._beat_at_s or has_news:
             self._beat(now_s)
-            self._handover.broadcast(self._groups, now_s)
+            self._handover.broadcast(now_s)
             self._handover.ask(self._members, now_s)
             self._report_status(now_s)
             return now_s  # sends all that before the tracker's long work
         if (sketched_slot := slot - BATCH_SLOTS) >= self._tracked_slot + REFRESH_SLOTS:
             self._tracked_slot = max(self._tracked_slot + REFRESH_SLOTS, sketched_slot - REFRESH_SLOTS)
-            if not self._handover.orphaned_since_s:  # or their talkers would be found again, under other ids
+            if not self._handover.orphans:  # their talkers would be found again, under other ids
                 self._refresh(now_s)
             return now_s
         refresh_at_s = self._time.local_s((self._tracked_slot + REFRESH_SLOTS + BATCH_SLOTS + 0.01) * SLOT_S)
@@ -113,34 +117,14 @@ class Coordinator:
         self._link.listen(self)
 
     def _refresh(self, now_s: float) -> None:
-        doubts = self._tracker.doubts
-        self._tracker.refresh(self._tracked_slot)
-        heard = [stream for stream, it in self._tracker.talkers.items() if it.last_heard_slot == self._tracked_slot]
-        self._handover.tell_heads(stream for stream in heard if stream in self._groups)
+        self._finder.refresh(self._tracked_slot)
+        news = self._finder.news
+        self._talkers.follow(news)
+        self._finder.keep(self._talkers.seats)
+        self._handover.tell(Topic.PATHS, (track for track in news.heard if track in self._groups), now_s)
         self._has_new_scores = True
-        for stream in self._tracker.moved & self._groups.keys():
-            self._groups[stream] = replace(self._groups[stream], moves=(self._groups[stream].moves + 1) % 256)
-            self._outbid = True
-        if self._tracker.doubts != doubts:
-            self._beat_at_s = now_s
-
-    def _relabel(self, verdict: Verdict, stream: int, other: int | None) -> None:
-        """The gateway has heard whose voice a stream carries."""
-        live = self._tracker.talkers.keys() & self._groups.keys()
-        if stream not in live:
-            return
-        if verdict in (Verdict.STRANGER, Verdict.NOBODY):
-            self._tracker.relabel({stream: self._new_serial() if verdict is Verdict.STRANGER else None})
-            if stream in self._tracker.talkers:  # it was only borrowed, and is back with its talker
-                self._groups[stream], self._outbid = _moved(self._groups[stream], self._groups[stream]), True
-                self._handover.tell_heads([stream])
-        elif other is not None and other in live - {stream}:
-            moving = {stream: other, other: stream if verdict is Verdict.SWAPPED else None}
-            self._tracker.relabel(moving)
-            # The groups always swap: a duplicate that was only borrowed lives on, and may not share its nodes.
-            here, there = self._groups[stream], self._groups[other]
-            self._groups |= {stream: _moved(here, there), other: _moved(there, here)}
-            self._handover.tell_heads(new for new in moving.values() if new is not None)
+        for track in news.moved & self._groups.keys():
+            self._groups[track] = replace(self._groups[track], moves=(self._groups[track].moves + 1) % 256)
             self._outbid = True
 
     def _new_serial(self) -> int:
@@ -152,19 +136,25 @@ class Coordinator:
         if plan.epoch > (self._plans.newest.epoch if self._plans.newest else 0):
             self._outbid = True
         self._serial = max(self._serial, plan.epoch)
-        self._ended.extend(stream for stream in plan.ended if stream not in {*self._ended, *self._groups})
+        streams = {group.stream for group in self._groups.values()}
+        self._ended.extend(stream for stream in plan.ended if stream not in {*self._ended, *streams})
+        self._talkers.links.extend(link for link in plan.links if not self._groups and link not in self._talkers.links)
         taken = {node for group in self._groups.values() for node in group.nodes}
-        for group in plan.groups:
-            if group.stream not in self._groups and group.stream not in self._ended:
-                clashes = not taken.isdisjoint(group.nodes)
-                self._groups[group.stream] = Group(group.stream, group.born_slot, (), None) if clashes else group
-                self._handover.orphaned_since_s[group.stream] = now_s
-                self._outbid = True
+        for group in plan.published:
+            if group.stream in streams or group.stream in self._ended:
+                continue
+            self._outbid = True
+            if group.track in self._groups:  # the two sides gave one place to different streams
+                self._ended.append(group.stream)
+                continue
+            clashes = not taken.isdisjoint(group.nodes)
+            self._groups[group.track] = replace(group, nodes=(), head=None, standby=None) if clashes else group
+            self._handover.inherit(group, now_s)
 
     def _replan(self, slot: int, now_s: float) -> None:
         groups = self._follow_talkers(slot + _NOTICE_SLOTS)
         if self._members.is_taken(now_s):
-            situation = self._situation(now_s)
+            situation = self._situation(groups, now_s)
             if now_s >= self._improve_at_s:
                 groups, self._improve_at_s = grouping.improve(groups, situation), now_s + 1
             elif self._has_new_scores:
@@ -174,37 +164,51 @@ class Coordinator:
             self._publish(groups, slot + _NOTICE_SLOTS, now_s)
 
     def _follow_talkers(self, from_slot: int) -> tuple[Group, ...]:
-        """The groups as they are, less those of talkers who have gone, plus empty ones for talkers just found."""
-        talkers, orphaned = self._tracker.talkers, self._handover.orphaned_since_s
-        kept = [group for stream, group in self._groups.items() if stream in talkers or stream in orphaned]
-        leads = {
-            stream: from_slot - it.first_heard_slot for stream, it in talkers.items() if stream not in self._groups
+        """A group for each track that is to be filtered. It keeps its nodes, whichever stream it feeds."""
+        streams = {
+            track: stream or track for track, stream in self._talkers.streams.items() if track in self._finder.places
         }
-        return (
-            *kept,
-            *(Group(it, from_slot, (), None, lead_slots=min(max(lead, 0), 255)) for it, lead in leads.items()),
-        )
+        streams |= {
+            track: it.stream for track, (it, _) in self._handover.orphans.items() if it.stream not in streams.values()
+        }
+        births = {group.stream: (group.born_slot, group.lead_slots) for group in self._groups.values()}
+        groups = []
+        for track in dict.fromkeys([*self._groups, *streams]):
+            if (stream := streams.get(track)) is not None:
+                born_slot, lead_slots = births.get(stream) or (
+                    from_slot,
+                    min(max(from_slot - self._talkers.seats[track].turn_slot, 0), 255),
+                )
+                group = self._groups.get(track) or Group(stream, born_slot, (), None, track=track)
+                groups.append(replace(group, stream=stream, born_slot=born_slot, lead_slots=lead_slots))
+        return tuple(groups)
 
-    def _situation(self, now_s: float) -> grouping.Situation:
-        scores_db = {stream: talker.scores for stream, talker in self._tracker.talkers.items()}
-        for stream in self._handover.orphaned_since_s:
-            scores_db[stream] = dict.fromkeys(self._groups[stream].nodes, 0.0)
-        usable = self._members.alive(now_s) - self._tracker.faulty - {self._link.me}
+    def _situation(self, groups: tuple[Group, ...], now_s: float) -> grouping.Situation:
+        places = self._finder.places
+        scores_db = {
+            group.stream: places[group.track].scores if group.track in places else dict.fromkeys(group.nodes, 0.0)
+            for group in groups
+        }
+        usable = self._members.alive(now_s) - self._finder.faulty - {self._link.me}
         if len(usable) < 3 * len(scores_db):  # tracking would delay this node's signal, but it cannot be spared
-            usable |= {self._link.me} - self._tracker.faulty
+            usable |= {self._link.me} - self._finder.faulty
         unsteady = {node for node, report in self._members.reports.items() if not report.steady}
         return grouping.Situation(scores_db, usable, self._ready, unsteady, self._load_shedder.limits)
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
-        before, self._groups = self._groups, {group.stream: group for group in groups}
-        begun, ended = self._groups.keys() - before.keys(), before.keys() - self._groups.keys()
-        self._ended += ended
-        self._handover.follow(begun, ended)
+        before, self._groups = self._groups, {group.track: group for group in groups}
+        streams = {group.stream for group in groups}
+        self._ended += (it.stream for it in before.values() if it.stream not in streams and not it.is_candidate)
+        self._handover.tell(Topic.SNAPSHOTS, sorted(self._groups.keys() - before.keys()), now_s)  # heads need them now
         self._ready &= {(group.stream, group.standby) for group in groups}
-        plan = Plan(self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended))
+        plan = Plan(
+            self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended), tuple(self._talkers.links)
+        )
         self._plans.adopt(plan)
         self._rate_control.follow(plan)
-        self._link.listen(self, lazy=[Topic.SKETCHES, *map(signal_topic, plan.senders)])
+        self._link.listen(
+            self, lazy=[Topic.SKETCHES, *map(signal_topic, plan.senders)], urgent=[inbox_topic(self._link.me)]
+        )
         self._outbid, self._news = False, 3
         self._beat_at_s = now_s
         self._improve_at_s = now_s + _IMPROVE_EVERY_S
@@ -212,8 +216,11 @@ class Coordinator:
     def _beat(self, now_s: float) -> None:
         """A new plan is announced three times, further apart than a spell of loss, before it begins."""
         assert self._plans.newest
-        beat = Heartbeat(self._plans.newest, self.following, self._rate_control.level, self._tracker.doubts)
-        is_news = self._news or beat.congestion_level != self._plans.congestion_level
+        beat = Heartbeat(self._plans.newest, self.following, self._rate_control.level, self._talkers.doubts)
+        is_news = self._news or (beat.congestion_level, beat.doubts) != (
+            self._plans.congestion_level,
+            self._plans.doubts,
+        )
         self._plans.obey(beat, now_s)
         self._link.send(Topic.NEWS if is_news else Topic.HEARTBEATS, beat)
         self._news = max(self._news - 1, 0)
@@ -223,12 +230,9 @@ class Coordinator:
     def _report_status(self, now_s: float) -> None:
         if now_s >= self._report_at_s:
             self._report_at_s = now_s + _REPORT_EVERY_S
-            for report in node_status_reports(self._members, self._tracker, now_s):
+            for report in node_status_reports(self._members, self._finder, now_s):
                 self._link.send(Topic.REPORTS, report)
-            rankings = {stream: talker.ranking[:_RANKED_NODES] for stream, talker in self._tracker.talkers.items()}
+            places = self._finder.places
+            ranked = (group for group in self._groups.values() if group.track in places and not group.is_candidate)
+            rankings = {group.stream: places[group.track].ranking[:_RANKED_NODES] for group in ranked}
             self._link.send(Topic.REPORTS, Rankings(rankings))
-
-
-def _moved(group: Group, place: Group) -> Group:
-    """A stream on the nodes that served another."""
-    return replace(group, nodes=place.nodes, head=place.head, standby=place.standby, moves=(group.moves + 1) % 256)

@@ -1,66 +1,95 @@
-"""Sends track snapshots: fresh ones to the heads, and all in turn to every node, for whoever coordinates next.
+"""Sends snapshots: fresh ones of tracks to the heads, and those of all tracks and talkers in turn to every node.
 
-A successor inherits the streams from the last plan, and each is *orphaned* until it has that stream's snapshot.
-If no node has one, nothing says whose stream it was, so it is ended.
+A successor inherits the groups from the last plan, and each is *orphaned* until it has the snapshot of its track.
+If no node has one, nothing says where its talker is, so its stream is ended.
 """
 
 from collections.abc import Iterable
+from itertools import starmap
 
-from micmesh.dsp.tracking.talker_tracker import TalkerTracker
+from micmesh.dsp.identity.evidence import Talker
+from micmesh.dsp.identity.snapshot import Snapshot
+from micmesh.dsp.identity.talkers import Talkers
+from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.node.coordinator.membership import Membership
-from micmesh.protocol.link import Link
-from micmesh.protocol.messages import SnapshotRequest, Topic, TrackSnapshot, inbox_topic
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import SnapshotRequest, TalkerSnapshot, Topic, TrackSnapshot, inbox_topic
+from micmesh.protocol.plan import GATEWAY_ID, Group
+from micmesh.protocol.snapshots import Snapshots
 
 _ORPHANED_S = 3.0
 _ASKED_AT_ONCE = 3  # any node may have restarted too, and all answering would jam the channel
 _BROADCAST_EVERY_S = 0.25
+_RECALL_EVERY_S, _RECALLS = 0.7, 12  # the gateway may need some seconds to find the time of a room that has rebooted
 
 
 class Handover:
-    def __init__(self, link: Link, tracker: TalkerTracker, snapshots: dict[int, bytes], now_s: float) -> None:
-        """`snapshots` is the node's own store of them, by stream."""
-        self.orphaned_since_s: dict[int, float] = {}  # by stream
+    def __init__(self, link: Link, finder: PlaceFinder, talkers: Talkers, snapshots: Snapshots, now_s: float) -> None:
+        self.orphans: dict[int, tuple[Group, float]] = {}  # by track, with when each was inherited
         self._link = link
-        self._tracker = tracker
+        self._finder = finder
+        self._talkers = talkers
         self._snapshots = snapshots
+        self._unrecalled = snapshots.talkers
+        self._recalls_due_s = [] if self._unrecalled else [now_s + _RECALL_EVERY_S * n for n in range(_RECALLS)]
         self._asked = 0
-        self._queue: list[int] = []
+        self._tracks_due: list[int] = []
+        self._talkers_due: list[Talker] = []
         self._broadcast_at_s = now_s
 
+    def inherit(self, group: Group, now_s: float) -> None:
+        self.orphans[group.track] = group, now_s
+
+    def recall(self, snapshot: TalkerSnapshot, sender: int) -> None:
+        """A rival's talkers are its own, until their streams are inherited."""
+        if sender == GATEWAY_ID:
+            self._unrecalled[snapshot.first_stream], self._recalls_due_s = snapshot.snapshot, []
+
     def adopt(self, slot: int, has_room_time: bool, now_s: float) -> None:
-        for stream, since_s in list(self.orphaned_since_s.items()):
-            if stream in self._snapshots and has_room_time:
-                self._tracker.adopt(stream, self._snapshots[stream], slot)
-            elif stream in self._snapshots or now_s - since_s < _ORPHANED_S:
+        """Takes over the orphans' tracks, and then the talkers that this node remembers."""
+        stored = self._snapshots.tracks
+        for track, (group, since_s) in list(self.orphans.items()):
+            if track in stored and has_room_time:
+                self._finder.adopt(track, stored[track], slot)
+                if track in self._finder.places:
+                    self._talkers.adopt(track, group.stream, slot)
+            elif track in stored or now_s - since_s < _ORPHANED_S:
                 continue
-            del self.orphaned_since_s[stream]
+            del self.orphans[track]
+        if has_room_time and not self.orphans:
+            talkers, self._unrecalled = self._unrecalled, {}
+            for talker in filter(None, starmap(Snapshot.decode, talkers.items())):
+                self._talkers.recall(talker)
+                self._finder.adopt(talker.track, stored.get(talker.track, b""), slot)
 
     def ask(self, members: Membership, now_s: float) -> None:
-        """A few nodes at each heartbeat, in turn."""
-        wanted = tuple(self.orphaned_since_s.keys() - self._snapshots.keys())
+        """Asks a few nodes at each heartbeat for tracks. Only the gateway knows the talkers if all nodes rebooted."""
+        if self._recalls_due_s and now_s >= self._recalls_due_s[0]:
+            del self._recalls_due_s[0]
+            self._link.send(inbox_topic(GATEWAY_ID), SnapshotRequest(()))
+        wanted = tuple(self.orphans.keys() - self._snapshots.tracks.keys())
         if wanted and (nodes := sorted(members.alive(now_s) - {self._link.me})):
             for _ in nodes[:_ASKED_AT_ONCE]:
                 self._asked += 1
                 self._link.send(inbox_topic(nodes[self._asked % len(nodes)]), SnapshotRequest(wanted))
 
-    def follow(self, begun: Iterable[int], ended: Iterable[int]) -> None:
-        """Takes note of a new plan's streams. A node that is about to be a head needs theirs at once."""
-        for stream in ended:
-            self._snapshots.pop(stream, None)
-        for stream in begun:
-            self._send(Topic.SNAPSHOTS, stream)
+    def tell(self, topic: Topic, tracks: Iterable[int], now_s: float) -> None:
+        for track in tracks:
+            if track in self._finder.places:
+                self._send(topic, TrackSnapshot(track, self._finder.snapshot(track)), now_s)
 
-    def tell_heads(self, streams: Iterable[int]) -> None:
-        for stream in streams:
-            self._send(Topic.PATHS, stream)
+    def broadcast(self, now_s: float) -> None:
+        """The next track and the next talker, if it is time."""
+        if now_s < self._broadcast_at_s:
+            return
+        self._broadcast_at_s = now_s + _BROADCAST_EVERY_S
+        tracks, talkers = self._tracks_due or [*self._finder.places], self._talkers_due or self._talkers.known
+        self._tracks_due, self._talkers_due = tracks[1:], talkers[1:]
+        self.tell(Topic.SNAPSHOTS, tracks[:1], now_s)
+        if talkers and talkers[0] in self._talkers.known:
+            snapshot = self._talkers.snapshot(talkers[0])
+            self._send(Topic.SNAPSHOTS, TalkerSnapshot(snapshot.first_stream, snapshot.encode()), now_s)
 
-    def broadcast(self, streams: Iterable[int], now_s: float) -> None:
-        """The next of them, if it is time."""
-        if now_s >= self._broadcast_at_s and (queue := self._queue or list(streams)):
-            self._broadcast_at_s, self._queue = now_s + _BROADCAST_EVERY_S, queue[1:]
-            self._send(Topic.SNAPSHOTS, queue[0])
-
-    def _send(self, topic: Topic, stream: int) -> None:
-        if stream in self._tracker.talkers:
-            self._snapshots[stream] = self._tracker.snapshot(stream)  # this node may be a head too
-            self._link.send(topic, TrackSnapshot(stream, self._snapshots[stream]))
+    def _send(self, topic: Topic, snapshot: TrackSnapshot | TalkerSnapshot, now_s: float) -> None:
+        self._snapshots.receive(Heard(self._link.me, snapshot, now_s))  # this node may be a head too
+        self._link.send(topic, snapshot)

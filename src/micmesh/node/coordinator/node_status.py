@@ -2,14 +2,14 @@
 
 import math
 
-from micmesh.dsp.tracking.talker_tracker import TalkerTracker
+from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.node.coordinator.membership import Membership
 from micmesh.protocol.messages import NodeHealth, NodeStatusReport
 
 _NODES_A_DATAGRAM = 80
 
 
-def node_status_reports(members: Membership, tracker: TalkerTracker, now_s: float) -> list[NodeStatusReport]:
+def node_status_reports(members: Membership, tracker: PlaceFinder, now_s: float) -> list[NodeStatusReport]:
     alive, places = members.alive(now_s), tracker.layout()
     scale = 100 / max([math.ulp(1), *(abs(along) for place in places.values() for along in place)])
     health = []

@@ -46,26 +46,26 @@ class Emitter:
         self._emitted: dict[tuple[int, int], Frame] = {}  # by stream and slot
 
     def arrange(self, plan: Plan, assignment: Assignment) -> None:
-        """A guard lasts as long as its stream is among the assignment, and its talker stays put."""
+        """A guard lasts as long as its track is among the assignment, and stays put."""
         self._assignment = assignment
         if assignment.groups:
             self._forget_the_moved(plan)
-        streams = [group.stream for group in assignment.groups]
+        tracks = [group.track for group in assignment.groups]
         caution, silent_rests = self._settings.caution, self._settings.silent_rests
-        self._guards = {stream: self._guards.get(stream) or Guard(caution, silent_rests) for stream in streams}
+        self._guards = {track: self._guards.get(track) or Guard(caution, silent_rests) for track in tracks}
 
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
         for group in self._assignment.groups:
-            estimate, emits = estimates[group.stream], group.head == self._link.me
+            estimate, emits = estimates[group.track], group.head == self._link.me
             if (decision := self._decide(group, estimate)) is None:  # the gateway will send a degraded frame
                 continue
-            if emits and not on_probation and self._may_send(group, slot, decision):
+            if emits and not (on_probation or group.is_candidate) and self._may_send(group, slot, decision):
                 decision = self._fine_enough(group, slot, decision)
-                faint = is_faint(decision, self._guards[group.stream].floor_rms)
+                faint = is_faint(decision, self._guards[group.track].floor_rms)
                 self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, decision, faint)
                 self._link.send(Topic.FRAMES, frame)
-            elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.stream):
+            elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
 
     def sent(self, slot: int) -> dict[int, bytes]:
@@ -81,7 +81,7 @@ class Emitter:
         self._jitter_buffer.note_speech(any(frame.has_speech for frame in self._emitted.values()))
 
     def _decide(self, group: Group, estimate: Estimate) -> GuardDecision | None:
-        guard = self._guards[group.stream]
+        guard = self._guards[group.track]
         if estimate.reference is None:
             return GuardDecision(None) if guard.may_mute(estimate) else None
         if self._is_too_thin(group, estimate):
@@ -97,11 +97,11 @@ class Emitter:
         return replace(decision, step=min(decision.step, step))
 
     def _forget_the_moved(self, plan: Plan) -> None:
-        before, self._moves = self._moves, {group.stream: group.moves for group in plan.groups}
-        for stream, moves in self._moves.items():
-            if before.get(stream, moves) != moves:
-                self._separator.forget(stream)
-                self._guards.pop(stream, None)
+        before, self._moves = self._moves, {group.track: group.moves for group in plan.groups}
+        for track, moves in self._moves.items():
+            if before.get(track, moves) != moves:
+                self._separator.forget(track)
+                self._guards.pop(track, None)
 
     def _is_too_thin(self, group: Group, estimate: Estimate) -> bool:
         """Burst loss has left an acting head with few of this talker's nodes, and the guard might miss the risk."""
@@ -110,13 +110,13 @@ class Emitter:
         return all_send and group.reference != self._link.me and is_thin
 
     def _may_be_elsewhere(self, stream: int) -> bool:
-        aliases = [alias for doubted, alias in self._plans.doubts if doubted == stream]
-        return any(alias is None or self._separator.speaking_chance(alias) > _MAYBE_SPEAKING for alias in aliases)
+        tracks = [track for doubted, track in self._plans.doubts if doubted == stream]
+        return any(self._separator.speaking_chance(track) > _MAYBE_SPEAKING for track in tracks)
 
     def _may_send(self, group: Group, slot: int, decision: GuardDecision) -> bool:
         """A coarse or stretched signal is worse than its microphone, so it may go out only as a degraded frame."""
         plain, own = decision.samples is not None and not decision.filtered, group.reference == self._link.me
-        may_be_fragile = any(fragile_ends(decision)) or (plain and not self._guards[group.stream].knows_the_floor)
+        may_be_fragile = any(fragile_ends(decision)) or (plain and not self._guards[group.track].knows_the_floor)
         if own and not self._time.steady and may_be_fragile:
             return False
         secondhand = plain and not own

@@ -14,9 +14,10 @@ from micmesh.node.head.clear import ClearEmitter
 from micmesh.node.head.emitter import Emitter
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.head.overload import OverloadDetector
+from micmesh.node.head.voice_reporter import VoiceReporter
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import ClearWanted, FrameRequest, Overloaded, Topic, inbox_topic
+from micmesh.protocol.messages import ClearWanted, FrameRequest, Overloaded, Topic, VoiceReport, inbox_topic
 from micmesh.protocol.plan import Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
@@ -36,7 +37,7 @@ class Head:
         link: Link,
         plans: PlanFollower,
         time: Timekeeper,
-        signatures: Mapping[int, bytes],
+        snapshots: Mapping[int, bytes],
         settings: NodeSettings,
         floor: NoiseFloor,
     ) -> None:
@@ -44,7 +45,7 @@ class Head:
         link.listen(self, lazy=[Topic.PATHS, Topic.CLEAR_WANTED])
         self._plans = plans
         self._time = time
-        self._signatures = signatures
+        self._snapshots = snapshots
         self._jitter_buffer = JitterBuffer(link)
         self._separator = Separator()
         self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator, floor)
@@ -94,6 +95,10 @@ class Head:
             self._clear.learn()
             self._aim()
         return math.inf
+
+    def take_voice_reports(self) -> list[VoiceReport]:
+        """None in the step that made a frame, which must go out first."""
+        return self._voices.take() if self._due_s is None else []
 
     def resign(self) -> None:
         self._link.listen(self)
@@ -159,6 +164,7 @@ class Head:
         estimates = self._separator.push(blocks, self._blocks(slot - 1))
         self._jitter_buffer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
         self._emitter.move_on(slot)
+        self._voices.push(slot - 1, self._assignment, estimates)
         if plan.from_slot < slot:
             self._emitter.deliver(plan, slot - 1, estimates, self.overload.on_probation)
             emitted = {group.stream: estimates[group.stream] for group in self._assignment.emits}
@@ -172,14 +178,14 @@ class Head:
         me = self._link.me
         self._plan, self._assignment, self._tuned_epoch = plan, assignment_of(me, plan, self._light), -1
         self._emitter.arrange(plan, self._assignment)
-        if wanted := [group.stream for group in self._assignment.groups]:
+        if wanted := [group.track for group in self._assignment.groups]:
             channels = [(me, microphone) for microphone in range(microphones)] + [
                 (n, 0) for n in self._assignment.nodes
             ]
-            talkers = {group.stream: (group.reference, 0) for group in plan.groups if group.nodes}
+            talkers = {group.track: (group.reference, 0) for group in plan.groups if group.nodes}
             self._separator.arrange(channels, talkers, wanted)
             self._aim()
 
     def _aim(self) -> None:
-        streams = [group.stream for group in self._plan.groups] if self._plan else []
-        self._separator.aim({stream: paths_in(self._signatures.get(stream, b"")) for stream in streams})
+        tracks = [group.track for group in self._plan.groups] if self._plan else []
+        self._separator.aim({track: paths_in(self._snapshots.get(track, b"")) for track in tracks})

@@ -31,7 +31,7 @@ class UnattendedStreams:
             for group in filter(None, map(self._groups.get, plan.ended)):
                 self._ended.append(Lifetime(group.stream, group.born_slot, plan.from_slot, group.nodes[:_NODES_NAMED]))
                 self._tellings = _TELLINGS
-        staffed = (group if group.nodes else self._groups.get(group.stream) for group in plan.groups)
+        staffed = (group if group.nodes else self._groups.get(group.stream) for group in plan.published)
         self._plan, self._groups = plan, {group.stream: group for group in staffed if group}
 
     def receive(self, heard: Heard) -> None:

@@ -21,8 +21,7 @@ class Heartbeat(Wire, frozen=True, tag=10):
     plan: Plan
     following: Annotated[int, Meta(ge=0, le=GATEWAY_ID + 1)]
     congestion_level: Annotated[int, Meta(ge=0, le=MAX_CONGESTION_LEVEL)] = 0
-    # Streams whose talker may be speaking elsewhere: now (None), or whenever the other stream's talker seems to be.
-    doubts: tuple[tuple[Serial, Serial | None], ...] = ()
+    doubts: tuple[tuple[Serial, Serial], ...] = ()  # a stream, and another's track where its talker may be
 
 
 class Sketches(Wire, frozen=True, tag=11):
@@ -37,9 +36,16 @@ class Sketches(Wire, frozen=True, tag=11):
 
 
 class TrackSnapshot(Wire, frozen=True, tag=12):
-    """Where a stream's talker is, for the heads, and how to know them again, for whoever coordinates next."""
+    """How a place's sound reaches the nodes: for the heads, and for whoever coordinates next."""
 
-    stream: Serial
+    track: Serial
+    snapshot: bytes
+
+
+class TalkerSnapshot(Wire, frozen=True, tag=71):
+    """A talker's voiceprint, place and last stream, for whoever coordinates next."""
+
+    first_stream: Serial
     snapshot: bytes
 
 
@@ -84,27 +90,19 @@ class NodeStatusReport(Wire, frozen=True, tag=16):
 
 
 class SnapshotRequest(Wire, frozen=True, tag=17):
-    """A coordinator has inherited these streams but never heard their snapshots, having only just started."""
+    """A coordinator has inherited these tracks but never heard their snapshots, having only just started.
 
-    streams: tuple[Serial, ...]
+    With no tracks, it asks for every talker.
+    """
 
-
-class Verdict(IntEnum):
-    """What the gateway has heard in a stream, and so what the coordinator is to do with its track."""
-
-    STRANGER = 1  # another person's voice: the track gets a new stream
-    SWAPPED = 2  # the other stream's voice: their tracks exchange streams
-    DUPLICATE = 3  # the other stream's voice, and never any other: the track takes over that stream
-    NOBODY = 4  # a noise, an echo, or a place that its talker has left: the track loses its stream
+    tracks: tuple[Serial, ...]
 
 
-class Relabel(Wire, frozen=True, tag=18):
-    """The gateway sends each several times, and the coordinator acts once on each `number`."""
+class VoiceReport(Wire, frozen=True, tag=18):
+    """A head tells the coordinator how a track's filtered sound has sounded lately. It repeats its last segment."""
 
-    number: Serial
-    verdict: Verdict
-    stream: Serial
-    other: Serial | None = None
+    track: Serial
+    segments: Annotated[tuple[bytes, ...], Meta(max_length=2)]
 
 
 class OverloadLevel(IntEnum):

@@ -20,6 +20,7 @@ from micmesh.protocol.messages import (
     ReplicaSet,
     Signal,
     Sketches,
+    TalkerSnapshot,
     TimeRequest,
     Topic,
     TrackSnapshot,
@@ -34,7 +35,8 @@ _MAC_BYTES = 4  # a forger must guess on the air, where it gets some 5,000 tries
 _MOST_MACS = 20
 SIGNED = 63
 _ROLE_LASTS_S = 2.0
-_ANONYMOUS = (Beacon, TimeRequest, TrackSnapshot)  # any member may send these under its own name, to the same effect
+# Any member may send these under its own name, to the same effect.
+_ANONYMOUS = (Beacon, TalkerSnapshot, TimeRequest, TrackSnapshot)
 
 
 class Proof(Enum):

@@ -7,8 +7,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.dsp.tracking.snapshot import paths_in
-from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS
 from micmesh.lab.replay.labels import Labeller
 from micmesh.lab.replay.scoring import LATENCY_SLOTS, carried
@@ -22,7 +22,7 @@ _SETTLING_HEARINGS = 6  # a stream that has carried another talker so often in a
 
 
 def real_tracks(room: SketchedRoom) -> dict[int, list[Track]]:
-    tracker, labeller = TalkerTracker(count().__next__), Labeller(room)
+    tracker, labeller = PlaceFinder(count().__next__), Labeller(room)
     groups: tuple[Group, ...] = ()
     paths: dict[int, dict[int, tuple[float, float]]] = {}
     hearings: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)  # by stream: slot and talker
@@ -33,7 +33,7 @@ def real_tracks(room: SketchedRoom) -> dict[int, list[Track]]:
         if slot % REFRESH_SLOTS or slot < WINDOW_SLOTS:
             continue
         tracker.refresh(slot)
-        for stream, talker in tracker.talkers.items():
+        for stream, talker in tracker.places.items():
             if talker.last_heard_slot == slot or stream not in paths:
                 paths[stream] = dict(paths_in(tracker.snapshot(stream)))
                 if (heard := carried(room, labeller, paths[stream], slot)) >= 0:
@@ -44,10 +44,10 @@ def real_tracks(room: SketchedRoom) -> dict[int, list[Track]]:
     return {slot + LATENCY_SLOTS: _labelled(plan, hearings, slot) for slot, plan in plans.items()}
 
 
-def _regroup(groups: tuple[Group, ...], tracker: TalkerTracker, room: SketchedRoom, is_due: bool) -> tuple[Group, ...]:
-    known = {group.stream: replace(group, moves=group.moves + (group.stream in tracker.moved)) for group in groups}
-    groups = tuple(known.get(stream, Group(stream, 0, (), None)) for stream in tracker.talkers)
-    scores_db = {stream: talker.scores for stream, talker in tracker.talkers.items()}
+def _regroup(groups: tuple[Group, ...], tracker: PlaceFinder, room: SketchedRoom, is_due: bool) -> tuple[Group, ...]:
+    known = {group.stream: replace(group, moves=group.moves + (group.stream in tracker.news.moved)) for group in groups}
+    groups = tuple(known.get(stream, Group(stream, 0, (), None)) for stream in tracker.places)
+    scores_db = {stream: talker.scores for stream, talker in tracker.places.items()}
     ready = {(group.stream, group.standby) for group in groups if group.standby is not None}
     situation = grouping.Situation(scores_db, {*range(len(room.nodes_m))} - tracker.faulty, ready)
     return grouping.mend((grouping.improve if is_due else grouping.follow)(groups, situation), situation)

@@ -95,11 +95,10 @@ class _Pupil(Tracker):
 
     def hand_over(self, with_a_rival: bool) -> None:
         """Leaves only what snapshots hold. A rival coordinator had found one of the talkers too."""
-        self.relabel({stream: stream for stream in self.talkers})
-        self.tracks = list(self.talkers.values())
+        self.tracks = list(self.confirmed.values())
         if with_a_rival and self.tracks:
             self.tracks.append(copy(self.tracks[self._random.integers(len(self.tracks))]))
-            self.tracks[-1].stream = self._new_stream()
+            self.tracks[-1].serial = self._new_serial()
         for track in self.tracks:
             track.mouth, track.directness, track.weight, track.travel = track.paths, 0.5, 0.5, 0.0
             track.history, track.heard_slot, track.evidence = 0, self._slot - REFRESH_SLOTS, 30.0

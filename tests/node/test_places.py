@@ -1,14 +1,16 @@
 """The tracker finds talkers and only talkers, and knows them again."""
 
 import pickle
+from itertools import count
 
 import numpy as np
 import pytest
 
+from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.primitives.units import RATE_HZ, SLOT_S
+from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES
 from micmesh.dsp.tracking.snapshot import paths_in
-from micmesh.dsp.tracking.talker_tracker import TalkerTracker
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.dsp.tracking.tracker import FAREWELL_S
 from tests.node.toy_room import Place, ToyRoom, new_tracker
@@ -16,8 +18,8 @@ from tests.node.toy_room import Place, ToyRoom, new_tracker
 LEFT, MIDDLE, RIGHT = (1.0, 1.0), (2.0, 1.0), (3.0, 2.0)
 
 
-def best_nodes(tracker: TalkerTracker) -> dict[int, int]:
-    return {stream: talker.ranking[0] for stream, talker in tracker.talkers.items()}
+def best_nodes(tracker: PlaceFinder) -> dict[int, int]:
+    return {stream: talker.ranking[0] for stream, talker in tracker.places.items()}
 
 
 @pytest.fixture(scope="module")
@@ -133,7 +135,7 @@ def test_broken_microphones_are_named_and_not_ranked() -> None:
     tracker = new_tracker()
     room.feed(tracker, 0, 8)
     assert tracker.faulty == {0, 1, 5, 6, 7}
-    assert [tracker.faulty.isdisjoint(talker.ranking) for talker in tracker.talkers.values()] == [True]
+    assert [tracker.faulty.isdisjoint(talker.ranking) for talker in tracker.places.values()] == [True]
 
 
 def test_a_room_of_digital_silence_has_no_broken_microphones() -> None:
@@ -168,9 +170,10 @@ def test_a_talker_who_walks_keeps_the_stream_and_the_ranking_follows() -> None:
     room.talk(0.5, 3, (0, 1))
     room.talk(3, 9, (0, 1), to=(4, 2))
     room.talk(9, 12, (4, 2))
-    tracker = new_tracker()
-    assert set().union(*room.feed(tracker, 0, 12)) == {1}
-    assert best_nodes(tracker) == {1: room.nearest((4, 2))}
+    tracker, talkers = new_tracker(), Talkers(count(1000).__next__)
+    room.feed(tracker, 0, 12, talkers=talkers)
+    (track,) = (track for track, stream in talkers.streams.items() if stream)
+    assert (talkers.streams[track], best_nodes(tracker)[track]) == (1000, room.nearest((4, 2)))
 
 
 def test_neighbours_who_take_turns_are_not_one_talker_moving() -> None:
@@ -184,9 +187,9 @@ def test_a_talker_keeps_the_stream_through_minutes_of_silence_but_not_for_ever(t
     tracker = new_tracker()
     trio.feed(tracker, 0, 2)
     tracker.refresh(round(FAREWELL_S / SLOT_S))
-    assert set(tracker.talkers) == {1}
+    assert set(tracker.places) == {1}
     tracker.refresh(round(FAREWELL_S / SLOT_S) + 40)
-    assert not tracker.talkers
+    assert not tracker.places
 
 
 def test_a_successor_ranks_adopted_talkers_at_once_and_hears_them_under_the_same_ids(
@@ -194,11 +197,11 @@ def test_a_successor_ranks_adopted_talkers_at_once_and_hears_them_under_the_same
 ) -> None:
     first, second = new_tracker(), new_tracker(100)
     trio.feed(first, 0, 6)
-    for stream in first.talkers:
+    for stream in first.places:
         second.adopt(stream, first.snapshot(stream), 90)
     assert best_nodes(second) == trio_nodes
     assert set().union(*trio.feed(second, 6, 8)) == {1, 2, 3}
-    assert all(talker.last_heard_slot > 100 for talker in second.talkers.values())
+    assert all(talker.last_heard_slot > 100 for talker in second.places.values())
 
 
 def test_when_rivals_meet_a_talker_keeps_the_older_of_two_streams(trio: ToyRoom) -> None:
@@ -206,7 +209,7 @@ def test_when_rivals_meet_a_talker_keeps_the_older_of_two_streams(trio: ToyRoom)
     trio.feed(older, 0, 2.1, lambda node, _: node % 2 == 0)
     trio.feed(younger, 0, 2.1)
     younger.adopt(1, older.snapshot(1), 31)
-    assert set(younger.talkers) == {1, 100}
+    assert set(younger.places) == {1, 100}
     assert trio.feed(younger, 2.1, 2.6)[-1] & {1, 100} == {1}  # by then a second talker has begun
 
 
@@ -217,12 +220,14 @@ def test_a_talker_keeps_the_stream_when_the_nodes_restart_with_other_clocks(succ
     room.talk(5, 8, LEFT)
     for node, samples in enumerate(np.random.default_rng(0).choice([-14, 14], len(room.sound))):
         room.sound[node, 4 * RATE_HZ :] = np.roll(room.sound[node, 4 * RATE_HZ :], samples)
-    room.feed(tracker, 0, 4.2, lambda _, slot: slot < 52)
+    talkers = Talkers(count(1000).__next__)
+    room.feed(tracker, 0, 4.2, lambda _, slot: slot < 52, talkers)
     if succeeded:
         tracker, snapshot = new_tracker(100), tracker.snapshot(1)
         tracker.adopt(1, snapshot, 65)
-    assert set().union(*room.feed(tracker, 4.2, 8)) == {1}
-    assert tracker.talkers[1].last_heard_slot > 110
+    room.feed(tracker, 4.2, 8, talkers=talkers)
+    (track,) = (track for track, stream in talkers.streams.items() if stream)
+    assert talkers.streams[track] == 1000 and tracker.places[track].last_heard_slot > 110
 
 
 def test_a_few_nodes_cut_off_from_the_room_start_no_streams(trio: ToyRoom) -> None:
@@ -243,7 +248,7 @@ def test_junk_makes_no_talker_and_no_growth(nodes: int) -> None:
                 tracker.add(node, each, random.bytes(SKETCH_BYTES))
         tracker.refresh(slot + REFRESH_SLOTS)
         sizes.append(len(pickle.dumps(tracker)))
-    assert not tracker.talkers
+    assert not tracker.places
     assert max(sizes[30:]) < 1.1 * max(sizes[:30])
     assert np.isfinite(list(tracker.layout().values())).all()
 

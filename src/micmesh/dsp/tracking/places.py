@@ -1,6 +1,6 @@
-"""A room as its sketches show it: who is talking, which nodes hear each talker best, and which are broken."""
+"""A room as its sketches show it: where people talk, which nodes hear each place best, and which are broken."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -15,28 +15,37 @@ from micmesh.dsp.tracking.nets import Weights, load_weights
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, Sketched, unpack
 from micmesh.dsp.tracking.snapshot import Snapshot, encode
 from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS, Found, Track
-from micmesh.dsp.tracking.tracker import Doubt, Tracker
+from micmesh.dsp.tracking.tracker import Tracker
 
-_MOST_DOUBTS = 24  # so that a heartbeat fits its datagram
 _HELD_SLOTS = 8 * WINDOW_SLOTS
 _FEW_NODES = 8
 
 
-class Talker(NamedTuple):
+class Place(NamedTuple):
     ranking: tuple[int, ...]  # healthy nodes, best first. Whether they are alive is not the tracker's to say.
     scores: Mapping[int, float]  # by node, in dB; only their differences mean anything
     last_heard_slot: int
     first_heard_slot: int = 0  # the start of the first window that it was heard in
 
 
-class TalkerTracker:
-    def __init__(self, new_stream: Callable[[], int], weights: Weights | None = None) -> None:
-        self.talkers: Mapping[int, Talker] = {}
+class TrackNews(NamedTuple):
+    """What one refresh found. Tracks are named by their serials."""
+
+    slot: int
+    tracks: frozenset[int] = frozenset()  # all that are confirmed
+    # Those that were heard, each with the log odds that its talker is that of each of the others.
+    heard: Mapping[int, Mapping[int, float]] = {}
+    moved: frozenset[int] = frozenset()  # those that were found somewhere else
+    merged: Mapping[int, int] = {}  # those that were joined to others, and to which
+
+
+class PlaceFinder:
+    def __init__(self, new_serial: Callable[[], int], weights: Weights | None = None) -> None:
+        self.places: Mapping[int, Place] = {}  # by the serials of the confirmed tracks
         self.faulty: frozenset[int] = frozenset()
-        self.doubts: tuple[Doubt, ...] = ()
-        self.moved: frozenset[int] = frozenset()  # the streams whose talkers the last refresh found somewhere else
+        self.news = TrackNews(0)
         self._weights = weights or load_weights()
-        self.tracker = Tracker(new_stream, self._weights)
+        self.tracker = Tracker(new_serial, self._weights)
         self._columns: dict[int, int] = {}  # each node's place in every array
         self._width = 0
         self._slot = 0
@@ -65,30 +74,29 @@ class TalkerTracker:
         detections = detect(sketched.phasors, window.weights(), self.tracker.hints)
         described = zip(detections, describe(detections, window), strict=True)
         found = [Found(each.paths, each.certainty, each.twin, features) for each, features in described]
-        earlier = self.tracker.doubts  # they outlast a pause, and the making of the plan that settles them
         self.tracker.update(Track.detected(found, self._weights, until_slot), until_slot, may_confirm=not is_cut_off)
-        self.doubts = tuple(dict.fromkeys([*self.tracker.doubts, *earlier]))[:_MOST_DOUBTS]
-        self.moved = frozenset(self.tracker.moved)
         self._publish()
+        moved, merged = frozenset(self.tracker.moved), self.tracker.merged
+        self.news = TrackNews(until_slot, frozenset(self.places), self.tracker.kin, moved, merged)
 
-    def snapshot(self, stream: int) -> bytes:
-        return encode(self.tracker.talkers[stream], list(self._columns))
+    def snapshot(self, serial: int) -> bytes:
+        return encode(self.tracker.confirmed[serial], list(self._columns))
 
-    def adopt(self, stream: int, data: bytes, slot: int) -> None:
-        """Learns a talker from a snapshot, as if last heard at `slot`. A stream already known is left as it is."""
-        if stream in self.tracker.talkers or not (snapshot := Snapshot.decode(data)):
+    def adopt(self, serial: int, data: bytes, slot: int) -> None:
+        """Learns a track from a snapshot, as if last heard at `slot`. One that is known already is left as it is."""
+        if serial in self.places or not (snapshot := Snapshot.decode(data)):
             return
         columns = [self._columns.setdefault(node, len(self._columns)) for node in snapshot.nodes]
         self._widen()
         track = snapshot.track(columns, self._width, slot)
-        track.stream = stream
+        track.serial = serial
         self.tracker.tracks.append(track)
         self._publish()
 
-    def relabel(self, streams: Mapping[int, int | None]) -> None:
-        """See `Tracker.relabel`."""
-        self.tracker.relabel(streams)
-        self._publish()
+    def keep(self, serials: Collection[int]) -> None:
+        """Drops the other confirmed tracks."""
+        self.tracker.tracks = [it for it in self.tracker.tracks if it.serial is None or it.serial in serials]
+        self.places = {serial: place for serial, place in self.places.items() if serial in serials}
 
     def coherence(self) -> tuple[tuple[int, ...], Floats]:
         """The nodes, and the coherence of each with each over the last minute or so."""
@@ -132,12 +140,12 @@ class TalkerTracker:
             numbers[:, faulty] = np.nan
 
     def _publish(self) -> None:
-        self.talkers = {stream: self._describe(track) for stream, track in self.tracker.talkers.items()}
+        self.places = {serial: self._describe(track) for serial, track in self.tracker.confirmed.items()}
 
-    def _describe(self, track: Track) -> Talker:
+    def _describe(self, track: Track) -> Place:
         by_node = zip(self._columns, track.scores_at(self._slot).tolist(), strict=False)
         scores = {node: score_db for node, score_db in by_node if node not in self.faulty}
-        return Talker(
+        return Place(
             tuple(sorted(scores, key=lambda node: -scores[node])),
             scores,
             track.heard_slot,

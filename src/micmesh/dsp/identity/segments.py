@@ -1,0 +1,74 @@
+"""Cuts a track's filtered sound into segments of speech, and gives each a speaker embedding. A head does this."""
+
+from collections import deque
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from micmesh.dsp.primitives.units import Samples
+from micmesh.dsp.speaker.embedding import DIMENSIONS, SpeakerNet
+from micmesh.dsp.speaker.scoring import Voiceprint
+
+_LEAST_ACTIVE = 0.6
+_WINDOW_FRAMES = 16  # about a second
+_HOP_FRAMES = 8
+_FIRST_FRAMES = 6  # a turn's first segment is short, since a talker who has moved is waiting for it
+_PAUSE_SLOTS = 12  # a longer silence ends a turn
+_PACKED = np.dtype(
+    [("slots", "<u4", 2), ("frames", "u1"), ("starts", "?"), ("speech", "i1"), ("vector", "i1", DIMENSIONS)]
+)
+
+
+class Segment(NamedTuple):
+    first_slot: int  # of the frames that no earlier segment had
+    last_slot: int
+    frames: int  # how many those are
+    starts_turn: bool
+    speech_log_odds: float
+    vector: Samples  # of unit length
+
+    @property
+    def voiceprint(self) -> Voiceprint:
+        return Voiceprint.of(self.vector, self.frames / _WINDOW_FRAMES)
+
+    def encode(self) -> bytes:
+        vector = np.round(self.vector * 127 / np.abs(self.vector).max())
+        speech = np.clip(round(4 * self.speech_log_odds), -127, 127)
+        slots = self.first_slot % 2**32, self.last_slot % 2**32
+        return np.array((slots, self.frames, self.starts_turn, speech, vector), _PACKED).tobytes()
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self | None:
+        if len(data) != _PACKED.itemsize:
+            return None
+        slots, frames, starts_turn, speech, vector = np.frombuffer(data, _PACKED)[0]
+        if not (0 < frames <= _WINDOW_FRAMES and vector.any()):
+            return None
+        unit = vector.astype(np.float32) / np.linalg.norm(vector.astype(np.float32))
+        return cls(int(slots[0]), int(slots[1]), int(frames), bool(starts_turn), int(speech) / 4, unit)
+
+
+class Segmenter:
+    """For one track. Call `push` with each frame, and `take` when there is time for 2 ms of work."""
+
+    def __init__(self, net: SpeakerNet) -> None:
+        self._net = net
+        self._frames = deque[Samples](maxlen=_WINDOW_FRAMES)
+        self._fresh_slots: list[int] = []
+        self._spoke_slot = -_PAUSE_SLOTS - 1
+
+    def push(self, slot: int, voice: Samples, active: float) -> None:
+        if active >= _LEAST_ACTIVE and voice.any():
+            if abs(slot - self._spoke_slot) > _PAUSE_SLOTS:
+                self._frames.clear()
+                self._fresh_slots = []
+            self._frames.append(voice)
+            self._fresh_slots, self._spoke_slot = [*self._fresh_slots, slot][-_WINDOW_FRAMES:], slot
+
+    def take(self) -> Segment | None:
+        slots, starts_turn = self._fresh_slots, len(self._fresh_slots) == len(self._frames)
+        if len(slots) < (_FIRST_FRAMES if starts_turn else _HOP_FRAMES):
+            return None
+        self._fresh_slots = []
+        vector, speech_log_odds = self._net.embed(np.concatenate(self._frames))
+        return Segment(slots[0], slots[-1], len(slots), starts_turn, speech_log_odds, vector)

@@ -1,0 +1,31 @@
+"""Tells the coordinator how each track that this head serves sounds, once filtered and before the guard."""
+
+from collections.abc import Mapping
+
+from micmesh.dsp.identity.segments import Segmenter
+from micmesh.dsp.mwf.estimate import Estimate
+from micmesh.dsp.speaker.embedding import trained_net
+from micmesh.node.head.assignment import Assignment
+from micmesh.protocol.messages import VoiceReport
+
+
+class VoiceReporter:
+    def __init__(self) -> None:
+        self._net = trained_net()
+        self._segmenters: dict[int, Segmenter] = {}  # by track
+        self._last: dict[int, bytes] = {}
+
+    def push(self, slot: int, assignment: Assignment, estimates: Mapping[int, Estimate]) -> None:
+        tracks = [group.track for group in assignment.emits]
+        self._segmenters = {track: self._segmenters.get(track) or Segmenter(self._net) for track in tracks}
+        self._last = {track: segment for track, segment in self._last.items() if track in tracks}
+        for track, segmenter in self._segmenters.items():
+            segmenter.push(slot, estimates[track].voice, estimates[track].active)
+
+    def take(self) -> list[VoiceReport]:
+        reports = []
+        for track, segmenter in self._segmenters.items():
+            if segment := segmenter.take():
+                before, self._last[track] = self._last.get(track), segment.encode()
+                reports.append(VoiceReport(track, (before, self._last[track]) if before else (self._last[track],)))
+        return reports

@@ -1,0 +1,44 @@
+"""What every station remembers of the tracks and talkers, for whoever coordinates next. No disk ever has it."""
+
+import math
+
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import SnapshotRequest, TalkerSnapshot, Topic, TrackSnapshot
+
+_MOST_KEPT = 128
+_STALE_S = 60.0  # every talker's turn to be sent comes more often, so one who is this overdue was merged into another
+_DEAF_S = 3.0  # after a meeting ends, since its coordinator may hear of that later
+
+
+class Snapshots:
+    def __init__(self, link: Link) -> None:
+        self.tracks: dict[int, bytes] = {}
+        self._talkers: dict[int, tuple[bytes, float]] = {}  # by first stream, with when each was heard
+        self._link = link
+        self._heard_at_s = self._cleared_at_s = -math.inf
+
+    @property
+    def talkers(self) -> dict[int, bytes]:
+        return {first_stream: snapshot for first_stream, (snapshot, _) in self._talkers.items()}
+
+    def receive(self, heard: Heard) -> None:
+        self._heard_at_s = heard.at_s
+        match heard.message:
+            case TrackSnapshot(track, snapshot):
+                self.tracks.pop(track, None)
+                self.tracks[track] = snapshot
+                if len(self.tracks) > _MOST_KEPT:
+                    del self.tracks[next(iter(self.tracks))]
+            case TalkerSnapshot(first_stream, snapshot) if heard.at_s > self._cleared_at_s + _DEAF_S:
+                others = [(it, kept) for it, kept in self._talkers.items() if kept[1] > heard.at_s - _STALE_S]
+                self._talkers = dict([*others[-_MOST_KEPT:], (first_stream, (snapshot, heard.at_s))])
+            case SnapshotRequest(tracks=()):
+                for first_stream, snapshot in self.talkers.items():
+                    self._link.send(Topic.SNAPSHOTS, TalkerSnapshot(first_stream, snapshot))
+            case SnapshotRequest(tracks):
+                for track in sorted(self.tracks.keys() & tracks):
+                    self._link.send(Topic.SNAPSHOTS, TrackSnapshot(track, self.tracks[track]))
+
+    def clear(self) -> None:
+        self.tracks.clear()
+        self._talkers, self._cleared_at_s = {}, self._heard_at_s

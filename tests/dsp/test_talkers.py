@@ -1,0 +1,164 @@
+"""Who gets which stream, given the tracker's odds and the heads' embeddings. Here both come from a script."""
+
+from collections.abc import Mapping
+from itertools import count
+
+import numpy as np
+import pytest
+
+from micmesh.dsp.identity.segments import Segment, Segmenter
+from micmesh.dsp.identity.snapshot import Snapshot
+from micmesh.dsp.identity.talkers import MOST_FILTERED, Talkers
+from micmesh.dsp.primitives.units import BLOCK
+from micmesh.dsp.speaker.embedding import DIMENSIONS, trained_net
+from micmesh.dsp.tracking.places import TrackNews
+
+ANN, BOB, CAT, NOISE = 0, 1, 2, -1
+FIRST, SECOND, THIRD = 1001, 1002, 1003  # streams
+
+
+class Room:
+    def __init__(self) -> None:
+        self.talkers = Talkers(count(FIRST).__next__)
+        self.kin: dict[tuple[int, int], float] = {}  # by the track that is heard, and another
+        self.merged: dict[int, int] = {}
+        self.slot = 0
+        self._random = np.random.default_rng(0)
+
+    @property
+    def streams(self) -> dict[int, int]:
+        return {track: stream for track, stream in self.talkers.streams.items() if stream}
+
+    def talk(self, voices: Mapping[int, int], seconds: float = 6, reported: bool = True) -> None:
+        """One turn of a voice at each track, after a pause."""
+        self.slot += 24
+        for step in range(round(2 * seconds)):
+            for _ in range(2):
+                self.slot += 4
+                tracks = frozenset({*self.talkers.seats, *voices} - self.merged.keys())
+                heard = {track: {other: self.kin.get((track, other), -9) for other in tracks} for track in voices}
+                self.talkers.follow(TrackNews(self.slot, tracks, heard, merged=self.merged))
+            for track, voice in voices.items() if reported else ():
+                vector = np.eye(1, DIMENSIONS, voice)[0] + self._random.normal(0, 0.04, DIMENSIONS)
+                unit = (vector / np.linalg.norm(vector)).astype(np.float32)
+                segment = Segment(self.slot - 7, self.slot, 8, step == 0, -6 if voice == NOISE else 6, unit)
+                for _ in range(2):
+                    self.talkers.hear(track, segment)
+
+
+@pytest.fixture
+def room() -> Room:
+    room = Room()
+    room.talk({1: ANN})
+    room.talk({2: BOB})
+    assert room.streams == {1: FIRST, 2: SECOND}
+    return room
+
+
+def test_a_noise_is_filtered_for_a_while_and_never_published(room: Room) -> None:
+    room.talk({3: NOISE})
+    assert room.talkers.streams[3] is None
+    room.talk({1: ANN}, 8)
+    assert room.talkers.streams == {1: FIRST, 2: SECOND}
+
+
+def test_a_talker_on_whom_no_head_reports_is_published_on_the_trackers_word(room: Room) -> None:
+    room.talk({3: CAT}, 3, reported=False)
+    assert room.streams[3] == THIRD
+
+
+def test_a_stream_follows_a_likely_talker_before_any_voice_is_heard_and_doubts_its_old_place(
+    room: Room,
+) -> None:
+    room.kin = {(3, 1): 1.5}
+    room.talk({3: ANN}, 0.5, reported=False)
+    assert (room.streams, room.talkers.doubts) == ({3: FIRST, 2: SECOND}, ((FIRST, 1),))
+
+
+def test_a_voice_finds_its_stream_against_the_trackers_odds_and_the_old_place_is_forgotten(room: Room) -> None:
+    room.kin = {(3, 1): -3}
+    room.talk({3: ANN})
+    assert (room.talkers.streams, list(room.talkers.links)) == ({3: FIRST, 2: SECOND}, [])
+
+
+def test_a_stream_goes_back_when_the_voice_is_another(room: Room) -> None:
+    room.kin = {(3, 1): 1.5}
+    room.talk({3: CAT}, 2)
+    assert room.streams == {1: FIRST, 2: SECOND, 3: THIRD}
+
+
+def test_a_stream_goes_back_when_its_talker_speaks_at_home(room: Room) -> None:
+    room.kin = {(3, 1): 1.5}
+    room.talk({3: CAT}, 0.5, reported=False)
+    room.talk({1: ANN}, 0.5, reported=False)
+    assert room.streams == {1: FIRST, 2: SECOND}
+
+
+def test_two_who_swap_seats_keep_their_streams(room: Room) -> None:
+    room.talk({2: ANN}, 1)
+    assert room.streams == {2: FIRST, 1: SECOND}
+    room.talk({1: BOB, 2: ANN})
+    assert (room.streams, room.talkers.doubts, list(room.talkers.links)) == ({2: FIRST, 1: SECOND}, (), [])
+
+
+def test_a_leak_changes_nothing(room: Room) -> None:
+    room.talk({1: ANN, 2: ANN}, 3)
+    assert room.streams == {1: FIRST, 2: SECOND}
+
+
+def test_a_newcomer_in_a_leavers_seat_gets_another_stream_and_the_leaver_is_linked_on_their_return(room: Room) -> None:
+    room.talk({1: CAT})
+    assert room.streams == {1: THIRD, 2: SECOND}
+    room.talk({3: ANN})
+    assert list(room.talkers.links) == [(room.streams[3], FIRST)]
+
+
+def test_a_double_is_ended_and_linked_once_its_voice_is_known(room: Room) -> None:
+    room.kin = {(3, 1): -3}
+    room.talk({3: ANN}, 3, reported=False)
+    assert room.streams == {1: FIRST, 2: SECOND, 3: THIRD}
+    room.talk({3: ANN})
+    assert (room.streams, list(room.talkers.links)) == ({2: SECOND, 3: THIRD}, [(THIRD, FIRST)])
+
+
+def test_when_the_tracker_joins_two_voices_one_stream_ends_and_they_are_not_linked(room: Room) -> None:
+    room.merged = {2: 1}
+    room.talk({1: ANN}, 0.5)
+    assert (room.streams, list(room.talkers.links)) == ({1: FIRST}, [])
+
+
+def test_forty_are_known_but_only_so_many_are_filtered_and_the_longest_silent_comes_back_linked() -> None:
+    room = Room()
+    for person in range(40):
+        room.talk({1 + person: person}, 1.5)
+    assert (len(room.talkers.known), set(room.talkers.streams)) == (40, {*range(41 - MOST_FILTERED, 41)})
+    room.talk({1: 0}, 0.5, reported=False)
+    assert (len(room.talkers.streams), room.talkers.links[-1]) == (MOST_FILTERED, (room.streams[1], FIRST))
+
+
+def test_a_successor_knows_the_voices(room: Room) -> None:
+    former, room.talkers = room.talkers, Talkers(count(THIRD).__next__)
+    for track, stream in {1: FIRST, 2: SECOND}.items():
+        room.talkers.adopt(track, stream, room.slot)
+    for snapshot in map(former.snapshot, former.known):
+        decoded = Snapshot.decode(snapshot.first_stream, snapshot.encode())
+        assert decoded
+        room.talkers.recall(decoded)
+    room.talk({2: ANN}, 2)
+    assert room.streams == {2: FIRST, 1: SECOND}
+
+
+def test_a_turns_first_segment_is_short_and_survives_the_radio() -> None:
+    segmenter, random, segments = Segmenter(trained_net()), np.random.default_rng(0), []
+    for slot in range(60):
+        segmenter.push(slot, random.standard_normal(BLOCK, np.float32), active=float(not 16 <= slot < 40))
+        segments += [segment] if (segment := segmenter.take()) else []
+    assert [segment[:4] for segment in segments] == [
+        (0, 5, 6, True),
+        (6, 13, 8, False),
+        (40, 45, 6, True),
+        (46, 53, 8, False),
+    ]
+    decoded = Segment.decode(segments[0].encode())
+    assert decoded and decoded[:4] == segments[0][:4] and decoded.vector @ segments[0].vector > 0.999
+    assert Segment.decode(bytes(len(segments[0].encode()))) is None
