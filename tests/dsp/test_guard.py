@@ -57,12 +57,13 @@ def test_a_resting_stream_opens_at_a_lower_risk_while_its_talker_may_be_speaking
     assert 2 * least_risk_that_opens(elsewhere=True) < least_risk_that_opens(elsewhere=False) < 1
 
 
-def test_a_resting_stream_is_silent_whatever_the_risk() -> None:
+def test_a_resting_stream_is_silent_whatever_the_risk_unless_its_talker_may_be_elsewhere() -> None:
     guard = Guard(1)
     for _ in range(20):
         guard.decide(between_turns())
     doubtful = replace(between_turns(), active=0.3, outlook=outlook_of([1e-4, 0.04, 0.2, 1e-4, 1], [0.3] * 4))
-    assert guard.decide(doubtful, elsewhere=True).samples is None
+    assert guard.decide(doubtful).samples is None
+    assert guard.decide(doubtful, elsewhere=True).samples is doubtful.reference
     assert guard.decide(estimate_at(0.1, 0)).filtered
 
 

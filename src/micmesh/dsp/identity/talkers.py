@@ -209,7 +209,7 @@ class Talkers:
         speakers = self._speakers(latest)
         lately = [it for it in latest if self._slot - self.seats[it].heard_slot < _CANDIDATE_SLOTS]
         unserved = [it for it in lately if it not in speakers][:_MOST_CANDIDATES]
-        unserved += [it for it in latest if it not in speakers and self.seats[it].holder.is_live and _KEEP_HOME]
+        unserved += [it for it in latest if it not in speakers and self.seats[it].holder.is_live]
         served = [it for it, talker in speakers.items() if talker.is_live or it in self.streams or it in lately]
         filtered = [it for it in latest if it in served or it in unserved][:MOST_FILTERED]
         self.speakers = speakers = {track: speakers[track] for track in filtered if track in speakers}
@@ -254,6 +254,3 @@ class Talkers:
                     track = homes[speakers[track]]
                 speakers[track] = talker
         return speakers
-
-
-_KEEP_HOME = True

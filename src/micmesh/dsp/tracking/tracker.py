@@ -3,8 +3,8 @@
 See Blackman and Popoli, "Design and Analysis of Modern Tracking Systems", chapter 6. One learned log-likelihood
 ratio, `same_talker`, decides both which track a detection belongs to and whether two tracks are one talker's.
 
-A track is a place. One that may be a silent talker's, who has moved, is joined to theirs only at long odds. At
-lesser odds both are kept, and `dsp/identity` weighs those odds with the voice.
+A track is a place. One that may be a silent talker's, who has moved, is not joined to theirs: the tracker only gives
+the odds, and `dsp/identity` weighs them with the voice.
 """
 
 import math
@@ -36,7 +36,9 @@ class Thresholds(NamedTuple):
     confirmation: float = 3.5  # the evidence at which a track is worth filtering
     doubt: float = 0.1  # the chance from which a new track may be the one beside it
     patience: float = 6  # and for how many hearings that keeps it from being confirmed
-    merging: float = 0.95  # the chance at which two tracks are joined
+    going_on: float = 0.5  # the chance at which it is joined to that one, if that is silent
+    merging: float = 0.95  # and at which any two tracks of one place are
+    stride_s: float = 0.0  # a track that falls silent this shortly before another begins may have walked there
     jump: float = 15.0  # samples of `spread`: a mouth that is this far off is at another place
 
 
@@ -101,23 +103,24 @@ class Tracker:
         """Joins a track that was just heard to another, or confirms it, or waits."""
         limits, likeliest = self.thresholds, max(chances, key=chances.__getitem__, default=track)
         rivals = [other for other, it in chances.items() if it > limits.doubt and not self._is_apart(other, track)]
-        are_tentative = track.serial is None and likeliest.serial is None and likeliest.heard_slot < self._slot
+        goes_on = track.serial is None and likeliest.heard_slot < self._slot
         is_settled = track.hearings >= limits.patience or all(other.serial is None for other in rivals)
-        if chances.get(likeliest, 0) > (0.5 if are_tentative else limits.merging):
+        if likeliest in rivals and chances[likeliest] > (limits.going_on if goes_on else limits.merging):
             self._merge(likeliest, track)
         elif track.serial is None and track.evidence > limits.confirmation and is_settled and may_confirm:
             track.serial = self._new_serial()
 
     def _is_apart(self, other: Track, heard: Track) -> bool:
-        """Whether, to be one talker's, a confirmed track must have been left for the other."""
-        is_silent = other.serial is not None and other.heard_slot < self._slot
+        """Whether, to be one talker's, a confirmed track must have been left in silence for the other."""
+        is_silent = (
+            other.serial is not None and SLOT_S * (heard.born_slot - other.heard_slot) > self.thresholds.stride_s
+        )
         return is_silent and other.move_to(heard) > self.thresholds.jump
 
     def _merge(self, kept: Track, heard: Track) -> None:
-        """The serial lasts of which the filters have learned most: the older, unless that place has been left."""
-        serials = [serial for serial in (heard.serial, kept.serial) if serial is not None]
-        serials = serials if self._is_apart(kept, heard) else sorted(serials)
-        kept.serial = serials[0] if serials else None
+        """The older serial lasts, since the filters have learned more of it."""
+        serials = sorted(serial for serial in (heard.serial, kept.serial) if serial is not None)
+        kept.serial = min(serials, default=None)
         self.merged |= dict(zip(serials[1:], serials, strict=False))
         kept.absorb(heard)
         self.tracks.remove(heard)
