@@ -38,7 +38,7 @@ class Thresholds(NamedTuple):
     patience: float = 6  # and for how many hearings that keeps it from being confirmed
     going_on: float = 0.5  # the chance at which it is joined to that one, if that is silent
     merging: float = 0.95  # and at which any two tracks of one place are
-    stride_s: float = 0.0  # a track that falls silent this shortly before another begins may have walked there
+    stride_s: float = 1.0  # a track that falls silent this shortly before another begins may have walked there
     jump: float = 15.0  # samples of `spread`: a mouth that is this far off is at another place
 
 
