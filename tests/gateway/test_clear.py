@@ -35,7 +35,7 @@ class Bench:
     def __init__(self) -> None:
         self.link, self.budget = BareLink(GATEWAY_ID), RepairBudget()
         self.plans = PlanFollower(self.link)
-        self.plans.adopt(Plan(1, 0, 0, tuple(Group(node, 0, (node,), node) for node in range(8))))
+        self.plans.adopt(Plan(1, 0, 0, tuple(Group(node, 0, (node,), node, track=100 + node) for node in range(8))))
         self.clear = ClearFrames(self.link, TrueTime(self.link, Random(0)), self.plans, self.budget)
         self.slot = 0
 

@@ -31,9 +31,11 @@ def said(wanted_until: int, filtering_s: float = 0.01, congestion_level: int = 0
     """By the head of talker 0, who speaks first and then rests."""
     link, mics = BareLink(0), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
-    plans.adopt(Plan(1, 0, 1, tuple(Group(100 + at, 0, (at, at + TALKERS), at) for at in range(TALKERS))))
+    plans.adopt(
+        Plan(1, 0, 1, tuple(Group(100 + at, 0, (at, at + TALKERS), at, track=200 + at) for at in range(TALKERS)))
+    )
     plans.congestion_level = congestion_level
-    snapshots = {stream: bytes([stream]) for stream in range(100, 100 + TALKERS)}
+    snapshots = {200 + at: bytes([100 + at]) for at in range(TALKERS)}
     head = Head(link, plans, TrueTime(link, Random(0)), snapshots, NodeSettings(), codec.NoiseFloor())
     for slot in range(SLOTS):
         now_s = (slot + 1) * SLOT_S + 0.01

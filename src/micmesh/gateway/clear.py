@@ -96,7 +96,7 @@ class ClearFrames:
     def _is_credible(self, sender: int, frame: ClearFrame, at_s: float) -> bool:
         """Whether it was asked for, is of the present, and comes from the stream's head."""
         plan = self._plans.at(frame.slot)
-        is_head = plan is not None and any((g.stream, g.head) == (frame.stream, sender) for g in plan.groups)
+        is_head = plan is not None and any((g.stream, g.head) == (frame.stream, sender) for g in plan.published)
         return bool(self.watchers) and is_head and abs(self._slot_at(at_s) - frame.slot) < _METERED_SLOTS
 
     def _key(self, frame: events.Frame) -> tuple[int, int]:

@@ -1,7 +1,7 @@
 """A head's side of the clear signal. It is made after the promised frames have left, and only with time to spare."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +14,7 @@ from micmesh.dsp.primitives.units import BLOCK, Samples
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import ClearFrame, ClearWanted, FrameRequest, Topic
 from micmesh.protocol.messages.clear import CLEAR_ACTIVE
+from micmesh.protocol.plan import Group
 
 _WISH_LASTS_S = 2.0
 _HANGOVER_SLOTS = 4  # after speech; the last of them fades out
@@ -25,6 +26,7 @@ _KEPT_SLOTS = 4  # in case the gateway asks again
 class _Filtered(NamedTuple):
     slot: int
     estimates: Mapping[int, Estimate]  # of the streams that this head emits
+    tracks: Mapping[int, int]  # by stream
     promised: Mapping[int, bytes]  # the coded frames that it has sent of them
 
 
@@ -41,9 +43,12 @@ class ClearEmitter:
     def hear_wish(self, wish: ClearWanted, room_s: float) -> None:
         self._wish, self._wished_at_s = wish, room_s
 
-    def take(self, slot: int, estimates: Mapping[int, Estimate], promised: Mapping[int, bytes]) -> None:
-        """Notes the slot that has just been filtered, for `deliver`."""
-        self._filtered = _Filtered(slot, estimates, promised)
+    def take(
+        self, slot: int, groups: Iterable[Group], estimates: Mapping[int, Estimate], promised: Mapping[int, bytes]
+    ) -> None:
+        """Notes the slot that has just been filtered, for `deliver`. `estimates` are by track."""
+        tracks = {group.stream: group.track for group in groups if not group.is_candidate}
+        self._filtered = _Filtered(slot, {stream: estimates[it] for stream, it in tracks.items()}, tracks, promised)
 
     def deliver(self, room_s: float, *, can_spare: bool) -> bool:
         """Call it before the separator learns or filters again. Returns whether it sent anything."""
@@ -58,14 +63,14 @@ class ClearEmitter:
         self._spoke_in = {stream: at for stream, at in self._spoke_in.items() if at >= slot - _HANGOVER_SLOTS}
         owed = _owed(filtered) if can_spare and self._wish.frame_bytes else {}
         self._spoke_in |= {stream: slot for stream, estimate in owed.items() if estimate.active >= CLEAR_ACTIVE}
-        sounding = [stream for stream in owed if stream in self._spoke_in]
+        sounding = {stream: filtered.tracks[stream] for stream in owed if stream in self._spoke_in}
         self._dereverberator = self._dereverberator or Dereverberator(self._separator)
-        echoes = self._dereverberator.echoes(sounding if self._wish.dereverberate else ())
+        echoes = self._dereverberator.echoes([*sounding.values()] if self._wish.dereverberate else ())
         for stream, estimate in owed.items():
             coded: bytes | None = b""
             if stream in sounding:
                 fade = _FADE if slot == self._spoke_in[stream] + _HANGOVER_SLOTS else 1
-                samples = (estimate.voice - echoes.get(stream, 0)) * fade
+                samples = (estimate.voice - echoes.get(sounding[stream], 0)) * fade
                 coded = self._encode(samples, estimate.usual_energy, filtered.promised.get(stream))
             self._sent[stream, slot] = frame = ClearFrame(stream, slot, coded)
             self._link.send(Topic.CLEAR, frame)

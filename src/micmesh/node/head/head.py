@@ -50,6 +50,7 @@ class Head:
         self._separator = Separator()
         self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator, floor)
         self._clear = ClearEmitter(link, self._separator)
+        self._voices = VoiceReporter()
         self._own: dict[int, Samples] = {}
         self._plan: Plan | None = None
         self._assignment = Assignment()
@@ -167,8 +168,7 @@ class Head:
         self._voices.push(slot - 1, self._assignment, estimates)
         if plan.from_slot < slot:
             self._emitter.deliver(plan, slot - 1, estimates, self.overload.on_probation)
-            emitted = {group.stream: estimates[group.stream] for group in self._assignment.emits}
-            self._clear.take(slot - 1, emitted, self._emitter.sent(slot - 1))
+            self._clear.take(slot - 1, self._assignment.emits, estimates, self._emitter.sent(slot - 1))
 
     def _blocks(self, slot: int) -> dict[Channel, Samples]:
         blocks = self._jitter_buffer.take(slot, [group.reference for group in self._assignment.groups])
