@@ -18,8 +18,8 @@ from typing import Protocol
 import msgspec
 from cryptography.exceptions import InvalidTag
 
-from micmesh.common import MALFORMED
 from micmesh.protocol.messages import Beacon, Message, TimeReply, TimeRequest
+from micmesh.protocol.messages.wire import MALFORMED
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security.anti_replay import ReplayFilter
 from micmesh.protocol.security.authentication import Authenticator, Proof, split_proof

@@ -2,7 +2,10 @@
 
 from enum import IntEnum
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct
+
+# All that a decoder may raise on bytes from the radio. The last is what deep nesting causes.
+MALFORMED = (ValueError, DecodeError, RecursionError)
 
 
 class Topic(IntEnum):

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from micmesh.common import MALFORMED
+from micmesh.protocol.messages.wire import MALFORMED
 from micmesh.protocol.plan import Serial
 from micmesh.protocol.security.identity import Identity, is_signed_by
 from micmesh.protocol.security.roster import NodeName, PublicKey, Roster, RosterPart, joined

@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from micmesh.common import MALFORMED
+from micmesh.protocol.messages.wire import MALFORMED
 from micmesh.protocol.plan import GATEWAY_ID, Serial
 from micmesh.protocol.security.identity import PUBLIC_KEY_BYTES, Identity, is_signed_by
 
