@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.signal import fftconvolve
 
+from micmesh.dsp.clear.dereverberator import Dereverberator
 from micmesh.dsp.clear.wpe import EchoPredictor
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import BLOCK
@@ -48,3 +49,19 @@ def test_filtering_the_microphones_again_gives_the_estimate_until_the_filter_has
     assert errors[0] < 0.02 * errors[1]
     separator.learn()
     assert separator.filter_also(separator.heard()[1], [100]) == {}
+
+
+@pytest.mark.parametrize("wild", [0, 1e30, np.nan])
+def test_the_dereverberator_outlives_a_block_that_is_not_sound(wild: float) -> None:
+    scene, separator, channels = room(), Separator(), [(node, 0) for node in range(6)]
+    separator.arrange(channels, {100 + talker: (talker, 0) for talker in range(3)}, [100])
+    separator.aim(scene.paths)
+    dereverberator = Dereverberator(separator)
+    for slot in range(36):
+        blocks = {(node, 0): scene.mics[node, slot] for node, _ in channels}
+        with np.errstate(all="ignore"):
+            separator.push(blocks | ({(3, 0): np.full(BLOCK, wild, "f4")} if slot == 15 else {}), {})
+        echoes = dereverberator.echoes([100])
+        assert all(np.isfinite(echo).all() for echo in echoes.values())
+        dereverberator.learn()
+    assert echoes[100].any()

@@ -28,7 +28,10 @@ class Dereverberator:
     def echoes(self, streams: Collection[int]) -> dict[int, Samples]:
         """What to subtract from the latest estimate of each of these streams. With none, it only keeps up."""
         self._predictor.push(*self._separator.heard())
-        pairs = self._separator.filter_also(self._predictor.predict(), streams) if streams else {}
+        with np.errstate(all="ignore"):
+            pairs = self._separator.filter_also(self._predictor.predict(), streams) if streams else {}
+        if not all(np.isfinite(echo).all() for _, echo in pairs.values()):  # one NaN would stay in its sums for ever
+            self._predictor, pairs = EchoPredictor(), {}
         tails, self._tails, frames = self._tails, {}, {}
         for stream, (voice, echo) in pairs.items():
             samples = synthesise(voice - _no_louder(voice - _TRUST * echo, voice))
@@ -37,7 +40,8 @@ class Dereverberator:
         return frames
 
     def learn(self) -> None:
-        self._predictor.learn()
+        with np.errstate(all="ignore"):
+            self._predictor.learn()
 
 
 def _no_louder(spectrum: Spectra, limit: Spectra) -> Spectra:

@@ -4,7 +4,8 @@ In each bin of a short STFT, a channel is regressed on a few input channels, fro
 is weighted by the inverse of the power that is left in it, so the fit rests on the tails of sounds, where echoes are.
 Speech itself cannot be predicted so far ahead, and stays.
 
-Axes are (bin, frame, channel), or (bin, frame, regressor). A regressor is one input at one delay.
+A regressor is one input at one delay. Frames are (bin, frame, channel) or (bin, frame, regressor). What is kept for
+each channel has the channel first, so that it can follow a rearrangement.
 """
 
 from collections.abc import Sequence
@@ -46,7 +47,7 @@ class EchoPredictor:
         self._filters = np.zeros((0, _BINS, regressors), np.complex64)
         self._cross = np.zeros_like(self._filters)  # the weighted sums of each channel times the regressors
         self._covariance = np.zeros((_BINS, regressors, regressors), np.complex64)
-        self._heard = np.zeros((0, 2), np.float32)  # by channel: its share of the learned slots, and its mean power
+        self._heard = np.zeros((0, 2), np.float32)  # the share of slots that a channel came in, and its power left
         self._input_frames = np.zeros(_INPUTS, np.float32)
         self._mean_power = np.zeros((_BINS, 1), np.float32)
         self._learned_slots = 0
@@ -106,9 +107,8 @@ class EchoPredictor:
         regressors = self._recent_regressors[bins]
         adjoint = regressors.conj().mT
         self._covariance[bins] = covariance = keep * self._covariance[bins] + adjoint @ regressors
-        cross = keep * self._cross[:, bins].transpose(1, 2, 0) + adjoint @ self._recent_targets[:, bins].transpose(
-            1, 2, 0
-        )
+        cross, targets = (each[:, bins].transpose(1, 2, 0) for each in (self._cross, self._recent_targets))
+        cross = keep * cross + adjoint @ targets
         self._cross[:, bins] = cross.transpose(2, 0, 1)
         diagonal = np.einsum("brr->br", covariance)
         loading = _LOADING + _YOUNG_LOADING * (_INPUTS * _TAPS / self._input_frames) ** 2

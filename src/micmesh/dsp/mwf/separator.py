@@ -45,7 +45,7 @@ class Separator:
         self._outputs: dict[int, _Output] = {}
         self._paths: Paths = {}
         self._unheard_slots = np.zeros(0, int)
-        self._channel_gains = np.zeros(0, np.float32)
+        self._channel_gains: Samples | None = None  # None unless the last `push` filtered
         self.gains: Floats = np.zeros(0, np.float32)  # by which each talker's reference was scaled in the last frame
 
     def arrange(self, channels: Sequence[Channel], talkers: Mapping[int, Channel], wanted: Collection[int]) -> None:
@@ -72,6 +72,7 @@ class Separator:
         A block that is absent, or digital silence, is left out of the filter rather than taken for sound.
         """
         self.learn()
+        self._channel_gains = None
         self._windows.push(self._channels, blocks, repaired)
         energy, present = self._windows.measure()
         found = self._separate(energy, present) if self._outputs and present.sum() > 1 else None
@@ -92,8 +93,10 @@ class Separator:
     def filter_also(self, windows: Samples, streams: Collection[int]) -> dict[int, tuple[Spectra, Spectra]]:
         """For each of these streams whose talker sounded: the last window's voice, and other `windows` filtered alike.
 
-        `windows` has a row for each channel. Call it between a `push` that filtered those streams and `learn`.
+        `windows` has a row for each channel. Call it between `push` and `learn`.
         """
+        if self._channel_gains is None:
+            return {}
         spectra, sources = analyse(windows * self._channel_gains[:, None]), {s: self._source_of(s) for s in streams}
         return {
             stream: (pair[0] / self.gains[source], pair[1] / self.gains[source])
