@@ -15,7 +15,7 @@ import soundfile
 import soxr
 from msgspec.structs import replace
 
-from micmesh.client.asr import PhraseCutter
+from micmesh.client.asr import PhraseCutter, Recogniser
 from micmesh.client.captions import Caption, Captioner, WebVtt, caption
 from micmesh.commands.cli import main
 from micmesh.common import Samples
@@ -137,3 +137,13 @@ def test_the_command_captions_a_real_voice_over_the_live_api(
     lines = [json.loads(line) for line in capsys.readouterr().out.splitlines()]
     assert "best of times" in " ".join(line["text"] for line in lines if line["final"]).lower()
     assert re.search(r"\n00:00:0\d\.\d{3} --> 00:00:0\d\.\d{3}\n<v 1>It was the best", vtt.read_text())
+
+
+def test_the_recogniser_of_captions_reads_speech_as_the_greedy_one_does_and_leaves_out_a_guess() -> None:
+    reading = distribution("moonshine-voice").locate_file("moonshine_voice/assets/two_cities.wav")
+    samples, rate_hz = soundfile.read(str(reading), dtype="float32", always_2d=True)
+    voice = soxr.resample(samples[: 5 * rate_hz, 0], rate_hz, RATE_HZ)
+    babble = sum(np.roll(voice[::-1], 7000 * turn) for turn in range(3))
+    greedy, searching = Recogniser(), Recogniser.for_captions()
+    assert all("best of times" in each.transcribe(voice) for each in (greedy, searching))
+    assert greedy.transcribe(np.asarray(babble)) and not searching.transcribe(np.asarray(babble))

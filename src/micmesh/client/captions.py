@@ -14,7 +14,8 @@ from micmesh.common import Samples
 from micmesh.events import RATE_HZ, End, Event, Frame, SameTalker, Talkers
 from micmesh.gate import Gate
 
-_LONGEST_PHRASE_S = 6.0  # the recogniser reads a growing phrase again and again, so its length sets the cost
+_LONGEST_PHRASE_S = 10.0  # a cut costs words; but the recogniser reads a growing phrase again and again
+_PAUSE_S = 0.9  # ends a phrase
 _UPDATE_S = 0.7
 
 
@@ -33,7 +34,7 @@ class Caption:
 @dataclass
 class _Stream:
     origin_at: float  # of sample 0, by the newest frame, so that clock drift does not pile up
-    cutter: PhraseCutter = field(default_factory=lambda: PhraseCutter(_LONGEST_PHRASE_S))
+    cutter: PhraseCutter = field(default_factory=lambda: PhraseCutter(_LONGEST_PHRASE_S, _PAUSE_S))
     gate: Gate = field(default_factory=Gate)
     received: int = 0
     captioned: int = 0

@@ -1,4 +1,4 @@
-"""Moonshine's tiny English model (Jeffries et al. 2024, arXiv:2410.15608), decoded greedily on one thread.
+"""Moonshine's tiny English model (Jeffries et al. 2024, arXiv:2410.15608), run on one thread.
 
 The weights come with the `moonshine-voice` package. Its own API starts dozens of threads, so only its files are used.
 """
@@ -6,9 +6,11 @@ The weights come with the `moonshine-voice` package. Its own API starts dozens o
 import math
 from importlib.metadata import distribution
 from pathlib import Path
+from typing import NamedTuple, Self
 
 import numpy as np
 import onnxruntime
+from scipy.special import log_softmax
 
 from micmesh.common import RATE_HZ, InputError, Samples
 
@@ -17,10 +19,22 @@ _HEADS, _HEAD_WIDTH = 8, 36
 _MOST_TOKENS_A_SECOND = 6.5  # the authors' limit, which ends a decoder that has fallen into a loop
 _SHORTEST = RATE_HZ // 2
 _LEVEL_RMS = 0.06
+_BEAM_DEPTH = 4.0  # a reading whose score is this far behind the best is dropped
+
+
+class _Reading(NamedTuple):
+    score: float  # the log of its chance
+    tokens: list[int]
+    row: int  # in the decoder's last batch
 
 
 class Recogniser:
-    def __init__(self) -> None:
+    """By default it decodes greedily and gives every reading. The word errors of signals are measured that way."""
+
+    def __init__(self, beams: int = 1, least_score: float = -math.inf) -> None:
+        """A phrase has no words if the mean log chance of its tokens is below `least_score`."""
+        self._beams = beams
+        self._least_score = least_score
         folder = Path(str(distribution("moonshine-voice").locate_file("moonshine_voice/assets/tiny-en")))
         if not folder.is_dir():
             raise InputError("this moonshine-voice carries no model; run `pip install moonshine-voice==0.0.59`")
@@ -32,6 +46,11 @@ class Recogniser:
         self._cache_names = [entry.name for entry in self._decoder.get_inputs() if entry.name.startswith("past_")]
         self._pieces = _read_pieces((folder / "tokenizer.bin").read_bytes())
 
+    @classmethod
+    def for_captions(cls) -> Self:
+        """The same model, searched more widely. It leaves out what it could only guess, which is mostly crosstalk."""
+        return cls(beams=4, least_score=-0.7)
+
     def transcribe(self, samples: Samples) -> str:
         """The words of one phrase, of up to about 20 s and at any level."""
         if not samples.any():
@@ -39,22 +58,42 @@ class Recogniser:
         audio = np.pad(samples * (_LEVEL_RMS / np.sqrt(np.mean(samples**2))), (0, max(0, _SHORTEST - len(samples))))
         mask = np.ones((1, len(audio)), np.int64)
         (encoded,) = self._encoder.run(None, {"input_values": audio[None].astype(np.float32), "attention_mask": mask})
-        inputs: dict[str, np.ndarray] = dict.fromkeys(
-            self._cache_names, np.zeros((1, _HEADS, 0, _HEAD_WIDTH), np.float32)
-        )
-        inputs |= {"encoder_hidden_states": encoded, "encoder_attention_mask": mask}
-        tokens = [_START]
-        for step in range(math.ceil(_MOST_TOKENS_A_SECOND * len(audio) / RATE_HZ) + 2):
-            newest = {"input_ids": np.array([tokens[-1:]]), "use_cache_branch": np.array([step > 0])}
-            logits, *caches = self._decoder.run(None, inputs | newest)
-            if (token := int(logits[0, -1].argmax())) == _END:
-                break
-            tokens.append(token)
-            for name, cache in zip(self._cache_names, caches, strict=True):
-                if step == 0 or ".decoder." in name:  # what it holds of the audio is worked out only once
-                    inputs[name] = cache
+        score, tokens, _ = self._search(encoded, mask, math.ceil(_MOST_TOKENS_A_SECOND * len(audio) / RATE_HZ) + 2)
+        if score / (len(tokens) - 1) < self._least_score:
+            return ""
         text = b"".join(self._pieces[token] for token in tokens if token > _END).decode(errors="ignore")
         return " ".join(text.replace("\u2581", " ").split())
+
+    def _search(self, encoded: np.ndarray, mask: np.ndarray, most_steps: int) -> _Reading:
+        """Beam search. Of the readings that end, the one whose tokens are likeliest on average wins."""
+        caches = dict.fromkeys(self._cache_names, np.zeros((1, _HEADS, 0, _HEAD_WIDTH), np.float32))
+        state: dict[str, np.ndarray] = {"encoder_hidden_states": encoded, "encoder_attention_mask": mask, **caches}
+        readings, ended = [_Reading(0.0, [_START], 0)], list[_Reading]()
+        for step in range(most_steps):
+            newest = np.array([reading.tokens[-1:] for reading in readings])
+            logits, *outputs = self._decoder.run(
+                None, state | {"input_ids": newest, "use_cache_branch": np.array([step > 0])}
+            )
+            best = self._extended(readings, log_softmax(logits[:, -1], axis=1))
+            ended += [reading for reading in best if reading.tokens[-1] == _END]
+            width, readings = len(readings), [reading for reading in best if reading.tokens[-1] != _END]
+            if not readings or len(ended) >= self._beams:
+                break
+            # What the caches hold of the audio is worked out only once, and is the same in every row.
+            fresh = {name: it for name, it in zip(caches, outputs, strict=True) if step == 0 or ".decoder." in name}
+            rows, same_width = [reading.row for reading in readings], len(readings) == width
+            state = {name: it if same_width and name not in fresh else it[rows] for name, it in (state | fresh).items()}
+        return max(ended or readings, key=lambda reading: reading.score / len(reading.tokens))
+
+    def _extended(self, readings: list[_Reading], log_chances: np.ndarray) -> list[_Reading]:
+        """The best readings that are one token longer."""
+        longer = [
+            _Reading(reading.score + float(log_chances[row, token]), [*reading.tokens, int(token)], row)
+            for row, reading in enumerate(readings)
+            for token in np.argpartition(-log_chances[row], self._beams)[: self._beams]
+        ]
+        best = sorted(longer, reverse=True)[: self._beams]
+        return [reading for reading in best if reading.score > best[0].score - _BEAM_DEPTH]
 
 
 def _read_pieces(table: bytes) -> list[bytes]:

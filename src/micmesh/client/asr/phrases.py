@@ -7,7 +7,6 @@ import numpy as np
 from micmesh.common import RATE_HZ, Samples
 
 _STEP = RATE_HZ // 50
-_PAUSE_STEPS = 30
 _LEAD_STEPS = 10  # of quiet, kept on either side of a phrase
 _LEAST_LOUD_STEPS = 8
 _DIP_STEPS = 7
@@ -23,7 +22,8 @@ class Phrase(NamedTuple):
 class PhraseCutter:
     """The cuts depend only on the audio so far: not on its level, nor on the sizes in which it is pushed."""
 
-    def __init__(self, longest_s: float) -> None:
+    def __init__(self, longest_s: float, pause_s: float = 0.6) -> None:
+        self._pause_steps = round(pause_s * RATE_HZ / _STEP)
         self._longest_steps = round(longest_s * RATE_HZ / _STEP)
         self._unread = np.empty(0, np.float32)
         self._first_step = 0
@@ -57,8 +57,8 @@ class PhraseCutter:
         count = len(self._steps)
         if not any(self._loud):
             return self._cut(max(0, count - _LEAD_STEPS))
-        if not any(self._loud[-_PAUSE_STEPS:]):
-            return self._cut(count - _PAUSE_STEPS + _LEAD_STEPS)
+        if not any(self._loud[-self._pause_steps :]):
+            return self._cut(count - self._pause_steps + _LEAD_STEPS)
         if count >= self._longest_steps:
             dips = np.convolve(self._powers[count // 2 :], np.ones(_DIP_STEPS), "valid")
             return self._cut(count // 2 + int(dips.argmin()) + _DIP_STEPS // 2)

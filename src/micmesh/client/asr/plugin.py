@@ -13,7 +13,7 @@ Transcribe: TypeAlias = Callable[[Samples], str]  # one phrase at 16 kHz to its 
 def load_recogniser(name: str | None) -> Transcribe:
     """`name` is MODULE:NAME of a class or function that makes the recogniser, or None for the built-in one."""
     if name is None:
-        return Recogniser().transcribe
+        return Recogniser.for_captions().transcribe
     try:
         transcribe: Transcribe = pkgutil.resolve_name(name)().transcribe
     except (ImportError, AttributeError, ValueError, TypeError) as error:

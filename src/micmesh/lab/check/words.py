@@ -67,7 +67,7 @@ def word_errors(evidence: Evidence, scene: Scene) -> dict[str, WordErrors]:
         "talker_wer": map(_joined, by_talker.values()),
         "wer_best_mic": best_mics.values(),
         "wer_dry": [read(partial(scene.dry, talker), scene.samples) for talker in said],
-        "caption_wer": _captions(evidence, recogniser, left_out),
+        "caption_wer": _captions(evidence, Recogniser.for_captions(), left_out),
     }
     if has_clear(evidence.run):
         clear = (clear_stream(evidence.run, evidence.truth.room.name, sound.stream) for sound in sounds)
