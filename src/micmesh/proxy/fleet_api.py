@@ -3,10 +3,10 @@
 import asyncio
 from typing import Any
 
+import msgspec
 from aiohttp import web
 
 from micmesh.proxy.gateways import Gateways
-from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response
 
 
@@ -28,14 +28,17 @@ class FleetRelay:
 
     async def _list(self, request: web.Request) -> web.StreamResponse:
         """A node that another of this venue's rooms has taken is no news. One that a stranger has taken is."""
-        if (fleet := await self._fleet(room := request.match_info["room"])) is None:
-            raise RefusalError(503, f"the gateway of room {room!r} does not answer; try again")
+        status, body = await self._gateways.relay("GET", room := request.match_info["room"], ["fleet"], b"")
+        if status != 200:
+            return web.Response(status=status, body=body, content_type="application/json")
+        self._fingerprints[room] = (fleet := msgspec.json.decode(body))["fingerprint"]
         if any(node["gateway"] not in self._fingerprints.values() for node in fleet["taken"]):
-            await asyncio.gather(*(self._fleet(it) for it in self._gateways if it not in self._fingerprints))
+            await asyncio.gather(
+                *(self._learn_fingerprint(it) for it in self._gateways if it not in self._fingerprints)
+            )
         taken = [node for node in fleet["taken"] if node["gateway"] not in self._fingerprints.values()]
         return json_response(fleet | {"taken": taken})
 
-    async def _fleet(self, room: str) -> dict[str, Any] | None:
+    async def _learn_fingerprint(self, room: str) -> None:
         if fleet := await self._gateways.ask("GET", room, "fleet", dict[str, Any]):
             self._fingerprints[room] = fleet["fingerprint"]
-        return fleet
