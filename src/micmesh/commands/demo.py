@@ -1,5 +1,7 @@
 """One simulated room as real processes, with a live page, then a report. It sizes itself to this machine.
 
+At a terminal the room then plays again and again, until Ctrl-C.
+
 examples:
   micmesh demo
   micmesh demo --speech LibriSpeech/test-clean --seconds 120
@@ -7,13 +9,20 @@ examples:
 
 import argparse
 import itertools
+import multiprocessing
+import os
+import signal
+import sys
+from contextlib import redirect_stdout, suppress
+from dataclasses import replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from micmesh.commands.folders import require_unused
 from micmesh.commands.run import DEFAULT_PORT, summarise
 from micmesh.lab import scenario as scenarios
 from micmesh.lab.check.report import check_run
-from micmesh.lab.check.summary import summary
+from micmesh.lab.check.summary import headlines, verdict
 from micmesh.lab.realtime.launcher import run_real
 from micmesh.lab.realtime.placement import LOOPBACK, is_free, on_one_machine, require_free
 from micmesh.lab.rooms import render
@@ -21,6 +30,7 @@ from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.runs.run_folder import Job
 from micmesh.lab.scenario import Scenario
 from micmesh.node.settings import NodeSettings
+from micmesh.orphans import die_with_parent
 
 # By the cores that each needs, with room to spare for a browser.
 _ROOMS: dict[int, dict[str, object]] = {
@@ -37,6 +47,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
     add("--port", type=int, help=f"of the page (default: {DEFAULT_PORT}, or any that is free)")
     add("--seconds", type=float, default=60, help="for how long the room talks (default: 60)")
+    stays = "go on after the report (default: only at a terminal, so that a script does not wait for ever)"
+    add("--stay", action=argparse.BooleanOptionalAction, default=sys.stdin.isatty(), help=stays)
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -52,13 +64,34 @@ def run(arguments: argparse.Namespace) -> int:
     )
     print("Halfway through, the node that is filtering the loudest talker will be killed.", flush=True)
     job = Job(scenario, render(scenario, arguments.speech), NodeSettings(), folder)
-    port = arguments.port or (DEFAULT_PORT if is_free(LOOPBACK, DEFAULT_PORT) else None)
-    if failure := summarise(run_real(job, on_one_machine(scenario, port)), folder):
+    placement = on_one_machine(scenario, arguments.port or (DEFAULT_PORT if is_free(LOOPBACK, DEFAULT_PORT) else None))
+    if failure := summarise(run_real(job, placement), folder):
         return failure
     print("Checking the recording against the simulator's truth ...", flush=True)
-    print(summary(check_run(folder)))
-    print(f"The report, with audio before and after: {(folder / 'report.html').resolve().as_uri()}")
+    if not arguments.stay:
+        _report(folder)
+        return 0
+    multiprocessing.get_context("spawn").Process(target=_report_aside, args=(folder, os.getpid()), daemon=True).start()
+    print(f"Meanwhile the room plays again, at {placement.proxy_url}/, until Ctrl-C.", flush=True)
+    with suppress(KeyboardInterrupt), Path(os.devnull).open("w") as nowhere, redirect_stdout(nowhere):
+        while True:
+            with TemporaryDirectory(prefix="micmesh-demo-") as scratch:
+                run_real(replace(job, folder=Path(scratch, "run")), on_one_machine(scenario, placement.here.door_port))
     return 0
+
+
+def _report_aside(folder: Path, parent_pid: int) -> None:
+    die_with_parent(parent_pid)
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    os.nice(19)  # the live room comes first
+    _report(folder)
+
+
+def _report(folder: Path) -> None:
+    report = check_run(folder)
+    print(f"\nHear the best microphone and our stream, side by side:\n{(folder / 'report.html').resolve().as_uri()}\n")
+    print("\n".join(f"{value:>10}  {meaning}" for value, meaning in headlines(report)))
+    print(f"\n{verdict(report)} The report has the details.", flush=True)
 
 
 def sized_for(cores: int, seconds: float) -> Scenario:

@@ -11,7 +11,7 @@ from micmesh.lab.check.findings import MEANINGS
 from micmesh.lab.check.markup import head, inline, player, table
 from micmesh.lab.check.room import Evidence, Outcome
 from micmesh.lab.check.run import Run
-from micmesh.lab.check.summary import SECTIONS, shown, verdict
+from micmesh.lab.check.summary import SECTIONS, headlines, shown, verdict
 
 _ROOMS_WITH_AUDIO = 3
 _CASES_SHOWN = 6
@@ -20,13 +20,6 @@ _PROMISES = {
     "saved": ("Saved", "A saved frame was on two disks, is in the archive, and never changed."),
     "order": ("Order", "Streams have no gaps, and a late frame is one microphone, marked degraded."),
     "never": ("Never worse", "No frame is over 1 dB below its best contributing microphone."),
-}
-_HEADLINES = {
-    "gain_db": ("{} dB", "cleaner than the best single microphone"),
-    "wer": ("{}", "word errors, where the best microphone has {wer_best_mic}"),
-    "delay_p99_ms": ("{} ms", "from capture to client, for 99% of frames"),
-    "kbps_mean": ("{} kbps", "on the air in the busiest room"),
-    "recovery_s": ("{} s", "to recover from the worst fault"),
 }
 
 
@@ -59,17 +52,23 @@ def page(run: Run, report: Figures, rooms: dict[str, Exhibits]) -> str:
         f"{scenario.duration_s:g} s {'on virtual time' if run.virtual else 'as real processes'}, "
         f"{_counted(len(run.faults), 'fault')}, seed {scenario.seed}"
     )
+    ranked = sorted(rooms, key=trouble)
+    players = {
+        room: _side_by_side(report["rooms"][room]["talkers"], rooms[room].clips) for room in ranked[:_ROOMS_WITH_AUDIO]
+    }
+    lead = players.pop(ranked[0]) if len(ranked) == 1 else ""
     sections = (
-        _room(room, report["rooms"][room], rooms[room], rank) for rank, room in enumerate(sorted(rooms, key=trouble))
+        _room(room, report["rooms"][room], rooms[room], players.get(room, ""), room == ranked[0]) for room in ranked
     )
-    return f"""{head(name)}
+    return f"""{head(name)}<main>
 <h1 class="{"bad" if report["broken"] or not report["frames"] else "good"}">{verdict(report)}</h1>
 <p class="soft">{about}</p>
-<div class="tiles">{"".join(_promise(prefix, report["broken"]) for prefix in _PROMISES)}</div>
-<div class="tiles">{"".join(_headline(key, report) for key in _HEADLINES if report[key] is not None)}</div>
+{lead}
+<div class="tiles">{"".join(f"<div><b>{value}</b>{text}</div>" for value, text in headlines(report))}</div>
+<h2>The promises</h2><div class="tiles">{"".join(_promise(prefix, report["broken"]) for prefix in _PROMISES)}</div>
 <h2>Rooms</h2>{"".join(sections)}
 <h2>All figures</h2><div class="figures">{"".join(_section(title, report) for title in SECTIONS)}</div>
-</html>
+</main></html>
 """
 
 
@@ -88,12 +87,6 @@ def _promise(prefix: str, broken: dict[str, int]) -> str:
     return f'<div class="{state}"><h3>{title}: {state}</h3>{"".join(breaks) or text}</div>'
 
 
-def _headline(key: str, report: Figures) -> str:
-    value, text = _HEADLINES[key]
-    text = text.format(wer_best_mic=shown("wer", report["wer_best_mic"]))
-    return f"<div><b>{value.format(shown(key, report[key]))}</b>{text}</div>"
-
-
 def _section(title: str, report: Figures) -> str:
     rows = [
         (f'<span title="{key}">{words}</span>', shown(key, report[key]))
@@ -103,7 +96,7 @@ def _section(title: str, report: Figures) -> str:
     return f"<section><h3>{title}</h3>{table(rows)}</section>" if rows else ""
 
 
-def _room(name: str, room: Figures, shows: Exhibits, rank: int) -> str:
+def _room(name: str, room: Figures, shows: Exhibits, players: str, is_open: bool) -> str:
     broken = sum(room["broken"].values())
     state = f'<span class="bad">{broken:,} broken</span>' if broken else '<span class="good">promises kept</span>'
     keys = {"gain_db": "gain {} dB", "delay_p99_ms": "delay {} ms", "degraded_share": "{} degraded"}
@@ -114,7 +107,7 @@ def _room(name: str, room: Figures, shows: Exhibits, rank: int) -> str:
             f'<div class="pair"><figure><img alt="Map of the room" src="{inline("image/webp", shows.map)}">'
             "<figcaption>Talkers are numbered, and dots are nodes. Lines join a talker to its last group. "
             "The nodes know none of these positions.</figcaption></figure>"
-            f"<div>{_talkers(room['talkers'], shows.clips if rank < _ROOMS_WITH_AUDIO else None)}</div></div>"
+            f"<div>{_talkers(room['talkers'])}</div></div>{players}"
         )
     parts.append(f'<img alt="Frames, epochs, delay and air over time" src="{inline("image/webp", shows.timeline)}">')
     if faults := room["recoveries"]:
@@ -123,16 +116,23 @@ def _room(name: str, room: Figures, shows: Exhibits, rank: int) -> str:
         parts.append(f'<details><summary>Each fault</summary><div class="figures">{each}</div></details>')
     if shows.cases:
         cases = escape("\n".join(json.dumps(case) for case in shows.cases))
-        parts.append(f'<p class="soft">The first of detail/broken.jsonl:</p><pre>{cases}</pre>')
-    return f"<details{' open' * (rank == 0)}>{''.join(parts)}</details>"
+        parts.append(f'<p class="soft">The first of detail/broken.jsonl:</p><pre tabindex="0">{cases}</pre>')
+    return f"<details{' open' * is_open}>{''.join(parts)}</details>"
 
 
-def _talkers(talkers: list[Figures], clips: list[Clip | None] | None) -> str:
+def _talkers(talkers: list[Figures]) -> str:
     keys = {"turns_s": "talked, s", "best_mic_snr_db": "best mic, dB", "snr_db": "stream, dB", "gain_db": "gain, dB"}
     rows = [[talker["talker"], *(shown(key, talker[key]) for key in keys)] for talker in talkers]
-    if clips is None:
-        return table(rows, ("talker", *keys.values()))
-    for row, pair in zip(rows, clips, strict=True):
-        row += [player(pair.before), player(pair.after)] if pair else ["", ""]
+    return table(rows, ("talker", *keys.values()))
+
+
+def _side_by_side(talkers: list[Figures], clips: list[Clip | None]) -> str:
+    pairs = "".join(
+        f"<div><p><b>Talker {talker['talker']}</b> gains {shown('gain_db', talker['gain_db'])} dB</p>"
+        f"<figure><figcaption>The best microphone</figcaption>{player(pair.before)}</figure>"
+        f"<figure><figcaption>Our stream</figcaption>{player(pair.after)}</figure></div>"
+        for talker, pair in zip(talkers, clips, strict=True)
+        if pair
+    )
     note = '<p class="soft">Each clip is the turn, in that talker\'s second half, that others talk over most.</p>'
-    return table(rows, ("talker", *keys.values(), "before: best microphone", "after: the stream")) + note
+    return pairs and f'<div class="clips">{pairs}</div>{note}'

@@ -93,6 +93,21 @@ def shown(key: str, value: float | None) -> str:
     return f"{value:.1f}" if key == "turns_s" else f"{value:.2f}"
 
 
+def headlines(report: Figures) -> list[tuple[str, str]]:
+    """The five figures that matter most, of those that the run has, each with what it means."""
+    wer_best_mic = shown("wer", report["wer_best_mic"])
+    wanted = {
+        "gain_db": ("{} dB", "cleaner than the best single microphone"),
+        "wer": ("{}", f"word errors, where the best microphone has {wer_best_mic}"),
+        "delay_p99_ms": ("{} ms", "from capture to client, for 99% of frames"),
+        "kbps_mean": ("{} kbps", "on the air in the busiest room"),
+        "recovery_s": ("{} s", "to recover from the worst fault"),
+        "saved_share": ("{}", "of frames saved"),
+    }
+    known = [key for key in wanted if report[key] is not None]
+    return [(wanted[key][0].format(shown(key, report[key])), wanted[key][1]) for key in known[:5]]
+
+
 def verdict(report: Figures) -> str:
     if broken := len({name.partition("_")[0] for name in report["broken"]}):
         return f"{broken} of the four promises {'was' if broken == 1 else 'were'} broken."
