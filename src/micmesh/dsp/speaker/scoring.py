@@ -12,8 +12,11 @@ import numpy as np
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 
-_WEIGHTS = np.array([8.62, -10.05, -1.81, 5.86])
+_WEIGHTS = np.array([9.49, -10.21, -3.46, 6.55])
 _LEAST_S = 0.1
+_OVERLAP_S = 0.7  # segments share their sound, so this much speech shows no scatter
+_USUAL_SCATTER, _PRIOR_S = 0.3, 0.05  # and for how much speech that counts
+_TRUSTED_SCATTERS, _MOST_RATIO = (0.08, 0.16), 6.0
 
 
 @dataclass(frozen=True)
@@ -40,14 +43,27 @@ class Voiceprint:
     def seconds(self) -> Floats:
         return self.sums[..., -1]
 
+    @property
+    def scatter(self) -> Floats:
+        """The variance of its embeddings, summed over dimensions."""
+        seconds, total = abs(self.seconds), self.sums[..., :-1]
+        spread = (seconds - np.vecdot(total, total) / (seconds + 1e-6)).clip(min=0)
+        return np.asarray((spread + _PRIOR_S * _USUAL_SCATTER) / ((seconds - _OVERLAP_S).clip(min=0) + _PRIOR_S))
+
     def log_likelihood_ratio(self, other: "Voiceprint") -> Floats:
-        """That the two are one person's rather than two people's. It is 0 if either is empty. Arrays broadcast."""
-        return np.asarray(score_features(self, other) @ _WEIGHTS * (np.minimum(self.seconds, other.seconds) > _LEAST_S))
+        """That the two are one person's rather than two people's. It is 0 if either is empty. Arrays broadcast.
+
+        A voice whose segments hardly scatter, such as a synthesiser's, is of a kind that the net barely tells apart.
+        That two of them are alike then says nothing.
+        """
+        most = np.interp(np.minimum(self.scatter, other.scatter), _TRUSTED_SCATTERS, (0, _MOST_RATIO))
+        is_heard = np.minimum(self.seconds, other.seconds) > _LEAST_S
+        return np.asarray(np.minimum(score_features(self, other) @ _WEIGHTS, most) * is_heard)
 
 
 def score_features(one: Voiceprint, other: Voiceprint) -> Floats:
     first, second = one.sums[..., :-1], other.sums[..., :-1]
     cosine = np.vecdot(first, second) / np.sqrt(np.vecdot(first, first) * np.vecdot(second, second) + 1e-12)
     nearness = -np.log(1.1 - cosine)
-    shortness = np.sqrt(1 / (np.abs(one.seconds) + 0.3) + 1 / (np.abs(other.seconds) + 0.3))
+    shortness = np.sqrt(1 / (abs(one.seconds) + 0.3) + 1 / (abs(other.seconds) + 0.3))
     return np.stack([nearness, np.ones_like(nearness), shortness * nearness, shortness], axis=-1)
