@@ -54,6 +54,7 @@ class Plan(Struct, array_like=True, frozen=True, dict=True):
     groups: tuple[Group, ...] = ()
     ended: tuple[Serial, ...] = ()  # only this ends a stream: one that is merely absent may be news to the author
     links: tuple[tuple[Serial, Serial], ...] = ()  # the last few streams that go on from earlier ones, and from which
+    inseparable: bool = False  # people cannot be told apart, so one stream has the whole room
 
     @cached_property
     def published(self) -> tuple[Group, ...]:

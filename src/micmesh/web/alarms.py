@@ -18,6 +18,7 @@ class Alarm(StrEnum):
     STREAM_DIVERGED = auto()
     FRAMES_LATE = auto()
     FRAMES_DEGRADED = auto()
+    INSEPARABLE = auto()
     ARCHIVE_DOWN = auto()
     ARCHIVE_STALE = auto()
     ARCHIVE_SERVER_DOWN = auto()

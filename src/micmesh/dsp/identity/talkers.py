@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from micmesh.dsp.identity.evidence import Odds, Seat, Talker, weigh
 from micmesh.dsp.identity.segments import Segment
+from micmesh.dsp.identity.separability import Separability
 from micmesh.dsp.identity.snapshot import Snapshot
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.places import TrackNews
@@ -54,6 +55,7 @@ class Talkers:
         self.doubts: tuple[tuple[int, int], ...] = ()  # a stream, and another track where its talker may be
         self.seats: dict[int, Seat] = {}  # by track. The tracker may forget any other.
         self.known: list[Talker] = []
+        self.separability = Separability()
         self.odds, self.thresholds = Odds(), Thresholds()
         self._new_serial = new_serial
         self._slot = 0
@@ -73,6 +75,12 @@ class Talkers:
             seat.holder.heard_slots.append(news.slot)
             seat.kin = self._kin({other: it for other, it in news.heard[track].items() if other != track})
             seat.next_change = self.odds.after_jump if track in news.moved else seat.next_change
+        if self.separability.update(news.are_nodes_together):
+            self.known = []
+            for seat in self.seats.values():
+                seat.hand_to(Talker(news.slot))
+        if self.separability.is_lost and self.seats and not self._homes():
+            self.known = [max(self.seats.values(), key=lambda seat: seat.heard_slot).holder]  # stands for everybody
         for track in [track for track, seat in self.seats.items() if self._is_in_turn(seat)]:
             self._judge(track)
         self._answer()
@@ -82,6 +90,7 @@ class Talkers:
         if (seat := self.seats.get(track)) is None or 0 <= seat.reported_slot - segment.first_slot < _FORGOTTEN_SLOTS:
             return
         seat.reported_slot = segment.last_slot
+        self.separability.hear(segment)
         seat.speech_log_odds = _SPEECH_KEPT * seat.speech_log_odds + segment.speech_log_odds
         if segment.speech_log_odds > 0:
             usual = self.odds.change if segment.starts_turn else self.odds.mid_turn
@@ -141,7 +150,7 @@ class Talkers:
         return self._slot - seat.heard_slot <= _PAUSE_SLOTS
 
     def _judge(self, track: int) -> None:
-        if (seat := self.seats.get(track)) is None:
+        if (seat := self.seats.get(track)) is None or self.separability.is_lost:
             return
         at_home = {it.holder: it.chance_of(it.holder) for it in self.seats.values()}
         seat.beliefs = weigh(seat, {it: at_home.get(it, 0.0) for it in self.known if it is not seat.holder}, self.odds)

@@ -14,11 +14,13 @@ from micmesh.dsp.tracking.levels import LevelHistory
 from micmesh.dsp.tracking.nets import Weights, load_weights
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, Sketched, unpack
 from micmesh.dsp.tracking.snapshot import Snapshot, encode
+from micmesh.dsp.tracking.tdoa import SAMPLES_PER_M, wrapped
 from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS, Found, Track
 from micmesh.dsp.tracking.tracker import Tracker
 
 _HELD_SLOTS = 8 * WINDOW_SLOTS
 _FEW_NODES = 8
+_ONE_SPOT_M, _MOST_NODES = 2.0, 0.85  # the share of the nodes that makes it theirs
 
 
 class Place(NamedTuple):
@@ -37,6 +39,7 @@ class TrackNews(NamedTuple):
     heard: Mapping[int, Mapping[int, float]] = {}
     moved: frozenset[int] = frozenset()  # those that were found somewhere else
     merged: Mapping[int, int] = {}  # those that were joined to others, and to which
+    are_nodes_together: bool = False  # in one spot, as far as the tracks show
 
 
 class PlaceFinder:
@@ -77,7 +80,9 @@ class PlaceFinder:
         self.tracker.update(Track.detected(found, self._weights, until_slot), until_slot, may_confirm=not is_cut_off)
         self._publish()
         moved, merged = frozenset(self.tracker.moved), self.tracker.merged
-        self.news = TrackNews(until_slot, frozenset(self.places), self.tracker.kin, moved, merged)
+        self.news = TrackNews(
+            until_slot, frozenset(self.places), self.tracker.kin, moved, merged, self._are_nodes_together()
+        )
 
     def snapshot(self, serial: int) -> bytes:
         return encode(self.tracker.confirmed[serial], list(self._columns))
@@ -108,6 +113,16 @@ class PlaceFinder:
         shown = [column for column, node in enumerate(nodes) if node not in self.faulty]
         places = embed(coherence[np.ix_(shown, shown)])
         return {nodes[column]: (float(x), float(y)) for column, (x, y) in zip(shown, places, strict=True)}
+
+    def _are_nodes_together(self) -> bool:
+        """Whether the sound of most tracks reaches most nodes at nearly the same time."""
+        shares = []
+        for delays, strengths in (track.paths for track in self.tracker.confirmed.values()):
+            heard = delays[strengths != 0]
+            later = wrapped(heard[:, None] - heard)
+            together = np.sum((later >= 0) & (later < _ONE_SPOT_M * SAMPLES_PER_M), axis=0).max(initial=0)
+            shares.append(together / max(self._width - len(self.faulty), 1))
+        return bool(shares) and bool(np.median(shares) > _MOST_NODES)
 
     def _widen(self) -> None:
         if len(self._columns) > self._width:

@@ -138,6 +138,11 @@ class Monitor:
     def _stream_troubles(self, status: RoomStatus, frames: list[Frame], now: float) -> Iterator[tuple[Alarm, str]]:
         if self._recent.opened_at is None and status.nodes:
             yield Alarm.CATCHING_UP, "the gateway is catching up"
+        if self._plan and self._plan.inseparable:
+            yield (
+                Alarm.INSEPARABLE,
+                "people cannot be told apart, so one stream has them all: spread the microphones out",
+            )
         if lost := sum(frame.lost for frame in frames):
             yield Alarm.FRAMES_LOST, f"{lost * SLOT_S:.1f} s of sound lost"
         behind_s = max((now - captured_at for captured_at in self._captured_at.values()), default=0)

@@ -139,6 +139,8 @@ class Coordinator:
         streams = {group.stream for group in self._groups.values()}
         self._ended.extend(stream for stream in plan.ended if stream not in {*self._ended, *streams})
         self._talkers.links.extend(link for link in plan.links if not self._groups and link not in self._talkers.links)
+        if plan.inseparable and not self._groups:
+            self._talkers.separability.assume_lost()
         taken = {node for group in self._groups.values() for node in group.nodes}
         for group in plan.published:
             if group.stream in streams or group.stream in self._ended:
@@ -202,7 +204,13 @@ class Coordinator:
         self._handover.tell(Topic.SNAPSHOTS, sorted(self._groups.keys() - before.keys()), now_s)  # heads need them now
         self._ready &= {(group.stream, group.standby) for group in groups}
         plan = Plan(
-            self._new_serial(), from_slot, self._link.me, groups, tuple(self._ended), tuple(self._talkers.links)
+            self._new_serial(),
+            from_slot,
+            self._link.me,
+            groups,
+            tuple(self._ended),
+            tuple(self._talkers.links),
+            self._talkers.separability.is_lost,
         )
         self._plans.adopt(plan)
         self._rate_control.follow(plan)
