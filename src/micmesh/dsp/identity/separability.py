@@ -1,7 +1,7 @@
 """Whether the room's people can be told apart at all.
 
-With all nodes in one spot, every microphone hears everyone alike. The tracks then stand for no one person, and the guard
-trusts no filter, so each stream would be the whole room under another name.
+With all nodes in one spot, every microphone hears everyone alike. The tracks then stand for no one person, and the
+guard trusts no filter, so each stream would be the whole room under another name.
 """
 
 from micmesh.dsp.identity.segments import Segment

@@ -39,7 +39,8 @@ class Thresholds(NamedTuple):
     settle: float = 0.99  # a seat is another known talker's for good
     stranger: float = 0.9  # or a stranger's
     settle_s: float = 1.4  # of their speech, at least
-    lasting: float = 0.8  # after three times as much, this chance is enough
+    long_s: float = 4.2  # after this much, a candidate waits no longer
+    lasting: float = 0.8  # and this chance settles a seat
     newcomer: float = 0.95  # a candidate gets a stream
     wait_s: float = 2.0  # from the start of its turn. Later, backfill would not reach its first words.
     late_newcomer: float = 0.8  # so from then on this is enough
@@ -141,7 +142,7 @@ class Talkers:
             seat = self.seats[track]
             for talker in filter(None, seat.beliefs or [seat.holder]):
                 odds[talker] += math.exp(min(by_track[track], 30)) * max(seat.chance_of(talker), talker is seat.holder)
-        return {talker: math.log(it + 1e-30) for talker, it in odds.items()}
+        return {talker: math.log(odds[talker] + 1e-30) for talker in self._homes()}
 
     def _is_kept(self, seat: Seat) -> bool:
         return seat.holder in self.known or self._slot - seat.heard_slot < _FORGOTTEN_SLOTS
@@ -156,12 +157,15 @@ class Talkers:
         seat.beliefs = weigh(seat, {it: at_home.get(it, 0.0) for it in self.known if it is not seat.holder}, self.odds)
         likeliest, (chance, segments) = max(seat.beliefs.items(), key=lambda item: item[1].chance)
         limits, seconds = self.thresholds, seat.tail(segments).seconds
+        is_candidate, is_long = seat.holder not in self.known, seconds >= limits.long_s
         if likeliest is seat.holder:
-            if likeliest not in self.known and self._is_newcomer(seat, chance):
+            if is_candidate and (is_long or self._is_newcomer(seat, chance)):
                 self._enrol(seat.holder)
-        elif (chance > (limits.settle if likeliest else limits.stranger) and seconds >= limits.settle_s) or (
-            chance > limits.lasting and seconds >= 3 * limits.settle_s and (segments or seat.holder not in self.known)
-        ):
+            return
+        is_sure = chance > (limits.settle if likeliest else limits.stranger) and seconds >= limits.settle_s
+        has_lasted = is_long and chance > limits.lasting and (segments or is_candidate)
+        is_unserved = is_long and is_candidate and likeliest and not likeliest.is_live
+        if is_sure or has_lasted or is_unserved:
             self._settle(seat, likeliest, segments)
 
     def _is_newcomer(self, seat: Seat, chance: float) -> bool:

@@ -187,8 +187,9 @@ class _ScriptedHead:
 
 
 def _voice(track: int, talker: int, slot: int) -> VoiceReport:
-    """No two talkers sound at all alike."""
-    vector = np.eye(1, DIMENSIONS, talker, dtype=np.float32)[0]
+    """No two talkers sound alike, and no two segments quite the same."""
+    vector = np.zeros(DIMENSIONS, np.float32)
+    vector[[talker, -1 - slot % 101]] = 0.9, 0.44
     return VoiceReport(track, (Segment(slot, slot, 16, False, 9.0, vector).encode(),))
 
 
