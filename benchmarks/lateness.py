@@ -1,4 +1,4 @@
-"""Traces each late or degraded frame of a talking stream to its cause: the rig of journal/protection.md.
+"""Traces each late or degraded frame of a talking stream to its cause: the rig of journal/publishing.md.
 
     python benchmarks/lateness.py seminar day --seconds 300 --seeds 4 --jobs 4
 
@@ -22,6 +22,7 @@ import numpy as np
 
 from micmesh import events
 from micmesh.dsp import codec
+from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Samples
 from micmesh.dsp.tracking.places import Place
 from micmesh.lab.emulation.channel import Channel, Reception
@@ -221,7 +222,7 @@ class _Tap:
 
 
 def _cause(tap: _Tap, frame: events.Frame, slot: int, is_late: bool, before: events.Frame) -> str:
-    start_s, place = frame.captured_at - STARTED_AT, (int(frame.stream), slot)
+    start_s, place = frame.captured_at - STARTED_AT, (events.plan_id_of(frame.stream), slot)
     due_s = start_s + timing.DEADLINE_S
     sent = [it for it in tap.between(start_s, due_s) if isinstance(it.message, Frame)]
     sent = [it for it in sent if isinstance(it.message, Frame) and (it.message.stream, it.message.slot) == place]
@@ -236,17 +237,16 @@ def _cause(tap: _Tap, frame: events.Frame, slot: int, is_late: bool, before: eve
         return "the gateway had no frame by 225 ms"
     if isinstance(first := sent[0].message, Frame) and first.fragile_end:
         return "it had the frame, with a fragile end"
-    return "it had the frame, but too few acks"
+    return "it had the frame"
 
 
 def _print_trace(tap: _Tap, frame: events.Frame, slot: int) -> None:
     start_s = frame.captured_at - STARTED_AT
-    print(f"slot {slot}, stream {int(frame.stream) % 997}, reference {frame.reference}")
+    print(f"slot {slot}, stream {events.plan_id_of(frame.stream) % 997}, reference {frame.reference}")
     for it in tap.between(start_s + 0.09, start_s + 0.26):
         message, got_s = it.message, it.arrivals_s.get(GATEWAY_ID)
         if isinstance(message, Replicate):
-            versions = [(it.stream % 997, it.slot - slot, len(it.coded), it.degraded) for it, _ in message.versions]
-            about = f"{message.last_lsn} {versions}"
+            about = f"{message.last_lsn} {[it.slot - slot for it, _ in message.records]}"
         elif isinstance(message, Frame | FrameRequest):
             about = f"{message.stream % 997} {message.slot - slot:+}"
         elif isinstance(message, messages.MemoryAck | messages.SignalsRequest) or it.sender == frame.reference:
@@ -281,7 +281,6 @@ def run(case: Case, seconds: float, traced: str | None, seed: int) -> tuple[Coun
     scenario = Scenario(seed=seed, duration_s=10**6, radio=case.radio, room_tables=(spec,))
     got: list[tuple[events.Event, float]] = []
     delays_s: list[float] = []
-    slots: dict[tuple[str, int], int] = {}  # by stream and seq
     last: dict[str, events.Frame] = {}
     peak_bytes = 0
     with ExitStack() as stack:
@@ -301,8 +300,6 @@ def run(case: Case, seconds: float, traced: str | None, seed: int) -> tuple[Coun
             for it in datagrams:
                 kind = type(it.message).__name__
                 _tally.update({f"datagrams {kind}": counted, f"bytes {kind}": counted * it.size})
-                if isinstance(it.message, Replicate):
-                    slots |= {(str(version.stream), version.seq): version.slot for version, _ in it.message.versions}
             assert room.gateway
             plan = room.gateway.core._context.plans.newest
             tap.busy = {GATEWAY_ID, *(plan.senders if plan else ())}
@@ -310,9 +307,16 @@ def run(case: Case, seconds: float, traced: str | None, seed: int) -> tuple[Coun
             for frame, at in got:
                 if not isinstance(frame, events.Frame):
                     continue
-                slot, before, last[frame.stream] = slots[frame.stream, frame.seq], last.get(frame.stream), frame
-                planned = plan and any(group.stream == int(frame.stream) for group in plan.groups)
-                if counted and before and plan and planned and _talks(case, plan, int(frame.stream), slot):
+                slot = round((room.gateway.core._context.time.room_s(frame.captured_at) - frame_start_s(0)) / SLOT_S)
+                before, last[frame.stream] = last.get(frame.stream), frame
+                planned = plan and any(group.stream == events.plan_id_of(frame.stream) for group in plan.groups)
+                if (
+                    counted
+                    and before
+                    and plan
+                    and planned
+                    and _talks(case, plan, events.plan_id_of(frame.stream), slot)
+                ):
                     delays_s.append(at - frame.captured_at)
                     if (is_late := delays_s[-1] > timing.DEADLINE_S) or frame.degraded:
                         cause = f"{'late' if is_late else 'degraded'}: {_cause(tap, frame, slot, is_late, before)}"

@@ -18,7 +18,7 @@ groups:
         annotations:
           summary: "Room {{ $labels.room }} gives no live audio, or gives it late: {{ $labels.kind }}."
       - alert: MicmeshAudioAtRisk
-        expr: micmesh_alarm{kind=~"archive_down|archive_stale|archive_damaged|saving_behind|stream_diverged"} == 1
+        expr: micmesh_alarm{kind=~"archive_down|archive_stale|archive_damaged|saving_behind|frames_unsaved"} == 1
         for: 1m
         labels:
           severity: critical
@@ -40,7 +40,7 @@ groups:
         # Every other kind, so that a new one is not missed.
         expr: >
           micmesh_alarm{kind!~"gateway_down|catching_up|mesh_silent|frames_late|forgery|frames_lost",
-          kind!~"archive_down|archive_stale|archive_damaged|saving_behind|stream_diverged"} == 1
+          kind!~"archive_down|archive_stale|archive_damaged|saving_behind|frames_unsaved"} == 1
         for: 2m
         labels:
           severity: warning

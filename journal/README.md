@@ -29,7 +29,7 @@ current, or names the page that replaced it.
 | [lateness.md](lateness.md) | The gateway asks again only once the queue has drained, and jams and outages end sooner. |
 | [protection.md](protection.md) | The keepers acknowledge a fallback ahead of need, and repairs go only to speech. The gateway's own deafness sets the floor. |
 | [saving.md](saving.md) | Four keepers overhear and sync every frame, ahead of an archive on JetStream. |
-| [archive.md](archive.md) | The archive's servers are independent replicas, since Raft let a stale majority throw saved audio away; tombstones and a scrub. |
+| [segments.md](segments.md) | The archive is a union of immutable segments, filed by the time of capture, so it needs no agreement and no index of its own. |
 | [explorer.md](explorer.md) | Faults that last, a liveness check, and every run of them. |
 | [security.md](security.md) | Every datagram is sealed and bound to room time, which a station takes only from a fresh challenge. |
 | [trust.md](trust.md) | A MAC for each listener on frequent messages and a signature on rare ones, for 6% of airtime and of CPU; and the gateway's signed roster as the only register of nodes. |
@@ -79,3 +79,4 @@ These designs are gone. Their pages still say what was tried, and why.
 | [guard.md](replaced/guard.md) | A learned estimate of each frame's risk picks between the filter, a blend, the plain microphone and silence. |
 | [guard-price.md](replaced/guard-price.md) | The guard is told where the removed sound came from; beyond that, only more rooms made it cheaper. |
 | [heads.md](replaced/heads.md) | A head's algebra stays in registers, and between turns a lookout lets it sleep. |
+| [archive.md](replaced/archive.md) | The archive's servers are independent replicas, since Raft let a stale majority throw saved audio away; tombstones and a scrub. |

@@ -85,17 +85,26 @@ class SameTalker(_Tagged, frozen=True, tag="same_talker"):
 
     stream: str
     earlier: str = msgspec.field(name="as")
+    takeover: bool = False  # a new gateway has taken the talker over, so the earlier stream gets no `end`
+    from_seq: int | None = None  # in a takeover, the earlier stream's frame that is the same moment as this one's first
+
+
+def plan_id_of(stream: str) -> int:
+    """A stream's id is the id that it has in the nodes' plans, a hyphen, and a part made from its gateway's term."""
+    return int(stream.partition("-")[0])
 
 
 class Talkers:
     """Follows `same_talker` events. A talker goes by the id of the first stream that carried them."""
 
     def __init__(self, links: Iterable[SameTalker] = ()) -> None:
+        self.takeovers: list[SameTalker] = []
         self._earlier: dict[str, str] = {}
         for link in links:
             self.add(link)
 
     def add(self, link: SameTalker) -> None:
+        self.takeovers += [link] * link.takeover
         if (later := self.of(link.stream)) != (earlier := self.of(link.earlier)):
             self._earlier[later] = earlier
 

@@ -4,14 +4,15 @@ import asyncio
 import shutil
 import socket
 import subprocess
+from collections.abc import Iterable
 from contextlib import ExitStack
 from pathlib import Path
 
 import nats
 from nats.aio.client import Client
 
+from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.log import AppendRequest, LogHead
 from micmesh.archive.servers import ServerAddress, login, server_command
 
 TOKEN = "let-me-in"
@@ -62,8 +63,8 @@ class Servers:
         return [path for path in self.folder.rglob("*") if path.is_file() and needle in path.read_bytes()]
 
 
-async def settle(archive: RoomArchive, request: AppendRequest) -> LogHead:
-    """Asks until there is an answer, as a gateway does."""
-    while not isinstance(answer := await archive.exchange(request), LogHead):
-        await asyncio.sleep(0.2)
-    return answer
+async def write_all(archive: RoomArchive, requests: Iterable[Request]) -> None:
+    """Asks until each is stored, as a gateway does."""
+    for request in requests:
+        while not (await archive.writer.exchange(request)).stored:
+            await asyncio.sleep(0.1)

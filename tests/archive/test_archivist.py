@@ -6,10 +6,12 @@ import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import aclosing
 from pathlib import Path
 
 import msgspec
+import nats
 import numpy as np
 import pytest
 import soundfile
@@ -17,11 +19,13 @@ from meeteval.io import RTTM
 from msgspec.structs import replace
 
 from micmesh.archive.copy import write_copy
+from micmesh.archive.exchange import Request
+from micmesh.archive.history import Page
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.log import AppendRequest, Batch, LogHead
 from micmesh.commands.cli import main
-from micmesh.events import Event, Frame, SameTalker
+from micmesh.events import Event, Frame
 from micmesh.proxy.meetings import Meeting, Talker
+from tests.archive.servers import write_all
 from tests.gateway.scripted_room import free_access, meeting, tone
 
 
@@ -36,7 +40,7 @@ def meeting_file(folder: Path, talkers: dict[int, Talker]) -> Path:
 
 @pytest.fixture
 def run(tmp_path: Path) -> Path:
-    write_copy(tmp_path / "archive", "aspen", meeting())
+    write_copy(tmp_path / "archive", "aspen", meeting().pages)
     return tmp_path
 
 
@@ -49,18 +53,16 @@ def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
         process.kill()
 
 
-def store(url: str, room: str, batches: list[Batch]) -> LogHead:
-    async def append() -> LogHead:
-        log = RoomArchive([url], room)
-        while not isinstance(head := await log.exchange(AppendRequest()), LogHead):
-            await asyncio.sleep(0.1)
-        for batch in batches:
-            head = await log.exchange(AppendRequest(batch, head.position))
-            assert isinstance(head, LogHead) and head.batch == batch
-        await log.close()
-        return head
+def store(url: str, room: str, requests: list[Request]) -> None:
+    async def write() -> None:
+        async with aclosing(RoomArchive([url], room)) as archive:
+            await write_all(archive, requests)
 
-    return asyncio.run(append())
+    asyncio.run(write())
+
+
+def changed(change: Callable[[Event], Event]) -> list[Page]:
+    return [replace(page, records=tuple((at, change(it)) for at, it in page.records)) for page in meeting().pages]
 
 
 def test_rooms_and_streams_are_listed(run: Path, capsys: pytest.CaptureFixture[str]) -> None:
@@ -75,7 +77,7 @@ def test_an_export_has_the_backfill_of_a_second_stream_from_before_the_first(tmp
         is_second = isinstance(event, Frame) and event.stream == "2"
         return replace(event, captured_at=event.captured_at - 4) if isinstance(event, Frame) and is_second else event
 
-    write_copy(tmp_path / "archive", "aspen", [replace(it, events=tuple(map(earlier, it.events))) for it in meeting()])
+    write_copy(tmp_path / "archive", "aspen", changed(earlier))
     assert archive("export", tmp_path, "aspen", "--out", tmp_path / "out") == 0
     assert len((tmp_path / "out" / "provenance.jsonl").read_text().splitlines()) == 200 + 100
 
@@ -103,7 +105,7 @@ def test_an_export_mutes_a_resting_stream_unless_it_is_ungated(run: Path) -> Non
     def resting(event: Event) -> Event:
         return replace(event, active=0.1) if isinstance(event, Frame) and event.stream == "2" else event
 
-    write_copy(run / "archive", "aspen", [replace(it, events=tuple(map(resting, it.events))) for it in meeting()])
+    write_copy(run / "archive", "aspen", changed(resting))
     assert archive("export", run, "aspen", "--out", run / "gated") == 0
     assert archive("export", run, "aspen", "--out", run / "exact", "--ungated") == 0
     assert [soundfile.read(run / out / "2.flac")[0].any() for out in ("gated", "exact")] == [False, True]
@@ -111,7 +113,9 @@ def test_an_export_mutes_a_resting_stream_unless_it_is_ungated(run: Path) -> Non
 
 
 def test_an_export_joins_the_streams_of_one_talker_under_one_name(run: Path) -> None:
-    write_copy(run / "archive", "aspen", [replace(it, links=(SameTalker("aspen", "2", "1"),)) for it in meeting()])
+    (room := meeting()).link("2", "1")
+    room.store()
+    write_copy(run / "archive", "aspen", room.pages)
     names = meeting_file(run, {1: Talker(["1"], "Ada")})
     assert archive("export", run, "aspen", "--out", run / "out", "--meeting", names) == 0
     assert json.loads((run / "out/export.json").read_text())["speakers"] == {"1": "Ada", "2": "Ada"}
@@ -122,7 +126,7 @@ def test_an_export_says_exactly_what_it_cut_to_follow_drift(run: Path) -> None:
     def hurried(event: Event) -> Event:
         return replace(event, captured_at=event.captured_at - 3e-4 * event.seq) if isinstance(event, Frame) else event
 
-    write_copy(run / "archive", "aspen", [replace(it, events=tuple(map(hurried, it.events))) for it in meeting()])
+    write_copy(run / "archive", "aspen", changed(hurried))
     assert archive("export", run, "aspen", "--out", run / "out") == 0
     audio = soundfile.read(run / "out/1.flac", dtype="int16")[0]
     lines = [json.loads(line) for line in (run / "out/provenance.jsonl").read_text().splitlines()]
@@ -143,11 +147,10 @@ def test_ffmpeg_opens_an_export(run: Path) -> None:
 
 def test_a_changed_frame_fails_verification_and_is_not_exported(run: Path, capsys: pytest.CaptureFixture[str]) -> None:
     assert archive("verify", run, "aspen") == 0
-    batches = meeting()
-    frame, *others = batches[3].events
-    assert isinstance(frame, Frame)
-    batches[3] = replace(batches[3], events=(replace(frame, audio=frame.audio[::-1]), *others))
-    write_copy(run / "archive", "aspen", batches)
+    frame = [event for event in meeting().history if isinstance(event, Frame)][12]
+    write_copy(
+        run / "archive", "aspen", changed(lambda it: replace(frame, audio=frame.audio[::-1]) if it == frame else it)
+    )
     assert archive("verify", run, "aspen") == 1
     assert f"DAMAGED: 1:{frame.seq}" in capsys.readouterr().out
     assert archive("export", run, "aspen", "--out", run / "out") == 2
@@ -180,7 +183,7 @@ def test_a_deleted_span_is_gone_and_the_rest_still_reads(
     server: str, tmp_path: Path, capsys: pytest.CaptureFixture[str]
 ) -> None:
     room = "east-1"
-    store(server, room, meeting(room))
+    store(server, room, meeting(room).requests)
 
     def exported(name: str, *span: str) -> bytes:
         assert archive("export", server, room, "--out", tmp_path / name, *span) == 0
@@ -203,12 +206,30 @@ def test_a_deleted_span_is_gone_and_the_rest_still_reads(
 
 
 def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(server: str) -> None:
-    store(server, "birch", meeting("birch"))
+    async def held() -> int:
+        async with await nats.connect(server) as client:
+            return (await client.jetstream(timeout=30).stream_info("micmesh-birch-segments")).state.messages
+
+    store(server, "birch", meeting("birch").requests)
     assert archive("retain", server, "birch", "--days", 1.5 / 86_400) == 2
     assert archive("retain", server, "birch", "--days", 1.5 / 86_400, "--yes") == 0
-    while store(server, "birch", []).batch is not None:
+    while asyncio.run(held()):
         time.sleep(0.2)
     assert archive("verify", server, "birch") == 2
     assert archive("retain", server, "birch", "--days", "inf") == 0
-    store(server, "birch", meeting("birch", time.time()))
+    store(server, "birch", meeting("birch", time.time()).requests)
     assert archive("verify", server, "birch") == 0
+
+
+def test_an_archive_of_the_older_format_is_refused_by_name(
+    server: str, run: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    async def keep_a_log() -> None:
+        async with await nats.connect(server) as client:
+            await client.jetstream(timeout=30).add_stream(name="micmesh-oak-log", subjects=["micmesh-oak.log.*"])
+
+    asyncio.run(keep_a_log())
+    (run / "archive" / "oak.batches").touch()
+    for source in (server, run):
+        assert archive("verify", source, "oak") == 2
+        assert "format 1 (the quorum log)" in capsys.readouterr().err

@@ -6,284 +6,297 @@ import select
 import shutil
 import signal
 import socket
+from contextlib import aclosing
 from pathlib import Path
+from random import Random
 
 import pytest
 
-from micmesh.archive.entry import position_of
-from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
-from micmesh.archive.log import AppendRequest, Batch, LogHead, NoAnswer, Tail, pack
-from micmesh.archive.quorum import StaleLogError
+from micmesh.archive.exchange import Answer, Request
+from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.replica import Handle, Replica, Rules, State
 from micmesh.archive.scrub import Scrubber
+from micmesh.archive.segment import PAGES_A_DAY, Segment, cut
 from micmesh.archive.servers import ServerAddress, server_command
 from micmesh.archive.stores import Servers as Archivist
+from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.commands.cli import main
 from micmesh.common import InputError
-from micmesh.events import End, Event, Frame, Gap, Saved
+from micmesh.events import Event, Frame, Gap, Saved
+from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.tombstones import Tombstone
-from tests.archive.servers import TOKEN, Servers, settle
+from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway.scripted_room import meeting
 
-
-def batch(number: int, writer: str = "first") -> Batch:
-    return Batch(number, (End("fir", writer, number),), {}, b"")
-
-
-async def append(archive: RoomArchive, numbers: range) -> None:
-    for number in numbers:
-        request = AppendRequest(batch(number), after=number, confirmed=number)  # as a gateway does
-        while (head := await settle(archive, request)).position == number:
-            await asyncio.sleep(0.2)
-        assert (head.position, head.batch) == (number + 1, request.batch)
+MEETING = meeting("fir")
+REQUESTS = MEETING.requests
+EVENTS = [event for page in MEETING.pages for event in page.events]
 
 
-async def fill(servers: Servers, batches: list[Batch]) -> None:
-    archive = RoomArchive(servers.urls, "fir", TOKEN)
-    for position, each in enumerate(batches):
-        await settle(archive, AppendRequest(each, position))
-    await archive.close()
-    await catch_up(servers)
+def opened(urls: list[str]) -> aclosing[RoomArchive]:
+    return aclosing(RoomArchive(urls, "fir", TOKEN))
 
 
-async def stored(servers: Servers) -> list[Batch]:
-    reader = RoomArchive(servers.urls, "fir", TOKEN)
-    while True:
-        try:
-            batches = [batch async for batch in reader.batches()]
-        except ArchiveUnreachableError:
-            await asyncio.sleep(0.2)
-        else:
-            await reader.close()
-            return batches
+def segments_of(request: Request) -> list[Segment]:
+    return cut(request.records, None, 0)
 
 
-async def wipe_one_midway(servers: Servers, archive: RoomArchive, wiped: int) -> None:
-    """Appends 40 batches, the last 20 without it, and then starts it empty."""
-    await append(archive, range(20))
-    servers.kill(wiped, wipe=True)
-    await append(archive, range(20, 40))
-    await servers.restart(wiped)
+async def store(servers: Servers, requests: list[Request]) -> None:
+    """By a gateway that then dies."""
+    await servers.listening()
+    async with opened(servers.urls) as archive:
+        await write_all(archive, requests)
+
+
+async def stored(urls: list[str]) -> list[Event]:
+    return [event async for page in Archivist(urls, TOKEN, patience_s=30).pages("fir") for event in page.events]
 
 
 async def catch_up(servers: Servers) -> None:
     """What a gateway does in the background."""
-    archive = RoomArchive(servers.urls, "fir", TOKEN)
-    scrubber, log = Scrubber(archive.log), archive.log
-    while [view.state.verified for view in log.views.values()] != [position_of(log.head)] * 3:
-        await archive.connect()
-        await scrubber.step()
-    await archive.close()
+    async with opened(servers.urls) as archive:
+        union, scrubber = archive.union, Scrubber(archive.union, archive.writer)
+        await write_all(archive, [Request(1)])
+        while True:
+            await asyncio.sleep(rest_s := await scrubber.step() / 10)
+            is_swept = not any(view.state.unswept for view in union.views.values())
+            if union.sure_servers(0, union.views) == 3 and is_swept and archive.writer.is_surveyed and rest_s > 0.01:
+                return
 
 
 @pytest.mark.parametrize(("wiped", "killed"), [(0, 1), (2, 0)])
 def test_wiping_one_server_and_then_killing_another_loses_nothing(servers: Servers, wiped: int, killed: int) -> None:
     async def story() -> None:
-        archive = RoomArchive(servers.urls, "fir", TOKEN)
-        await wipe_one_midway(servers, archive, wiped)
-        servers.kill(killed)  # at once, so that only one full copy is left
-        appending = asyncio.create_task(append(archive, range(40, 50)))
-        await asyncio.wait([appending], timeout=2)
-        servers.start(killed)
-        await appending
-        await archive.close()
-        assert await stored(servers) == [batch(number) for number in range(50)]
+        await catch_up(servers)
+        async with opened(servers.urls) as archive:
+            await write_all(archive, REQUESTS[:20])
+            servers.kill(wiped, wipe=True)
+            await write_all(archive, REQUESTS[20:40])
+            await servers.restart(wiped)
+            servers.kill(killed)  # at once, so that only one full copy is left
+            await write_all(archive, REQUESTS[40:])
+        assert await stored(servers.urls) == EVENTS
 
     asyncio.run(story())
 
 
 def test_a_wiped_server_that_has_caught_up_stands_in_for_one_that_never_returns(servers: Servers) -> None:
     async def story() -> None:
-        archive = RoomArchive(servers.urls, "fir", TOKEN)
-        await wipe_one_midway(servers, archive, 1)
+        await store(servers, REQUESTS[:40])
+        servers.kill(1, wipe=True)
+        await servers.restart(1)
         await catch_up(servers)
         servers.kill(0, wipe=True)
-        await append(archive, range(40, 50))
-        await archive.close()
-        assert await stored(servers) == [batch(number) for number in range(50)]
+        await store(servers, REQUESTS[40:])
+        assert await stored(servers.urls) == EVENTS
         servers.kill(2, wipe=True)
-        alone = RoomArchive(servers.urls[1:2], "fir", TOKEN)
-        assert [each async for each in alone.batches()] == [batch(number) for number in range(50)]
-        await alone.close()
+        assert await stored(servers.urls[1:2]) == EVENTS
 
     asyncio.run(story())
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
-def test_a_server_that_lost_its_last_writes_does_not_vote_with_one_that_is_behind(servers: Servers, disk: str) -> None:
+def test_two_servers_that_lack_saved_audio_take_new_audio_but_do_not_answer_for_the_old(
+    servers: Servers, disk: str
+) -> None:
     async def story() -> None:
-        archive = RoomArchive(servers.urls, "fir", TOKEN)
-        await servers.listening()
-        await append(archive, range(20))
+        await store(servers, REQUESTS[:20])
         shutil.copytree(servers.folder / "1", servers.folder / "old")
         servers.kill(0)
-        await append(archive, range(20, 40))
-        await archive.close()
+        await store(servers, REQUESTS[20:40])
         servers.kill(2)
         servers.kill(1, wipe=True)
         if disk == "old":
             (servers.folder / "old").rename(servers.folder / "1")
-        await servers.restart(0, 1)  # the two are a majority, and neither has batches 20 to 39
-        successor = RoomArchive(servers.urls, "fir", TOKEN)
-        for request in AppendRequest(), AppendRequest(confirmed=40), AppendRequest(batch(20, "second"), 20):
-            assert await successor.exchange(request) == NoAnswer()
-            assert isinstance(successor.log.refusal, StaleLogError)
-        servers.start(2)
-        await append(successor, range(40, 50))
-        await successor.close()
-        assert await stored(servers) == [batch(number) for number in range(50)]
+        await servers.restart(0, 1)  # the two are a majority, and neither has requests 20 to 39
+        await store(servers, REQUESTS[40:])
+        async with opened(servers.urls) as reader:
+            with pytest.raises(ArchiveUnreachableError, match="silent"):
+                await anext(reader.pages_since(0))
+        await servers.restart(2)
+        assert await stored(servers.urls) == EVENTS
 
     asyncio.run(story())
 
 
-@pytest.mark.parametrize("frozen", [0, 2])
-def test_of_two_writers_only_one_is_taken_even_across_a_frozen_server(servers: Servers, frozen: int) -> None:
+def test_two_gateways_that_store_the_same_frames_in_any_order_across_a_frozen_server_leave_one_history(
+    servers: Servers,
+) -> None:
     async def story() -> None:
-        archives = {name: RoomArchive(servers.urls, "fir", TOKEN) for name in ("first", "second")}
-        await servers.listening()
-        await append(archives["first"], range(1))
-        for number in range(1, 12):
-            if number in (4, 8):
-                servers.processes[frozen].send_signal(signal.SIGSTOP if number == 4 else signal.SIGCONT)
-            race = [settle(archive, AppendRequest(batch(number, name), number)) for name, archive in archives.items()]
-            taken = [head.batch for head in await asyncio.gather(*race) if head.position == number + 1]
-            assert taken and all(each == taken[0] for each in taken)
-        for archive in archives.values():
-            await archive.close()
-        assert [each.at for each in await stored(servers)] == list(range(12))
+        async with opened(servers.urls) as first, opened(servers.urls) as second:
+            await write_all(first, REQUESTS[:5])
+            servers.processes[0].send_signal(signal.SIGSTOP)
+            await asyncio.gather(write_all(first, REQUESTS[5:40]), write_all(second, REQUESTS[:9:-1]))
+            servers.processes[0].send_signal(signal.SIGCONT)
+        assert await stored(servers.urls) == EVENTS
 
     asyncio.run(story())
 
 
-def flip_a_bit(servers: Servers, index: int, damaged: Batch) -> None:
+def test_a_gateway_refills_three_servers_that_were_wiped_together(servers: Servers) -> None:
+    async def story() -> None:
+        async with opened(servers.urls) as archive:
+            await write_all(archive, REQUESTS[:30])
+            for index in range(3):
+                servers.kill(index, wipe=True)
+            await servers.restart(0, 1, 2)
+            await write_all(archive, REQUESTS[30:])
+            scrubber = Scrubber(archive.union, archive.writer)
+            while not archive.writer.is_surveyed:
+                await scrubber.step()
+        assert await stored(servers.urls) == EVENTS
+
+    asyncio.run(story())
+
+
+async def fill_with(servers: Servers, requests: list[Request]) -> list[Segment]:
+    """Returns the segments that hold frames."""
+    await store(servers, requests)
+    await catch_up(servers)
+    async with opened(servers.urls) as archive:
+        replica, segments = archive.replicas[0], []
+        async for page in archive.union.pages(0, 2**40):
+            for handle, label in (await replica.labels(page) or {}).items():
+                segments += [Segment(label, await replica.get(handle) or b"")] if label and label.frames else []
+    return segments
+
+
+def flip_a_bit(servers: Servers, index: int, damaged: Segment) -> None:
     """While the server is stopped, as rot that it finds on reading its disk."""
     servers.processes[index].terminate()
     servers.processes.pop(index).wait()
-    (path,) = (path for path in servers.files_with(pack(damaged)) if servers.folder / str(index) in path.parents)
+    (path,) = (path for path in servers.files_with(damaged.body) if servers.folder / str(index) in path.parents)
     data = bytearray(path.read_bytes())
-    data[data.find(pack(damaged)) + 5] ^= 1
+    data[data.find(damaged.body) + 25] ^= 1
     path.write_bytes(data)
 
 
+@pytest.mark.parametrize("rotten", [10, -1])
 def test_a_flipped_bit_on_one_server_hides_nothing_and_is_found_and_repaired(
-    servers: Servers, monkeypatch: pytest.MonkeyPatch
+    servers: Servers, monkeypatch: pytest.MonkeyPatch, rotten: int
 ) -> None:
-    batches, urls = meeting("fir"), ",".join(servers.urls)
-
     async def story() -> None:
-        await servers.listening()
-        await fill(servers, batches)
-        flip_a_bit(servers, 0, batches[10])
+        flip_a_bit(servers, 0, (await fill_with(servers, REQUESTS))[rotten])
         await servers.restart(0)
-        assert await stored(servers) == batches
+        assert await stored(servers.urls) == EVENTS
 
     asyncio.run(story())
     monkeypatch.setenv("MICMESH_ARCHIVE_TOKEN", TOKEN)
+    urls = ",".join(servers.urls)
     assert [main(["archive", action, urls, "fir"]) for action in ("verify", "scrub", "verify")] == [1, 0, 0]
-    assert main(["archive", "verify", servers.urls[0], "fir"]) == 0
+    assert asyncio.run(stored(servers.urls[:1])) == EVENTS
 
 
-def test_a_batch_that_is_damaged_on_every_server_is_a_gap_and_history_goes_on(
+def test_a_segment_that_is_damaged_on_every_server_is_a_gap_and_history_goes_on(
     servers: Servers, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    batches = meeting("fir")
-    seqs = [event.seq for event in batches[10].events if isinstance(event, Frame)]
-
-    async def story() -> list[Batch]:
-        await servers.listening()
-        await fill(servers, batches)
-        for index in range(3):
-            flip_a_bit(servers, index, batches[10])
-        await servers.restart(0, 1, 2)
-        return await stored(servers)
-
-    read = asyncio.run(story())
-    assert read[10].events == (Gap("fir", "1", seqs[0], seqs[-1], "damaged"), *batches[11].events)
-    assert read[:10] + read[11:] == batches[:10] + batches[12:]
-    monkeypatch.setenv("MICMESH_ARCHIVE_TOKEN", TOKEN)
-    assert main(["archive", "verify", ",".join(servers.urls), "fir"]) == 1
-
-
-def test_an_undecodable_last_message_stops_neither_saving_nor_reading(servers: Servers) -> None:
     async def story() -> None:
-        archive = RoomArchive(servers.urls, "fir", TOKEN)
-        await servers.listening()
-        await append(archive, range(5))
-        await archive.close()
+        damaged = (await fill_with(servers, REQUESTS))[10]
+        for index in range(3):
+            flip_a_bit(servers, index, damaged)
+        await servers.restart(0, 1, 2)
+        read, lost, (run,) = (
+            await stored(servers.urls),
+            [it for _, it in damaged.contents().records],
+            damaged.label.settled,
+        )
+        assert [it for it in read if isinstance(it, Gap)] == [Gap("fir", "1", run.first, run.last, "damaged")]
+        assert [it for it in read if not isinstance(it, Gap)] == [it for it in EVENTS if it not in lost]
+
+    asyncio.run(story())
+    monkeypatch.setenv("MICMESH_ARCHIVE_TOKEN", TOKEN)
+    assert [main(["archive", action, ",".join(servers.urls), "fir"]) for action in ("verify", "scrub")] == [1, 1]
+
+
+def test_undecodable_messages_stop_neither_saving_nor_reading(servers: Servers) -> None:
+    async def story() -> None:
+        await store(servers, REQUESTS[:5])
+        page = segments_of(REQUESTS[0])[0].label.page
         for url in servers.urls:
             async with await servers.connect(url, "fir") as vandal:
-                await vandal.jetstream(timeout=30).publish("micmesh-fir.log.0", b"rot")
-        successor = RoomArchive(servers.urls, "fir", TOKEN)
-        assert await settle(successor, AppendRequest()) == LogHead(5, batch(4))
-        await append(successor, range(5, 9))
-        await successor.close()
-        assert await stored(servers) == [batch(number) for number in range(9)]
+                for subject in (f"segments.{page // PAGES_A_DAY}.{page}", "notes.state"):
+                    await vandal.jetstream(timeout=30).publish(f"micmesh-fir.{subject}", b"rot")
+        await store(servers, REQUESTS[5:])
+        assert await stored(servers.urls) == EVENTS
 
     asyncio.run(story())
 
 
 def test_deleted_audio_leaves_every_disk_even_one_that_was_off(servers: Servers) -> None:
-    batches = meeting("fir")
-    holds_talker = [any(isinstance(it, Frame) and it.stream == "2" for it in each.events) for each in batches]
-
     async def story() -> list[Event]:
-        await servers.listening()
-        await fill(servers, batches)
+        segments = await fill_with(servers, REQUESTS)
         servers.kill(0)
-        await Archivist(servers.urls, TOKEN).delete("fir", [Tombstone(0, math.inf, stream=2)])
+        await Archivist(servers.urls, TOKEN).delete("fir", [Tombstone(0, math.inf, stream="2")])
         await servers.restart(0)
         await catch_up(servers)
-        alone = RoomArchive(servers.urls[:1], "fir", TOKEN)
-        events = [event async for each in alone.batches() for event in each.events]
-        await alone.close()
-        return events
+        assert [not servers.files_with(it.body) for it in segments] == ["2" in it.label.audible for it in segments]
+        return await stored(servers.urls[:1])
 
     events = asyncio.run(story())
-    assert [not servers.files_with(pack(each)) for each in batches] == holds_talker
     assert [it.first for it in events if isinstance(it, Gap) and (it.stream, it.why) == ("2", "deleted")] == [
         *range(100)
     ]
-    kept = [it for each in batches for it in each.events if not (isinstance(it, Frame | Saved) and it.stream == "2")]
+    kept = [it for it in EVENTS if not (isinstance(it, Frame | Saved) and it.stream == "2")]
     assert [it for it in events if not isinstance(it, Gap)] == kept
 
 
-def test_the_tail_of_a_log_says_what_it_follows(servers: Servers) -> None:
+def test_more_tombstones_than_a_message_holds_are_kept(servers: Servers) -> None:
+    moments = [Tombstone(MEETING.now - 1 - number, MEETING.now - 0.9 - number) for number in range(40_000)]
+
     async def story() -> None:
-        archive = RoomArchive(servers.urls, "fir", TOKEN)
-        await append(archive, range(5))
-        head = await settle(archive, AppendRequest())
-        assert await archive.tail(head, 2) == Tail([batch(3), batch(4)], before=batch(2))
-        assert await archive.tail(head, 5) == Tail([batch(number) for number in range(5)])
-        await archive.close()
+        await store(servers, REQUESTS)
+        await Archivist(servers.urls, TOKEN).delete("fir", moments)
+        assert set(await Archivist(servers.urls, TOKEN).tombstones("fir")) == set(moments)
+        frames = [it for it in await stored(servers.urls) if isinstance(it, Frame)]
+        assert frames == [it for it in EVENTS if isinstance(it, Frame) and not any(m.covers(it) for m in moments[:20])]
 
     asyncio.run(story())
 
 
-def test_a_tail_is_cut_short_by_a_damaged_batch(servers: Servers) -> None:
+def test_a_server_in_memory_answers_as_a_real_one(servers: Servers) -> None:
+    memory, segments = MemoryArchive(Random(0), lambda: 0.0), [it for each in REQUESTS for it in segments_of(each)]
+    page = segments[0].label.page
+
+    async def dialogue(replica: Replica) -> list[object]:
+        async def listed() -> dict[int, object]:
+            labels = await replica.labels(page) or {}
+            return {number: (labels[it], await replica.get(it)) for number, it in enumerate(sorted(labels))}
+
+        said: list[object] = [await replica.days(), await replica.pages(page // PAGES_A_DAY), await listed()]
+        view = await replica.look()
+        assert view
+        for _ in range(2):  # the second is made from a stale view
+            changed = await replica.put_state(view, State(rules=Rules(term=7)))
+            said.append(changed and changed.state)
+        said += [await replica.put(it) for it in (*segments[:2], segments[0], segments[-1])]
+        said += [await replica.days(), await replica.pages(page // PAGES_A_DAY), await listed()]
+        first = min(await replica.labels(page) or {})
+        said += [await replica.remove(first), await replica.remove(first), await replica.get(first), await listed()]
+        said += [
+            await replica.get_deletion("a"),
+            await replica.put_deletion("a", b"b"),
+            await replica.get_deletion("a"),
+        ]
+        of_another_boot = Handle("earlier", first.sequence + 1)
+        return [*said, await replica.get(of_another_boot), await replica.remove(of_another_boot), await listed()]
+
     async def story() -> None:
-        archive = RoomArchive(servers.urls, "fir", TOKEN)
         await servers.listening()
-        await append(archive, range(9))
-        for url in servers.urls:
-            async with await servers.connect(url, "fir") as vandal:
-                await vandal.jetstream(timeout=30).delete_msg("micmesh-fir-log", 6)
-        assert await archive.tail(await settle(archive, AppendRequest()), 48) == Tail(
-            [batch(7), batch(8)], before=batch(6)
-        )
-        await archive.close()
+        async with opened(servers.urls[:1]) as real:
+            await real.union.look()
+            assert await dialogue(real.replicas[0]) == await dialogue(memory.open("fir").replicas[0])
 
     asyncio.run(story())
-
-
-def test_a_tail_that_does_not_come_in_time_is_done_without() -> None:
-    with socket.create_server(("127.0.0.1", 0)) as frozen:
-        archive = RoomArchive([f"nats://127.0.0.1:{frozen.getsockname()[1]}"], "fir")
-        assert asyncio.run(archive.tail(LogHead(9, batch(8)), 48)) == Tail([], before=batch(8))
 
 
 def test_a_frozen_server_is_passed_over_within_one_request() -> None:
+    async def story(urls: list[str]) -> Answer:
+        async with opened(urls) as archive:
+            return await archive.writer.exchange(Request(1))
+
     with socket.create_server(("127.0.0.1", 0)) as frozen, socket.create_server(("127.0.0.1", 0)) as second:
         urls = [f"nats://127.0.0.1:{server.getsockname()[1]}" for server in (frozen, second)]
-        asyncio.run(RoomArchive(urls, "fir").exchange(AppendRequest()))
+        assert asyncio.run(story(urls)) == Answer(stored=False, known=None)
         assert select.select([second], [], [], 0)[0], "it was never dialled"
 
 

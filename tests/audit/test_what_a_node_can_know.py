@@ -1,6 +1,7 @@
 """A node has no way to the host's clock, to positions or to the truth."""
 
 import ast
+from operator import itemgetter
 from pathlib import Path
 
 import pytest
@@ -36,14 +37,17 @@ def test_a_node_imports_nothing_that_reaches_the_host_or_the_lab() -> None:
 def test_the_sound_is_the_same_whatever_the_hosts_clock_reads(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """Keepers store the gateway's Unix stamps, so the host's time does pass through nodes. None may act on it."""
     scenario = write_scenario(tmp_path, 'duration_s = 8\nfault = [{ at_s = 5, target = "gateway", for_s = 0.5 }]')
-    frames = []
+    frames, sounds = [], []
     for started_at in (1_000_000_000.0, 1_012_345_679.0):  # with the same exponent, so that times round alike
         for module in ("world", "room", "run"):
             monkeypatch.setattr(f"micmesh.lab.simulator.{module}.STARTED_AT", started_at)
         run = tmp_path / str(started_at)
         assert main(["run", scenario, "--virtual", "--out", str(run)]) == 0
         frames.append([event for event in log(run, "events") if event["type"] == "frame"])
+        sounds.append([path.read_bytes() for path in sorted((run / "streams").rglob("*.flac"))])
     early, late = frames
     assert len(early) > 40
     assert late[0]["captured_at"] - early[0]["captured_at"] == pytest.approx(12_345_679, abs=1e-3)
-    assert [frame["digest"] for frame in early] == [frame["digest"] for frame in late]
+    assert sounds[0] == sounds[1] != []
+    labels = itemgetter("seq", "nodes", "reference", "degraded")  # ids and epochs are made from the gateway's clock
+    assert list(map(labels, early)) == list(map(labels, late))

@@ -13,7 +13,7 @@ from scipy import interpolate, signal
 
 from micmesh import events
 from micmesh.archive.copy import write_copy
-from micmesh.archive.log import Batch
+from micmesh.archive.history import Page
 from micmesh.common import RATE_HZ, Floats
 from micmesh.lab.check.report import check_run
 from micmesh.lab.rooms import render
@@ -140,7 +140,7 @@ class MadeUpRun:
         write_copy(
             folder / "archive",
             self.room,
-            [Batch(at=STARTED_AT, events=tuple(self.archive), checkpoint=b"", streams={})],
+            [Page(STARTED_AT, tuple((STARTED_AT, event) for event in self.archive))],
         )
         for name, lines in {"syncs": self.syncs, **self.logs}.items():
             self._write_lines(folder / f"{name}.jsonl", lines)

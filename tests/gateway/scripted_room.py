@@ -1,10 +1,11 @@
 """A room whose events follow a script, behind the real live API and proxy."""
 
 import asyncio
+import math
 import socket
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, nullcontext
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
@@ -12,33 +13,45 @@ from typing import Any
 
 import numpy as np
 
-from micmesh.archive.jetstream import ArchiveUnreachableError
-from micmesh.archive.log import Batch, Extent, Tail
+from micmesh.archive.exchange import Record, Request
+from micmesh.archive.history import History, Page, read_summary_at
+from micmesh.archive.summary import Summary
+from micmesh.archive.writer import Writer
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, to_audio
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
-from micmesh.gateway.api.recent import TAIL_BATCHES, Recent, extent_up_to
+from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.lab.emulation.keys import LabKeys
+from micmesh.lab.emulation.memory_archive import MemoryArchive, at_once
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import ListeningState, Muted
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.proxy.server import Venue, serve_proxy
+from micmesh.tombstones import Tombstone
 from micmesh.web.access import Access
 from micmesh.web.alarms import Alarms
 from micmesh.web.server import http_protocol, listening
 
 
+def talker(stream: str) -> int:
+    return int(stream.partition("-")[0])
+
+
+def _is_prompt(event: Event) -> bool:
+    return isinstance(event, Frame | End) or (isinstance(event, SameTalker) and event.takeover)
+
+
 def tone(stream: str, seq: int) -> bytes:
     """A pitch of its own for each stream, continuous from frame to frame; every fourth second is silent."""
     at = np.arange(seq * BLOCK, (seq + 1) * BLOCK) / 16_000
-    return b"" if seq % 64 >= 48 else to_audio(0.05 * np.sin(2 * np.pi * (200 + 50 * (int(stream) % 20)) * at))
+    return b"" if seq % 64 >= 48 else to_audio(0.05 * np.sin(2 * np.pi * (200 + 50 * (talker(stream) % 20)) * at))
 
 
 class _PromptNodes(ListeningAnnouncer):
@@ -55,58 +68,64 @@ class _PromptNodes(ListeningAnnouncer):
 
 
 class ScriptedRoom:
-    """Stands in for the core: frames are published at once, and all else only when its batch is in the archive."""
+    """Stands in for the core: frames and ends are published at once, and all else only when it is in the archive."""
 
     def __init__(self, name: str = "aspen", now: float = 1_700_000_000.0) -> None:
         self.name = name
         self.keys = LabKeys(bytes(32), name, 6).of(GATEWAY_ID)
         self.now = now
-        self.archive: list[Batch] = []
-        self.archive_is_up = True
-        self.archive_is_frozen = False
+        self.archive = MemoryArchive(Random(0), lambda: self.now)
+        self.requests: list[Request] = []  # all that the archive has taken
         self.deaf_nodes: set[int] = set()
         self.history: list[Event] = []
+        self.pages_read = 0
+        self.recovers = True  # keepers offer what a gateway left unsaved
         self._next_seq: dict[str, int] = {}
-        self._epoch = 0
-        self._unstored: list[Event] = []
+        self._epoch = self._term = 0
+        self._unstored: list[Record] = []
+        self._unrecovered: list[Record] = []
         link = Link(GATEWAY_ID, self.keys, Random(0))
         self.clear = ClearFrames(link, Timekeeper(link, Random(0)), PlanFollower(link), RepairBudget())
         self.restart()
 
-    def restart(self, tail_batches: int = TAIL_BATCHES) -> None:
-        """A new gateway knows only the archive, and the frames that the nodes still hold."""
-        self.recent = Recent()
+    @property
+    def archive_is_up(self) -> bool:
+        return self.archive.servers[0].answers
+
+    @archive_is_up.setter
+    def archive_is_up(self, is_up: bool) -> None:
+        for server in self.archive.servers:
+            server.answers_from_s = -math.inf if is_up else math.inf
+
+    def restart(self, after_s: float = 0.001) -> None:
+        """A new gateway takes every stream over, under the id TALKER-TERM."""
+        self.recent, self._union = Recent(), self.archive.open(self.name)
+        self._writer, self._term = Writer(self._union), self._term + 1
         self.monitor = Monitor(self.name, Link(GATEWAY_ID, self.keys, Random(0)), self.recent, Alarms())
         self.listening = _PromptNodes(self, Link(GATEWAY_ID, self.keys, Random(self.now)))
-        self.now += 0.001
-        first = max(len(self.archive) - tail_batches, 0)
-        self.recent.open(Tail(self.archive[first:], self.archive[first - 1] if first else None), self.now)
-        self.recent.mark_whole(self.now)
-        stored_groups = [event for batch in self.archive for event in batch.events if isinstance(event, Groups)]
-        self.recent.extend(stored_groups[-1:], self.now)
-        self._publish([event for event in self._unstored if isinstance(event, Frame)])
+        self.now += after_s
+        self.recent.open(self.now)
+        self._exchange([])
+        untold = [event for _, event in self._unstored if isinstance(event, Groups)]
+        self._unrecovered += [record for record in self._unstored if not isinstance(record[1], Groups)]
+        self.history = [event for event in self.history if not (isinstance(event, Groups) and event in untold)]
+        earlier, self._next_seq, self._unstored = self._next_seq, {}, []
+        for stream, seq in earlier.items():
+            self._next_seq[successor := f"{talker(stream)}-{self._term}"] = 0
+            self._note(SameTalker(self.name, successor, stream, takeover=True, from_seq=seq))
+        if earlier:
+            self.regroup()
 
-    def restart_without_the_archive(self) -> None:
-        """A new gateway knows only the last frames."""
-        self.recent, self.archive_is_up = Recent(), False
-        self.now += 0.001
-        self.recent.open(Tail(), self.now)
-        self._publish([*[event for event in self.history if isinstance(event, Frame)][-4:]])
-
-    def regain_the_archive(self) -> None:
-        self.archive_is_up = True
-        self.recent.catch_up(Tail(self.archive[-TAIL_BATCHES:]), self.now)
-        self.recent.extend(
-            [it for batch in self.archive for it in batch.events if isinstance(it, Groups)][-1:], self.now
-        )
-        self.store()
-        self.recent.mark_whole(self.now)
+    def stream_of(self, stream: str) -> str:
+        """The live stream that goes on from one that `begin` opened."""
+        return next(live for live in self._next_seq if talker(live) == talker(stream))
 
     def begin(self, stream: str) -> None:
         self._next_seq[stream] = 0
         self.regroup()
 
     def end(self, stream: str) -> None:
+        stream = self.stream_of(stream)
         self._note(End(self.name, stream, self._next_seq.pop(stream) - 1))
         self.regroup()
 
@@ -115,7 +134,7 @@ class ScriptedRoom:
 
     def regroup(self) -> None:
         self._epoch += 1
-        self._note(Groups(self.name, self._epoch, {stream: (int(stream),) for stream in self._next_seq}))
+        self._note(Groups(self.name, self._epoch, {stream: (talker(stream),) for stream in self._next_seq}))
 
     def close(self) -> None:
         for stream in list(self._next_seq):
@@ -126,63 +145,83 @@ class ScriptedRoom:
     def advance(self, slots: int = 1, *, degraded: bool = False) -> None:
         for _ in range(slots):
             self.now += SLOT_S
-            self._publish([self._next_frame(stream, degraded) for stream in self._next_seq])
-            if self.archive_is_up and round(self.now / SLOT_S) % 4 == 0:
+            frames = [self._next_frame(stream, degraded) for stream in self._next_seq]
+            self.history += frames
+            self._unstored += [(self.now, frame) for frame in frames]
+            self._publish([*frames])
+            if round(self.now / SLOT_S) % 4 == 0:
                 self.store()
 
     def store(self) -> None:
-        for frame in [event for event in self._unstored if isinstance(event, Frame)]:
-            self._note(Saved(self.name, frame.stream, frame.seq, frame.digest, (1, 2)))
-        events = sorted(self._unstored, key=lambda event: isinstance(event, End))
-        self._unstored = []
-        streams = dict(self.archive[-1].streams) if self.archive else {}
-        for event in events:
-            if isinstance(event, Frame):
-                streams[event.stream] = extent_up_to(event)
-            elif isinstance(event, End):
-                streams[event.stream] = Extent(streams[event.stream].began_at, event.seq + 1, True)
-        links = tuple(event for event in self.history if isinstance(event, SameTalker))
-        self.archive.append(Batch(self.now, tuple(events), streams, b"", links))
-        self.now += 0.001
-        self._publish([event for event in events if not isinstance(event, Frame)])
+        recovered = self._unrecovered if self.recovers else []
+        if not self._exchange([]):
+            return
+        records = [(at if _is_prompt(event) else self.now, event) for at, event in (*recovered, *self._unstored)]
+        saves = [
+            (at, Saved(self.name, it.stream, it.seq, it.digest, (1, 2))) for at, it in records if isinstance(it, Frame)
+        ]
+        self._exchange([*records, *saves])
+        self.history += [event for _, event in saves]
+        late = [event for _, event in recovered] + [event for _, event in self._unstored if not _is_prompt(event)]
+        self._unstored, self._unrecovered = [], self._unrecovered[len(recovered) :]
+        self._publish([*late, *(event for _, event in saves)])
 
-    async def batches(self, since: float | None = None) -> AsyncIterator[Batch]:
-        if self.archive_is_frozen:
-            await asyncio.Future()
-        if not self.archive_is_up:
-            raise ArchiveUnreachableError
-        earlier = 0 if since is None else sum(batch.at < since for batch in self.archive)
-        for batch in self.archive[max(earlier - 1, 0) :]:
-            yield batch
+    def delete(self, tombstones: list[Tombstone]) -> None:
+        self.archive.delete(self.name, tombstones)
+        at_once(self._union.look())
+        self._exchange([])
+
+    @property
+    def pages(self) -> list[Page]:
+        return self.archive.history(self.name)
+
+    @property
+    def steady_since(self) -> float:
+        return self._union.returned_at if self.archive_is_up else math.inf
+
+    async def pages_since(self, since: float) -> AsyncGenerator[Page, None]:
+        async for page in History(self._union, self.name, since, mends=True).pages():
+            self.pages_read += 1
+            yield page
+
+    async def summary_at(self, at: float) -> Summary:
+        return await read_summary_at(self._union, at)
 
     @asynccontextmanager
     async def serving(self, access: Access) -> AsyncIterator[None]:
-        api = LiveApi(self.name, self.recent, self.monitor, lambda: nullcontext(self), lambda: self.now, self.clear)
+        api = LiveApi(self.name, self.recent, self.monitor, self, lambda: self.now, self.clear)
         routes = [*api.routes(), *listening_routes(self.name, self.listening, self.recent, time.time)]
         async with http_protocol(routes, access) as protocol, listening(protocol, access):
             yield
 
     def _next_frame(self, stream: str, degraded: bool) -> Frame:
-        seq, node, audio = self._next_seq[stream], int(stream), tone(stream, self._next_seq[stream])
+        seq, node, audio = self._next_seq[stream], talker(stream), tone(stream, self._next_seq[stream])
         self._next_seq[stream] += 1
         audio_hash = digest(stream, seq, self._epoch, (node,), node, degraded, audio or bytes(2 * BLOCK))
         times = self.now - 0.18, self.now
-        frame = Frame(
+        return Frame(
             self.name, stream, seq, self._epoch, (node,), (), node, degraded, False, BLOCK, audio_hash, *times, audio
         )
-        self._note(frame)
-        return frame
 
     def _note(self, event: Event) -> None:
         self.history.append(event)
-        self._unstored.append(event)
+        self._unstored.append((self.now, event))
+        if _is_prompt(event):
+            self._publish([event])
+
+    def _exchange(self, records: list[Record]) -> bool:
+        answer = at_once(self._writer.exchange(request := Request(self._term, tuple(records))))
+        self.requests += [request] if records and answer.stored else []
+        if answer.known:
+            self.recent.learn(answer.known)
+        return answer.stored
 
     def _publish(self, events: list[Event]) -> None:
         self.recent.extend(events, self.now)
         self.monitor.count(events)
 
 
-def meeting(name: str = "aspen", now: float = 1_700_000_000.0) -> list[Batch]:
+def meeting(name: str = "aspen", now: float = 1_700_000_000.0) -> ScriptedRoom:
     """Stream 1 lasts 12.8 s. Stream 2 begins 3.2 s later, and lasts 6.4 s."""
     room = ScriptedRoom(name, now)
     room.begin("1")
@@ -192,7 +231,7 @@ def meeting(name: str = "aspen", now: float = 1_700_000_000.0) -> list[Batch]:
     room.end("2")
     room.advance(50)
     room.close()
-    return room.archive
+    return room
 
 
 def free_access(token: str | None = None) -> Access:

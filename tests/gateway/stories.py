@@ -26,8 +26,7 @@ def frames_of(played: Trial, start_s: float = -9, stop_s: float = 99) -> list[Fr
     """Runs it to its end, which must break no promise. Returns the frames captured in a span of time."""
     verdict = played.run()
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
-    assert not verdict.counts["softened"], "a fault_at was not struck as written"
-    frames = [frame for frame in played.promises.live.values() if start_s <= frame.captured_at - STARTED_AT < stop_s]
+    frames = [frame for frame in played.promises.told.values() if start_s <= frame.captured_at - STARTED_AT < stop_s]
     assert frames
     return frames
 

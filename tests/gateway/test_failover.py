@@ -1,23 +1,56 @@
-"""Live audio needs only nodes and one gateway: not the archive, a particular gateway, or its keepers' memory."""
+"""Live audio needs only nodes and one gateway. A successor goes on with no gap, and saves what the last one left."""
 
-from functools import partial
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Frame, Saved
-from micmesh.gateway.failover import adoption, takeover
-from micmesh.gateway.failover.log_recovery import LogRecovery
-from micmesh.lab.emulation.faults import InjectedFault
+from micmesh.events import End, Frame, SameTalker, Saved, plan_id_of
+from micmesh.gateway.core import Gateway, Outbox
+from micmesh.gateway.leader import Leader
+from micmesh.lab.fuzz.promises import ON_TIME_S
+from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.stitching import Stitcher
 from micmesh.web.alarms import Alarm
+from tests.gateway.stories import delay_s, fault_at, frames_of, keepers, trial
+
+STRIKES = [{"do": "kill", "disk": "empty"}, {"do": "pause"}, {"do": "partition"}, {"do": "partition", "one_way": True}]
+
+
+def leader_of(room: StubbedRoom) -> Leader:
+    assert room.gateway._leader
+    return room.gateway._leader
 
 
 def streams(room: StubbedRoom) -> set[str]:
     return {frame.stream for frame, _ in room.frames}
+
+
+def links(room: StubbedRoom) -> list[SameTalker]:
+    return [notice for notice, _ in room.notices if isinstance(notice, SameTalker)]
+
+
+def stitched(room: StubbedRoom) -> dict[str, list[Frame]]:
+    stitcher, frames = Stitcher(links(room)), dict[str, list[Frame]]()
+    for frame, _ in room.frames:
+        if isinstance(kept := stitcher.push(frame), Frame):
+            frames.setdefault(kept.stream, []).append(kept)
+    return frames
+
+
+def assert_seamless(room: StubbedRoom, talkers: int = 2) -> None:
+    """Joined by takeovers, each talker has one stream with no gap, and each takeover repeats under a second."""
+    assert len(stitched(room)) == talkers
+    for frames in stitched(room).values():
+        assert [frame.seq for frame in frames] == [*range(len(frames))]
+        assert frames[-1].captured_at - frames[0].captured_at == pytest.approx((len(frames) - 1) * SLOT_S, abs=0.005)
+    for link in links(room):
+        assert 0 < (sum(it.stream == link.earlier for it, _ in room.frames) - (link.from_seq or 0)) * SLOT_S <= 1
 
 
 def assert_all_is_saved(room: StubbedRoom, within_s: float = 12) -> None:
@@ -34,56 +67,33 @@ def assert_all_is_saved(room: StubbedRoom, within_s: float = 12) -> None:
     assert len(stored) == len(dict(stored)) and live.items() <= dict(stored).items()
 
 
-def test_a_gateway_restarts_while_the_archive_is_stalled_and_goes_on_with_the_same_streams() -> None:
+def test_a_gateway_restarts_while_the_archive_is_stalled_and_every_talker_goes_on() -> None:
     with StubbedRoom() as room:
         room.run(1)
         room.strike(do="pause", target="archive", count=2, for_s=8)
         room.run(3)
-        room.strike(do="kill", target="gateway", for_s=0.5, disk="empty")
+        room.strike(do="kill", target="gateway", for_s=0.5)
         back = room.now + 0.5
         room.run(4.5)
-        assert room.recovery_s(back) < 3 and len(streams(room)) == 2
-        assert Alarm.ARCHIVE_DOWN in room.gateway.alarms.current(room.now)
+        assert room.recovery_s(back) < 3
+        assert_seamless(room)
         assert_all_is_saved(room)
 
 
-def test_a_gateway_does_not_fetch_a_long_backlog_before_it_goes_live(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(takeover, "_LONG_BACKLOG_FRAMES", 40)
-    with StubbedRoom() as room:
-        room.run(1)
-        saving = room.gateway._term
-        monkeypatch.setattr(saving, "due_at_s", lambda: float("inf"))
+def test_new_frames_are_saved_at_once_though_two_keepers_are_dead_and_the_gateway_keeps_restarting() -> None:
+    with StubbedRoom(nodes=9) as room:
         room.run(3)
-        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
-        room.run(0.2)
-        while not room.gateway.caught_up:
-            room.run(0.01)
-        assert room.gateway.has_backlog
-        assert_all_is_saved(room)
-        assert len(streams(room)) == 2 and not room.gateway.has_backlog
+        room.strike(do="kill", target="keepers", count=2)
+        for _ in range(4):
+            room.strike(do="kill", target="gateway", for_s=0.5)
+            room.run(3)
+        assert_all_is_saved(room, within_s=2)
+        received_at = {(frame.stream, frame.seq): at for frame, at in room.frames}
+        assert max(at - received_at[it.stream, it.seq] for it, at in room.notices if isinstance(it, Saved)) < 5
+        assert_seamless(room)
 
 
-def test_a_gateway_that_cannot_learn_the_past_goes_live_with_new_streams_and_finishes_the_old_later(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr(LogRecovery, "has_majority", False)
-    monkeypatch.setattr(takeover, "_UNSURE_S", 1)
-    with StubbedRoom() as room:
-        room.run(1)
-        old = streams(room)
-        room.strike(do="pause", target="archive", count=2, for_s=7)
-        room.run(1)
-        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
-        killed = room.now
-        room.run(5.5)
-        assert room.recovery_s(killed) < 4.5 and len(streams(room) - old) == 2
-        assert_all_is_saved(room)
-        room.run(2)
-        assert_all_is_saved(room)
-        assert all(max(it.captured_at for it, _ in room.frames if it.stream == each) > killed + 1 for each in old)
-
-
-@pytest.mark.parametrize("fault", [{"do": "kill", "disk": "empty"}, {"do": "pause"}, {"do": "partition"}])
+@pytest.mark.parametrize("fault", STRIKES)
 def test_a_standby_takes_over_within_two_seconds_and_the_old_leader_then_stands_by(fault: dict[str, Any]) -> None:
     with StubbedRoom(standby_gateway=True, loss=0) as room:  # a burst of loss would count as slow recovery
         room.run(2)
@@ -91,26 +101,45 @@ def test_a_standby_takes_over_within_two_seconds_and_the_old_leader_then_stands_
         room.run(3.5)
         successor = room.gateway
         room.run(2.5)
-        assert room.recovery_s(struck) < 2 and len(streams(room)) == 2
+        assert room.recovery_s(struck + 1) < 1
         assert room.gateway is successor and leader != room.world.faults.observer.gateway
         assert room.strike(do="kill", target="gateway").victims != (leader,)
         struck = room.now
         room.run(4)
-        assert room.recovery_s(struck) < 2 and len(streams(room)) == 2
-        assert_all_is_saved(room)
+        assert room.recovery_s(struck) < 2 and len(links(room)) == 4
+        assert_seamless(room)
 
 
-@pytest.mark.parametrize("fault", [{"do": "kill", "disk": "empty"}, {"do": "pause"}, {"do": "partition"}])
+@pytest.mark.parametrize("fault", STRIKES)
 def test_a_standby_is_as_quick_on_a_lossy_radio(fault: dict[str, Any]) -> None:
     """It times the first good frame, since any burst of loss would restart a good second."""
-    with StubbedRoom(standby_gateway=True) as room:
+    played = Trial(Schedule(1, (fault_at(2, target="gateway", for_s=2.5, **fault),), 6, standby_gateway=True))
+    good = [it for it in frames_of(played, 2, 4) if not it.degraded and delay_s(it) < ON_TIME_S]
+    assert {link.stream for link in played.promises.links} <= {it.stream for it in good}
+    assert len(played.promises.links) == 2
+
+
+def test_a_gateway_that_no_node_hears_stops_publishing_within_a_second() -> None:
+    with StubbedRoom() as room:
         room.run(2)
         struck = room.now
-        room.strike(target="gateway", for_s=2.5, **fault)
-        room.run(3.5)
-        good = [it for it, _ in room.frames if it.captured_at > struck and not it.degraded and not it.late]
-        assert len({it.stream for it in good if it.captured_at < struck + 2}) == len(streams(room)) == 2
+        room.strike(do="partition", target="gateway", for_s=3, one_way=True)
+        room.run(2.9)
+        assert struck < max(at for _, at in room.frames) < struck + 1
+        room.run(2)
+        assert not links(room)
         assert_all_is_saved(room)
+
+
+def test_a_takeover_in_the_middle_of_catching_up_repeats_under_a_second() -> None:
+    with StubbedRoom() as room:
+        room.run(1)
+        room.strike(do="partition", target="gateway", for_s=12)
+        room.run(12.6)
+        assert room.frames[-1][0].captured_at < room.now - 2
+        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
+        room.run(5)
+        assert_seamless(room)
 
 
 def test_a_power_cut_of_the_gateway_and_every_node_loses_no_frame_that_was_heard() -> None:
@@ -119,115 +148,114 @@ def test_a_power_cut_of_the_gateway_and_every_node_loses_no_frame_that_was_heard
         room.strike(do="kill", target="gateway", for_s=0.2)
         room.strike(do="kill", target="any", count=6, for_s=0.2)
         assert_all_is_saved(room)
+        room.run(2)
+        ended = {notice.stream for notice, _ in room.notices if isinstance(notice, End)}
+        assert len(links(room)) == 2 and {link.stream for link in links(room)} == ended
+
+
+def test_a_leader_that_comes_back_from_a_power_cut_as_the_standby_hands_over_its_journal() -> None:
+    with StubbedRoom(standby_gateway=True) as room:
+        room.run(5)
+        room.strike(do="kill", target="gateway", for_s=6)
+        room.strike(do="kill", target="any", count=5, for_s=1)
+        assert_all_is_saved(room)
+
+
+def test_a_keeper_that_returns_long_after_the_takeover_still_has_its_frames_saved() -> None:
+    with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
+        room.run(1)
+        room.strike(do="pause", target="archive", count=3, for_s=3)
+        room.run(2.03)
+        for node in {*leader_of(room)._keepers.keepers, *leader_of(room)._keepers.former}:
+            room.strike(do="kill", target=node, for_s=25)
+        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
+        early = {(it.stream, it.seq) for it, at in room.frames if at < room.now - 0.3}
+        room.run(28)
+        assert early <= {(it.stream, it.seq) for it, _ in room.notices if isinstance(it, Saved)}
+
+
+def test_the_sound_of_frames_lost_with_a_gateway_and_all_its_keepers_is_fetched_into_a_linked_stream() -> None:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True, loss=0) as room:
+        room.run(2)
+        room.strike(do="pause", target="archive", count=3, for_s=2.5)
+        room.run(2)
+        for node in {*leader_of(room)._keepers.keepers, *leader_of(room)._keepers.former}:
+            room.strike(do="kill", target=node, for_s=0.1, disk="empty")
+        room.strike(do="kill", target="gateway")
+        live = [frame for frame, _ in room.frames]
+        room.run(10)
+        stored = [it for it in room.archived() if isinstance(it, Frame) and not it.lost]
+        assert Alarm.FRAMES_UNSAVED in room.gateway.alarms.current(room.now)
+        assert all(any(abs(it.captured_at - frame.captured_at) < 0.005 for it in stored) for frame in live)
+        assert [link.takeover for link in links(room) if link.earlier == live[0].stream] == [True, False]
 
 
 def test_a_gateway_whose_disk_is_stuck_stays_live_and_says_so() -> None:
     with StubbedRoom() as room:
-        room.world.disks[GATEWAY_ID].mean_sync_s = 1
+        room.world.disks[GATEWAY_ID].mean_sync_s = 1000
         room.run(7)
         assert room.recovery_s(room.now - 5) < 0.5
         assert Alarm.GATEWAY_DISK in room.gateway.alarms.current(room.now)
 
 
-def test_a_gateway_that_could_not_know_of_saved_frames_ends_those_streams_and_says_so() -> None:
-    """Beyond the fault model: the last leader had only a minority of the nodes, and the archive is away."""
-    with StubbedRoom(nodes=7, talkers=1, loss=0) as room:
+def test_frames_stay_on_time_while_no_keeper_can_sync() -> None:
+    with StubbedRoom(loss=0) as room:
         room.run(2)
-        term = room.gateway._term
-        assert term
-        majority = set(term._keepers.replica_set.keepers)
-
-        def cut_off(nodes: set[int], for_s: float) -> None:
-            injected = InjectedFault(Fault(do="partition", for_s=for_s), room.world.now_s, "stubbed", tuple(nodes))
-            room.world.faults.begin(injected)
-            room.world.at(room.world.now_s + for_s, partial(room.world.faults.end, injected))
-
-        cut_off(majority, 2)
-        room.run(2)
-        saved = {(it.stream, it.seq): it.digest for it, _ in room.notices if isinstance(it, Saved)}
-        cut_off({*range(7)} - majority, 4)
-        room.strike(do="pause", target="archive", count=3, for_s=2)
-        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
-        room.run(3.9)
-        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)
-        room.run(4)
-        stored = [((it.stream, it.seq), it.digest) for it in room.archived() if isinstance(it, Frame)]
-        assert len(stored) == len(dict(stored)) and saved.items() <= dict(stored).items()
-        assert any(isinstance(it, End) for it, _ in room.notices) and room.recovery_s(room.now - 1.5) < 0.5
+        for disk in room.world.disks.values():
+            disk.mean_sync_s = 1000
+        room.run(6)
+        assert not any(frame.late or frame.degraded for frame, at in room.frames if at > room.now - 6)
 
 
-def test_a_gateway_that_lost_its_disk_in_a_power_cut_says_that_the_last_frames_are_in_doubt() -> None:
-    with StubbedRoom(nodes=4, talkers=1) as room:
+def test_a_successor_whose_clock_is_behind_still_has_higher_epochs() -> None:
+    with StubbedRoom() as room, patch("micmesh.gateway.terms._TICKS_PER_S", 1000):
         room.run(1)
-        room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
-        room.strike(do="kill", target="any", count=4, for_s=0.2)
-        room.run(3)
-        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)
+        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
+        room.run(2)
+        assert len(links(room)) == 2
+        for frames in stitched(room).values():
+            assert [it.epoch for it in frames] == sorted(it.epoch for it in frames)
 
 
 def test_where_every_node_sends_the_keepers_are_neither_heads_nor_the_coordinator() -> None:
     """A coordinator that was a keeper once died with another keeper and the gateway, and took the last copies along."""
     with StubbedRoom(nodes=7, loss=0) as room:
         room.run(6)
-        plan, term = room.gateway._context.plans.newest, room.gateway._term
-        assert plan and term and len({*plan.senders, plan.coordinator}) == 7
-        assert {plan.coordinator, *plan.filterers}.isdisjoint(term._keepers.replica_set.keepers)
+        plan = room.gateway._context.plans.newest
+        assert plan and len({*plan.senders, plan.coordinator}) == 7
+        assert {plan.coordinator, *plan.filterers}.isdisjoint(leader_of(room)._keepers.keepers)
 
 
-def test_a_standby_that_knows_of_frames_that_are_gone_ends_the_stream_and_puts_no_others_in_their_place() -> None:
-    with StubbedRoom(nodes=7, talkers=1, standby_gateway=True, loss=0) as room:
-        room.run(2)
-        room.strike(do="pause", target="archive", count=3, for_s=2.5)
-        room.run(2)
-        term = room.gateway._term
-        assert term
-        for node in {*term._keepers.replica_set.keepers, *term._keepers.replica_set.former}:
-            room.strike(do="kill", target=node, for_s=0.1, disk="empty")
-        room.strike(do="kill", target="gateway")
-        live = {(frame.stream, frame.seq): frame.digest for frame, _ in room.frames}
-        room.run(6)
-        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now) and len(streams(room)) == 2
-        assert all(
-            live.get((it.stream, it.seq), it.digest) == it.digest for it in room.archived() if isinstance(it, Frame)
-        )
+def test_a_successor_does_not_wait_for_keepers_that_are_cut_off() -> None:
+    played = trial(fault_at(1, "kill", "gateway", 0.3, "replication"), fault_at(8, "pause", "any", 0.01), nodes=12)
+
+    def cut_off_the_keepers() -> None:
+        for node in keepers(played):
+            played.world.strike(Fault(do="partition", target=node, for_s=6))
+
+    played.world.at(1.2, cut_off_the_keepers)
+    assert any(delay_s(frame) < ON_TIME_S for frame in frames_of(played, 1.5, 5))
 
 
-def test_a_hole_in_the_backlog_of_an_unfinished_stream_costs_only_itself(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Beyond the fault model: one frame is gone from every keeper, and the new gateway cannot go on with its stream."""
-    versions = LogRecovery.versions
-    with StubbedRoom(nodes=4, talkers=1, loss=0) as room:
+def test_a_second_gateway_deposes_the_first() -> None:
+    played = trial(ScheduledFault(1, "rival"))
+    assert len({plan_id_of(frame.stream) for frame in frames_of(played)}) == len(played.promises.links) == 2
+
+
+def test_a_gateway_that_wakes_after_being_replaced_publishes_nothing() -> None:
+    played = trial(ScheduledFault(1, "rival while frozen", "replication", for_s=1.5))
+    assert len(frames_of(played)) == len(played.promises.told)
+
+
+def test_a_gateway_frozen_in_the_middle_of_a_step_does_not_then_publish_a_late_frame() -> None:
+    with StubbedRoom(loss=0) as room:
         room.run(1)
-        room.strike(do="pause", target="archive", count=3, for_s=12)
-        room.run(10)
-        live = {(it.stream, it.seq): it.digest for it, _ in room.frames}
-        gone = sorted(live)[-130]
-        monkeypatch.setattr(LogRecovery, "versions", lambda it: [e for e in versions(it) if e.version.seq != gone[1]])
-        monkeypatch.setattr(adoption, "from_the_tails", lambda *_: {})
-        room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
-        room.run(16)
-        stored = [((it.stream, it.seq), it.digest) for it in room.archived() if isinstance(it, Frame)]
-        assert len(stored) == len(dict(stored)) and live.items() - dict(stored).items() == {(gone, live[gone])}
-        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)
-        assert any(isinstance(it, End) and it.stream == gone[0] for it, _ in room.notices)
+        collect, until = Gateway.collect, room.now + 0.2
 
+        def collect_late(core: Gateway, now_s: float) -> Outbox:
+            return collect(core, now_s + 0.2 * (now_s < until))
 
-@pytest.mark.parametrize("later_frames", [12, 40])
-def test_a_frame_that_no_node_holds_any_more_is_a_gap_and_the_later_frames_are_saved_unchanged(
-    later_frames: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    with StubbedRoom(talkers=1, loss=0) as room:
-        room.run(2)
-        room.strike(do="pause", target="archive", count=3, for_s=0.6 + later_frames * SLOT_S)
-        room.run(0.5)
-        gone, versions = room.frames[-1][0], LogRecovery.versions
-        room.run(later_frames * SLOT_S)
-        room.strike(do="kill", target="gateway", for_s=0.5, disk="empty")
-        live = {frame.seq: frame.digest for frame, _ in room.frames if frame.seq != gone.seq}
-        monkeypatch.setattr(
-            LogRecovery, "versions", lambda self: [it for it in versions(self) if it.version.seq != gone.seq]
-        )
-        room.run(5)
-        stored = {it.seq: it.digest for it in room.archived() if isinstance(it, Frame) and it.stream == gone.stream}
-        assert live.items() <= stored.items() and gone.seq not in stored
-        assert Alarm.STREAM_DIVERGED in room.gateway.alarms.current(room.now)
-        assert len(streams(room)) == 1 and room.recovery_s(room.now - 1.5) < 0.5
+        with patch.object(Gateway, "collect", collect_late):
+            room.run(1)
+        assert any(frame.degraded for frame, at in room.frames if at > room.now - 1)
+        assert all(delay_s(frame) < ON_TIME_S for frame, _ in room.frames if not frame.degraded)

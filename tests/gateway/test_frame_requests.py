@@ -2,23 +2,20 @@
 
 from random import Random
 from typing import Any
-from unittest.mock import Mock
 
 import pytest
 
+from micmesh.events import plan_id_of
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.gateway.playout.frame_requests import FrameRequester
-from micmesh.gateway.playout.speculation import SpeculativeVersion
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
-from micmesh.gateway.replication.replicator import Replicator
-from micmesh.gateway.versions import Entry
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import FrameVersion, Ready, inbox_topic
+from micmesh.protocol.messages import Ready, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Group
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.station import Send
@@ -35,13 +32,12 @@ def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None, unti
     time, plans = Timekeeper(link, Random(0)), PlanFollower(link)
     listening = ListeningAnnouncer(link, time)
     context = GatewayContext(link, time, plans, ReceiveBuffer(), budget or RepairBudget(), listening)
-    speculative = SpeculativeVersion(Replicator(link, context.received, context.budget, 1))
-    requester = FrameRequester(7, context, Backfill(link, context.received, context.budget), speculative)
-    blank, ages_ms = FrameVersion(7, 1, 1, 1, 0, (), (), False, 0, 0, b"", b""), []
+    requester = FrameRequester(7, context, Backfill(link, context.received, context.budget))
+    ages_ms = []
     for age_ms in range(until_ms):
         if age_ms not in quiet_ms:
             context.received.receive(Heard(FALLBACK, Ready(0), age_ms / 1000))
-        requester.request(blank, HEAD, [FALLBACK], 0.246, age_ms / 1000)
+        requester.request(1, 0, HEAD, [FALLBACK], 0.246, age_ms / 1000)
         ages_ms += [age_ms for it in link.flush() if isinstance(it, Send) and it.topic == inbox_topic(node)]
     return ages_ms
 
@@ -96,31 +92,16 @@ def test_after_an_outage_whoever_is_talking_is_live_again_first(talker: Any, mon
     monkeypatch.setattr(stubs._ScriptedHead, "_audio", audio)
     monkeypatch.setattr("micmesh.gateway.repair_budget._MOST_KBPS", 400)
     frames = frames_of(trial(fault_at(1, "partition", "gateway", 3), loss=0), 1, 9)
-    behind_until = {int(frame.stream): frame.emitted_at for frame in frames if delay_s(frame) > 0.25}
+    behind_until = {plan_id_of(frame.stream): frame.emitted_at for frame in frames if delay_s(frame) > 0.25}
     assert min(behind_until, key=behind_until.__getitem__) == talker(streams)
 
 
-@pytest.mark.parametrize(("epoch", "degraded", "counted"), [(1, False, True), (2, False, False), (1, True, False)])
-def test_acknowledgements_of_a_speculative_version_count_only_for_the_head_of_the_same_epoch(
-    epoch: int, degraded: bool, counted: bool
-) -> None:
-    replicator = Mock(Replicator)
-    speculative = SpeculativeVersion(replicator)
-    speculative.send(FrameVersion(7, 1, 1, 1, 0, (), (), False, 0, 0, b"", b""), 0)
-    replicator.method_calls[0].args[0].acked_by = {3, 4}
-    chosen = Entry(FrameVersion(7, 1, 1, epoch, 0, (0,), (), degraded, 0, 0, b"digest", b""))
-    speculative.settle(chosen)
-    assert chosen.has_quorum == counted
-
-
-@pytest.mark.parametrize("dies", [False, True])
-def test_a_gateway_that_goes_deaf_before_a_frame_comes_publishes_its_reserve_on_time(dies: bool) -> None:
+def test_a_gateway_that_goes_deaf_before_a_frame_comes_publishes_the_references_signal_on_time() -> None:
     calm = frames_of(trial(fault_at(2, "pause", "any", 0.01), loss=0), 1)
     speech = {(frame.stream, frame.seq): frame for frame in calm if frame.audio}
     place = next((stream, seq) for stream, seq in speech if (stream, seq - 1) in speech)
     start_s = speech[place].captured_at - STARTED_AT
-    end = fault_at(start_s + 0.25, "kill", "gateway", 0.5, disk="empty") if dies else fault_at(2, "pause", "any", 0.01)
-    played = trial(end, loss=0)
-    with gateway_missing(played, lambda _, __, at_s: 0.122 < at_s - start_s < 0.3):
+    played = trial(fault_at(2, "pause", "any", 0.01), loss=0)
+    with gateway_missing(played, lambda _, __, at_s: 0.11 < at_s - start_s < 0.3):
         (frame,) = [it for it in frames_of(played) if (it.stream, it.seq) == place]
     assert frame.degraded and frame.reference == speech[place].reference and delay_s(frame) < 0.25

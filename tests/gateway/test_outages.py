@@ -1,13 +1,14 @@
 """Long outages and dead batteries cost no audio that a living node recorded, and keep no talker from being live."""
 
 import math
+from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End
+from micmesh.events import End, plan_id_of
 from micmesh.gateway import receive_buffer
 from micmesh.gateway.playout import streams as playouts
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -17,7 +18,7 @@ from micmesh.node.sender import capture_buffer, spool
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Erase, ErasedSpan
 from micmesh.protocol.plan import GATEWAY_ID
-from tests.gateway.test_failover import assert_all_is_saved, streams
+from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 
 
 def spooled(room: StubbedRoom) -> list[str]:
@@ -78,11 +79,11 @@ def test_after_a_long_outage_talkers_are_live_at_once_and_the_past_follows(monke
     monkeypatch.setattr("micmesh.gateway.repair_budget._MOST_KBPS", 120)
     with StubbedRoom(nodes=5) as room:
         room.run(1)
-        old = streams(room)
         room.strike(do="kill", target="gateway", for_s=9)
         back = room.now + 9
         room.run(13.5)
-        assert room.recovery_s(back) < 3.5 and len(streams(room) - old) == 2
+        old = {link.stream for link in links(room) if link.takeover}
+        assert room.recovery_s(back) < 3.5 and len(old) == 2 and len(links(room)) == 4
         assert max(frame.captured_at for frame, _ in room.frames if frame.stream in old) < back
         monkeypatch.setattr("micmesh.gateway.repair_budget._MOST_KBPS", 2400)
         room.run(4)
@@ -110,7 +111,9 @@ def test_with_a_whole_group_dead_the_fallback_is_the_next_best_microphone_and_no
         for node in group.nodes:
             room.strike(do="kill", target=node)
         room.run(3)
-        frames = [it for it, _ in room.frames if it.stream == str(group.stream) and 0.2 < it.captured_at - since < 0.6]
+        frames = [
+            it for it, _ in room.frames if plan_id_of(it.stream) == group.stream and 0.2 < it.captured_at - since < 0.6
+        ]
         assert {frame.reference for frame in frames} == {rankings[group.stream][0]}
 
 
@@ -119,10 +122,10 @@ def test_a_talker_who_came_and_went_while_the_gateway_was_away_gets_a_stream(do:
     with StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(3.2, 6, math.inf))
         room.run(0.5)
-        (old,) = streams(room)
+        (old,) = map(plan_id_of, streams(room))
         room.strike(do=do, target="gateway", for_s=6.5)
         room.run(10)
-        times_s = [frame.captured_at - STARTED_AT for frame, _ in room.frames if frame.stream != old]
+        times_s = [frame.captured_at - STARTED_AT for frame, _ in room.frames if plan_id_of(frame.stream) != old]
         assert 3.2 < times_s[0] < 4 and 5.8 < times_s[-1] < 6.8
         assert_all_is_saved(room)
 
@@ -143,9 +146,8 @@ def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkey
 def test_a_stream_that_began_long_ago_is_dated_by_one_that_was_open_then_and_not_by_a_young_clock() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(1)
-        assert room.gateway._term
-        open_streams = room.gateway._term._streams
-        (playout,) = open_streams.playouts.values()
+        open_streams = leader_of(room)._streams
+        (playout,) = open_streams.playouts
         slot = playout.published.slot - 10_000
         by_the_clock = open_streams._captured_at(slot)
         reached_at = by_the_clock + 0.06  # 94 ppm
@@ -161,3 +163,19 @@ def test_streams_end_when_the_room_takes_another_time_base_however_close() -> No
             room.run(0.1)
         room.run(1)
         assert {notice.stream for notice, _ in room.notices if isinstance(notice, End)} >= old
+
+
+def test_no_stream_goes_on_across_a_step_of_room_time() -> None:
+    """In two hours apart, two time masters drift by 54 ms. Here that takes half a second."""
+    with StubbedRoom() as room:
+        room.run(8)
+        (master,) = [node for node in range(6) if room.node(node)._time._master]
+        room.strike(do="partition", target=master, for_s=6)
+        room.run(4)
+        time = room.node(master)._time
+        time._clock.steer(time._stepped_s, time._clock._knots[0].drift, slew=0.108)
+        room.run(8)
+        for stream in streams(room):
+            times = [frame.captured_at for frame, _ in room.frames if frame.stream == stream]
+            assert all(abs(later - earlier - SLOT_S) < 0.02 for earlier, later in pairwise(times))
+        assert len(links(room)) == 2

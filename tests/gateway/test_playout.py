@@ -3,15 +3,17 @@
 import math
 from unittest.mock import patch
 
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.lab.emulation.channel import Reception
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import Frame as HeadFrame
 from micmesh.protocol.messages import Topic
 from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.stories import delay_s, fault_at, frames_of, trial
+from tests.gateway.test_failover import leader_of
 
 
-def test_lost_frames_and_echoes_are_asked_for_again_in_time() -> None:
+def test_lost_frames_are_asked_for_again_in_time() -> None:
     frames = frames_of(trial(fault_at(0, "radio", "any", 6, loss=0.1, burst_ms=0)), 0.5, 6)
     assert sum(frame.degraded for frame in frames) < 0.03 * len(frames)
 
@@ -61,7 +63,7 @@ def test_audio_recorded_under_a_room_time_that_was_given_up_is_not_lost() -> Non
 
 
 def test_a_frame_lost_in_a_long_spell_of_deafness_still_comes_whole() -> None:
-    """Asking for it and then having it echoed took two round trips, and there is time for one."""
+    """There is time for one round trip after the spell."""
     played = trial(fault_at(5, "pause", "any", 0.01), loss=0)
     channel, deaf_until_s = played.world.channel, [-math.inf]
     transmit = channel.transmit
@@ -101,9 +103,9 @@ def test_sound_heard_under_a_room_time_that_was_never_locked_is_forgotten() -> N
 def test_a_frame_of_an_earlier_epoch_is_refused_even_if_it_passes_vetting() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(1)
-        assert room.gateway._term
-        (playout,) = room.gateway._term._streams.playouts.values()
+        (playout,) = leader_of(room)._streams.playouts
         at = playout._next
-        stale, current = (HeadFrame(playout.stream, at.slot, at.epoch - back, 0, (0,), (), b"") for back in (1, 0))
-        room.gateway._context.received.slots[at.slot].frames[playout.stream] = [(stale, 0.0), (current, 0.0)]
-        assert playout._versions() == [(current, 0.0)]
+        stale, current = (HeadFrame(playout.plan_id, at.slot, at.epoch - it, it, (it,), (), b"") for it in (1, 0))
+        room.gateway._context.received.slots[at.slot].frames[playout.plan_id] = [(stale, 0.0), (current, 0.0)]
+        playout._choose(at.reached_at + SLOT_S, at.reached_at + 0.2)
+        assert [version.epoch for version in playout.chosen] == [current.epoch]

@@ -1,21 +1,22 @@
 """A client that leaves and resumes, wherever it likes, misses nothing and is sent no frame twice."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import asynccontextmanager
+from itertools import product
 from random import Random
+from unittest.mock import patch
 
 import pytest
-from msgspec.structs import replace
 
-from micmesh.archive.log import Tail
+from micmesh.archive.history import Page
+from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.client.progress import Progress
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api import feed
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
-from micmesh.gateway.api.recent import TAIL_BATCHES, Recent
-from micmesh.tombstones import Tombstone, redact
+from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom
 
 
@@ -45,6 +46,16 @@ async def connected(room: ScriptedRoom, query: dict[str, str] | None) -> AsyncIt
 async def drain() -> None:
     for _ in range(100):
         await asyncio.sleep(0)
+
+
+async def live(room: ScriptedRoom, slots: int) -> None:
+    for _ in range(slots):
+        room.advance()
+        await drain()
+
+
+def saves(events: list[Event], stream: str) -> list[int]:
+    return [event.seq for event in events if isinstance(event, Saved) and event.stream == stream]
 
 
 def seqs(events: list[Event], stream: str) -> list[int]:
@@ -90,14 +101,16 @@ def test_nothing_is_missed_or_repeated_across_absences_and_restarts(seed: int, s
                 live_a_while(room, random, streams)
                 if random.random() < 0.6:
                     room.restart()
+                    room.advance(random.choice([1, 1, 6, 200]))
 
         for stream in {event.stream for event in room.history if isinstance(event, Frame)}:
             assert seqs(got, stream) == seqs(room.history, stream)
         assert set(of_kind(got, Saved)) == set(of_kind(room.history, Saved))
         assert sorted(map(repr, of_kind(got, End))) == sorted(map(repr, of_kind(room.history, End)))
-        assert of_kind(got, SameTalker) == of_kind(room.history, SameTalker)
+        assert set(of_kind(got, SameTalker)) == set(of_kind(room.history, SameTalker))
         epochs = [event.epoch for event in got if isinstance(event, Groups)]
-        assert sorted(set(epochs)) == list(range(1, len(of_kind(room.history, Groups)) + 1))
+        assert sorted(set(epochs)) == [event.epoch for event in room.history if isinstance(event, Groups)]
+        assert epochs == sorted(epochs)
         if says == "all it knows":
             assert epochs == sorted(set(epochs))
             assert len(of_kind(got, Saved)) == len(of_kind(room.history, Saved))
@@ -134,20 +147,20 @@ def test_frames_flow_while_the_archive_is_away_and_the_missed_saves_follow() -> 
         told = [event for _, event in room.recent.since(0) if isinstance(event, Saved)]
         room.restart()
         async with connected(room, {"from": "1:44"}) as received:
-            room.advance(10)
-            await drain()
-            assert seqs(received, "1") == list(range(44, 54))
+            await live(room, 10)
+            assert seqs(received, "1-2") == list(range(10))
             room.archive_is_up = True
+            await live(room, 16)
             room.close()
         assert {*told, *of_kind(received, Saved)} == set(of_kind(room.history, Saved))
-        resent = [event.seq for event in received if isinstance(event, Saved)]
-        assert resent == list(range(resent[0], 54))
+        resent = saves(received, "1")
+        assert resent == list(range(resent[0], 44))
 
     asyncio.run(story())
 
 
 @pytest.mark.parametrize("restart", [False, True])
-def test_a_client_that_keeps_up_resumes_whole_while_the_archive_is_frozen(restart: bool) -> None:
+def test_a_client_that_keeps_up_resumes_while_the_archive_is_away_and_misses_nothing(restart: bool) -> None:
     async def story() -> None:
         room = ScriptedRoom()
         room.begin("1")
@@ -159,14 +172,23 @@ def test_a_client_that_keeps_up_resumes_whole_while_the_archive_is_frozen(restar
         room.advance(1200)
         room.regroup()
         room.advance(8)
-        room.archive_is_up, room.archive_is_frozen = False, True
+        room.store()
+        room.archive_is_up = False
         if restart:
             room.restart()
-        async with connected(room, {"from": "1:2409,2:10", "saved": "1:2400,2:10", "epoch": "3"}) as received:
-            room.advance(10)
-        assert seqs(received, "1") == list(range(2409, 2428))
-        assert of_kind(received, Saved) == of_kind(room.history, Saved)[2410:]
-        assert of_kind(received, Groups) == [Groups("aspen", 4, {"1": (1,)})]
+        query = {"from": "1:1210,2:10,1-2:1208", "saved": "1:1210,2:10,1-2:1190", "epoch": "4"}
+        async with connected(room, query) as received:
+            await live(room, 10)
+            assert len(seqs(received, room.stream_of("1"))) == 10
+            assert restart or saves(received, "1-2") == list(range(1190, 1208))
+            room.archive_is_up = True
+            await live(room, 16)
+            room.store()
+        assert (saves(received, "1-2"), saves(received, "1-3")) == (
+            saves(room.history, "1-2")[1190:],
+            saves(room.history, "1-3"),
+        )
+        assert of_kind(received, Groups) == of_kind(room.history, Groups)[4:]
 
     asyncio.run(story())
 
@@ -177,30 +199,115 @@ def test_so_does_one_whose_frames_have_been_unsaved_for_longer_than_the_gateway_
         room.begin("1")
         room.advance(10)
         room.store()
-        room.archive_is_up, room.archive_is_frozen = False, True
+        room.archive_is_up = False
         room.advance(1200)
         async with connected(room, {"from": "1:1210", "saved": "1:10"}) as received:
             room.advance(5)
             await drain()
             assert seqs(received, "1") == list(range(1210, 1215))
+            room.archive_is_up = True
             room.store()
         assert [event.seq for event in received if isinstance(event, Saved)] == list(range(10, 1215))
 
     asyncio.run(story())
 
 
-@pytest.mark.parametrize("tail_batches", [0, 1])
-def test_what_a_new_gateway_could_not_read_in_time_comes_from_the_archive(tail_batches: int) -> None:
+def test_what_an_earlier_gateway_published_comes_from_the_archive_and_the_keepers_before_the_link() -> None:
     async def story() -> None:
         room = ScriptedRoom()
         room.begin("1")
-        room.advance(301)
-        room.restart(tail_batches)
+        room.advance(296)
+        room.archive_is_up = False
+        room.advance(5)
+        room.archive_is_up = True
+        room.restart()
         async with connected(room, {"from": "1:290", "saved": "1:280"}) as received:
-            room.advance(10)
+            await live(room, 10)
             room.close()
-        assert seqs(received, "1") == list(range(290, 311))
+        (link,) = of_kind(received, SameTalker)
+        before, after = received[: received.index(link)], received[received.index(link) :]
+        assert (seqs(before, "1"), seqs(after, "1-2")) == (list(range(290, 301)), list(range(10)))
         assert of_kind(received, Saved) == of_kind(room.history, Saved)[280:]
+
+    asyncio.run(story())
+
+
+def test_a_new_stream_waits_only_briefly_for_frames_that_no_keeper_offers_and_they_become_a_gap() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.advance(5)
+        room.archive_is_up = True
+        room.restart()
+        room.advance(4)
+        async with connected(room, {"from": "1:38"}) as received:
+            await live(room, 36)
+            assert seqs(received, "1-2") == list(range(40)) and not of_kind(received, Gap)
+            room.advance(900)
+            await live(room, 4)
+        assert (seqs(received, "1"), of_kind(received, Gap)) == ([38, 39], [Gap("aspen", "1", 40, 44, "damaged")])
+
+    asyncio.run(story())
+
+
+def test_frames_that_keepers_offer_only_half_a_minute_after_a_takeover_are_not_called_damaged() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.archive_is_up = room.recovers = False
+        room.advance(50)
+        room.archive_is_up = True
+        room.restart()
+        async with connected(room, {"from": "1:38"}) as received:
+            for room.recovers in (False, False, False, True):
+                room.advance(160)
+                await live(room, 2)
+        assert (seqs(received, "1"), of_kind(received, Gap)) == (list(range(38, 90)), [])
+
+    asyncio.run(story())
+
+
+def test_a_client_that_lacks_the_end_of_an_old_stream_is_not_made_to_read_all_that_came_since() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(20)
+        room.restart()
+        room.advance(3000)
+        async with connected(room, {"from": "1:18,1-2:2990"}) as received:
+            pass
+        assert (seqs(received, "1"), seqs(received, "1-2")) == ([18, 19], list(range(2990, 3000)))
+        assert room.pages_read <= 4
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("fails_at_page", [0, 1, 2])
+def test_no_plan_is_missed_when_the_archive_fails_in_the_middle_of_history(fails_at_page: int) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        for _ in range(20):
+            room.advance(100)
+            room.regroup()
+        room.store()
+        pages_since = room.pages_since
+
+        async def failing_once(since: float) -> AsyncGenerator[Page, None]:
+            async for page in pages_since(since):
+                if room.pages_read == fails_at_page + 1:
+                    raise ArchiveUnreachableError
+                yield page
+
+        with patch.object(room, "pages_since", failing_once):
+            async with connected(room, {"from": "1:50"}) as received:
+                await live(room, 4)
+        assert of_kind(received, Groups) == of_kind(room.history, Groups)[1:]
+        assert seqs(received, "1") == list(range(50, 2004))
 
     asyncio.run(story())
 
@@ -220,19 +327,21 @@ def test_a_client_can_rewind_a_stream_that_ended_under_an_earlier_gateway() -> N
     asyncio.run(story())
 
 
-def test_frames_that_the_log_skips_are_a_gap_and_history_goes_on() -> None:
+def test_frames_that_every_server_has_lost_are_a_gap_and_history_goes_on() -> None:
     async def story() -> None:
         room = ScriptedRoom()
         room.begin("1")
         room.advance(300)
         room.restart()
-        room.advance()
-        resumes = room.archive[9].streams["1"].frames
-        del room.archive[:10]
+        room.advance(1000)
+        lost = room.archive.servers[0].segments("aspen")[:10]
+        for server, segment in product(room.archive.servers, lost):
+            server.rot("aspen", segment.label.name)
+        resumes = lost[-1].label.settled[0].last + 1
         async with connected(room, {"from": "1:3"}) as received:
             pass
         assert of_kind(received, Gap) == [Gap("aspen", "1", 3, resumes - 1, "damaged")]
-        assert seqs(received, "1") == list(range(resumes, 301))
+        assert seqs(received, "1") == list(range(resumes, 300))
 
     asyncio.run(story())
 
@@ -249,22 +358,21 @@ def test_a_deleted_span_is_one_gap_whether_memory_or_the_archive_serves_it(
         room.begin("2")
         room.advance(300)
         frames = [event for event in room.history if isinstance(event, Frame) and event.stream == "1"]
-        tombstones = [Tombstone(frames[100].captured_at + 0.01, frames[last_deleted].captured_at + 0.01, stream=1)]
-        room.recent.erase(tombstones)
+        tombstones = [Tombstone(frames[100].captured_at + 0.01, frames[last_deleted].captured_at + 0.01, stream="1")]
         room.store()
+        room.delete(tombstones)
         room.advance(slots_later)
-        room.archive = [replace(batch, events=redact(batch.events, tombstones)) for batch in room.archive]
         if restart:
             room.restart()
         async with connected(room, {"from": f"1:{resumes},2:{resumes}"}) as received:
             room.advance(10)
             room.close()
-        kept = [*range(resumes, 100), *range(last_deleted + 1, 310 + slots_later)]
+        kept = [*range(resumes, 100), *range(last_deleted + 1, frames_had := 300 + slots_later + 10 * (not restart))]
         told = [event for event in received if isinstance(event, Frame | Gap) and event.stream == "1"]
         assert told.pop(max(100 - resumes, 0)) == Gap("aspen", "1", max(resumes, 100), last_deleted, "deleted")
         assert seqs(received, "1") == kept and len(told) == len(kept)
         assert [it.seq for it in received if isinstance(it, Saved) and it.stream == "1" and it.seq >= resumes] == kept
-        assert seqs(received, "2") == list(range(resumes, 310 + slots_later))
+        assert seqs(received, "2") == list(range(resumes, frames_had))
 
     asyncio.run(story())
 
@@ -329,16 +437,17 @@ def test_a_new_client_of_a_new_gateway_is_told_once_which_streams_are_one_talker
 
 
 @pytest.mark.parametrize("names_streams", [True, False])
-def test_a_client_of_a_gateway_without_the_archive_is_live_and_later_gets_nothing_stale(names_streams: bool) -> None:
+def test_a_client_of_a_gateway_without_the_archive_is_live_if_it_kept_up_and_gets_nothing_stale(
+    names_streams: bool,
+) -> None:
     async def story() -> list[Event]:
-        room.restart_without_the_archive()
+        room.archive_is_up = False
+        room.restart()
         async with connected(room, {"from": "1:32,2:8" if names_streams else ""}) as received:
-            room.advance(4)
-            await drain()
-            assert not names_streams or seqs(received, "1") == [32, 33, 34, 35]
-            room.regain_the_archive()
-            await drain()
-            room.advance(4)
+            await live(room, 12)
+            assert seqs(received, "1-2") == [*range(12)] * names_streams
+            room.archive_is_up = True
+            await live(room, 16)
         return received
 
     room = ScriptedRoom()
@@ -347,20 +456,13 @@ def test_a_client_of_a_gateway_without_the_archive_is_live_and_later_gets_nothin
     room.begin("2")
     room.advance(8)
     room.end("2")
-    room.advance(16)  # so that a later batch shows the end to have been told
+    room.advance(16)
     received = asyncio.run(story())
-    assert seqs(received, "1") == [*range(32 * names_streams, 40)]
+    assert seqs(received, "1") == [*range(32 * names_streams, 32)]
+    assert seqs(received, "1-2") == [*range(28)]
     assert seqs(received, "2") == ([] if names_streams else [*range(8)])
     assert len(of_kind(received, End)) == (not names_streams)
-    epochs = [event.epoch for event in received if isinstance(event, Groups)]
-    assert epochs == [3] if names_streams else epochs == sorted(epochs) and epochs[-1] == 3
-
-
-def restart_with_a_backlog(room: ScriptedRoom, after_s: float) -> None:
-    """The new gateway has read the archive, but will not have saved what its predecessor sent for a long while."""
-    room.now += after_s
-    room.recent = Recent()
-    room.recent.open(Tail(room.archive[-TAIL_BATCHES:], room.archive[-TAIL_BATCHES - 1]), room.now)
+    assert [event.epoch for event in received if isinstance(event, Groups)] == ([4] if names_streams else [1, 2, 3, 4])
 
 
 def test_after_a_long_absence_of_the_gateway_a_client_that_kept_up_does_not_wait_for_the_backlog() -> None:
@@ -368,19 +470,18 @@ def test_after_a_long_absence_of_the_gateway_a_client_that_kept_up_does_not_wait
         room = ScriptedRoom()
         room.begin("1")
         room.advance(300)
-        room.archive_is_up = False
+        room.archive_is_up = room.recovers = False
         room.advance(108)
-        restart_with_a_backlog(room, after_s=90)
-        room.recent.extend(of_kind(room.history, Frame)[-12:], room.now)  # recovered, or fetched from the nodes
-        async with connected(room, {"from": "1:400"}) as received:
-            pass
-        assert seqs(received, "1") == [*range(400, 408)]
+        room.archive_is_up = True
+        room.restart(after_s=90)
+        async with connected(room, {"from": "1:408"}) as received:
+            await live(room, 8)
+        assert seqs(received, "1-2") == [*range(8)]
 
     asyncio.run(story())
 
 
-@pytest.mark.parametrize("is_whole", [False, True])
-def test_a_client_of_streams_that_the_new_gateway_has_not_heard_of_is_told_no_old_plan(is_whole: bool) -> None:
+def test_a_client_of_streams_that_the_new_gateway_has_not_heard_of_is_told_no_old_plan() -> None:
     async def story() -> None:
         room = ScriptedRoom()
         room.begin("1")
@@ -388,14 +489,11 @@ def test_a_client_of_streams_that_the_new_gateway_has_not_heard_of_is_told_no_ol
         room.advance(300)
         room.end("1")
         room.store()
-        room.store()
-        restart_with_a_backlog(room, after_s=5)
-        if is_whole:
-            room.recent.mark_whole(room.now)
+        room.restart(after_s=5)
         async with connected(room, {"from": "2:50"}) as received:
             room.begin("3")
             room.advance(8)
-        assert seqs(received, "3") == [*range(8)]
+        assert (seqs(received, "1"), seqs(received, "3")) == ([], [*range(8)])
         assert all(event.epoch >= 3 for event in received if isinstance(event, Groups))
 
     asyncio.run(story())
@@ -416,3 +514,50 @@ def test_history_does_not_stall_at_frames_that_were_saved_over_a_minute_late() -
         assert of_kind(received, Saved) == of_kind(room.history, Saved)
 
     asyncio.run(story())
+
+
+async def restless(seed: int, says_all: bool) -> None:
+    """The client comes and goes while gateways die and the archive is away, in any order."""
+    random, room, progress = Random(seed), ScriptedRoom(), Progress(from_start=True)
+    got: list[Event] = []
+    for stream in "12":
+        room.begin(stream)
+        room.advance(8)
+
+    def go_on() -> None:
+        room.archive_is_up = random.random() < 0.7
+        if random.random() < 0.3:
+            room.restart(random.choice([0.001, 1, 30]))
+        room.advance(random.choice([1, 3, 9, 40, 1100 if random.random() < 0.1 else 13]))
+        if random.random() < 0.3 and room.archive_is_up:
+            room.store()
+            room.advance()
+            room.regroup()
+            room.store()
+            room.advance()
+
+    for is_last in [False] * 6 + [True]:
+        query = progress.query()
+        async with connected(room, query if says_all else {"from": query["from"]}) as received:
+            await live(room, random.randrange(12))
+            room.archive_is_up |= is_last or random.random() < 0.5
+            await live(room, 180 if is_last else random.randrange(12))
+            if is_last:
+                room.close()
+        got += filter(progress.record, received if is_last else received[: random.randrange(4, len(received) + 5)])
+        for _ in range(0 if is_last else random.randrange(4)):
+            go_on()
+
+    for stream in {event.stream for event in room.history if isinstance(event, Frame)}:
+        assert seqs(got, stream) == seqs(room.history, stream), stream
+        assert [*dict.fromkeys(saves(got, stream))] == saves(room.history, stream), stream
+    assert set(of_kind(got, SameTalker)) == set(of_kind(room.history, SameTalker))
+    epochs = [event.epoch for event in got if isinstance(event, Groups)]
+    assert epochs == sorted(epochs)
+    assert [*dict.fromkeys(epochs)] == [event.epoch for event in room.history if isinstance(event, Groups)]
+
+
+@pytest.mark.parametrize("says_all", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_nothing_is_missed_or_repeated_across_takeovers_without_the_archive(seed: int, says_all: bool) -> None:
+    asyncio.run(restless(seed, says_all))

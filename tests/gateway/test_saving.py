@@ -1,24 +1,21 @@
 """Each story also passes all of the explorer's checks: live, synced and archived frames are the same."""
 
 import math
-from functools import partial
+from itertools import pairwise
 
 import pytest
 
-from micmesh.archive.log import LogHead
-from micmesh.events import Groups, Saved
+from micmesh.events import Frame, Groups, Saved
 from micmesh.gateway.replication import archive_writer
-from micmesh.gateway.replication.archive_writer import ArchiveWriter
-from micmesh.gateway.replication.checkpoint import Checkpoint
 from micmesh.gateway.replication.replica_set import KEEPERS
-from micmesh.gateway.versions import Entry, Position
+from micmesh.lab.fuzz.gateways import ROOM
 from micmesh.lab.fuzz.schedule import ScheduledFault
-from micmesh.lab.simulator.world import STARTED_AT
-from micmesh.node.keeper import wal
-from micmesh.protocol import wal_records
-from micmesh.protocol.messages import FrameVersion, ReplicaSet
-from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol import wal, wal_records
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.tombstones import Tombstone
 from tests.gateway.stories import delay_s, fault_at, frames_of, trial
+from tests.gateway.test_failover import leader_of
 
 
 def test_the_live_stream_does_not_wait_for_the_archive() -> None:
@@ -32,8 +29,8 @@ def test_a_copy_lost_while_the_archive_is_away_is_made_again() -> None:
     )
     frames_of(played)
     dead = played.world.faults.struck[0].victims
-    batches = [batch for batch in played.promises.archive if 3 < batch.at - STARTED_AT < 11]
-    holders = {node for batch in batches for event in batch.events if isinstance(event, Saved) for node in event.on}
+    saves = (it for page in played.archive.memory.read_back(ROOM) for it in page.events if isinstance(it, Saved))
+    holders = {node for it in saves if 3 < played.promises.saved_s[it.stream, it.seq] < 11 for node in it.on}
     assert len(dead) == 2 and holders and holders.isdisjoint(dead)
 
 
@@ -74,52 +71,55 @@ def test_an_archive_that_loses_everything_is_refilled_by_the_gateway() -> None:
     frames_of(trial(fault_at(1, "kill", "archive", 0.1, count=3, disk="empty")))
 
 
-def test_or_by_the_keepers_if_the_gateway_is_lost_with_it() -> None:
-    played = trial(fault_at(1, "kill", "gateway", 0.5, disk="empty"))
-    played.world.at(1.2, partial(setattr, played.promises, "may_save_anew", True))
-    for server in played.archive.memory.servers:
-        played.world.at(1.2, partial(server.lose_power, "empty"))
-    frames_of(played)
-
-
-def test_plans_that_waited_for_the_archive_are_told_with_frames_between_them() -> None:
+def test_an_archive_that_loses_everything_together_with_the_gateway_is_refilled_by_the_keepers() -> None:
     played = trial(
-        fault_at(0.5, "pause", "archive", 0.1, count=3), fault_at(1, "kill", "head", 1), fault_at(3, "kill", "head", 9)
+        fault_at(1, "kill", "gateway", 0.5, disk="empty"), fault_at(1.2, "kill", "archive", 0.1, count=3, disk="empty")
     )
     frames_of(played)
-    told = [[event for event in batch.events if isinstance(event, Groups)] for batch in played.promises.archive]
-    assert sum(map(len, told)) >= 3 and max(map(len, told)) == 1
+    assert not played.promises.counts["saved_destroyed"]
 
 
-def test_so_are_plans_that_were_made_while_no_frame_could_be_published() -> None:
-    """A client that says only which frames it has could not be told which of them it had missed."""
-    unheard = fault_at(0.5, "partition", "gateway", 5, one_way=True)
-    played = trial(unheard, fault_at(2, "kill", "head", 1), fault_at(3.5, "kill", "head", 1))
-    frames_of(played)
-    told = "".join(
-        "G" if isinstance(event, Groups) else "s"
-        for batch in played.promises.archive
-        for event in sorted(batch.events, key=lambda event: isinstance(event, Groups))
-        if isinstance(event, Groups | Saved)
-    ).strip("G")
-    assert told.count("G") >= 2 and "GG" not in told
+def test_a_frame_goes_out_between_any_two_groups_events_also_while_frames_or_the_archive_are_held_up() -> None:
+    """A client that says only which frames it has could not otherwise be told which of them it had missed."""
+    with StubbedRoom() as room:
+        room.run(0.5)
+        began = room.now
+        for fault in ({"do": "pause", "target": "archive", "count": 3}, {"do": "partition", "target": "gateway"}):
+            room.strike(**fault, for_s=4, one_way=fault["do"] == "partition")
+            for _ in range(4):
+                room.strike(do="kill", target="head", for_s=1)
+                room.run(1.5)
+    told = [at for notice, at in room.notices if isinstance(notice, Groups) and at > began]
+    assert len(told) >= 4
+    assert all(any(one <= at < other for _, at in room.frames) for one, other in pairwise(told))
 
 
-def test_plans_that_come_while_no_stream_is_open_wait_for_a_frame_so_that_a_resuming_client_misses_none() -> None:
-    """`from=` cannot say which of two `groups` with no frame between them a client has had."""
-    head = LogHead(1, Checkpoint(positions={6: Position(9, 9, 0, 1, ended=True)}).batch(0.0))
-    writer, replica_set = ArchiveWriter("aspen", head), ReplicaSet(1, 1, (1, 2), (), (), 0.0)
+def test_a_frame_that_is_deleted_before_it_is_saved_gets_no_saved_and_holds_up_no_other() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(1)
+        tombstone = Tombstone(room.now + 2.1, room.now + 3)  # a gateway learns of a deletion within 2 s
+        room._room.archive.memory.delete("stubbed", [tombstone])
+        room.run(5)
+        saved = {notice.seq for notice, _ in room.notices if isinstance(notice, Saved)}
+        frames = [frame for frame, at in room.frames if at < room.now - 1]
+        assert {it.seq for it in frames if not tombstone.covers(it)} == saved & {it.seq for it in frames}
 
-    def told(now_s: float) -> list[int]:
-        nonlocal head
-        if batch := writer.request(now_s, replica_set, ()).batch:
-            head = LogHead(head.position + 1, batch)
-        return [it.epoch for it in writer.answered(head, now_s) if isinstance(it, Groups)]
 
-    epochs, talker = [], (Group(7, 0, (1,), None),)
-    for epoch, groups in enumerate([talker, (), (), talker, talker], start=1):
-        writer.regroup(Plan(epoch, 0, 1, groups))
-        epochs += told(epoch)
-    assert epochs == [2] and writer.idle
-    writer.add(Entry(FrameVersion(7, 0, 0, 5, 1, (1,), (), False, 5.8, 6.0, b"", b""), synced_by={1, 2}))
-    assert told(6.1) == [5]
+def test_a_saved_frame_outlives_one_server_losing_a_third_of_a_second() -> None:
+    """The gateway and its keepers lose their disks too, and the one server that has the frames is away for long."""
+    with StubbedRoom(nodes=12, talkers=1) as room:
+        room.run(2.07)
+        servers = room._room.archive
+        servers.kill(2, "kept")
+        room.run(0.3)
+        for keeper in leader_of(room)._keepers.keepers:
+            room.strike(do="kill", target=keeper, for_s=1, disk="empty")
+        room.strike(do="kill", target="gateway", for_s=2, disk="empty")
+        servers.kill(0, "kept")
+        saved = {it.digest for it, _ in room.notices if isinstance(it, Saved)}
+        servers.memory.servers[1].lose_power("old", 0.3)
+        servers.set_paused(2, False)
+        room.run(6)
+        servers.set_paused(0, False)
+        room.run(1)
+        assert not saved - {it.digest for it in room.archived() if isinstance(it, Frame)}

@@ -48,11 +48,13 @@ def is_vouched_for(frame: Frame) -> bool:
     ids=["dead heads", "brief silences", "a new gateway"],
 )
 def test_every_seam_lies_between_degraded_or_silent_frames(faults: list[ScheduledFault]) -> None:
-    streams = streams_of(frames_of(trial(*faults, loss=0)))
+    played = trial(*faults, loss=0)
+    streams = streams_of(frames_of(played))
     pairs = [pair for stream in streams for pair in pairwise(stream)]
     changes = [(one, other) for one, other in pairs if one.reference != other.reference]
     mutes = [(one, other) for one, other in pairs if bool(one.audio) != bool(other.audio)]
-    ends = [(stream[0], stream[-1]) for stream in streams]
+    taken_over = {link.earlier for link in played.promises.links if link.takeover}  # their sound goes on in another
+    ends = [(stream[0], stream[0 if stream[0].stream in taken_over else -1]) for stream in streams]
     assert changes and mutes
     assert not [frame.seq for seam in changes + mutes + ends for frame in seam if is_vouched_for(frame)]
 
@@ -86,7 +88,7 @@ def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_we
     played = trial(fault_at(deaf_s, "partition", "gateway", 1), loss=0)
 
     def references_just_before(sender: int, _: int, at_s: float) -> bool:
-        return 0 < deaf_s - at_s < 0.03 and any(frame.reference == sender for frame in played.promises.live.values())
+        return 0 < deaf_s - at_s < 0.03 and any(frame.reference == sender for frame in played.promises.told.values())
 
     with gateway_missing(played, references_just_before):
         pairs = [pair for stream in streams_of(frames_of(played)) for pair in pairwise(stream)]
@@ -99,7 +101,7 @@ def test_a_node_that_sent_half_of_a_sequel_and_then_died_is_not_taken_to_be_well
 
     def its_block_before_last_and_its_answers(sender: int, topic: int, at_s: float) -> bool:
         early_s = dead_s - at_s - (0.064 if topic == signal_topic(sender) else 0)
-        heads = {frame.reference for frame in played.promises.live.values()}
+        heads = {frame.reference for frame in played.promises.told.values()}
         return sender in heads and topic in (signal_topic(sender), inbox_topic(GATEWAY_ID)) and 0 < early_s < 0.064
 
     with gateway_missing(played, its_block_before_last_and_its_answers):
@@ -108,6 +110,6 @@ def test_a_node_that_sent_half_of_a_sequel_and_then_died_is_not_taken_to_be_well
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_frames_that_are_held_and_taken_back_break_no_promise_under_random_faults(seed: int) -> None:
+def test_frames_that_wait_for_their_sequel_break_no_promise_under_random_faults(seed: int) -> None:
     verdict = play(draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)

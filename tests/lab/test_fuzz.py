@@ -1,65 +1,108 @@
 """Random schedules of faults break no promise; and with any one safeguard taken out, the explorer says so."""
 
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+import dataclasses
+from collections.abc import Callable
+from typing import Any, NamedTuple
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
-from micmesh.archive.quorum import QuorumLog
+from micmesh.archive.segment import Segment
+from micmesh.archive.union import Union
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import Event, Frame, Saved
+from micmesh.gateway.failover import standby
+from micmesh.gateway.failover.lease import Lease
 from micmesh.gateway.playout.stream import StreamPlayout
-from micmesh.gateway.versions import Entry
+from micmesh.gateway.playout.streams import Streams
+from micmesh.gateway.publisher import Publisher
+from micmesh.gateway.terms import Names
+from micmesh.gateway.versions import Unsaved
 from micmesh.lab.fuzz import lasting
-from micmesh.lab.fuzz.schedule import draw
+from micmesh.lab.fuzz.promises import Promises
+from micmesh.lab.fuzz.schedule import Schedule, draw
 from micmesh.lab.fuzz.trial import play
+from micmesh.lab.scenario import Fault
+from micmesh.lab.simulator.client import VirtualClient
 from micmesh.node.coordinator import coordinator
-from micmesh.node.keeper.keeper import Keeper
-from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.messages import Frontier
+from micmesh.protocol.offers import Offers
+from tests.gateway.stories import fault_at, trial
 
 SCHEDULES = 24
 
 
-def _follow_every_gateway(keeper: Keeper, term: int) -> bool:
-    """Serves each term as if there were no other."""
-    by_term = vars(keeper).setdefault("by_term", {})
-    by_term[keeper._term] = keeper._held, keeper._on_disk, keeper._recovered
-    if term not in by_term:
-        keeper._enter(term)
-    else:
-        keeper._term, (keeper._held, keeper._on_disk, keeper._recovered) = term, by_term[term]
-    return True
+class Sabotage(NamedTuple):
+    """One attribute, what takes its place, and what the explorer then says."""
+
+    owner: object
+    name: str
+    stand_in: object
+    symptom: str
+    draw: Callable[[int], Schedule] = draw
 
 
-@contextmanager
-def _take_frames_of_any_epoch() -> Iterator[None]:
-    """Two checks refuse them, and in drawn schedules either is enough."""
-    with (
-        patch.object(StreamPlayout, "_follows_on", lambda *_: True),
-        patch.object(PlanFollower, "authorises", lambda *_: True),
-    ):
-        yield
+def _nothing(*_: object) -> None:
+    pass
 
 
-# Each safeguard, how to take it out, and what then goes wrong.
-SABOTAGE: dict[str, tuple[Callable[[], AbstractContextManager[object]], str]] = {
-    "fencing": (lambda: patch.object(Keeper, "_follows", _follow_every_gateway), "two versions"),
-    "compare-and-set": (lambda: patch.object(QuorumLog, "_ends_at", lambda *_: True), "saved twice"),
-    "second copy": (lambda: patch.object(Entry, "is_durable", property(lambda it: it.synced_by)), "is on the disks of"),
-    "epoch rule": (_take_frames_of_any_epoch, "goes back in epoch"),
-    "author in the epoch": (lambda: patch.object(coordinator, "next_serial", lambda old, *_: old + 1), "two groups"),
-    "quorum": (lambda: patch.object(Entry, "has_quorum", True), "two versions"),
+async def _store_on_one_server(union: Union, segment: Segment) -> None:
+    await union.replicas[0].put(segment)
+
+
+def _frontier_out_by(slots: int) -> Callable[..., Frontier]:
+    def frontier(*arguments: Any, honest: Callable[..., Frontier] = Publisher.frontier) -> Frontier:
+        true = honest(*arguments)
+        return replace(true, slot=true.slot + slots, captured_at=true.captured_at + slots * SLOT_S)
+
+    return frontier
+
+
+def _with_a_standby(seed: int) -> Schedule:
+    return dataclasses.replace(draw(seed), standby_gateway=True)
+
+
+def _hearing_all_but(kind: type) -> Callable[[VirtualClient, Event], None]:
+    def deliver(client: VirtualClient, event: Event, honest: Any = VirtualClient._deliver) -> None:
+        if not (isinstance(event, kind) and getattr(event, "seq", 0) % 50 == 20):
+            honest(client, event)
+
+    return deliver
+
+
+def _epoch_from_one(names: Names) -> int:
+    names.last_epoch = names.last_epoch % names.term + 1
+    return names.last_epoch
+
+
+SABOTAGE = {
+    "stream ids from the term": Sabotage(Names, "_suffix", "same", "two contents"),
+    "epochs from the term": Sabotage(Names, "_next_epoch", _epoch_from_one, "labels_epoch_down"),
+    "the author in a plan's epoch": Sabotage(coordinator, "next_serial", lambda old, *_: old + 1, "two groups"),
+    "the second keeper": Sabotage(Unsaved, "needs_copies", property(lambda it: not it.synced_by), "saved_not_synced"),
+    "the second server": Sabotage(Union, "store", _store_on_one_server, "before two servers have it"),
+    "the deadline": Sabotage(StreamPlayout, "_is_overdue", lambda *_: False, "order_late"),
+    "the lease": Sabotage(Lease, "permits", lambda *_: True, "no catching up"),
+    "a frontier that is not ahead": Sabotage(Publisher, "frontier", _frontier_out_by(16), "order_gap: live"),
+    "a frontier that is not behind": Sabotage(Publisher, "frontier", _frontier_out_by(-16), "share over 1 s"),
+    "successors": Sabotage(Streams, "take_over", _nothing, "no catching up"),
+    "offers": Sabotage(Offers, "_offer", _nothing, "no catching up"),
+    "a standby's patience": Sabotage(standby, "_SILENCE_S", 0.0, "no fault is left", _with_a_standby),
+    "a frame on its way to the client": Sabotage(VirtualClient, "_deliver", _hearing_all_but(Frame), "order_gap"),
+    "a saved on its way to the client": Sabotage(VirtualClient, "_deliver", _hearing_all_but(Saved), "no catching up"),
 }
 
 
 @pytest.mark.parametrize("seed", range(SCHEDULES))
-def test_a_random_schedule_breaks_no_promise(seed: int) -> None:
+def test_a_random_schedule_of_brief_faults_breaks_no_promise(seed: int) -> None:
     verdict = play(draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
     assert verdict.counts["frames"] > 30
 
 
 @pytest.mark.parametrize("seed", [2, 3])
-def test_nor_does_one_of_lasting_faults(seed: int) -> None:
+def test_a_random_schedule_of_lasting_faults_breaks_no_promise(seed: int) -> None:
     verdict = play(lasting.draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
 
@@ -67,11 +110,30 @@ def test_nor_does_one_of_lasting_faults(seed: int) -> None:
 @pytest.mark.parametrize("safeguard", SABOTAGE)
 def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
     """Only drawn schedules count: one that was aimed by hand says nothing of what `micmesh explore` would find."""
-    take_out, symptom = SABOTAGE[safeguard]
-    with take_out():
-        assert any(symptom in line for seed in range(100) for line in play(draw(seed)).broken)
+    sabotage = SABOTAGE[safeguard]
+    with patch.object(sabotage.owner, sabotage.name, sabotage.stand_in):
+        assert any(sabotage.symptom in line for seed in range(100) for line in play(sabotage.draw(seed)).broken)
 
 
-def test_lasting_schedules_catch_a_log_that_goes_on_from_a_stale_quorum() -> None:
-    with patch.object(QuorumLog, "_refuse_if_stale", lambda *_: None):
-        assert any("saved twice" in line for seed in range(2, 20) for line in play(lasting.draw(seed)).broken)
+def test_the_explorer_asks_for_saved_frames_that_only_keepers_still_have() -> None:
+    wiped = (fault_at(2, "kill", "archive", 1, count=3, disk="empty"), fault_at(2, "kill", "gateway", 1, disk="empty"))
+    with patch.object(Offers, "_offer", _nothing), patch.object(Promises, "is_behind", lambda *_: False):
+        assert any(line.startswith("saved_not_archived") for line in trial(*wiped).run().broken)
+
+
+@pytest.mark.parametrize("is_fetched_again", [True, False])
+def test_the_explorer_asks_for_the_sound_of_frames_that_faults_destroyed(is_fetched_again: bool) -> None:
+    played = trial(
+        fault_at(1, "pause", "archive", 3, count=3), fault_at(3, "kill", "gateway", 1, disk="empty"), nodes=12
+    )
+
+    def wipe_the_keepers() -> None:
+        for node in [node for node in range(12) if played.world.disks[node].files]:
+            played.strike(Fault(do="kill", target=node, for_s=1, disk="empty"))
+
+    played.world.at(3, wipe_the_keepers)
+    with patch.object(Streams, "refetch", Streams.refetch if is_fetched_again else _nothing):
+        verdict = played.run()
+    assert verdict.counts["unsaved_live_frames"] > 20
+    breaches = {line.partition(":")[0] for line in verdict.broken}
+    assert breaches == (set() if is_fetched_again else {"saved_moment_missing", "order_gap"})

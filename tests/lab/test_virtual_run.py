@@ -24,7 +24,7 @@ def test_a_seed_gives_the_same_bytes_alone_or_beside_another_room(tmp_path: Path
         assert main(["run", scenario, "--virtual", "--clear", "--out", str(tmp_path / out)]) == 0
     assert contents(tmp_path / "first") == contents(tmp_path / "second")
     alone = log(tmp_path / "first", "events")
-    assert {event["type"] for event in alone} == {"frame", "saved", "groups", "end"}
+    assert {event["type"] for event in alone} == {"frame", "saved", "groups", "same_talker", "end"}
     clear, frames = log(tmp_path / "first", "clear"), [event for event in alone if event["type"] == "frame"]
     places = [[(it["stream"], it["seq"]) for it in each if "digest" in it] for each in (clear, frames)]
     assert places[0] == places[1] and any(event.get("stand_in") is False for event in clear)

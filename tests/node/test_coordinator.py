@@ -12,8 +12,8 @@ from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Closed, Sketches, SnapshotRequest, Topic, VoiceReport, inbox_topic
-from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
+from micmesh.protocol.messages import Sketches, SnapshotRequest, Topic, VoiceReport, inbox_topic
+from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.snapshots import Snapshots
 from micmesh.protocol.timesync.timekeeper import Timekeeper
@@ -91,18 +91,3 @@ def test_heads_get_fresh_paths_and_the_reference_keeps_up_with_a_walker() -> Non
     assert sum(topic == Topic.PATHS for topic, _ in link.said()) > 3 * 6
     assert plans.newest
     assert [(group.reference, group.moves) for group in plans.newest.published] == [(room.nearest((3, 2)), 0)]
-
-
-def test_a_talker_whose_stream_the_gateway_closed_gets_another_at_once(room: ToyRoom) -> None:
-    link = BareLink(ME)
-    plans = PlanFollower(link)
-    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
-    for slot in range(60):
-        hear(coordinator, room, slot)
-    assert plans.newest
-    (before,) = plans.newest.published
-    coordinator.receive(Heard(GATEWAY_ID, Closed(before.stream), 60 * SLOT_S))
-    hear(coordinator, room, 60)
-    (after,) = plans.newest.published
-    assert plans.newest.links == ((after.stream, before.stream),)
-    assert (plans.newest.ended, after.reference) == ((before.stream,), before.reference)

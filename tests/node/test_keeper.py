@@ -1,38 +1,47 @@
 """A keeper, and what it has on its disk."""
 
 from random import Random
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from micmesh.node.keeper.keeper import Keeper
-from micmesh.node.keeper.wal import CAPACITY_BYTES, WriteAheadLog
 from micmesh.protocol import wal_records
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
+    Archived,
     DurableAck,
+    Erase,
+    ErasedSpan,
     Frame,
-    FrameVersion,
+    FrameRecord,
     MemoryAck,
     Message,
-    RecoverReply,
-    RecoverRequest,
+    Offer,
+    RecordReply,
+    RecordsRequest,
     ReplicaSet,
     Replicate,
     Superseded,
-    VersionsReply,
-    VersionsRequest,
+    Takeover,
+    TakeoverReply,
 )
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Append, Arrival, Note, Remove, Send, Synced
+from micmesh.protocol.wal import CAPACITY_BYTES, WriteAheadLog
 from tests.protocol.bare_link import keys_of
 
-STREAM = 2**52
+T = TypeVar("T")
+
+STREAM = f"{2**52}-hk2x0a1bc2"
 
 
-def version(seq: int, term: int = 1, coded: bytes = b"audio") -> FrameVersion:
-    return FrameVersion(
-        STREAM, seq, 100 + seq, 3, 2, (2, 4), (), False, 50.0, 50.2, bytes(16), coded, term, lsn=seq + 1
-    )
+def record(seq: int, coded: bytes = b"audio") -> FrameRecord:
+    return FrameRecord(STREAM, seq, 100 + seq, 3, 2, (2, 4), (), False, 50.0 + seq, 50.2 + seq, bytes(16), coded)
+
+
+def only(kind: type[T], said: list[Message]) -> list[T]:
+    return [message for message in said if isinstance(message, kind)]
 
 
 class Bench:
@@ -45,6 +54,7 @@ class Bench:
         self.appends: list[Append] = []
         self._keeper.step(0)
         self.now_s = listened_s
+        self._number = 0
 
     def tell(self, *messages: Message) -> list[Message]:
         self.now_s += 0.21
@@ -62,9 +72,12 @@ class Bench:
                 del self.files[effect.file]
         return said
 
-    def replicate(self, *versions: FrameVersion) -> list[Message]:
-        term = versions[0].term
-        return self.tell(replica_set(term), Replicate(term, versions[-1].lsn, tuple((each, 0) for each in versions)))
+    def replica_set(self, term: int, **fields: Any) -> ReplicaSet:
+        self._number += 1
+        return ReplicaSet(term, self._number, (5, 300, 301, 302), **fields)
+
+    def replicate(self, *records: FrameRecord, term: int = 1) -> list[Message]:
+        return self.tell(self.replica_set(term), Replicate(term, records[-1].seq + 1, tuple((it, 0) for it in records)))
 
     def sync(self, ok: bool = True) -> list[Message]:
         append = self.appends.pop(0)
@@ -72,104 +85,113 @@ class Bench:
         self._keeper.synced(Synced(append.token, ok))
         return self.tell()
 
-    def recall(self, term: int, archived: int = 0) -> list[FrameVersion]:
-        versions: list[FrameVersion] = []
-        while True:
-            after = (STREAM, versions[-1].seq) if versions else None
-            (page,) = [
-                it for it in self.tell(RecoverRequest(term, {STREAM: archived}, after)) if isinstance(it, RecoverReply)
-            ]
-            said = self.tell(VersionsRequest(term, tuple(version[:2] for version in page.versions)))
-            versions += [message.version for message in said if isinstance(message, VersionsReply)]
-            if not page.more:
-                return versions
+    def offered(self, term: int, **fields: Any) -> list[int]:
+        offers = only(Offer, self.tell(self.replica_set(term, offer_round=1, **fields)))
+        return [seq for offer in offers for run in offer.frames[STREAM] for seq in range(*run)]
 
-
-def replica_set(term: int, release_before: float = 0) -> ReplicaSet:
-    return ReplicaSet(term, 1, (5, 300, 301, 302), tuple(range(400, 464)), tuple(range(500, 512)), release_before)
+    def fetch(self, seqs: list[int]) -> list[FrameRecord]:
+        return [it.record for it in only(RecordReply, self.tell(RecordsRequest(tuple((STREAM, it) for it in seqs))))]
 
 
 def claims_a_copy(said: list[Message]) -> bool:
-    return any(isinstance(message, DurableAck) and any(message.mask) for message in said)
+    return any(any(ack.mask) for ack in only(DurableAck, said))
 
 
 def test_damage_costs_only_the_record_that_it_hits() -> None:
-    versions = [version(seq) for seq in range(3)]
-    first, second, third = map(wal_records.pack, versions)
+    records = [record(seq) for seq in range(3)]
+    first, second, third = map(wal_records.pack, records)
     for cut in range(len(second)):
-        assert list(wal_records.parse(first + second[:cut] + third)) == [versions[0], versions[2]]
+        assert list(wal_records.parse(first + second[:cut] + third)) == [records[0], records[2]]
     for bit in range(8 * len(second)):
         flipped = (int.from_bytes(second) ^ 1 << bit).to_bytes(len(second))
-        assert list(wal_records.parse(first + flipped + third)) == [versions[0], versions[2]]
+        assert list(wal_records.parse(first + flipped + third)) == [records[0], records[2]]
 
 
-def test_a_version_is_acknowledged_at_once_but_called_durable_only_when_synced() -> None:
+def test_a_frame_is_acknowledged_at_once_but_called_durable_only_when_synced() -> None:
     bench = Bench()
-    said = bench.replicate(version(0))
-    assert MemoryAck(1, 1, 0b1) in said and not claims_a_copy(said + bench.tell())
+    said = bench.replicate(record(0))
+    assert MemoryAck(1, 1, 0b1, announced=1) in said and not claims_a_copy(said + bench.tell())
     assert claims_a_copy(bench.sync())
 
 
 def test_a_failed_write_is_never_acknowledged_and_the_keeper_asks_to_be_relieved() -> None:
     bench = Bench()
-    bench.replicate(version(0))
+    bench.replicate(record(0))
     assert bench.sync(ok=False) == [DurableAck(1, 0, bytes(16), accepts_writes=False)]
 
 
-def test_a_version_whose_audio_was_not_overheard_is_not_acknowledged() -> None:
+def test_a_frame_whose_audio_was_not_overheard_is_not_acknowledged() -> None:
     bench = Bench()
-    marked = [
-        (replace(version(seq), coded=b""), wal_records.audio_hash(coded))
-        for seq, coded in enumerate([b"heard", b"lost"])
-    ]
-    said = bench.tell(replica_set(1), Frame(STREAM, 100, 3, 2, (2, 4), (), b"heard"), Replicate(1, 2, tuple(marked)))
-    assert MemoryAck(1, 2, 0b10) in said
-    assert bench.recall(2) == [version(0, coded=b"heard")]
+    marked = [(record(seq, b""), wal_records.audio_hash(coded)) for seq, coded in enumerate([b"heard", b"lost"])]
+    said = bench.tell(bench.replica_set(1), Frame(7, 100, 3, 2, (2, 4), (), b"heard"), Replicate(1, 2, tuple(marked)))
+    assert MemoryAck(1, 2, 0b10, announced=1) in said
+    assert bench.fetch(bench.offered(2)) == [record(0, coded=b"heard")]
 
 
-def test_a_recall_shuts_out_lower_terms() -> None:
+def test_a_frame_that_has_been_erased_is_neither_written_nor_acknowledged() -> None:
     bench = Bench()
-    bench.replicate(version(0))
-    bench.recall(2)
-    assert not any(isinstance(message, MemoryAck) for message in bench.replicate(version(1)))
+    bench.tell(Erase((ErasedSpan(49.0, 50.5, STREAM),), 60.0))
+    assert MemoryAck(1, 2, 0b01, announced=1) in bench.replicate(record(0), record(1))
+    assert only(DurableAck, bench.sync())[0].mask[0] == 0b01
+    assert [it for data in bench.files.values() for it in wal_records.parse(data)] == [record(1)]
 
 
-def test_a_refusal_cannot_be_taken_for_the_end_of_a_list() -> None:
-    """Gateways share an inbox, so the one that does lead once took this for a keeper that held nothing more."""
+def test_a_replaced_gateway_is_refused_but_its_last_frames_are_kept_and_offered() -> None:
     bench = Bench()
-    bench.recall(3)
-    assert bench.tell(RecoverRequest(2, {})) == [Superseded(3)]
+    bench.replicate(record(0))
+    assert bench.offered(2) == [0]
+    said = bench.tell(Replicate(1, 2, ((record(1), 0),)))
+    assert only(Superseded, said) == [Superseded(2, b"")] and not only(MemoryAck, said)
+    assert bench.offered(2) == [0, 1]
+
+
+def test_a_candidate_is_told_the_last_announcement_once_and_a_lower_one_is_refused() -> None:
+    bench = Bench()
+    bench.tell(last := bench.replica_set(1))
+    assert only(TakeoverReply, bench.tell(Takeover(3, b"", 1, (0, 0)))) == [TakeoverReply(3, True, last)]
+    assert only(TakeoverReply, bench.tell(Takeover(3, b"", 2, last.rank))) == [TakeoverReply(3, True)]
+    assert only(Superseded, bench.tell(Takeover(2, b"", 1, (0, 0)))) == [Superseded(3, b"")]
+
+
+def test_a_leader_that_missed_its_predecessors_last_announcement_is_told_of_it() -> None:
+    bench = Bench()
+    bench.tell(last := bench.replica_set(1))
+    assert only(TakeoverReply, bench.tell(bench.replica_set(2))) == [TakeoverReply(2, True, last)]
 
 
 def test_a_node_that_has_just_booted_listens_before_it_acknowledges() -> None:
-    assert Bench(listened_s=0).replicate(version(0)) == []
+    assert Bench(listened_s=0).replicate(record(0)) == []
 
 
-def test_after_a_reboot_the_standing_versions_come_back_in_pages_that_fit() -> None:
+def test_after_a_reboot_frames_are_offered_until_the_archive_has_them() -> None:
     bench = Bench()
-    versions = [
-        version(seq, coded=bytes(size)) for seq, size in enumerate([1200, 5, 1050, 560, 560, 1200, 0, 1130] * 12)
-    ]
-    revised = replace(versions[3], degraded=True, lsn=200)
-    bench.replicate(*versions[:4], revised, *versions[4:])
+    records = [record(seq, bytes(size)) for seq, size in enumerate([1200, 5, 1050, 560, 560, 1200, 0, 1130] * 12)]
+    bench.replicate(*records)
     bench.sync()
     rebooted = Bench(bench.files)
-    rebooted.tell(replica_set(1))
-    assert rebooted.recall(2, archived=1) == [*versions[1:3], revised, *versions[4:]]
+    assert rebooted.fetch(rebooted.offered(2)) == records
+    rebooted.tell(Archived({STREAM: ((0, 40), (42, 99))}))
+    assert rebooted.offered(2) == rebooted.offered(2) == [40, 41]
+    rebooted.tell(Archived({STREAM: ((0, 99),)}))
+    assert rebooted.offered(2) == [] and len(rebooted.offered(3)) == len(records)
 
 
 def test_nothing_is_let_go_until_the_gateway_says_that_the_archive_has_it() -> None:
     bench = Bench()
-    bench.replicate(version(0))
+    bench.offered(1)
+    bench.replicate(record(0))
     bench.sync()
-    bench.tell(replica_set(1, release_before=50.1))
+    bench.offered(1, release_before=50.1)
+    bench.offered(2, release_before=50.3)  # another gateway's word is only for its own frames
     assert bench.files
-    bench.tell(replica_set(1, release_before=50.3))
+    bench.tell(Archived({STREAM: ((0, 1),)}))
+    bench.offered(2, release_before=50.3)
     assert not bench.files
 
 
-def test_a_full_wal_refuses_rather_than_forgets() -> None:
-    wal = WriteAheadLog(Link(5, keys_of(5), Random(1)), {})
-    taken = sum(wal.put(version(seq, coded=bytes(60_000))) for seq in range(CAPACITY_BYTES // 50_000))
+def test_a_full_wal_refuses_rather_than_forgets_but_has_room_for_rescued_frames() -> None:
+    wal = WriteAheadLog(Link(5, keys_of(5), Random(1)), {}, 0.15)
+    taken = sum(wal.put(record(seq, coded=bytes(60_000))) for seq in range(CAPACITY_BYTES // 50_000))
     assert taken * 60_000 < CAPACITY_BYTES + 60_000 and not wal.is_healthy(0)
-    assert [each.seq for each in wal.recover(RecoverRequest(9, {}))] == list(range(taken))
+    assert wal.held() == {STREAM: set(range(taken))}
+    assert wal.put(replace(record(0), stream="1-a"), is_rescued=True)

@@ -4,11 +4,12 @@ import math
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.dsp.codec import MAX_BYTES
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Echo, FrameVersion, Message, ReplicaSet, Replicate, Signal, TimeRequest, Topic
+from micmesh.protocol.messages import Echo, FrameRecord, Message, ReplicaSet, Replicate, Signal, TimeRequest, Topic
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security.anti_replay import ReplayFilter
 from micmesh.protocol.security.keyring import Keyring
@@ -131,12 +132,17 @@ def test_an_authentic_message_with_an_absurd_field_is_refused(message: Message) 
     assert not hears(booted(2), seal(booted(1), message))
 
 
-def test_the_largest_version_can_be_replicated_just_after_the_keepers_have_changed() -> None:
+def test_the_largest_record_can_be_replicated_just_after_the_keepers_have_changed() -> None:
     gateway = booted(GATEWAY_ID)
     for keepers in ((1, 2, 3, 4), (5, 6, 7, 8)):
         seal(gateway, ReplicaSet(1, 1, keepers, (), (), 0.0))
-    labels = 2**40, 10**5, 10**7, 2**40, 5, tuple(range(6)), tuple(range(18))
-    version = FrameVersion(*labels, False, 2e9, 2e9, bytes(16), bytes(MAX_BYTES), 2**51, 10**6, stamp=bytes(8))
-    gateway.send(Topic.REPLICATION, Replicate(2**51, 10**6, ((version, 0),)))
-    (send,) = gateway.flush()
-    assert isinstance(send, Send) and hears(booted(8), send.datagram) and not hears(booted(1), send.datagram)
+    stream = f"{2**48}-hk2x0a1bc2-999"
+    labels = stream, 10**5, 10**7, 2**51, 5, tuple(range(6)), tuple(range(40))
+    record = FrameRecord(*labels, False, 2e9, 2e9, bytes(16), bytes(MAX_BYTES), stamp=bytes(4))
+    first = replace(
+        record, seq=0, nodes=(5,), borrowed=(), follows=(stream, 10**5)
+    )  # a stream opens with one microphone
+    for each in (record, first):
+        gateway.send(Topic.REPLICATION, Replicate(2**51, 10**6, ((each, 0),)))
+        (send,) = gateway.flush()
+        assert isinstance(send, Send) and hears(booted(8), send.datagram) and not hears(booted(1), send.datagram)

@@ -17,7 +17,7 @@ from micmesh.archive.servers import ServerAddress, server_command
 from micmesh.archive.spans import Span, Verdict, verify
 from micmesh.archive.stores import Servers
 from micmesh.commands.cli import main
-from micmesh.events import Event, Frame
+from micmesh.events import Frame
 from micmesh.proxy.meetings import Meeting, Talker
 from tests.archive.test_archivist import store
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
@@ -61,7 +61,7 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
 
     with subprocess.Popen(server_command(address, tmp_path / "nats"), stderr=subprocess.DEVNULL) as server:
         try:
-            store(address.url, "aspen", room.archive)
+            store(address.url, "aspen", room.requests)
             assert asyncio.run(story()) == [0, 2, 0, 0]
         finally:
             server.kill()
@@ -82,9 +82,9 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
 class Interrupted(ScriptedRoom):
     """Stream 701's talker speaks only from 2.56 s to 3.84 s, over 702's."""
 
-    def _note(self, event: Event) -> None:
-        rests = isinstance(event, Frame) and event.stream == "701" and not 40 <= event.seq < 60
-        super()._note(msgspec.structs.replace(event, active=0.0) if rests else event)
+    def _next_frame(self, stream: str, degraded: bool) -> Frame:
+        frame = super()._next_frame(stream, degraded)
+        return msgspec.structs.replace(frame, active=0.0) if stream == "701" and not 40 <= frame.seq < 60 else frame
 
 
 @contextmanager
@@ -105,7 +105,7 @@ def archived_meeting(folder: Path) -> Iterator[dict[str, Any]]:
     (folder / "state/meetings/b0a2d.json").write_bytes(msgspec.json.encode(board))
     with subprocess.Popen(server_command(address, folder / "nats"), stderr=subprocess.DEVNULL) as server:
         try:
-            store(address.url, "aspen", room.archive)
+            store(address.url, "aspen", room.requests)
             recogniser = "tests.proxy.recognisers:Stopwatch"
             yield {
                 "state": folder / "state",

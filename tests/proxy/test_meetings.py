@@ -180,8 +180,8 @@ def test_an_erasure_waits_for_the_archive_even_across_a_restart(archive: Archive
         whole = Tombstone(meeting["opened_at"], meeting["closed_at"])
         assert archive.tombstones == [
             replace(whole, stop=whole.start + 0.001),
-            replace(whole, stream=701),
-            replace(whole, stream=703),
+            replace(whole, stream="701"),
+            replace(whole, stream="703"),
         ]
         assert not any(b"Ada" in path.read_bytes() for path in tmp_path.rglob("*.json*"))
 

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from micmesh import events
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import Groups, Saved
@@ -19,12 +20,11 @@ from micmesh.protocol.messages import (
     Message,
     Outdated,
     RateCorrection,
-    RecoverReply,
-    RecoverRequest,
     ReplicaSet,
     Signal,
     SignalsRequest,
     Superseded,
+    TakeoverReply,
     TimeRequest,
     Topic,
     inbox_topic,
@@ -117,15 +117,18 @@ def test_a_node_cannot_make_up_what_the_last_gateway_left_with_it(thief: Thief) 
     room, keeper = thief.room, thief.node._keeper
     genuine, gateway = keeper._replica_set, thief.room.gateway.link.keys
     assert genuine
-    last = room.node(genuine.keepers[0])._keeper._wal.recover(RecoverRequest(TOP, {}))[-1]
+    wal = room.node(genuine.keepers[0])._keeper._wal
+    last = next(wal.get(stream, max(seqs)) for stream, seqs in wal.held().items())
+    assert last
     for ahead in range(1, 16):
         place = {"seq": last.seq + ahead, "slot": last.slot + ahead, "captured_at": last.captured_at + ahead * SLOT_S}
-        keeper._wal.put(replace(last, **place, lsn=2**40, digest=b"", coded=TONE))
+        keeper._wal.put(replace(last, **place, coded=TONE))
     room.strike(do="kill", target="gateway", for_s=0.1)
     room.run(3)
     assert room.recovery_s(room.now - 1.5) < 0.5 and max(abs(frame.waveform).max() for frame, _ in room.frames) < 0.5
+    assert max(abs(it.waveform).max() for it in room.archived() if isinstance(it, events.Frame)) < 0.5
     for replica_set in (genuine, replace(genuine, keepers=(thief.me,))):
-        reply = Heard(thief.me, RecoverReply(1, None, replica_set, (), False, False), 0)
+        reply = Heard(thief.me, TakeoverReply(1, True, replica_set), 0)
         assert is_credible(reply, thief.node._plans, gateway) == (replica_set is genuine)
 
 
@@ -143,7 +146,7 @@ def answer_every_takeover(thief: Thief) -> None:
     for _ in range(30):
         thief.room.run(0.05)
         if GATEWAY_ID in thief.room.world.processes:
-            thief.say(inbox_topic(GATEWAY_ID), Superseded(TOP))
+            thief.say(inbox_topic(GATEWAY_ID), Superseded(TOP, bytes(4)))
 
 
 def correct_the_rate(thief: Thief) -> None:

@@ -1,6 +1,5 @@
 """A whole room with stubbed sound, and the status that its gateway would serve."""
 
-from micmesh.archive.log import Tail
 from micmesh.events import Event, Frame
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
@@ -19,7 +18,7 @@ class WatchedRoom(StubbedRoom):
     def watch(self) -> None:
         """Again after each restart of the gateway."""
         self._recent = Recent()
-        self._recent.open(Tail(), self.now)
+        self._recent.open(self.now)
         self._monitor = Monitor("stubbed", self.gateway.link, self._recent, self.gateway.alarms)
         self.gateway.observers.append(self._monitor.receive)
 

@@ -1,60 +1,53 @@
-"""A copy of a room's log in a file, which is how a run's archive outlives its servers."""
+"""A copy of a room's history in a file, which is how a run's archive outlives its servers."""
 
-import asyncio
 import struct
-import time
-from collections.abc import Iterable, Iterator, Sequence
+import zlib
+from collections.abc import AsyncIterable, Iterable, Iterator
 from pathlib import Path
 
-from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
-from micmesh.archive.log import Batch, pack, unpack
+import msgspec
+
+from micmesh.archive.history import Page
+from micmesh.archive.replica import QUORUM_LOG, OtherFormatError
 from micmesh.events import Event
 
+SUFFIX = ".pages"
+OLD_SUFFIX = ".batches"
 _LENGTH = struct.Struct(">I")
 
 
-def write_copy(folder: Path, room: str, batches: Iterable[Batch]) -> None:
+def write_copy(folder: Path, room: str, pages: Iterable[Page]) -> None:
     folder.mkdir(parents=True, exist_ok=True)
-    with _path(folder, room).open("wb") as file:
-        file.writelines(map(_framed, batches))
+    with (folder / f"{room}{SUFFIX}").open("wb") as file:
+        file.writelines(map(_framed, pages))
 
 
-async def read_back(
-    urls: Sequence[str], room: str, folder: Path, token: str | None = None, patience_s: float = 30
-) -> None:
-    """Copies what the servers hold, over a connection of its own. Raises ArchiveUnreachableError."""
-    archive = RoomArchive(urls, room, token)
-    give_up_at_s = time.monotonic() + patience_s
+async def download_copy(folder: Path, room: str, pages: AsyncIterable[Page]) -> None:
     folder.mkdir(parents=True, exist_ok=True)
-    while True:
-        try:
-            with _path(folder, room).open("wb") as file:
-                async for batch in archive.batches():
-                    file.write(_framed(batch))
-            return await archive.close()
-        except ArchiveUnreachableError:
-            if time.monotonic() > give_up_at_s:
-                raise
-            await asyncio.sleep(0.3)
+    with (folder / f"{room}{SUFFIX}").open("wb") as file:
+        async for page in pages:
+            file.write(_framed(page))
 
 
 def read_copy(folder: Path, room: str) -> Iterator[Event]:
-    """Every stored event in order; none if there is no copy. Raises ValueError at a damaged batch."""
-    return (event for batch in read_batches(folder, room) for event in batch.events)
+    """Every stored event in order; none if there is no copy. Raises ValueError at a damaged page."""
+    return (event for page in read_pages(folder, room) for event in page.events)
 
 
-def read_batches(folder: Path, room: str) -> Iterator[Batch]:
-    if not _path(folder, room).exists():
+def read_pages(folder: Path, room: str) -> Iterator[Page]:
+    if (old := folder / f"{room}{OLD_SUFFIX}").exists():
+        raise OtherFormatError.of(str(old), QUORUM_LOG)
+    if not (path := folder / f"{room}{SUFFIX}").exists():
         return
-    with _path(folder, room).open("rb") as file:
+    with path.open("rb") as file:
         while len(header := file.read(_LENGTH.size)) == _LENGTH.size:
-            yield unpack(file.read(_LENGTH.unpack(header)[0]))
+            try:
+                yield msgspec.msgpack.decode(zlib.decompress(file.read(_LENGTH.unpack(header)[0])), type=Page)
+            except (zlib.error, msgspec.DecodeError) as error:
+                raise ValueError(f"a damaged page: {error}") from error
 
 
-def _path(folder: Path, room: str) -> Path:
-    return folder / f"{room}.batches"
-
-
-def _framed(batch: Batch) -> bytes:
-    packed = pack(batch)
+def _framed(page: Page) -> bytes:
+    """Compressed mostly for the sake of zlib's checksum."""
+    packed = zlib.compress(msgspec.msgpack.encode(page), 1)
     return _LENGTH.pack(len(packed)) + packed

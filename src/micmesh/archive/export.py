@@ -1,6 +1,7 @@
 """A span of a room as files for other tools: one FLAC a stream and a mixdown, all aligned, with RTTM and provenance.
 
-A talker who had several streams also gets one file with all of them.
+A talker who had several streams also gets one file with all of them. In that file and the mixdown, what a takeover
+repeated is heard once.
 """
 
 import json
@@ -21,6 +22,7 @@ from micmesh.archive.spans import Span, is_as_saved, stamp
 from micmesh.common import InputError
 from micmesh.events import RATE_HZ, Frame, Saved, Talkers, labels
 from micmesh.gate import Gate
+from micmesh.stitching import Stitcher
 
 _CHUNK = 10 * RATE_HZ
 _SLIP = RATE_HZ // 50  # room time drifts against Unix time; a stream is put right at 20 ms, or 10 in a silence
@@ -42,6 +44,7 @@ class _Track:
     def __init__(self, path: Path) -> None:
         self._file = soundfile.SoundFile(path, "w", RATE_HZ, 1, "PCM_16")
         self.length = 0
+        self.repeats: list[range] = []  # samples whose moment another stream of its talker's has too
         self._last_seq: int | None = None
 
     def add(self, frame: Frame, due: int, limit: int) -> int:
@@ -84,12 +87,14 @@ async def export(
     except OSError as error:
         raise InputError(f"cannot write {out} ({error.strerror}); choose another folder") from None
     try:
-        verified = _verified(frames, transcript)
-        streams, length = await _write_tracks(span, _gated(verified) if gated else verified, draft)
+        verified = _verified(frames, transcript, Stitcher(talkers.takeovers))
+        muted = _gated(verified) if gated else verified
+        tracks, length = await _write_tracks(span, muted, Stitcher(talkers.takeovers), draft)
+        streams = list(tracks)
         if streams:
-            _write_mix(streams, length, draft / "mixdown.flac")
+            _write_mix(tracks, length, draft / "mixdown.flac")
             for talker in {talkers.of(stream) for stream in streams}:
-                if len(own := [stream for stream in streams if talkers.of(stream) == talker]) > 1:
+                if len(own := {stream: it for stream, it in tracks.items() if talkers.of(stream) == talker}) > 1:
                     _write_mix(own, length, draft / f"talker-{talker}.flac")
             speakers = {stream: re.sub(r"\s+", "_", talkers.name_of(stream, names)) for stream in streams}
             _write_rttm(room, speakers, draft)
@@ -110,13 +115,13 @@ async def export(
 
 
 async def _verified(
-    frames: AsyncIterator[tuple[Frame, Saved | None]], transcript: Transcriber | None
+    frames: AsyncIterator[tuple[Frame, Saved | None]], transcript: Transcriber | None, stitcher: Stitcher
 ) -> AsyncIterator[tuple[Frame, Saved]]:
     async for frame, saved in frames:
         if saved is None or not is_as_saved(frame, saved):
             raise InputError(f"frame {frame.stream}:{frame.seq} is not as it was saved; run `micmesh archive verify`")
-        if transcript:
-            transcript.receive(frame)
+        if transcript and isinstance(stitched := stitcher.push(frame), Frame):
+            transcript.receive(stitched)
         yield frame, saved
 
 
@@ -131,7 +136,9 @@ async def _gated(frames: AsyncIterator[tuple[Frame, Saved]]) -> AsyncIterator[tu
             yield muted, held[muted.stream].popleft()
 
 
-async def _write_tracks(span: Span, frames: AsyncIterator[tuple[Frame, Saved]], folder: Path) -> tuple[list[str], int]:
+async def _write_tracks(
+    span: Span, frames: AsyncIterator[tuple[Frame, Saved]], stitcher: Stitcher, folder: Path
+) -> tuple[dict[str, _Track], int]:
     limit = round((span.stop - span.start) * RATE_HZ)
     tracks: dict[str, _Track] = {}
     with ExitStack() as files, (folder / "provenance.jsonl").open("wb") as provenance:
@@ -141,20 +148,26 @@ async def _write_tracks(span: Span, frames: AsyncIterator[tuple[Frame, Saved]], 
                 files.callback(tracks[frame.stream].close)
             written = tracks[frame.stream].length
             at = tracks[frame.stream].add(frame, round((frame.captured_at - span.start) * RATE_HZ), limit)
+            if stitcher.push(frame) is None:
+                tracks[frame.stream].repeats.append(range(max(at, written), tracks[frame.stream].length))
             place = {"first_sample": at, "trimmed": max(written - at, 0)}
             extra = json.dumps({"saved_on": saved.on, **place}, separators=(",", ":"))
             provenance.write(labels(frame)[:-1] + b"," + extra[1:].encode() + b"\n")
         length = max((track.length for track in tracks.values()), default=0)
         for track in tracks.values():
             track.pad(length)
-    return list(tracks) if length else [], length
+    return tracks if length else {}, length
 
 
-def _write_mix(streams: list[str], length: int, path: Path) -> None:
+def _write_mix(tracks: Mapping[str, _Track], length: int, path: Path) -> None:
     with ExitStack() as files, soundfile.SoundFile(path, "w", RATE_HZ, 1, "PCM_16") as mix:
-        tracks = [files.enter_context(soundfile.SoundFile(path.with_stem(stream))) for stream in streams]
-        for _ in range(0, length, _CHUNK):
-            total = np.sum([track.read(_CHUNK, "int16") for track in tracks], axis=0, dtype=np.int32)
+        sources = [files.enter_context(soundfile.SoundFile(path.with_stem(stream))) for stream in tracks]
+        for start in range(0, length, _CHUNK):
+            chunks = [source.read(_CHUNK, "int16") for source in sources]
+            for chunk, track in zip(chunks, tracks.values(), strict=True):
+                for repeat in track.repeats:
+                    chunk[max(repeat.start - start, 0) : max(repeat.stop - start, 0)] = 0
+            total = np.sum(chunks, axis=0, dtype=np.int32)
             mix.write(total.clip(-32768, 32767).astype(np.int16))
 
 

@@ -1,76 +1,184 @@
-"""The log as readers get it: batches in order, with a `gap` wherever frames were deleted, have expired or are lost."""
+"""The archive as readers get it: a page at a time, with every event once, each stream in order, and gaps in holes."""
 
 import math
-from collections.abc import AsyncGenerator, Iterator, Mapping
-from typing import Literal
+from collections.abc import AsyncGenerator, Callable, Collection, Iterable, Sequence
 
-from msgspec.structs import replace
+from msgspec import Struct
 
-from micmesh.archive.entry import PAGE, Entry, position_of
-from micmesh.archive.log import Batch, Extent
-from micmesh.archive.pages import find_page, read_page, require_lost
-from micmesh.archive.quorum import QuorumLog
-from micmesh.events import End, Event, Frame, Gap
+from micmesh.archive.collation import Collator
+from micmesh.archive.mending import mend
+from micmesh.archive.segment import LAST_PAGE, PAGE_S, PAGES_A_DAY, Label, Segment, filed, page_of, redacted
+from micmesh.archive.summary import FRAME_S, Extent, Record, Summary
+from micmesh.archive.union import ArchiveUnreachableError, Copy, Listing, Union, by_name
+from micmesh.events import Event, Frame, Gap, Saved
 
-
-async def read_history(
-    log: QuorumLog, room: str, since: float = -math.inf, after: int = 0
-) -> AsyncGenerator[tuple[int, Batch], None]:
-    """Numbered, from the last batch before a Unix time, or beyond a position. Raises ArchiveUnreachableError."""
-    await log.settle()
-    first_page = after // PAGE if after else await find_page(log, since)
-    extents: Mapping[str, Extent] | None = None
-    held: tuple[int, Batch] | None = None  # until it is known to be the last one before `since`
-    async for entry in _entries(log, first_page):
-        batch = entry.redacted(log.tombstones).batch()
-        if extents is not None:
-            batch = _with_gaps(room, batch, extents, "damaged")
-        elif entry.position > 1 and entry.at >= since:
-            batch = _with_gaps(room, batch, {}, "expired" if log.retention else "damaged")
-        extents = batch.streams
-        if held and entry.at >= since:
-            yield held
-        held = (entry.position, batch) if entry.position > after else None
-        if held and entry.at >= since:
-            yield held
-            held = None
-    if held:
-        yield held
+_UNSUMMARISED_PAGES = 2  # the last ones, which may hold what no summary has
+_PAGES_SEARCHED = 40  # for a summary; only pages that hold nothing but recovered frames have none
+_SUMMARIES_MERGED = 3  # two gateways may have been writing at once
 
 
-async def _entries(log: QuorumLog, number: int) -> AsyncGenerator[Entry, None]:
-    """Until the head has been reached, however far it moves meanwhile."""
-    reached = 0
-    while reached < position_of(log.head):
-        page = await read_page(log, number)
-        for position in page.positions:
-            if position > reached and position in page.entries:
-                reached = position
-                yield page.entries[position]
-            elif position > reached and (reached or not log.retention):
-                require_lost(log, page, position)
-        if reached == position_of(log.head):
-            await log.settle()
-        number = page.positions.stop // PAGE
+class Page(Struct, frozen=True):
+    """The frames that were captured in 15 s, and the other events that were published then."""
+
+    start: float  # Unix time
+    records: tuple[Record, ...]  # in the order of their publication, but with each `saved` right after its frame
+    summary: Summary = Summary()  # of the room up to the page's end
+
+    @property
+    def events(self) -> list[Event]:
+        return [event for _, event in self.records]
 
 
-def _with_gaps(room: str, batch: Batch, before: Mapping[str, Extent], why: Literal["expired", "damaged"]) -> Batch:
-    missing = tuple(_missing(room, batch, before, why))
-    return replace(batch, events=missing + batch.events) if missing else batch
+class History:
+    """One reading, from a Unix time to the present."""
+
+    def __init__(self, union: Union, room: str, since: float = -math.inf, *, mends: bool = False) -> None:
+        """With `mends`, whatever it reads is on two servers first, so that a gateway may pass its `saved` on."""
+        self._mends = mends
+        self._union = union
+        self._since = since - FRAME_S
+        self._next_page = page_of(self._since)
+        self._collator = Collator(room, since)
+        self._summary = Summary()
+
+    async def pages(self) -> AsyncGenerator[Page, None]:
+        """Raises ArchiveUnreachableError. If it is called again after that, it goes on where it was."""
+        await self._union.look()
+        while True:
+            # The newest page may still grow, so it is read only when a fresh listing shows no other.
+            newest, is_alone = None, True
+            async for number in self._union.pages(self._next_page, LAST_PAGE):
+                if newest is not None:
+                    is_alone = False
+                    yield await self._read(newest)
+                newest = number
+            if is_alone:
+                break
+        if newest is not None:
+            yield await self._read(newest)
+        self._require_sure(self._next_page, self._union.views, 1)
+
+    async def _read(self, number: int) -> Page:
+        await self._union.look_if_due()
+        since = self._since
+        records, summary = await self._records(number, lambda label: label.latest > since, sure_servers=1)
+        summary = self._summary.merged(summary).after(event for _, event in records)
+        ordered, collator = self._collator.collate(records, summary, number, self._union.tombstones)
+        if holes := [(at, it) for at, it in ordered if isinstance(it, Gap) and it.why == "damaged"]:
+            records += await self._search(holes, number)
+            ordered, collator = self._collator.collate(records, summary, number, self._union.tombstones)
+        self._summary, self._collator, self._next_page = summary, collator, number + 1
+        return Page(number * PAGE_S, tuple(ordered), summary)
+
+    async def _search(self, holes: Sequence[tuple[float, Gap]], last_page: int) -> list[Record]:
+        """Looks once more, and on every server that could have them, before frames are said to be lost."""
+        union, streams, found = self._union, {gap.stream for _, gap in holes}, list[Record]()
+        first_page = page_of(min(at - Extent.up_to(gap.last, at).doubt_s(gap.first) for at, gap in holes))
+        for day in range(first_page // PAGES_A_DAY, last_page // PAGES_A_DAY + 1):
+            counts = await union.counts(day)
+            await self._confirm_sure(first_page, counts, union.majority)
+            for page in sorted(it for it in set[int]().union(*counts.values()) if first_page <= it <= last_page):
+                records, _ = await self._records(page, lambda label: label.has_any_of(streams), union.majority)
+                found += [record for record in records if any(_lies_in(gap, record[1]) for _, gap in holes)]
+        return found
+
+    async def _records(
+        self, number: int, is_wanted: Callable[[Label], bool], sure_servers: int
+    ) -> tuple[list[Record], Summary]:
+        union = self._union
+        segments, listing = await _segments(union, number, lambda labels: filter(is_wanted, labels))
+        await self._confirm_sure(number, listing, sure_servers)
+        if self._mends:
+            await _replicate(union, number, segments, listing)
+        records, summary, tombstones = list[Record](), Summary(), union.tombstones_in(number)
+        for segment in segments:
+            contents = segment.contents()
+            kept = [record for at, record in filed(contents.records) if at > self._since]
+            records += redacted(kept, [it for it in tombstones if segment.label.is_near(it)])
+            summary = summary.merged(contents.summary) if contents.summary else summary
+        return records, summary
+
+    async def _confirm_sure(self, page: int, answered: Collection[int], servers: int) -> None:
+        """Looks at the servers again first, since one may have restarted just before it answered."""
+        if len(answered) < len(self._union.replicas):
+            before = dict(self._union.views)
+            await self._union.look()
+            steady = [it for it, view in self._union.views.items() if it in before and before[it].boot == view.boot]
+            self._require_sure(page, [server for server in answered if server in steady], servers)
+
+    def _require_sure(self, page: int, answered: Collection[int], servers: int) -> None:
+        """While a server is silent, that many of the others must be sure of the page.
+
+        And a gateway must have told both of them the rules since they restarted, or they may have forgotten a deletion.
+        """
+        union, sure = self._union, self._union.sure_servers
+        is_known = sure(page, answered) >= servers and sure(LAST_PAGE, answered) >= union.majority
+        if len(answered) < len(union.replicas) and not is_known:
+            raise ArchiveUnreachableError("an archive server is silent, and may have what the others have lost")
 
 
-def _missing(
-    room: str, batch: Batch, before: Mapping[str, Extent], why: Literal["expired", "damaged"]
-) -> Iterator[Event]:
-    """Each batch says how long every stream is, so the next one after a hole shows what the hole held."""
-    firsts: dict[str, int] = {}
-    for event in batch.events:
-        if isinstance(event, Frame | Gap):
-            firsts.setdefault(event.stream, event.seq if isinstance(event, Frame) else event.first)
-    ends = {event.stream for event in batch.events if isinstance(event, End)}
-    for stream, extent in batch.streams.items():
-        known = before.get(stream, Extent(0.0, 0, False))
-        if (resumes := firsts.get(stream, extent.frames)) > known.frames:
-            yield Gap(room, stream, known.frames, resumes - 1, why)
-        if extent.ended and not known.ended and stream not in ends:
-            yield End(room, stream, extent.frames - 1)
+def _lies_in(hole: Gap, event: Event) -> bool:
+    if not isinstance(event, Frame | Saved | Gap) or event.stream != hole.stream:
+        return False
+    return hole.first <= (event.first if isinstance(event, Gap) else event.seq) <= hole.last
+
+
+def _is_stored(union: Union, copies: Iterable[Copy]) -> bool:
+    return len({copy.server for copy in copies}) >= union.majority
+
+
+async def _replicate(union: Union, page: int, segments: Sequence[Segment], listing: Listing) -> None:
+    """Makes sure that each of those segments is on a majority of the servers."""
+    named = by_name(listing)
+    if any(not _is_stored(union, named.get(it.label.name, [])) for it in segments):
+        mended = await mend(union, page, deep=False, spares=segments)
+        if len(mended.servers) < union.majority:
+            raise ArchiveUnreachableError("too few archive servers take repairs")
+
+
+def summary_of(labels: Iterable[Label]) -> Summary:
+    runs = sorted((run for label in labels for run in label.settled), key=lambda run: run.last)
+    return Summary({run.stream: Extent.up_to(run.last, run.reached_at) for run in runs})
+
+
+async def read_summary(union: Union) -> Summary:
+    """Of the room as it is now. It reads the labels of the last pages, and hardly any audio."""
+    summary = await read_summary_at(union, math.inf)
+    for number in sorted([page async for page in union.last_pages(_UNSUMMARISED_PAGES)]):
+        segments, listing = await _segments(union, number, lambda labels: (it for it in labels if it.has_notices))
+        # A lone copy may be of a write that never finished, and a summary must not make its absence look like a hole.
+        labels = (copies[0].label for copies in by_name(listing).values() if _is_stored(union, copies))
+        summary = summary.merged(summary_of(labels))
+        summary = summary.after(event for segment in segments for _, event in segment.contents().records)
+    return summary
+
+
+async def read_summary_at(union: Union, at: float) -> Summary:
+    """Of what gateways had said was saved a few seconds before a Unix time."""
+
+    def choose(labels: Iterable[Label]) -> list[Label]:
+        summaries = (label for label in labels if label.has_summary and label.latest <= at)
+        return sorted(summaries, key=lambda label: label.latest)[-_SUMMARIES_MERGED:]
+
+    summary = Summary()
+    async for number in union.last_pages(_PAGES_SEARCHED, page_of(at)):
+        segments, _ = await _segments(union, number, choose)
+        for segment in segments:
+            summary = summary.merged(segment.contents().summary or Summary())
+        if segments:
+            break
+    return summary
+
+
+async def _segments(
+    union: Union, page: int, choose: Callable[[Iterable[Label]], Iterable[Label]]
+) -> tuple[list[Segment], Listing]:
+    """One good copy of each chosen segment of a page."""
+    found: dict[bytes, Segment | None] = {}
+    for _ in range(2):  # a copy that is gone may just have been replaced by one that is erased further
+        named = by_name(listing := await union.listing(page))
+        for label in choose(copies[0].label for copies in named.values()):
+            found[label.name] = found.get(label.name) or await union.fetch_any(named[label.name])
+        if all(found.values()):
+            break
+    return sorted(filter(None, found.values()), key=lambda it: (it.label.latest, it.label.name)), listing

@@ -1,70 +1,73 @@
-"""One room's log on the archive's NATS JetStream servers."""
+"""One room's archive on the venue's NATS JetStream servers."""
 
 import asyncio
-import contextlib
 import math
 import time
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
+from typing import Any, TypeVar
 
-from micmesh.archive.entry import PAGE
-from micmesh.archive.history import read_history
-from micmesh.archive.log import AppendRequest, Batch, LogHead, NoAnswer, Tail
-from micmesh.archive.nats_replica import TIMEOUT_S, NatsReplica
-from micmesh.archive.pages import read_page
-from micmesh.archive.quorum import ArchiveUnreachableError, QuorumLog
+from micmesh.archive.history import History, Page, read_summary_at
+from micmesh.archive.nats_replica import NatsReplica
+from micmesh.archive.summary import Summary
+from micmesh.archive.union import Union
+from micmesh.archive.writer import Writer
 
-__all__ = ["REPLICAS", "ArchiveUnreachableError", "RoomArchive"]
+T = TypeVar("T")
 
 REPLICAS = 3
 _STRAGGLER_S = 0.15  # at first use, how long the last server is waited for once a majority has connected
 
 
 class RoomArchive:
-    """Connects when first used. Use it from one task at a time."""
+    """Connects when first used. Tasks may share it."""
 
     def __init__(
         self, urls: Sequence[str], room: str, token: str | None = None, unix_s: Callable[[], float] = time.time
     ) -> None:
-        self.replicas = [NatsReplica(url, room, token) for url in sorted(set(urls))]  # one order for all writers
-        self.log = QuorumLog(self.replicas, asyncio.gather, unix_s)
+        self.replicas = [NatsReplica(url, room, token) for url in sorted(set(urls))]
+        self.union = Union(self.replicas, self.gather, unix_s)
+        self.writer = Writer(self.union)
         self._room = room
         self._is_first_use = True
+        self._calls: set[asyncio.Future[Any]] = set()
 
-    async def exchange(self, request: AppendRequest) -> LogHead | NoAnswer:
-        """Never raises, and answers within a few seconds."""
-        await self.connect()
-        return await self.log.exchange(request)
+    @property
+    def steady_since(self) -> float:
+        """When a server last came back, or infinity while too few answer."""
+        return self.union.returned_at if len(self.union.views) >= self.union.majority else math.inf
 
-    async def batches(self, since: float | None = None) -> AsyncGenerator[Batch, None]:
-        """From the last batch before a Unix time, until the end is reached. Raises ArchiveUnreachableError."""
-        await self.connect()
-        async for _, batch in read_history(self.log, self._room, -math.inf if since is None else since):
-            yield batch
+    def pages_since(self, since: float) -> AsyncGenerator[Page, None]:
+        """From a Unix time to the present. Raises ArchiveUnreachableError."""
+        return History(self.union, self._room, since, mends=True).pages()
 
-    async def tail(self, head: LogHead, count: int) -> Tail:
-        """The last `count` batches up to the head just exchanged, or as many as come within one timeout. Never raises.
+    async def summary_at(self, at: float) -> Summary:
+        """Raises ArchiveUnreachableError."""
+        return await read_summary_at(self.union, at)
 
-        They only spare clients a visit to the archive, so neither a slow link nor a damaged batch is waited for.
-        """
-        if head.batch is None:
-            return Tail()
-        batches, page = [head.batch], None
-        with contextlib.suppress(ArchiveUnreachableError, TimeoutError, KeyError):
-            async with asyncio.timeout(TIMEOUT_S):
-                for position in range(head.position - 1, max(head.position - count, 1) - 1, -1):
-                    if page is None or position not in page.positions:
-                        page = await read_page(self.log, position // PAGE)
-                    batches.insert(0, page.entries[position].redacted(head.tombstones).batch())
-        return Tail(batches) if len(batches) == head.position <= count else Tail(batches[1:], before=batches[0])
+    async def aclose(self) -> None:
+        """Lets the slowest server finish its writes first."""
+        await asyncio.gather(*self._calls, return_exceptions=True)
+        await asyncio.gather(*(replica.close() for replica in self.replicas))
 
-    async def connect(self) -> None:
+    async def gather(self, calls: Mapping[int, Awaitable[T]], enough: float) -> Mapping[int, T]:
+        tasks = {server: asyncio.ensure_future(self._when_connected(call)) for server, call in calls.items()}
+        for task in tasks.values():
+            self._calls.add(task)
+            task.add_done_callback(self._calls.discard)
+        while True:
+            answers = {server: task.result() for server, task in tasks.items() if task.done()}
+            if len(answers) == len(tasks) or sum(map(bool, answers.values())) >= enough:
+                return answers
+            await asyncio.wait(
+                [task for task in tasks.values() if not task.done()], return_when=asyncio.FIRST_COMPLETED
+            )
+
+    async def _when_connected(self, call: Awaitable[T]) -> T:
         """Waits for a majority of the servers, or until every attempt has failed."""
-        dialling = {attempt for replica in self.replicas if (attempt := replica.dial())}
-        while dialling and 2 * sum(replica.is_connected for replica in self.replicas) <= len(self.replicas):
+        dialling, is_first_use = {it for replica in self.replicas if (it := replica.dial())}, self._is_first_use
+        while dialling and sum(replica.is_connected for replica in self.replicas) < self.union.majority:
             _, dialling = await asyncio.wait(dialling, return_when=asyncio.FIRST_COMPLETED)
-        if dialling and self._is_first_use:
+        if dialling and is_first_use:
             await asyncio.wait(dialling, timeout=_STRAGGLER_S)
         self._is_first_use = False
-
-    async def close(self) -> None:
-        await asyncio.gather(*(replica.close() for replica in self.replicas))
+        return await call

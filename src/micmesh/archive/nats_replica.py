@@ -1,32 +1,39 @@
-"""A replica on one NATS JetStream server, as three streams: the appended entries, repaired copies, and the state."""
+"""A replica on one NATS JetStream server.
+
+One stream has the segments, with a subject for each page and the label in a header. Another has the notes: the state,
+the deletions, and a subject for each day.
+"""
 
 import asyncio
+import base64
 import contextlib
-import dataclasses
 import logging
 import math
 import re
-from collections.abc import Awaitable, Callable
+import uuid
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, TypeVar
 
 import msgspec
 import nats
 from nats.aio.client import Client
 from nats.js import JetStreamContext, api
-from nats.js.errors import APIError, NotFoundError
+from nats.js.errors import APIError, NoStreamResponseError, NotFoundError
 
-from micmesh.archive.entry import PAGE, Entry
-from micmesh.archive.replica import Handle, ReplicaState, View
+from micmesh.archive.replica import FORMAT, QUORUM_LOG, Handle, OtherFormatError, State, View
+from micmesh.archive.segment import PAGES_A_DAY, Label, Segment
 from micmesh.archive.servers import login
 
 T = TypeVar("T")
 
 _PREFIX = "micmesh-"
+_LABEL = "Micmesh-Label"
+_LATE_COPIES = 64  # that may be added to a page while it is being listed
 TIMEOUT_S = 1.5
 _CLOSE_WITHIN_S = 0.2
 _REDIAL_AFTER_S = 0.2
 _WRONG_LAST_SEQUENCE = (10071, 10164)
-_FAILURES = (nats.errors.Error, OSError, TimeoutError, ValueError)
+_FAILURES = (nats.errors.Error, OSError, TimeoutError, ValueError, OtherFormatError)
 
 # nats-py makes asyncio say this whenever a TLS connection closes.
 logging.getLogger("asyncio").addFilter(lambda record: "eof_received() has no effect" not in record.getMessage())
@@ -38,6 +45,9 @@ class NatsReplica:
     def __init__(self, url: str, room: str, token: str | None) -> None:
         self.name = url
         self.problem = ""  # the last failure
+        self.has_other_format = False
+        self._has_room = bool(room)
+        self._noted_day: tuple[str, int] | None = None  # with the boot
         self._login: dict[str, Any] = login(token, room) if token else {}
         self._room = _PREFIX + "".join(c if c.isascii() and c.isalnum() else f"_{ord(c):x}_" for c in room)
         self._client: Client | None = None
@@ -66,64 +76,102 @@ class NatsReplica:
     async def look(self) -> View | None:
         async def look(jetstream: JetStreamContext) -> View:
             boot, (state, revision) = self._boot, await self._read_state(jetstream)
-            try:
-                held = (await jetstream.stream_info(self._stream("log"))).state
-            except NotFoundError:
-                return View(boot, ReplicaState(), revision, None, 0)
-            backwards = range(held.last_seq, max(held.first_seq - 1, held.last_seq - PAGE), -1)
-            for sequence in backwards if held.messages else ():
-                with contextlib.suppress(APIError):
-                    if last := Entry.decode((await self._get(jetstream, "log", sequence)).data or b""):
-                        return View(boot, state, revision, last, held.last_seq, sequence < held.last_seq)
-            return View(boot, state, revision, None, held.last_seq, bool(held.messages))
+            if state.format != FORMAT:
+                raise OtherFormatError.of(self.name, state.format)
+            return View(boot, state, revision)
 
         return await self._call(look)
 
-    async def append(self, view: View, entry: Entry) -> View | None:
-        async def append(jetstream: JetStreamContext) -> View:
-            if not view.sequence:
-                await self._configure(jetstream, view.state)
-            expected = {api.Header.EXPECTED_LAST_SEQUENCE.value: str(view.sequence)}
-            ack = await jetstream.publish(f"{self._room}.log.{entry.page}", entry.encode(), headers=expected)
-            return dataclasses.replace(view, last=entry, sequence=ack.seq, damaged=False)
-
-        return await self._call(append, view)
-
-    async def put_state(self, view: View, state: ReplicaState) -> View | None:
+    async def put_state(self, view: View, state: State) -> View | None:
         async def put_state(jetstream: JetStreamContext) -> View:
-            if (state.boot, state.retention) != (view.state.boot, view.state.retention):
+            if not view.revision or state.rules.retention != view.state.rules.retention:
                 await self._configure(jetstream, state)
-            expected = {api.Header.EXPECTED_LAST_SEQUENCE.value: str(view.revision)}
-            ack = await jetstream.publish(f"{self._room}.state.0", msgspec.msgpack.encode(state), headers=expected)
-            return dataclasses.replace(view, state=state, revision=ack.seq)
+            expected = {api.Header.EXPECTED_LAST_SUBJECT_SEQUENCE.value: str(view.revision)}
+            ack = await jetstream.publish(f"{self._room}.notes.state", msgspec.msgpack.encode(state), headers=expected)
+            return View(view.boot, state, ack.seq)
 
-        return await self._call(put_state, view)
+        return await self._call(put_state, view.boot)
 
-    async def read(self, page: int) -> dict[Handle, Entry | None] | None:
-        async def read_part(jetstream: JetStreamContext, part: str) -> dict[Handle, Entry | None]:
-            copies, sequence = {}, 0
+    async def get_deletion(self, name: str) -> bytes | None:
+        async def get_deletion(jetstream: JetStreamContext) -> bytes:
             with contextlib.suppress(NotFoundError):
-                while True:
-                    message = await self._get(jetstream, part, sequence + 1, page)
-                    sequence = int(message.seq or 0)
-                    copies[Handle(part == "log", sequence)] = Entry.decode(message.data or b"")
-            return copies
+                return (
+                    await jetstream.get_last_msg(self._stream("notes"), f"{self._room}.notes.deletions.{name}")
+                ).data or b""
+            return b""
 
-        async def read(jetstream: JetStreamContext) -> dict[Handle, Entry | None]:
-            # In this order, so that an entry which is being moved to the repairs is met in one or the other.
-            return await read_part(jetstream, "log") | await read_part(jetstream, "repairs")
+        return await self._call(get_deletion)
 
-        return await self._call(read)
+    async def put_deletion(self, name: str, packed: bytes) -> bool | None:
+        return await self._write(f"{self._room}.notes.deletions.{name}", packed)
 
-    async def repair(self, page: int, entry: Entry | None, stale: list[Handle]) -> bool:
-        async def repair(jetstream: JetStreamContext) -> bool:
-            if entry:
-                await jetstream.publish(f"{self._room}.repairs.{page}", entry.encode())
-            for handle in stale:
-                await jetstream.delete_msg(self._stream("log" if handle.appended else "repairs"), handle.sequence)
+    async def days(self) -> set[int] | None:
+        counts = await self._call(lambda jetstream: self._counts(jetstream, "notes", "days"))
+        return None if counts is None else set(counts)
+
+    async def pages(self, day: int) -> dict[int, int] | None:
+        return await self._call(lambda jetstream: self._counts(jetstream, "segments", str(day)))
+
+    async def labels(self, page: int) -> dict[Handle, Label | None] | None:
+        """A consumer that takes only headers lists a page without its audio."""
+
+        async def labels(jetstream: JetStreamContext) -> dict[Handle, Label | None]:
+            client, boot, found = self._client, self._boot, dict[Handle, Label | None]()
+            if client is None:
+                raise nats.errors.ConnectionClosedError
+            stream, name = self._stream("segments"), uuid.uuid4().hex
+            config = api.ConsumerConfig(
+                name=name,
+                filter_subject=self._subject(page),
+                headers_only=True,
+                ack_policy=api.AckPolicy.NONE,
+                mem_storage=True,
+                inactive_threshold=2 * TIMEOUT_S,
+            )
+            try:
+                pending = (await jetstream.add_consumer(stream, config)).num_pending
+            except NotFoundError:
+                return found
+            inbox = await client.subscribe(client.new_inbox())
+            request = msgspec.json.encode({"batch": (pending or 0) + _LATE_COPIES, "no_wait": True})
+            await client.publish(f"$JS.API.CONSUMER.MSG.NEXT.{stream}.{name}", request, reply=inbox.subject)
+            while (message := await inbox.next_msg(TIMEOUT_S)).reply:  # a status message ends the batch
+                found[Handle(boot, message.metadata.sequence.stream)] = _label(message.headers or {})
+                if not message.metadata.num_pending or len(found) == (pending or 0) + _LATE_COPIES:
+                    break
+            await inbox.unsubscribe()
+            await client.publish(f"$JS.API.CONSUMER.DELETE.{stream}.{name}")
+            return found
+
+        return await self._call(labels)
+
+    async def get(self, handle: Handle) -> bytes | None:
+        async def get(jetstream: JetStreamContext) -> bytes:
+            with contextlib.suppress(NotFoundError):
+                return (await jetstream.get_msg(self._stream("segments"), handle.sequence, direct=True)).data or b""
+            return b""
+
+        return await self._call(get, handle.boot)
+
+    async def put(self, segment: Segment) -> bool | None:
+        boot, day = self._boot, segment.label.page // PAGES_A_DAY
+        if self._noted_day != (boot, day):  # first, so that no segment is in a day that is not listed
+            if not (is_noted := await self._write(f"{self._room}.notes.days.{day}", b"", boot=boot)):
+                return is_noted
+            self._noted_day = boot, day
+        label = {_LABEL: base64.b64encode(msgspec.msgpack.encode(segment.label)).decode()}
+        return await self._write(self._subject(segment.label.page), segment.body, label, boot)
+
+    async def remove(self, handle: Handle) -> bool | None:
+        async def remove(jetstream: JetStreamContext) -> bool:
+            try:
+                await jetstream.delete_msg(self._stream("segments"), handle.sequence)
+            except APIError as error:
+                self.problem = str(error)
+                return await self.get(handle) == b""  # someone else may have been quicker
             return True
 
-        return bool(await self._call(repair))
+        return await self._call(remove, handle.boot)
 
     async def stream_names(self) -> list[str] | None:
         """Of every room."""
@@ -142,10 +190,27 @@ class NatsReplica:
 
         return await self._call(names_in_accounts if self._login else names)
 
-    async def _call(self, work: Callable[[JetStreamContext], Awaitable[T]], view: View | None = None) -> T | None:
+    async def _write(
+        self, subject: str, data: bytes, headers: dict[str, str] | None = None, boot: str | None = None
+    ) -> bool | None:
+        async def write(jetstream: JetStreamContext) -> bool:
+            try:
+                try:
+                    await jetstream.publish(subject, data, headers=headers)
+                except NoStreamResponseError:  # the server is new to this room
+                    await self._configure(jetstream, (await self._read_state(jetstream))[0])
+                    await jetstream.publish(subject, data, headers=headers)
+            except (APIError, NoStreamResponseError) as error:
+                self.problem = str(error)
+                return False
+            return True
+
+        return await self._call(write, boot)
+
+    async def _call(self, work: Callable[[JetStreamContext], Awaitable[T]], boot: str | None = None) -> T | None:
+        """With a boot, it does nothing if the server has restarted since."""
         client = self._client
-        if client is None or not client.is_connected or (view and view.boot != self._boot):
-            self.dial()
+        if client is None or not client.is_connected or boot not in (None, self._boot):
             return None
         try:
             return await work(client.jetstream(timeout=TIMEOUT_S))
@@ -153,7 +218,8 @@ class NatsReplica:
             if error.err_code not in _WRONG_LAST_SEQUENCE:
                 self.problem = str(error)
         except _FAILURES as error:  # a frozen server keeps its connections open
-            self.problem, self._client = repr(error), None
+            self._note(error)
+            self._client = None if self._client is client else self._client
             await _hang_up(client)
         return None
 
@@ -165,53 +231,77 @@ class NatsReplica:
                 reconnect_time_wait=0, error_cb=_ignore,
             )  # fmt: skip
             await asyncio.wait_for(connecting, TIMEOUT_S)
+            if self._has_room:
+                await self._refuse_a_log(client.jetstream(timeout=TIMEOUT_S))
             self._client, self._boot = client, client._server_info["server_id"]  # nats-py has no public way to it
+            self.problem = ""
         except _FAILURES as error:
-            self.problem = repr(error)
+            self._note(error)
         finally:
             self._dialling = None
             if self._client is not client:
                 await _hang_up(client)
 
-    async def _read_state(self, jetstream: JetStreamContext) -> tuple[ReplicaState, int]:
-        """A state that is damaged counts as none, so the replica is verified again."""
-        with contextlib.suppress(APIError, msgspec.DecodeError):
-            message = await jetstream.get_last_msg(self._stream("state"), f"{self._room}.state.0")
-            return msgspec.msgpack.decode(message.data or b"", type=ReplicaState), int(message.seq or 0)
-        try:
-            return ReplicaState(), (await jetstream.stream_info(self._stream("state"))).state.last_seq
-        except NotFoundError:
-            return ReplicaState(), 0
+    def _note(self, error: Exception) -> None:
+        self.has_other_format = isinstance(error, OtherFormatError)
+        self.problem = str(error) if self.has_other_format else repr(error)
 
-    async def _configure(self, jetstream: JetStreamContext, state: ReplicaState) -> None:
-        """Creates the streams, or sets for how long the server itself keeps entries."""
-        max_age_s = state.retention[1] if state.retention and math.isfinite(state.retention[1]) else 0
-        for part in ("state", "repairs", "log"):
+    async def _refuse_a_log(self, jetstream: JetStreamContext) -> None:
+        with contextlib.suppress(NotFoundError):
+            await jetstream.stream_info(self._stream("log"))
+            raise OtherFormatError.of(self.name, QUORUM_LOG)
+
+    async def _read_state(self, jetstream: JetStreamContext) -> tuple[State, int]:
+        """A state that is damaged counts as none, so the replica is caught up and swept again."""
+        try:
+            message = await jetstream.get_last_msg(self._stream("notes"), f"{self._room}.notes.state")
+        except NotFoundError:
+            return State(), 0
+        try:
+            return msgspec.msgpack.decode(message.data or b"", type=State), int(message.seq or 0)
+        except msgspec.DecodeError:
+            return State(), int(message.seq or 0)
+
+    async def _configure(self, jetstream: JetStreamContext, state: State) -> None:
+        """Creates the streams, or sets for how long the server itself keeps segments."""
+        seconds = state.rules.retention.seconds
+        for part in ("segments", "notes"):
             config = api.StreamConfig(
                 name=self._stream(part),
-                subjects=[f"{self._room}.{part}.*"],
+                subjects=[f"{self._room}.{part}.>"],
                 allow_direct=True,
-                max_age=0 if part == "state" else max_age_s,
-                max_msgs_per_subject=1 if part == "state" else -1,
+                max_age=seconds if part == "segments" and math.isfinite(seconds) else 0,
+                max_msgs_per_subject=1 if part == "notes" else -1,
             )
             try:
                 await jetstream.update_stream(config)
             except NotFoundError:
                 await jetstream.add_stream(config)
 
-    async def _get(
-        self, jetstream: JetStreamContext, part: str, sequence: int, page: int | None = None
-    ) -> api.RawStreamMsg:
-        """With a page, the first of its messages from that sequence number on."""
-        subject = None if page is None else f"{self._room}.{part}.{page}"
-        return await jetstream.get_msg(self._stream(part), sequence, subject, direct=True, next=bool(subject))
+    async def _counts(self, jetstream: JetStreamContext, part: str, heading: str) -> dict[int, int]:
+        """From the server's own index: how many messages each numbered subject under a heading has."""
+        try:
+            info = await jetstream.stream_info(self._stream(part), f"{self._room}.{part}.{heading}.*")
+        except NotFoundError:
+            return {}
+        return {int(subject.rpartition(".")[2]): count for subject, count in (info.state.subjects or {}).items()}
+
+    def _subject(self, page: int) -> str:
+        return f"{self._room}.segments.{page // PAGES_A_DAY}.{page}"
 
     def _stream(self, part: str) -> str:
         return f"{self._room}-{part}"
 
 
+def _label(headers: Mapping[str, str]) -> Label | None:
+    try:
+        return msgspec.msgpack.decode(base64.b64decode(headers.get(_LABEL, "")), type=Label)
+    except (ValueError, msgspec.DecodeError):
+        return None
+
+
 def rooms_of(stream_names: list[str]) -> list[str]:
-    escaped = [found[1] for name in stream_names if (found := re.fullmatch(_PREFIX + r"(\w+)-log", name))]
+    escaped = [found[1] for name in stream_names if (found := re.fullmatch(_PREFIX + r"(\w+)-(notes|log)", name))]
     return [re.sub("_([0-9a-f]+)_", lambda escape: chr(int(escape[1], 16)), name) for name in escaped]
 
 

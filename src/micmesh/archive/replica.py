@@ -1,64 +1,110 @@
 """What one archive server holds of a room, and what can be asked of it. Servers never talk to each other."""
 
+import math
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, Self
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from micmesh.archive.entry import Entry, position_of
-from micmesh.tombstones import Tombstone
+from micmesh.archive.segment import Label, Segment
+from micmesh.common import InputError
+
+QUORUM_LOG = 1
+FORMAT = 2
 
 
-class ReplicaState(Struct, frozen=True):
-    boot: str = ""  # of the server's process when the replica was last given the log's head
-    origin: bytes = b""  # of the log that the two positions below refer to
-    verified: int = 0  # every entry up to here has been read back from this replica
-    scrubbed: int = 0  # how far the periodic scrub has come
-    tombstones: frozenset[Tombstone] = frozenset()
-    swept: frozenset[Tombstone] = frozenset()  # those whose audio has been erased from this replica
-    retention: tuple[float, float] | None = None  # when it was set, and its seconds; the later setting stands
+class OtherFormatError(InputError):
+    @classmethod
+    def of(cls, holder: str, number: int) -> Self:
+        name = f"format {number}" + " (the quorum log)" * (number == QUORUM_LOG)
+        return cls(f"{holder} holds the room in archive {name}, and this version reads only format {FORMAT}")
+
+
+class Retention(NamedTuple):
+    """The later setting stands."""
+
+    set_at: float = 0.0
+    seconds: float = math.inf
+    expired_before: float = 0.0  # under earlier settings, so that keeping a room for longer brings nothing back
+
+
+class Rules(Struct, frozen=True):
+    """What every server should know of a room. Rules merge in any order, so whoever sees two versions may join them."""
+
+    term: int = 0
+    deletions: frozenset[str] = frozenset()  # by name; a server is given a deletion's tombstones before its name
+    retention: Retention = Retention()
+
+    def merged(self, other: "Rules") -> "Rules":
+        return Rules(max(self.term, other.term), self.deletions | other.deletions, max(self.retention, other.retention))
+
+
+class State(Struct, frozen=True):
+    """All but the rules is about one disk, and goes back in time with it."""
+
+    format: int = FORMAT
+    rules: Rules = Rules()
+    unswept: frozenset[str] = frozenset()  # the deletions whose audio may still be on this disk
+    boot: str = ""  # of the server's process when `sure_from` was set
+    sure_from: int = 0  # from this page on, the disk has lost nothing that another server has
+    scrubbed: int = 0  # the page at which the periodic scrub goes on
+
+    def under(self, rules: Rules) -> "State":
+        return replace(
+            self, rules=self.rules.merged(rules), unswept=self.unswept | (rules.deletions - self.rules.deletions)
+        )
 
 
 @dataclass(frozen=True, slots=True)
 class View:
-    """A replica at one moment. A write that is made from a view fails if the replica has changed or restarted since."""
+    """A replica at one moment."""
 
     boot: str  # drawn by the server's process as it starts
-    state: ReplicaState
+    state: State
     revision: int  # of the state
-    last: Entry | None  # the last appended that is intact
-    sequence: int  # the server's own count of appends
-    damaged: bool = False  # something appended after `last` cannot be read
 
-    @property
-    def position(self) -> int:
-        return position_of(self.last)
-
-    @property
-    def votes(self) -> bool:
+    def is_sure_of(self, page: int) -> bool:
         """A server that has restarted may have any disk, so what it lacks proves nothing until it has caught up."""
-        return self.state.boot == self.boot and not self.damaged
+        return self.state.boot == self.boot and page >= self.state.sure_from
 
 
 class Handle(NamedTuple):
-    appended: bool  # or else it was stored as a repair
+    """Names one copy. It is void once the server restarts, since another disk may give its number to another copy."""
+
+    boot: str
     sequence: int
 
 
 class Replica(Protocol):
-    """Each method gives None or False if the server refuses or does not answer in time, and never raises."""
+    """No method raises. Each gives None if the server does not answer in time, and False if it refuses."""
 
     name: str
 
     async def look(self) -> View | None: ...
 
-    async def append(self, view: View, entry: Entry) -> View | None:
-        """Makes it the last entry."""
+    async def put_state(self, view: View, state: State) -> View | None:
+        """Fails if the state has changed, or the server has restarted, since that view."""
 
-    async def put_state(self, view: View, state: ReplicaState) -> View | None: ...
+    async def get_deletion(self, name: str) -> bytes | None:
+        """Its packed tombstones, which are empty if the server lacks them."""
 
-    async def read(self, page: int) -> dict[Handle, Entry | None] | None:
-        """Every copy of every entry of a page, with None for one that is damaged."""
+    async def put_deletion(self, name: str, packed: bytes) -> bool | None: ...
 
-    async def repair(self, page: int, entry: Entry | None, stale: list[Handle]) -> bool:
-        """Stores a copy of an entry before the last, if given, and then overwrites the stale copies on the disk."""
+    async def days(self) -> set[int] | None:
+        """Those that may have segments, counted from 1970."""
+
+    async def pages(self, day: int) -> dict[int, int] | None:
+        """How many copies each page of a day has, if it has any."""
+
+    async def labels(self, page: int) -> dict[Handle, Label | None] | None:
+        """Of every copy in a page, with None for a label that is damaged."""
+
+    async def get(self, handle: Handle) -> bytes | None:
+        """A copy's body, which is empty if the copy is gone."""
+
+    async def put(self, segment: Segment) -> bool | None:
+        """Returns once the disk has synced it."""
+
+    async def remove(self, handle: Handle) -> bool | None:
+        """Overwrites a copy on the disk."""

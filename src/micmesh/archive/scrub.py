@@ -1,165 +1,190 @@
-"""Anti-entropy: makes every replica hold each entry once, intact, and without the frames that have been deleted.
-
-Catching a replica up, erasing and scrubbing are the same work, on different pages.
-"""
+"""Chooses the pages to mend: those that a tombstone covers, that were just written, that a server lacks, and all."""
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import AsyncGenerator, Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from micmesh.archive.entry import PAGE, Entry, position_of
-from micmesh.archive.pages import Page, find_page, read_page, require_lost
-from micmesh.archive.quorum import ArchiveUnreachableError, QuorumLog
-from micmesh.archive.replica import Handle
-from micmesh.archive.spans import Span
+from micmesh.archive.deletions import pack
+from micmesh.archive.mending import Diagnosis, diagnose, mend
+from micmesh.archive.replica import Rules
+from micmesh.archive.segment import LAST_PAGE, PAGES_A_DAY, page_of
+from micmesh.archive.union import ArchiveUnreachableError, Union
+from micmesh.archive.writer import RECENT_PAGES, Writer
 from micmesh.tombstones import Tombstone
 
-REST_S = 4.0
-_PAGES_A_STEP = 2  # of the periodic scrub; a live room fills about one a step
-_HURRY_S = 0.1  # between pages, while a replica is behind
+REST_S = 0.25
+_HURRY_S = 0.01  # between pages, while there is urgent work
+_READ_BACK_AFTER_S = 3.0  # with no write to the page
+_SURVEY_AGAIN_AFTER_S = 30.0  # if a server refused its repairs
+_PAGE_EVERY_S = 7.5  # the periodic scrub goes at twice the speed of recording
 _FIRST_PASS_AFTER_S = 60.0
 _PASS_EVERY_S = 600.0
 
 
-@dataclass(slots=True)
-class Findings:
-    batches: int = 0
-    flawed: Counter[str] = field(default_factory=Counter)  # by server, copies that were absent, stale or damaged
-    lost: set[int] = field(default_factory=set)  # positions that no server has intact
-
-
 class Scrubber:
-    """Every method raises ArchiveUnreachableError."""
+    """A gateway's care of its room, in the background."""
 
-    def __init__(self, log: QuorumLog, spares: Mapping[int, Entry] = {}) -> None:
-        """`spares` are the writer's own, for a hole in one replica when the others have just lost their disks."""
-        self._spares = spares
-        self.findings = Findings()
-        self.rot_found_at_s = -math.inf  # when the periodic scrub last found a copy gone bad
-        self._log = log
-        self._pass_at_s = log.unix_s() + _FIRST_PASS_AFTER_S
-        self._last_head = 0
+    def __init__(self, union: Union, writer: Writer) -> None:
+        self.behind = Counter[int]()  # by server, the segments that the survey under way has found it to lack
+        self.rot_found_at = -math.inf
+        self.lost = 0  # segments that were found damaged on every server
+        self._union = union
+        self._writer = writer
+        self._surveyed_for = 0, 0  # the union's `returns` and the writer's term
+        self._sweep: AsyncGenerator[int, None] | None = None
+        self._survey: AsyncGenerator[int, None] | None = None
+        self._survey_at = math.inf
+        self._sweep_at = -math.inf
+        self._scrub_at = union.unix_s() + _FIRST_PASS_AFTER_S
 
     async def step(self) -> float:
-        """Does a little of the most urgent work, and returns how many seconds to rest."""
-        log = self._log
-        await log.settle()
-        await self.sweep()
-        head, last_head, self._last_head = position_of(log.head), self._last_head, position_of(log.head)
-        until = head if head == last_head else head // PAGE * PAGE - 1  # a page that is filling can wait
-        marks = {view.state.verified for view in log.views.values() if view.state.verified < until}
-        for verified in sorted(marks, reverse=True):
-            await self._verify(verified)
-        if any(view.state.verified < until for view in log.views.values()):
-            return _HURRY_S
-        for _ in range(_PAGES_A_STEP):
-            if log.unix_s() >= self._pass_at_s:
-                await self._scrub_next()
-        return REST_S
+        """Mends a page or two, and returns how many seconds to rest. Never raises."""
+        try:
+            await self._step()
+        except ArchiveUnreachableError:
+            self._sweep, self._survey, self._survey_at = None, None, -math.inf
+        return _HURRY_S if self._sweep or self._survey else REST_S
 
-    async def scrub(self, *, repair: bool) -> Findings:
-        """Goes through the whole log."""
-        await self._log.settle()
-        if repair:
-            await self.sweep()
-        for number in range(await self._first_page(), position_of(self._log.head) // PAGE + 1):
-            await self._check(number, repair=repair)
-        return self.findings
+    async def _step(self) -> None:
+        union = self._union
+        await union.look_if_due()
+        now = union.unix_s()
+        if (reason := (union.returns, self._writer.term)) != self._surveyed_for or now >= self._survey_at:
+            self._surveyed_for, self._survey, self._survey_at = reason, self._surveying(), math.inf
+        if self._sweep is None and now >= self._sweep_at and _unswept(union):
+            self._sweep, self._sweep_at = _sweeping(union), now + _READ_BACK_AFTER_S
+        if self._sweep and await anext(self._sweep, None) is None:
+            self._sweep = None
+        if self._survey and await anext(self._survey, None) is None:
+            self._survey = None
+        written_at = self._writer.written_at
+        for page in [page for page, at in written_at.items() if at < now - _READ_BACK_AFTER_S][:2]:
+            del written_at[page]
+            try:
+                await self._mend(page, deep=True)
+            except ArchiveUnreachableError:
+                written_at[page] = now
+                raise
+        if now >= self._scrub_at:
+            await self._scrub_next()
 
-    async def sweep(self) -> None:
-        """Erases what tombstones cover from each replica that has not yet done so."""
-        log = self._log
-        due = frozenset(it for view in log.views.values() for it in log.deleted - view.state.swept)
-        swept, number = set(log.views), 0
-        for tombstone in sorted(due, key=lambda it: it.start):
-            span, reached = Span(tombstone.start, tombstone.stop), dict[str, float]()
-            number, is_past = max(number, await find_page(log, span.start)), False
-            while not is_past and number <= position_of(log.head) // PAGE:
-                page, mended = await self._check(number)
-                swept, number = swept & mended, number + 1
-                is_past = bool(page.entries) and span.is_behind(page.entries[max(page.entries)].batch(), reached)
-        if due:
-            await log.settle()
-            await log.update_states(swept, lambda state: replace(state, swept=state.swept | due))
+    async def _surveying(self) -> AsyncGenerator[int, None]:
+        """Catches up the servers that were away: the recent pages, and all older ones whose counts of copies differ."""
+        union, returns = self._union, self._union.returns
+        boots, self.behind = {server: view.boot for server, view in union.views.items()}, Counter()
+        mended = set(boots)
 
-    async def _verify(self, verified: int) -> None:
-        """Reads back the page after that position, for the replicas that have come so far."""
-        log = self._log
-        page, mended = await self._check((verified + 1) // PAGE if verified else await self._first_page())
-        until = page.positions.stop - 1
-        due = [index for index in mended if index in log.views and verified <= log.views[index].state.verified < until]
-        await log.update_states(due, lambda state: replace(state, verified=until))
+        async def catch_up(page: int) -> int:
+            diagnosis = await self._mend(page, deep=False)
+            mended.intersection_update(diagnosis.servers)
+            self.behind += diagnosis.flaws()
+            return page
+
+        written = {*self._writer.settled, *(spare.label.page for spare in self._writer.spares.values())}
+        for page in sorted({page async for page in union.last_pages(RECENT_PAGES)} | written, reverse=True):
+            yield await catch_up(page)
+        self._writer.is_surveyed = self._surveyed_for[1] == self._writer.term
+        for day in reversed(await union.days()):
+            counts = await union.counts(day)
+            mended.intersection_update(counts)
+            for page in sorted(set[int]().union(*counts.values()), reverse=True):
+                if len({held.get(page) for held in counts.values()}) > 1:
+                    yield await catch_up(page)
+            yield day * PAGES_A_DAY
+        if mended == set(boots):
+            self.behind = Counter()
+        if mended != set(boots) or (union.returns == returns and not await _mark_sure(union, boots)):
+            self._survey_at = union.unix_s() + _SURVEY_AGAIN_AFTER_S
 
     async def _scrub_next(self) -> None:
-        log, flaws = self._log, self.findings.flawed.total()
-        scrubbed = min(view.state.scrubbed for view in log.views.values())
-        page, _ = await self._check((scrubbed + 1) // PAGE if scrubbed else await self._first_page())
-        if self.findings.flawed.total() > flaws:
-            self.rot_found_at_s = log.unix_s()
-        until = page.positions.stop - 1
-        if until >= min(view.state.verified for view in log.views.values()):
-            until, self._pass_at_s = 0, log.unix_s() + _PASS_EVERY_S
-        await log.update_states(log.views, lambda state: replace(state, scrubbed=until))
+        union = self._union
+        self._scrub_at = union.unix_s() + _PAGE_EVERY_S
+        first = min((view.state.scrubbed for view in union.views.values()), default=0)
+        page = await anext(union.pages(first, page_of(union.unix_s()) - 2), None)
+        if page is None:
+            self._scrub_at += _PASS_EVERY_S
+        else:
+            await self._mend(page, deep=True)
+        await union.update_states(union.views, lambda view: replace(view.state, scrubbed=page + 1 if page else 0))
 
-    async def _first_page(self) -> int:
-        return await find_page(self._log, -math.inf)
-
-    async def _check(self, number: int, *, repair: bool = True) -> tuple[Page, set[int]]:
-        """Also returns the replicas on which the page is now as it should be."""
-        log = self._log
-        page = await read_page(log, number, self._spares)
-        mended = set(page.copies)
-        await self._note_losses(number, page)
-        for position, entry in page.entries.items():
-            expired = entry.at < log.expires_before and position != position_of(log.head)
-            wanted = None if expired else entry.redacted(log.tombstones)
-            self.findings.batches += not expired
-            for index in sorted(mended):
-                copies = {handle: it for handle, it in page.copies[index].items() if it and it.position == position}
-                good = [h for h, it in copies.items() if it.id == entry.id and it.erased >= entry.erased]
-                self.findings.flawed[log.replicas[index].name] += not (good or expired)
-                if repair and not await self._mend(index, number, wanted, copies):
-                    mended.remove(index)
-        for index in sorted(mended) if repair else ():
-            unreadable = [handle for handle, entry in page.copies[index].items() if not entry]
-            if unreadable and not await log.replicas[index].repair(number, None, unreadable):
-                mended.remove(index)
-        return page, mended
-
-    async def _note_losses(self, number: int, page: Page) -> None:
-        absent = [position for position in page.positions if position not in page.entries]
-        if absent and self._log.retention and number <= await self._first_page() + 1:
-            absent = [position for position in absent if position > min(page.entries, default=math.inf)]
-        for position in absent:
-            require_lost(self._log, page, position)
-            self.findings.lost.add(position)
-
-    async def _mend(self, index: int, page: int, wanted: Entry | None, copies: dict[Handle, Entry]) -> bool:
-        """Leaves the replica with one copy that is as wanted, or with none."""
-        log, replica = self._log, self._log.replicas[index]
-        good = [h for h, it in copies.items() if wanted and it.id == wanted.id and it.erased >= wanted.erased]
-        kept = max(good, key=lambda handle: (copies[handle].erased, handle), default=None)
-        missing = None if kept else wanted
-        if (view := log.views.get(index)) is None:
-            return False
-        if wanted and wanted.position == view.position and not (kept and kept.appended):
-            # A replica's last entry is never removed, so it is appended again, unless the log has moved on.
-            if appended := await replica.append(view, wanted):
-                log.views[index], kept, missing = appended, None, None
-            elif not (view := await replica.look()) or view.position <= wanted.position:
-                return False
-        stale = [handle for handle in copies if handle != kept]
-        return not (missing or stale) or await replica.repair(page, missing, stale)
+    async def _mend(self, page: int, *, deep: bool) -> Diagnosis:
+        union, writer = self._union, self._writer
+        expected, answering = [*writer.settled.get(page, ())], set(union.views)
+        diagnosis = await mend(union, page, deep=deep, spares=writer.spares.values())
+        if len(diagnosis.servers) >= union.majority:
+            writer.found(page, diagnosis.labels, expected)
+        if not answering <= diagnosis.servers:
+            self._survey_at = min(self._survey_at, union.unix_s() + _SURVEY_AGAIN_AFTER_S)
+        # A server may drop a damaged copy itself, so one that is missing from a server that has caught up is rot too.
+        is_missing = deep and not self._survey and page not in writer.settled and diagnosis.lacking
+        if diagnosis.damaged or is_missing:
+            self.rot_found_at = union.unix_s()
+        self.lost += diagnosis.lost if len(answering) == len(union.replicas) else 0
+        return diagnosis
 
 
-async def delete(log: QuorumLog, tombstones: Iterable[Tombstone]) -> None:
-    """Returns once a majority of the replicas has the tombstones, and has erased what they cover."""
-    wanted = frozenset(tombstones)
-    log.deleted |= wanted
-    await log.settle()
-    await Scrubber(log).sweep()
-    if not all(wanted <= view.state.swept for view in log.views.values()):
+@dataclass(slots=True)
+class Findings:
+    segments: int = 0
+    flawed: Counter[str] = field(default_factory=Counter)  # by server, copies that were absent, stale or damaged
+
+
+async def scrub(union: Union, *, repair: bool) -> Findings:
+    """Reads every copy of every segment. Raises ArchiveUnreachableError."""
+    await union.look()
+    findings, boots = Findings(), {server: view.boot for server, view in union.views.items()}
+    async for page in union.pages(0, LAST_PAGE):
+        await union.look_if_due()
+        diagnosis = await (mend if repair else diagnose)(union, page, deep=True)
+        findings.segments += len(diagnosis.labels)
+        findings.flawed.update(union.replicas[server].name for server in diagnosis.flaws().elements())
+        if not boots.keys() <= diagnosis.servers:
+            raise ArchiveUnreachableError("an archive server stopped answering, or refused its repairs")
+    if repair:
+        await _mark_sure(union, boots)
+    return findings
+
+
+async def delete(union: Union, tombstones: Iterable[Tombstone]) -> None:
+    """Returns once all servers that answer, and so a majority, have erased the audio. Raises as `scrub` does."""
+    deletions = dict(pack(tombstones))
+    for name, packed in deletions.items():
+        union.deletions.add(name, packed)
+    await union.publish(Rules(deletions=frozenset(deletions)))
+    async for _ in _sweeping(union):
+        pass
+    await union.look()
+    if not _unswept(union).isdisjoint(deletions):
         raise ArchiveUnreachableError("an archive server did not finish erasing")
+
+
+def _unswept(union: Union) -> frozenset[str]:
+    states = (view.state.under(union.rules) for view in union.views.values())
+    return frozenset(name for state in states for name in state.unswept) & union.rules.deletions
+
+
+async def _sweeping(union: Union) -> AsyncGenerator[int, None]:
+    """Erases what tombstones cover from each server that has not yet done so, a page at a time."""
+    due, boots = _unswept(union), {server: view.boot for server, view in union.views.items()}
+    spans = [(page_of(it.start - 1), page_of(it.stop)) for name in due for it in union.deletions.of(name)]
+    async for page in union.pages(min(spans, default=(1, 0))[0], max((last for _, last in spans), default=0)):
+        if any(first <= page <= last for first, last in spans):
+            swept = (await mend(union, page, deep=False)).servers
+            boots = {server: boot for server, boot in boots.items() if server in swept}
+            yield page
+    await union.look()
+    swept = {server for server, view in union.views.items() if boots.get(server) == view.boot}
+    await union.update_states(swept, lambda view: replace(view.state, unswept=view.state.unswept - due))
+
+
+async def _mark_sure(union: Union, boots: dict[int, str]) -> bool:
+    """After the servers with those boots have been made alike. Returns False if that should be done again."""
+    if len(boots) < len(union.replicas):
+        return True
+    await union.look()
+    if {server: view.boot for server, view in union.views.items()} == boots:
+        await union.update_states(boots, lambda view: replace(view.state, boot=view.boot, sure_from=0))
+    return union.sure_servers(0, boots) == len(boots)

@@ -1,26 +1,28 @@
-"""Reading a room's log by time: its streams, the frames of a span, and whether all is as it was saved."""
+"""Reading a room's history by time: the frames of a span, their talkers, and whether all is as it was saved."""
 
 import math
-import sys
 from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import aclosing
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Protocol
 
-from micmesh.archive.log import Batch
+from micmesh.archive.history import Page
+from micmesh.archive.summary import FRAME_S, Summary
 from micmesh.common import InputError
-from micmesh.events import RATE_HZ, Frame, Gap, Saved
+from micmesh.events import RATE_HZ, Frame, Gap, Saved, Talkers
 
-_LATEST_FRAME_S = 600.0  # a stream born where the gateway could not hear it reaches the log within this long
-_LONGEST_BACKFILL_S = 30.0  # so a stream that is saved later may begin before the first
+_LINKS_READ_EVERY_S = 1800.0  # a summary remembers far more links than are made in this time
 
 
 class Store(Protocol):
     async def rooms(self) -> list[str]: ...
 
-    def batches(self, room: str, since: float = -math.inf) -> AsyncGenerator[Batch, None]:
+    def pages(self, room: str, since: float = -math.inf) -> AsyncGenerator[Page, None]:
         """All from that time on, and perhaps some from before."""
+
+    async def summary(self, room: str, at: float = math.inf) -> Summary:
+        """Of the room as it was at about that time, or later."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,18 +38,16 @@ class Span:
     def holds(self, frame: Frame) -> bool:
         return frame.captured_at < self.stop and end_of(frame) > self.start
 
-    def is_behind(self, batch: Batch, reached: dict[str, float]) -> bool:
-        """Whether no later batch can have a frame of it. `reached` is where each stream has come to, and is updated."""
-        reached |= {event.stream: end_of(event) for event in batch.events if isinstance(event, Frame)}
-        lagging = any(not e.ended and reached.get(s, -math.inf) < self.stop for s, e in batch.streams.items())
-        return batch.at > self.stop + _LATEST_FRAME_S and not lagging
-
 
 @dataclass(slots=True)
 class Verdict:
     frames: int = 0
     damaged: list[str] = field(default_factory=list)  # as STREAM:SEQ
     gaps: list[Gap] = field(default_factory=list)
+
+    @property
+    def damaged_frames(self) -> int:
+        return len(self.damaged) + sum(gap.last + 1 - gap.first for gap in self.gaps if gap.why == "damaged")
 
 
 def end_of(frame: Frame) -> float:
@@ -63,44 +63,48 @@ async def require_room(store: Store, room: str) -> None:
         raise InputError(f"the archive has no room {room!r}; its rooms are {', '.join(rooms) or 'none'}")
 
 
-async def newest_batch(store: Store, room: str) -> Batch:
-    newest = Batch(-math.inf, (), {}, b"")
-    async for batch in store.batches(room, since=sys.float_info.max):
-        newest = batch
-    return newest
-
-
 async def held(store: Store, room: str) -> Span | None:
-    """From the oldest frame that the archive still has to its newest batch."""
-    oldest = first_batch_at = math.inf
-    async with aclosing(store.batches(room)) as batches:
-        async for batch in batches:
-            if batch.at > first_batch_at + _LONGEST_BACKFILL_S:
+    """From the oldest frame that the archive still has to the newest that it has had."""
+    start = math.inf
+    async with aclosing(store.pages(room)) as pages:
+        async for page in pages:
+            if times := [event.captured_at for event in page.events if isinstance(event, Frame)]:
+                start = min(times)
                 break
-            if times := [event.captured_at for event in batch.events if isinstance(event, Frame)]:
-                oldest, first_batch_at = min(oldest, *times), min(first_batch_at, batch.at)
-    return Span(oldest, (await newest_batch(store, room)).at) if math.isfinite(oldest) else None
+    if start == math.inf:
+        return None
+    stop = max([start, *(extent.reached_at for extent in (await store.summary(room)).streams.values())])
+    async for page in store.pages(room, stop):
+        stop = max([stop, *(end_of(event) for event in page.events if isinstance(event, Frame))])
+    return Span(start, stop + FRAME_S)
+
+
+async def talkers_of(store: Store, room: str, span: Span) -> Talkers:
+    """With the links that were made in the span or soon after it, and the room's latest."""
+    steps = range(1, math.ceil((span.stop - span.start) / _LINKS_READ_EVERY_S) + 2)
+    times = [*(span.start + step * _LINKS_READ_EVERY_S for step in steps), math.inf]
+    return Talkers([link for at in times for link in (await store.summary(room, at)).links])
 
 
 async def frames_of(store: Store, room: str, span: Span) -> AsyncIterator[tuple[Frame, Saved | None]]:
-    async for batch in _batches_of(store, room, span):
-        for frame, saved in _saved_frames(batch):
+    async for page in _pages_of(store, room, span):
+        for frame, saved in _saved_frames(page):
             if span.holds(frame):
                 yield frame, saved
 
 
-async def _batches_of(store: Store, room: str, span: Span) -> AsyncIterator[Batch]:
-    reached: dict[str, float] = {}
-    async with aclosing(store.batches(room, span.start)) as batches:
-        async for batch in batches:
-            yield batch
-            if span.is_behind(batch, reached):
+async def _pages_of(store: Store, room: str, span: Span) -> AsyncIterator[Page]:
+    """With one page more, which shows any hole at the span's end."""
+    async with aclosing(store.pages(room, span.start)) as pages:
+        async for page in pages:
+            yield page
+            if page.start > span.stop:
                 return
 
 
-def _saved_frames(batch: Batch) -> list[tuple[Frame, Saved | None]]:
-    saves = {(event.stream, event.seq): event for event in batch.events if isinstance(event, Saved)}
-    return [(event, saves.get((event.stream, event.seq))) for event in batch.events if isinstance(event, Frame)]
+def _saved_frames(page: Page) -> list[tuple[Frame, Saved | None]]:
+    saves = {(event.stream, event.seq): event for event in page.events if isinstance(event, Saved)}
+    return [(event, saves.get((event.stream, event.seq))) for event in page.events if isinstance(event, Frame)]
 
 
 def is_as_saved(frame: Frame, saved: Saved | None) -> bool:
@@ -110,9 +114,9 @@ def is_as_saved(frame: Frame, saved: Saved | None) -> bool:
 async def verify(store: Store, room: str, span: Span) -> Verdict:
     """A hole that no tombstone accounts for is damage."""
     verdict, next_seq, gaps = Verdict(), dict[str, int](), dict[str, list[Gap]]()
-    async for batch in _batches_of(store, room, span):
-        saves = {(frame.stream, frame.seq): saved for frame, saved in _saved_frames(batch)}
-        for event in batch.events:
+    async for page in _pages_of(store, room, span):
+        saves = {(frame.stream, frame.seq): saved for frame, saved in _saved_frames(page)}
+        for at, event in page.records:
             if not isinstance(event, Frame | Gap):
                 continue
             first, last = (event.seq, event.seq) if isinstance(event, Frame) else (event.first, event.last)
@@ -125,7 +129,7 @@ async def verify(store: Store, room: str, span: Span) -> Verdict:
                 verdict.frames += 1
                 if first < expected or not is_as_saved(event, saves[event.stream, first]):
                     verdict.damaged.append(f"{event.stream}:{first}")
-            for hole in holes if span.start <= batch.at else ():
+            for hole in holes if at < span.stop and at + (last + 1 - first) * FRAME_S > span.start else ():
                 run = gaps.setdefault(event.stream, [])
                 run[-1:] = run[-1].followed_by(hole) if run else [hole]
     verdict.gaps = [gap for run in gaps.values() for gap in run]

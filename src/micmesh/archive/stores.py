@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from contextlib import aclosing
 from pathlib import Path
@@ -11,18 +12,20 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from micmesh.archive import scrub
-from micmesh.archive.copy import read_batches
-from micmesh.archive.history import read_history
-from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
-from micmesh.archive.log import Batch
+from micmesh.archive.copy import OLD_SUFFIX, SUFFIX, read_pages
+from micmesh.archive.deletions import Deletions
+from micmesh.archive.history import History, Page, read_summary, read_summary_at
+from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.nats_replica import rooms_of
-from micmesh.archive.quorum import QuorumLog
+from micmesh.archive.replica import OtherFormatError, Retention, Rules
+from micmesh.archive.summary import Summary
+from micmesh.archive.union import ArchiveUnreachableError, Union
 from micmesh.common import InputError
 from micmesh.tombstones import Tombstone
 
 T = TypeVar("T")
 
-_TRIES = 6
+_PATIENCE_S = 1.8
 _RETRY_S = 0.3
 
 
@@ -33,106 +36,111 @@ class RunCopy:
     async def rooms(self) -> list[str]:
         if not self._folder.is_dir():
             raise InputError(f"there is no {self._folder}; give a run's folder, or the servers as nats://HOST:PORT,...")
-        return sorted(path.stem for path in self._folder.glob("*.batches"))
+        return sorted(path.stem for path in self._folder.iterdir() if path.suffix in (SUFFIX, OLD_SUFFIX))
 
-    async def batches(self, room: str, since: float = -math.inf) -> AsyncGenerator[Batch, None]:
+    async def pages(self, room: str, since: float = -math.inf) -> AsyncGenerator[Page, None]:
         try:
-            for batch in read_batches(self._folder, room):
-                yield batch
+            for page in read_pages(self._folder, room):
+                yield page
         except ValueError as error:
             raise InputError(f"the copy of {room} in {self._folder} has {error}") from None
+
+    async def summary(self, room: str, at: float = math.inf) -> Summary:
+        summary = Summary()
+        async for page in self.pages(room):
+            summary = page.summary
+            if page.start > at:
+                break
+        return summary
 
 
 class Servers:
     """Every method raises InputError if the servers do not answer after a few tries."""
 
-    def __init__(self, urls: Sequence[str], token: str | None) -> None:
+    def __init__(self, urls: Sequence[str], token: str | None, patience_s: float = _PATIENCE_S) -> None:
         self._urls = urls
         self._token = token
+        self._deletions = defaultdict[str, Deletions](Deletions)  # by room, so that each is fetched only once
+        self._tries = patience_s / _RETRY_S
 
     async def rooms(self) -> list[str]:
         async def rooms(archive: RoomArchive) -> list[str]:
-            names = await archive.log.ask(dict(enumerate(replica.stream_names() for replica in archive.replicas)))
-            if not names:
+            names = await archive.gather(dict(enumerate(it.stream_names() for it in archive.replicas)), math.inf)
+            if all(streams is None for streams in names.values()):
                 raise ArchiveUnreachableError("the archive does not answer")
-            return sorted({room for streams in names.values() for room in rooms_of(streams)})
+            return sorted({room for streams in names.values() for room in rooms_of(streams or [])})
 
         return await self._ask("", rooms)
 
-    async def knock(self, room: str) -> None:
-        """Only logs in to the room's account."""
-
-        async def knock(archive: RoomArchive) -> None:
-            if not any(replica.is_connected for replica in archive.replicas):
-                raise ArchiveUnreachableError("the archive does not answer")
-
-        await self._ask(room, knock)
-
-    async def batches(self, room: str, since: float = -math.inf) -> AsyncGenerator[Batch, None]:
+    async def pages(self, room: str, since: float = -math.inf) -> AsyncGenerator[Page, None]:
         """Carries on where it was if servers fail halfway."""
-        archive, after, failures = RoomArchive(self._urls, room, self._token), 0, 0
-        try:
+        async with aclosing(self._open(room)) as archive:
+            history, failures = History(archive.union, room, since), 0
             while True:
                 try:
-                    await archive.connect()
-                    async with aclosing(read_history(archive.log, room, since, after)) as history:
-                        async for position, batch in history:
-                            after, failures = position, 0
-                            yield batch
+                    async for page in history.pages():
+                        failures = 0
+                        yield page
                     return
                 except ArchiveUnreachableError as error:
                     await self._bear(archive, error, failures := failures + 1)
-        finally:
-            await archive.close()
+
+    async def summary(self, room: str, at: float = math.inf) -> Summary:
+        return await self._ask(
+            room, lambda it: read_summary(it.union) if at == math.inf else read_summary_at(it.union, at)
+        )
 
     async def tombstones(self, room: str) -> tuple[Tombstone, ...]:
         """All that has been deleted from a room, or has expired."""
-        return (await self._ask(room, _settled)).tombstones
+        return (await self._ask(room, _looked)).tombstones
 
     async def delete(self, room: str, tombstones: Iterable[Tombstone]) -> None:
         """Returns when the servers that answer have erased the audio. It never reaches beyond the present."""
         now = time.time()
         past = [replace(it, start=max(it.start, 0.0), stop=min(it.stop, now)) for it in tombstones if it.start < now]
-        await self._ask(room, lambda archive: scrub.delete(archive.log, past))
+        await self._ask(room, lambda archive: scrub.delete(archive.union, past))
 
     async def retention_s(self, room: str) -> float:
-        retention = (await self._ask(room, _settled)).retention
-        return retention[1] if retention else math.inf
+        return (await self._ask(room, _looked)).rules.retention.seconds
 
     async def retain(self, room: str, seconds: float) -> None:
         """From now on the servers themselves drop what is older."""
 
         async def retain(archive: RoomArchive) -> None:
-            log = await _settled(archive)
-            log.retention = max(time.time(), log.retention[0] + 1e-3 if log.retention else 0), seconds
-            await log.settle()
+            union = await _looked(archive)
+            set_at = max(time.time(), union.rules.retention.set_at + 1e-3)
+            await union.publish(Rules(retention=Retention(set_at, seconds, union.expires_before)))
 
         await self._ask(room, retain)
 
     async def scrub(self, room: str, *, repair: bool) -> scrub.Findings:
-        """Reads every copy of every batch."""
-        return await self._ask(room, lambda archive: scrub.Scrubber(archive.log).scrub(repair=repair))
+        """Reads every copy of every segment."""
+        return await self._ask(room, lambda archive: scrub.scrub(archive.union, repair=repair))
+
+    def _open(self, room: str) -> RoomArchive:
+        archive = RoomArchive(self._urls, room, self._token)
+        archive.union.deletions = self._deletions[room]
+        return archive
 
     async def _ask(self, room: str, request: Callable[[RoomArchive], Awaitable[T]]) -> T:
-        archive, failures = RoomArchive(self._urls, room, self._token), 0
-        try:
+        async with aclosing(self._open(room)) as archive:
+            failures = 0
             while True:
                 try:
-                    await archive.connect()
                     return await request(archive)
                 except ArchiveUnreachableError as error:
                     await self._bear(archive, error, failures := failures + 1)
-        finally:
-            await archive.close()
 
     async def _bear(self, archive: RoomArchive, error: ArchiveUnreachableError, failures: int) -> None:
+        if other := next((replica.problem for replica in archive.replicas if replica.has_other_format), None):
+            raise OtherFormatError(f"{other}; export it with the version that wrote it, and start the servers empty")
         problems = sorted({replica.problem for replica in archive.replicas if replica.problem})
-        if failures >= _TRIES or any("authorization" in problem.lower() for problem in problems):
+        if failures >= self._tries or any("authorization" in problem.lower() for problem in problems):
             said = "; ".join([str(error), *problems])
             raise InputError(f"{said}; check {','.join(self._urls)} and the token, then try again") from None
         await asyncio.sleep(_RETRY_S)
 
 
-async def _settled(archive: RoomArchive) -> QuorumLog:
-    await archive.log.settle()
-    return archive.log
+async def _looked(archive: RoomArchive) -> Union:
+    await archive.union.look()
+    return archive.union

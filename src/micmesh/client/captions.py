@@ -13,6 +13,7 @@ from micmesh.client.attribution import Spectrograms
 from micmesh.common import Samples
 from micmesh.events import RATE_HZ, End, Event, Frame, SameTalker, Talkers
 from micmesh.gate import Gate
+from micmesh.stitching import Stitcher
 
 _LONGEST_PHRASE_S = 10.0  # a cut costs words; but the recogniser reads a growing phrase again and again
 _PAUSE_S = 0.9  # ends a phrase
@@ -49,11 +50,13 @@ class Captioner:
     def __init__(self) -> None:
         self.talkers = Talkers()
         self._streams: dict[str, _Stream] = {}
+        self._stitcher = Stitcher()
         self._spectrograms = Spectrograms()
         self._finished: list[tuple[Caption, Samples]] = []
         self._busy: dict[str, float] = {}  # the start of what is being recognised
 
-    def receive(self, event: Event) -> None:
+    def receive(self, published: Event) -> None:
+        event = self._stitcher.push(published)
         if isinstance(event, Frame):
             if event.stream not in self._streams:
                 self._streams[event.stream] = _Stream(event.captured_at)

@@ -13,6 +13,7 @@ from yarl import URL
 from micmesh.client.progress import Progress
 from micmesh.common import InputError
 from micmesh.events import Event, Frame, from_message
+from micmesh.stitching import Stitcher
 
 DEFAULT_URL = "http://127.0.0.1:8700"
 
@@ -38,15 +39,17 @@ class Client:
     async def frames(self, room: str, *, from_start: bool = False, clear: bool = False) -> AsyncGenerator[Frame, None]:
         """Every stream of a room, in order, until the room closes. Only frames that a `Gap` stands for are missing.
 
+        When another gateway takes over, each stream goes on here under its old id, with nothing repeated.
         With `clear`, they are the clear signal's: better for listeners and recognisers, but never saved.
         """
+        stitcher = Stitcher()
         async with aclosing(self.events(room, from_start=from_start, clear=clear)) as events:
             async for event in events:
-                if isinstance(event, Frame):
-                    yield event
+                if isinstance(frame := stitcher.push(event), Frame):
+                    yield frame
 
     async def events(self, room: str, *, from_start: bool = False, clear: bool = False) -> AsyncGenerator[Event, None]:
-        """As `frames`, with the `saved`, `groups`, `end` and `gap` events too."""
+        """Every event of a room, exactly as it was published. `Stitcher` joins the streams of a takeover."""
         progress, signal = Progress(from_start), {"signal": "clear"} if clear else {}
         clock = asyncio.get_running_loop().time
         give_up_at = clock() + _FIRST_CONTACT_S

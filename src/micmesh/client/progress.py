@@ -1,6 +1,6 @@
 """What a client has received of one room, and so where it must resume."""
 
-from collections import defaultdict
+import math
 
 from micmesh.events import Clear, End, Event, Frame, Gap, Groups, SameTalker, Saved
 
@@ -11,8 +11,8 @@ class Progress:
     def __init__(self, from_start: bool) -> None:
         self._from_start = from_start
         self._next_seq: dict[str, int] = {}
-        self._unsaved: defaultdict[str, set[int]] = defaultdict(set)
-        self._ended: list[str] = []
+        self._next_saved: dict[str, int] = {}
+        self._finished: list[str] = []  # streams that have ended or been taken over
         self._epoch = 0
         self._links: set[SameTalker] = set()
 
@@ -23,22 +23,23 @@ class Progress:
                 self._next_seq[event.stream] = event.seq + 1
             case Frame():
                 self._next_seq[event.stream] = event.seq + 1
-                self._unsaved[event.stream].add(event.seq)
-            case Saved():
-                self._unsaved[event.stream].discard(event.seq)
+                self._next_saved.setdefault(event.stream, event.seq)
+            case Saved() if event.stream in self._next_saved:
+                self._next_saved[event.stream] = max(self._next_saved[event.stream], event.seq + 1)
             case Gap():
                 self._next_seq[event.stream] = event.last + 1
             case Groups():
                 self._epoch = event.epoch
-            case End() if event.stream in self._ended:
+            case End() if event.stream in self._finished:
                 return False
             case End():
-                self._ended.append(event.stream)
-                self._forget_oldest()
+                self._finish(event.stream)
             case SameTalker() if event in self._links:
                 return False
             case SameTalker():
                 self._links.add(event)
+                if event.takeover:
+                    self._finish(event.earlier)
         return True
 
     def query(self) -> dict[str, str]:
@@ -47,13 +48,17 @@ class Progress:
             query["from"] = ",".join(f"{stream}:{seq}" for stream, seq in self._next_seq.items())
             query["epoch"] = str(self._epoch)
         if self._next_seq:
-            query["saved"] = ",".join(
-                f"{stream}:{min(self._unsaved[stream], default=seq)}" for stream, seq in self._next_seq.items()
-            )
+            query["saved"] = ",".join(f"{it}:{self._next_saved.get(it, seq)}" for it, seq in self._next_seq.items())
         return query
 
-    def _forget_oldest(self) -> None:
-        if len(self._ended) > _FINISHED_STREAMS_NAMED and not self._unsaved[self._ended[0]]:
-            stream = self._ended.pop(0)
-            del self._unsaved[stream]
-            self._next_seq.pop(stream, None)
+    def _finish(self, stream: str) -> None:
+        """A stream that still awaits a `saved` is named for longer, but not for ever: its last frames may be gone."""
+        self._finished.append(stream)
+        while len(self._finished) > _FINISHED_STREAMS_NAMED:
+            oldest = self._finished[0]
+            is_unsaved = self._next_saved.get(oldest, math.inf) < self._next_seq.get(oldest, 0)
+            if is_unsaved and len(self._finished) <= 2 * _FINISHED_STREAMS_NAMED:
+                break
+            del self._finished[0]
+            self._next_seq.pop(oldest, None)
+            self._next_saved.pop(oldest, None)

@@ -12,7 +12,7 @@ examples:
   micmesh archive scrub nats://alder:4222,nats://birch:4222,nats://cedar:4222 aspen
   micmesh archive retain nats://127.0.0.1:4222 aspen --days 30
   micmesh archive delete nats://127.0.0.1:4222 aspen --start 2027-01-04T09:00 --stop 2027-01-04T09:05 --yes
-  micmesh archive delete nats://127.0.0.1:4222 aspen --stream 4711 --yes
+  micmesh archive delete nats://127.0.0.1:4222 aspen --stream 4711-9k2x0a1bc2 --yes
 """
 
 import argparse
@@ -31,7 +31,6 @@ from micmesh.archive.stores import RunCopy, Servers
 from micmesh.commands.connecting import add_ungated
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import Talkers
 from micmesh.proxy.meetings import read_meeting
 from micmesh.tombstones import Tombstone
 
@@ -54,7 +53,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parsers[_export].add_argument("--transcript", action="store_true", help="add one, as WebVTT and as text")
     add_ungated(parsers[_export])
     parsers[_export].add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
-    parsers[_delete].add_argument("--stream", type=int, action="append", metavar="ID", help="only this; may repeat")
+    parsers[_delete].add_argument("--stream", action="append", metavar="ID", help="only this; may repeat")
     parsers[_delete].add_argument("--all", action="store_true", help="the whole room, up to now")
     parsers[_retain].add_argument("--days", type=float, required=True, help="'inf' keeps everything, as at first")
     for action in (_retain, _delete):
@@ -75,7 +74,7 @@ def run(arguments: argparse.Namespace) -> int:
 async def _list(store: Store, arguments: argparse.Namespace) -> int:
     """list the rooms, or one room's streams"""
     if arguments.room is not None:
-        for stream, extent in (await spans.newest_batch(store, arguments.room)).streams.items():
+        for stream, extent in (await store.summary(arguments.room)).streams.items():
             state = "ended" if extent.ended else "open"
             print(f"{stream}\t{stamp(extent.began_at)}\t{extent.frames * SLOT_S:.1f} s\t{state}")
         return 0
@@ -95,7 +94,7 @@ async def _export(store: Store, arguments: argparse.Namespace) -> int:
             raise InputError(f"{arguments.meeting} is a meeting in room {meeting.room!r}")
         span = Span(max(span.start, meeting.opened_at), min(span.stop, meeting.closed_at or math.inf))
         names = meeting.names
-    talkers = Talkers((await spans.newest_batch(store, room)).links)
+    talkers = await spans.talkers_of(store, room, span)
     frames, transcript = spans.frames_of(store, room, span), None
     if arguments.transcript:
         from micmesh.client.transcript import Transcript  # only this needs the extra `captions`
@@ -117,21 +116,22 @@ async def _verify(store: Store, arguments: argparse.Namespace) -> int:
         print(f"DAMAGED: {frame}")
     flawed = Counter[str]()
     if isinstance(store, Servers) and arguments.start is None and arguments.stop is None:
-        flawed = +(await store.scrub(arguments.room, repair=False)).flawed
-    for server, batches in flawed.items():
-        print(f"DAMAGED: {server} has no good copy of {batches} batches; `micmesh archive scrub` repairs them")
-    damaged = len(verdict.damaged) + sum(gap.last + 1 - gap.first for gap in verdict.gaps if gap.why == "damaged")
+        flawed = (await store.scrub(arguments.room, repair=False)).flawed
+    for server, segments in flawed.items():
+        print(f"DAMAGED: {server} has no good copy of {segments} segments; `micmesh archive scrub` repairs them")
+    damaged = verdict.damaged_frames
     print(f"{verdict.frames} frames checked, {damaged} damaged, {len(verdict.gaps)} holes")
     return int(bool(damaged or flawed))
 
 
 async def _scrub(store: Store, arguments: argparse.Namespace) -> int:
-    """read every server's copy of every batch, and repair it from a good one; exit 1 if there is none"""
+    """read every server's copy of every segment, and repair it from a good one; exit 1 if there is none"""
     findings = await _servers(store).scrub(arguments.room, repair=True)
-    for server, batches in (+findings.flawed).items():
-        print(f"repaired {batches} batches on {server}")
-    print(f"{findings.batches} batches checked, {len(findings.lost)} lost")
-    return int(bool(findings.lost))
+    for server, segments in findings.flawed.items():
+        print(f"repaired {segments} segments on {server}")
+    lost = (await spans.verify(store, arguments.room, Span(-math.inf, math.inf))).damaged_frames
+    print(f"{findings.segments} segments checked, {lost} frames lost")
+    return int(bool(lost))
 
 
 async def _retain(store: Store, arguments: argparse.Namespace) -> int:

@@ -21,6 +21,7 @@ from pathlib import Path
 
 import uvloop
 
+from micmesh.archive.replica import OtherFormatError
 from micmesh.archive.stores import Servers
 from micmesh.commands import stations
 from micmesh.commands.connecting import access_from, add_server_arguments, archive_urls
@@ -99,7 +100,9 @@ def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
 async def _try_archive(urls: Sequence[str], room: str, token: str | None) -> None:
     """A refusal will not mend itself. Silence may: after a power cut, the servers start when the gateways do."""
     try:
-        await asyncio.wait_for(Servers(urls, token).knock(room), _REFUSAL_WITHIN_S)
+        await asyncio.wait_for(Servers(urls, token).tombstones(room), _REFUSAL_WITHIN_S)
+    except OtherFormatError:
+        raise
     except (InputError, TimeoutError) as error:
         if "authorization" in str(error).lower():
             raise InputError(

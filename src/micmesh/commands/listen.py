@@ -1,11 +1,12 @@
 """Writes one talker's stream to standard output as plain PCM: 16 kHz, mono, 16-bit little-endian.
 
 The stream is muted between its talker's turns, which delays it by 128 ms; --ungated gives it at once and exactly.
-It resumes by itself after a break, and stops when the stream ends. With no stream named, it lists the room's streams.
+It resumes by itself after a break or a takeover, and stops when the stream ends.
+With no stream named, it lists the room's streams.
 
 examples:
   micmesh listen aspen
-  micmesh listen aspen 537395207 | ffmpeg -f s16le -ar 16000 -i - talker.opus
+  micmesh listen aspen 537395207-hk2x0a1bc2 | ffmpeg -f s16le -ar 16000 -i - talker.opus
 """
 
 import argparse
@@ -22,6 +23,7 @@ from micmesh.commands.connecting import add_clear, add_client_arguments, add_ung
 from micmesh.common import InputError
 from micmesh.events import End, Frame
 from micmesh.gate import Gate
+from micmesh.stitching import Stitcher
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -60,9 +62,10 @@ async def _listen(client: Client, room: str, stream: str | None, *, gated: bool,
 
 
 async def _frames(client: Client, room: str, stream: str, *, gated: bool, clear: bool) -> AsyncGenerator[Frame]:
-    gate = Gate()
+    gate, stitcher = Gate(), Stitcher(kept=[stream])
     async with aclosing(client.events(room, clear=clear)) as events:
-        async for event in events:
+        async for published in events:
+            event = stitcher.push(published)
             if isinstance(event, End) and event.stream == stream:
                 break
             if isinstance(event, Frame) and event.stream == stream:

@@ -41,6 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--machine", type=int, metavar="N", help="which of them this is")
     add("--rooms-on", type=_numbers, default=(), metavar="N,...", help="where whole rooms go (default: on all)")
     add("--archive-on", type=_numbers, default=(), metavar="N,N,N", help="its servers (default: on the last three)")
+    add("--gateways-on", type=_numbers, default=(), metavar="N,N", help="the gateways, and their standbys")
     add("--split", action="append", default=[], metavar="ROOM:N,...", help="put a room on this machine, or these")
 
 
@@ -54,7 +55,9 @@ def run(arguments: argparse.Namespace) -> int:
             require_unused(arguments.disks, "--disks")
     if not arguments.virtual and placement is None:
         require_free(arguments.port)
-    scenes = render(scenario, arguments.speech, placement.rooms_here if placement else None, arguments.noises)
+    scenes = render(
+        scenario, arguments.speech, placement.rooms_with_nodes_here if placement else None, arguments.noises
+    )
     job = Job(scenario, scenes, settings, arguments.out, arguments.clear)
     if arguments.virtual:
         return summarise(run_virtual(job), job.folder)
@@ -78,8 +81,9 @@ def summarise(manifest: Manifest, folder: Path) -> int:
 def _placement(scenario: Scenario, arguments: argparse.Namespace) -> Placement | None:
     """None on a single machine, whose ports are best chosen at the last moment."""
     if arguments.machines is None:
-        if arguments.machine is not None or arguments.rooms_on or arguments.archive_on or arguments.split:
-            raise InputError("--machine, --rooms-on, --archive-on and --split go only with --machines")
+        placed = arguments.rooms_on or arguments.archive_on or arguments.gateways_on or arguments.split
+        if arguments.machine is not None or placed:
+            raise InputError("--machine, --rooms-on, --archive-on, --gateways-on and --split go only with --machines")
         return None
     if arguments.virtual or arguments.machine is None:
         raise InputError("--machines needs --machine, to say which of them this is, and cannot go with --virtual")
@@ -92,7 +96,14 @@ def _placement(scenario: Scenario, arguments: argparse.Namespace) -> Placement |
     machines = [Machine(host, port, port + 1) for (host, _, _), port in zip(addresses, ports, strict=True)]
     token = os.environ.get("MICMESH_TOKEN") or None
     return on_several_machines(
-        scenario, machines, arguments.machine, token, arguments.rooms_on, arguments.archive_on, splits
+        scenario,
+        machines,
+        arguments.machine,
+        token,
+        arguments.rooms_on,
+        arguments.archive_on,
+        splits,
+        arguments.gateways_on,
     )
 
 

@@ -1,66 +1,56 @@
-"""Scrubs a room's log in the background, and raises the alarms that concern the archive's servers."""
+"""Scrubs a room's archive in the background, and raises the alarms that concern its servers."""
 
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
 
-from micmesh.archive.entry import PAGE, position_of
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.quorum import ArchiveUnreachableError, QuorumLog, StaleLogError
 from micmesh.archive.scrub import REST_S, Scrubber
 from micmesh.web.alarms import Alarm, Alarms
 
-_BEHIND_BATCHES = 4 * PAGE
+_BEHIND_SEGMENTS = 64
 _ROT_SHOWN_S = 600.0
-_ALARM_LASTS_S = 2 * REST_S
 
 _log = logging.getLogger(__name__)
 
 
 @asynccontextmanager
-async def scrubbing(archive: RoomArchive, writer: QuorumLog, alarms: Alarms) -> AsyncIterator[None]:
-    task = asyncio.create_task(_scrub(archive, Scrubber(archive.log, writer.spares), alarms))
+async def caring(archive: RoomArchive, alarms: Alarms) -> AsyncIterator[None]:
+    task = asyncio.create_task(_care(archive, alarms))
     try:
         yield
     finally:
         task.cancel()
 
 
-async def _scrub(archive: RoomArchive, scrubber: Scrubber, alarms: Alarms) -> None:
-    log = archive.log
-    rest_s = REST_S  # a gateway that has just started has more urgent work
+async def _care(archive: RoomArchive, alarms: Alarms) -> None:
+    scrubber = Scrubber(archive.union, archive.writer)
     while True:
-        await asyncio.sleep(rest_s)
         try:
-            await archive.connect()
             rest_s = await scrubber.step()
-        except ArchiveUnreachableError:
-            rest_s = REST_S  # the writer says so
         except Exception:  # live audio must not depend on the scrub
             _log.exception("the scrub failed")
-            rest_s = REST_S
-        for alarm, text in _scrub_troubles(log, scrubber):
-            alarms.report(alarm, text, log.unix_s(), _ALARM_LASTS_S)
+            scrubber, rest_s = Scrubber(archive.union, archive.writer), 10 * REST_S
+        for alarm, text in _troubles(archive, scrubber):
+            alarms.report(alarm, text, archive.union.unix_s())
+        await asyncio.sleep(rest_s)
 
 
-def report_exchange(log: QuorumLog, alarms: Alarms) -> None:
-    """After each of the writer's exchanges."""
-    absent = [replica.name for index, replica in enumerate(log.replicas) if index not in log.views]
-    if log.refusal:
-        alarm = Alarm.ARCHIVE_STALE if isinstance(log.refusal, StaleLogError) else Alarm.ARCHIVE_DOWN
-        alarms.report(alarm, str(log.refusal), log.unix_s())
-    elif log.foreign:
-        alarms.report(Alarm.ARCHIVE_DAMAGED, f"{', '.join(absent)} holds another log of this room", log.unix_s())
+def _troubles(archive: RoomArchive, scrubber: Scrubber) -> Iterator[tuple[Alarm, str]]:
+    union = archive.union
+    absent = [replica for server, replica in enumerate(archive.replicas) if server not in union.views]
+    silence = "; ".join(it.problem if it.has_other_format else f"{it.name} does not answer" for it in absent)
+    if len(union.views) < union.majority or archive.writer.refusal:
+        yield Alarm.ARCHIVE_DOWN, f"the archive takes no audio: {silence or archive.writer.refusal}"
     elif absent:
-        alarms.report(Alarm.ARCHIVE_SERVER_DOWN, f"archive server {', '.join(absent)} does not answer", log.unix_s())
-
-
-def _scrub_troubles(log: QuorumLog, scrubber: Scrubber) -> Iterator[tuple[Alarm, str]]:
-    for index, view in log.views.items():
-        if (behind := position_of(log.head) - view.state.verified) > _BEHIND_BATCHES:
-            yield Alarm.ARCHIVE_SERVER_BEHIND, f"archive server {log.replicas[index].name} is {behind} batches behind"
-    if log.unix_s() - scrubber.rot_found_at_s < _ROT_SHOWN_S:
+        yield Alarm.ARCHIVE_SERVER_DOWN, f"archive server {silence}"
+        if archive.writer.is_surveyed and not union.sure_servers(0, union.views):
+            yield Alarm.ARCHIVE_STALE, f"older history cannot be read: two archive servers restarted, and {silence}"
+    for server, lacked in scrubber.behind.items():
+        if lacked > _BEHIND_SEGMENTS:
+            yield Alarm.ARCHIVE_SERVER_BEHIND, f"archive server {archive.replicas[server].name} is being refilled"
+    if union.unix_s() - scrubber.rot_found_at < _ROT_SHOWN_S:
         yield Alarm.ARCHIVE_DAMAGED, "damaged copies were found on an archive server, and repaired; check its disk"
-    if scrubber.findings.lost:
-        yield Alarm.ARCHIVE_DAMAGED, f"{len(scrubber.findings.lost)} batches are damaged on every archive server"
+    if scrubber.lost:
+        yield Alarm.ARCHIVE_DAMAGED, f"{scrubber.lost} segments were damaged on every archive server"

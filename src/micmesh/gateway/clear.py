@@ -100,7 +100,7 @@ class ClearFrames:
         return bool(self.watchers) and is_head and abs(self._slot_at(at_s) - frame.slot) < _METERED_SLOTS
 
     def _key(self, frame: events.Frame) -> tuple[int, int]:
-        return int(frame.stream), self._slot_at(frame.captured_at)
+        return events.plan_id_of(frame.stream), self._slot_at(frame.captured_at)
 
     def _slot_at(self, unix_s: float) -> int:
         """Of the frame that starts nearest to that time."""

@@ -4,14 +4,14 @@ import asyncio
 import gc
 import logging
 import math
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Callable, Sequence
+from contextlib import aclosing
 from random import SystemRandom
 
 from aiohttp import web
 
+from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.log import AppendRequest, LogHead, NoAnswer, Tail
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices
 from micmesh.gateway import archive_care
@@ -19,7 +19,7 @@ from micmesh.gateway.api.fleet import FleetApi, Lobby
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
-from micmesh.gateway.api.recent import TAIL_BATCHES, Recent
+from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.core import Gateway
 from micmesh.gateway.registrar import Registrar
 from micmesh.protocol.security.keyring import Keyring
@@ -42,22 +42,14 @@ async def serve(
     standby: bool = False,
 ) -> None:
     """Runs until it is cancelled, or another gateway takes the room over. `devices.clock` must tell Unix time."""
-
-    @asynccontextmanager
-    async def open_archive() -> AsyncIterator[RoomArchive]:
-        archive = RoomArchive(archive_urls, room, archive_token, devices.clock.now_s)
-        try:
-            yield archive
-        finally:
-            await asyncio.shield(archive.close())  # a client that hangs up cancels its feed
-
+    archive = RoomArchive(archive_urls, room, archive_token, devices.clock.now_s)
     core = Gateway(room, keys, SystemRandom(), devices.disk.load(), standby)
     if closing_at is not None:
         core.close(closing_at)
     recent = Recent()
-    monitor = Monitor(room, core.link, recent, core.alarms)
+    monitor = Monitor(room, core.link, recent, core.alarms, core.stream_of)
     core.observers.append(monitor.receive)
-    api = LiveApi(room, recent, monitor, open_archive, devices.clock.now_s, core.clear)
+    api = LiveApi(room, recent, monitor, archive, devices.clock.now_s, core.clear)
     fleet = FleetApi(Registrar(keys, SystemRandom()), lobby, monitor, devices.clock.now_s)
 
     async def tell_term(_: web.Request) -> web.StreamResponse:
@@ -71,12 +63,11 @@ async def serve(
         *listening_routes(room, core.listening, recent, devices.clock.now_s),
     ]
     async with (
+        aclosing(archive),
         fleet.enrolling(),
         http_protocol(routes, access) as protocol,
         listening(protocol, access),
-        open_archive() as archive,
-        open_archive() as scrubbed,
-        archive_care.scrubbing(scrubbed, archive.log, core.alarms),
+        archive_care.caring(archive, core.alarms),
     ):
         gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
         await _Host(core, devices, archive, recent, monitor).run()
@@ -101,8 +92,7 @@ class _Host:
         self._recent = recent
         self._monitor = monitor
         self._loop = asyncio.get_running_loop()
-        self._requests = asyncio.Queue[AppendRequest]()
-        self._tail: Tail | None = None
+        self._requests = asyncio.Queue[Request]()
         self._stopped = self._loop.create_future()
         self._timer: asyncio.Handle = self._loop.call_soon(self._step)
 
@@ -121,18 +111,11 @@ class _Host:
 
     async def _send_requests_to_the_archive(self) -> None:
         while True:
-            self._core.answered(await self._exchange(await self._requests.get()))
+            answer = await self._archive.writer.exchange(await self._requests.get())
+            if answer.known:
+                self._recent.learn(answer.known)
+            self._core.answered(answer)
             self._step()
-
-    async def _exchange(self, request: AppendRequest) -> LogHead | NoAnswer:
-        """The core hears that it has won its term only once the tail, for its first clients, has been read."""
-        answer = await self._archive.exchange(request)
-        archive_care.report_exchange(self._archive.log, self._core.alarms)
-        if isinstance(answer, LogHead):
-            self._recent.erase(answer.tombstones)
-        if isinstance(answer, LogHead) and self._core.wins_term_by(answer):
-            self._tail = await self._archive.tail(answer, TAIL_BATCHES)
-        return answer
 
     def _step(self) -> None:
         self._timer.cancel()
@@ -152,14 +135,8 @@ class _Host:
         if core.deposed:
             self._stopped.set_result(None)
             return
-        if core.caught_up and recent.opened_at is None:
-            recent.open(self._tail or Tail(), self._unix_s())
-            self._tail = None
-        if core.caught_up and self._tail is not None:
-            recent.catch_up(self._tail, self._unix_s())
-            self._tail = None
-        if recent.whole_at is None and not core.has_backlog:
-            recent.mark_whole(self._unix_s())
+        if core.leads and recent.opened_at is None:
+            recent.open(self._unix_s())
         outbox = core.collect(now := self._unix_s())
         if outbox.events:
             recent.extend(outbox.events, now)

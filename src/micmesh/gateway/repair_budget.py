@@ -5,7 +5,6 @@ import math
 from micmesh.protocol.retransmit import RttEstimator
 
 _CEILING_KBPS = 3400  # of all traffic together
-_ROOMY_KBPS, _ROOMY_RTTS = 3100, 1.5
 _LEAST_KBPS = 400
 _MOST_KBPS = 2400
 _CONGESTED_KBPS = 150
@@ -30,11 +29,6 @@ class RepairBudget:
     def free_at_s(self) -> float:
         """When the next repair may go."""
         return self._free_at_s - _BURST_BYTES / self._bytes_per_s
-
-    @property
-    def has_spare_air(self) -> bool:
-        """Whether there is room for protection that is sent ahead of any loss."""
-        return self.live_kbps < _ROOMY_KBPS and self.rtt.median_s < _ROOMY_RTTS * self.rtt.clear_s
 
     def spend(self, size: int, now_s: float) -> None:
         """Counts a repair and its answers. A negative size gives back what was set aside and not needed."""

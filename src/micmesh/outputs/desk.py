@@ -13,6 +13,7 @@ from micmesh.client import Client
 from micmesh.common import InputError, Samples
 from micmesh.events import End, Frame
 from micmesh.outputs.mixer import BLOCK, Mixer, soft_clip
+from micmesh.stitching import Stitcher
 
 CHANNELS = 16
 
@@ -52,9 +53,10 @@ class Desk:
         """Until the room closes. Raises InputError if it is refused."""
         now_s = self._now_s()
         self._mixers = {"": Mixer(now_s), _UNGATED: Mixer(now_s, gated=False)}
+        stitcher = Stitcher()
         async with vital.alongside(self._keep_routing(), self._play()):
-            async for event in self._client.events(self._room, clear=self._clear):
-                if isinstance(event, Frame):
+            async for published in self._client.events(self._room, clear=self._clear):
+                if isinstance(event := stitcher.push(published), Frame):
                     now_s = self._now_s()
                     for mixer in self._mixers.values():
                         mixer.receive(event, now_s)

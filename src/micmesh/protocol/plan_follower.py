@@ -29,6 +29,11 @@ class PlanFollower:
     def newest(self) -> Plan | None:
         return self._plans[-1] if self._plans else None
 
+    @property
+    def epochs(self) -> list[int]:
+        """Of the plans that it remembers, oldest first."""
+        return [plan.epoch for plan in self._plans]
+
     def at(self, slot: int) -> Plan | None:
         """The plan in force for a slot: the newest that has begun."""
         for plan in reversed(self._plans):
@@ -60,8 +65,6 @@ class PlanFollower:
 
     def adopt(self, plan: Plan) -> None:
         """Takes a plan known from elsewhere, so that no lower epoch is followed again."""
-        if self._link.me == GATEWAY_ID:  # it has this from the archive
-            self._link.epochs.vouch(plan.epoch)
         self._append(plan)
 
     def _vouch(self, at_s: float) -> None:

@@ -50,7 +50,7 @@ _LOSSES_MEMORY_S = 1.5
 _CATCH_UP_LEVEL = 4
 _CATCH_UP_LAPSES_S = 0.8
 _ORPHAN_LEVEL = 3
-_ORPHANED_AFTER_S = 1.7  # three of the gateway's `ReplicaSet` messages
+_ORPHANED_AFTER_S = 1.7  # a standby gateway takes over sooner
 
 
 class _Probe(NamedTuple):

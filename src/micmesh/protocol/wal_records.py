@@ -1,4 +1,4 @@
-"""Records of a keeper's write-ahead log. Each has a CRC, and a magic number to find it by after damage before it."""
+"""Records of a write-ahead log. Each has a CRC, and a magic number to find it by after damage before it."""
 
 import hashlib
 import struct
@@ -7,35 +7,40 @@ from collections.abc import Iterator
 
 import msgspec
 
-from micmesh.protocol.messages import FrameVersion
+from micmesh.protocol.messages import FrameRecord
 
-_MAGIC = b"\xc1mm1"
+_MAGIC = b"\xc1mm2"
 _HEADER = struct.Struct(">4sHI")  # magic, length of the body, its CRC-32
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(FrameVersion).decode
+_decode = msgspec.msgpack.Decoder(FrameRecord).decode
 
 
-def pack(version: FrameVersion) -> bytes:
-    body = _encode(version)
+def pack(record: FrameRecord) -> bytes:
+    body = _encode(record)
     return _HEADER.pack(_MAGIC, len(body), zlib.crc32(body)) + body
 
 
-def parse(data: bytes) -> Iterator[FrameVersion]:
+def parse(data: bytes) -> Iterator[FrameRecord]:
     """Every record that is whole. Torn and damaged ones are passed over."""
-    start = data.find(_MAGIC)
+    return (record for _, record in scan(data))
+
+
+def scan(data: bytes | bytearray, start: int = 0) -> Iterator[tuple[int, FrameRecord]]:
+    """As `parse`, from an offset on, and with the offset of each record."""
+    start = data.find(_MAGIC, start)
     while 0 <= start <= len(data) - _HEADER.size:
         _, length, checksum = _HEADER.unpack_from(data, start)
         end = start + _HEADER.size + length
         body = data[start + _HEADER.size : end]
         if body and zlib.crc32(body) == checksum:
-            yield _decode(body)
+            yield start, _decode(body)
         else:
             end = start + 1
         start = data.find(_MAGIC, end)
 
 
-def size_on_air(version: FrameVersion) -> int:
-    return len(_encode(version))
+def size_on_air(record: FrameRecord) -> int:
+    return len(_encode(record))
 
 
 def audio_hash(coded: bytes) -> int:

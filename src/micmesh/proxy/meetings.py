@@ -13,6 +13,7 @@ from msgspec import Struct, field
 
 from micmesh.archive.moments import Moment
 from micmesh.archive.spans import Span
+from micmesh.events import plan_id_of
 from micmesh.outputs.desk import CHANNELS
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.files import read_file, replace_file
@@ -85,9 +86,11 @@ class Meeting(Struct):
         return {stream: it.erased_at for it in self.talkers.values() if it.erased_at for stream in it.streams}
 
     def talker_of(self, stream: str) -> Talker:
-        """A stream that is new gets a new talker."""
-        if talker := next((talker for talker in self.talkers.values() if stream in talker.streams), None):
-            return talker
+        """A stream that is new gets a new talker, unless it goes on from one of theirs under the same plan id."""
+        for talker in self.talkers.values():
+            if plan_id_of(stream) in map(plan_id_of, talker.streams):
+                talker.streams += [stream] * (stream not in talker.streams)
+                return talker
         return self.talkers.setdefault(max(self.talkers, default=0) + 1, Talker([stream]))
 
     def link(self, stream: str, earlier: str) -> None:

@@ -88,10 +88,7 @@ class Reconciler:
             finally:  # the others need not wait for a voice that cannot be looked for
                 if erasures := [it for it in meeting.erasures if not it.is_voice]:
                     why: Literal["deleted", "expired"] = "expired" if meeting.expires_at < time.time() else "deleted"
-                    tombstones = [
-                        Tombstone(it.start, it.stop, None if it.stream is None else int(it.stream), why)
-                        for it in erasures
-                    ]
+                    tombstones = [Tombstone(it.start, it.stop, it.stream, why) for it in erasures]
                     await self._delete(meeting.room, tombstones)
                     done = set(erasures)
                     meeting.erasures = [it for it in meeting.erasures if it not in done]

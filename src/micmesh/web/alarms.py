@@ -15,7 +15,7 @@ class Alarm(StrEnum):
     CATCHING_UP = auto()
     MESH_SILENT = auto()
     FRAMES_LOST = auto()
-    STREAM_DIVERGED = auto()
+    FRAMES_UNSAVED = auto()
     FRAMES_LATE = auto()
     FRAMES_DEGRADED = auto()
     INSEPARABLE = auto()

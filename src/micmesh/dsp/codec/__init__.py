@@ -19,7 +19,7 @@ from micmesh.dsp.primitives._samples import pack, unpack
 from micmesh.dsp.primitives.fft import dct, idct
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 
-MAX_BYTES = 1200  # leaves room in a datagram for a frame's labels
+MAX_BYTES = 1160  # leaves room in a datagram for a frame's labels
 
 _LOW_BIN = 100 * 2 * BLOCK // RATE_HZ + 1
 # Sound near the edges of the band counts for less, as it does behind any real filter from 100 Hz to 7 kHz.

@@ -101,12 +101,6 @@ class Talkers:
             self._judge(track)
             self._answer()
 
-    def renew(self, stream: int) -> None:
-        """Gives that stream's talker another."""
-        for talker in self.known:
-            talker.is_live &= talker.last_stream != stream
-        self._answer()
-
     def snapshot(self, talker: Talker) -> Snapshot:
         return Snapshot(talker.first_stream, talker.last_stream, self._homes().get(talker, 0), talker.voiceprint)
 

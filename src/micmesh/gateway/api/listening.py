@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from aiohttp import web
 
-from micmesh.gateway.api.recent import Recent, time_of
+from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.protocol.messages import ListeningState
 from micmesh.web.server import json_response, read_json, require_room
@@ -18,7 +18,7 @@ def listening_routes(
         require_room(request, room)
         announcer.set(await read_json(request, ListeningState), unix_s())
         state = announcer.state
-        streams = {stream: it.ended for stream, it in recent.extents.items() if time_of(it.frames, it) > state.start}
+        streams = {stream: it.ended for stream, it in recent.extents.items() if it.time_of(it.frames) > state.start}
         links = {link.stream: link.earlier for link in recent.links if link.stream in streams}
         nodes, unmuted = len(announcer.members), announcer.unmuted_nodes()
         return json_response(ListeningReport(state.revision, announcer.boot, nodes, unmuted, streams, links))

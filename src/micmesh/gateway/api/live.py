@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 from collections.abc import AsyncGenerator, Callable, Iterable
-from contextlib import AbstractAsyncContextManager, aclosing
+from contextlib import aclosing
 
 from aiohttp import WSCloseCode, WSMsgType, web
 
@@ -40,7 +40,7 @@ class LiveApi:
         room: str,
         recent: Recent,
         monitor: Monitor,
-        open_past: Callable[[], AbstractAsyncContextManager[Past]],
+        past: Past,
         unix_s: Callable[[], float],
         clear: ClearFrames,
     ) -> None:
@@ -48,7 +48,7 @@ class LiveApi:
         self._recent = recent
         self._monitor = monitor
         self._clear = clear
-        self._open_past = open_past
+        self._past = past
         self._unix_s = unix_s
 
     def routes(self) -> list[web.RouteDef]:
@@ -71,6 +71,9 @@ class LiveApi:
     async def _stream_pcm(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
         stream = request.match_info["stream"]
+        successors = {link.earlier: link.stream for link in self._recent.links if link.takeover}
+        while stream in successors:  # a listener who reconnects after a takeover still names the old stream
+            stream = successors.pop(stream)
         live = [name for name, extent in self._recent.extents.items() if not extent.ended]
         if stream not in live:
             raise RefusalError(404, f"no stream {stream!r} is live; the live ones are {', '.join(live) or 'none'}")
@@ -88,7 +91,7 @@ class LiveApi:
         return json_response(self._monitor.status(self._unix_s()))
 
     async def _events(self, cursor: Cursor | None, history_from: float) -> AsyncGenerator[list[Event], None]:
-        async with self._open_past() as past, aclosing(Feed(self._recent, past, cursor, self._unix_s).runs()) as runs:
+        async with aclosing(Feed(self._recent, self._past, cursor, self._unix_s).runs()) as runs:
             async for run in runs:
                 yield [it for it in run if not (isinstance(it, Frame) and it.captured_at < history_from)]
 

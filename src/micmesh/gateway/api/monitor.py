@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 
 from micmesh.dsp.primitives.units import SLOT_S
@@ -37,7 +37,11 @@ _TAP_BLOCKS = 32
 
 
 class Monitor:
-    def __init__(self, room: str, link: Link, recent: Recent, alarms: Alarms) -> None:
+    def __init__(
+        self, room: str, link: Link, recent: Recent, alarms: Alarms, stream_of: Callable[[int], str] = str
+    ) -> None:
+        """`stream_of` gives the id that clients know a planned stream by."""
+        self._stream_of = stream_of
         self.alarms = alarms
         self.totals = Totals()
         self.clients = 0
@@ -77,7 +81,7 @@ class Monitor:
 
     def count(self, events: Iterable[Event]) -> None:
         for event in events:
-            if isinstance(event, Frame):
+            if isinstance(event, Frame) and event.stream in self._recent.own_streams:
                 self.totals.frames += 1
                 self.totals.degraded_frames += event.degraded
                 self.totals.lost_frames += event.lost
@@ -113,9 +117,10 @@ class Monitor:
         )
         if plan := self._plan:
             status.epoch, status.coordinator = plan.epoch, plan.coordinator
-            status.streams = [StreamStatus(str(group.stream), group.nodes, group.head) for group in plan.published]
+            status.streams = [StreamStatus(self._stream_of(it.stream), it.nodes, it.head) for it in plan.published]
         lately = (event for _, event in self._recent.since(now - _WINDOW_S))
-        if frames := [it for it in lately if isinstance(it, Frame) and not (it.degraded and it.seq < _BACKFILL_FRAMES)]:
+        own = (it for it in lately if isinstance(it, Frame) and it.stream in self._recent.own_streams)
+        if frames := [it for it in own if not (it.degraded and it.seq < _BACKFILL_FRAMES)]:
             delays_ms = sorted(1000 * (frame.emitted_at - frame.captured_at) for frame in frames)
             status.delay_p50_ms = round(delays_ms[len(frames) // 2], 1)
             status.delay_p99_ms = round(delays_ms[len(frames) * 99 // 100], 1)

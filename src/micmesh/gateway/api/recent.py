@@ -1,131 +1,129 @@
-"""The last minute of a room's events. Clients share it and each reads at its own pace, so none can hold up another.
-
-A new gateway's begins with the archive's last batches, so that its predecessor's clients resume from memory alone.
-"""
+"""The last minute of a room's events. Clients share it and each reads at its own pace, so none can hold up another."""
 
 import asyncio
 import math
 from bisect import bisect_left
-from collections.abc import AsyncGenerator, Iterable
-from itertools import pairwise
+from collections import deque
+from collections.abc import AsyncGenerator, Sequence
 from operator import itemgetter
-from typing import TypeAlias
 
-from micmesh.archive.log import LINKS_REMEMBERED, Extent, Tail
-from micmesh.dsp.primitives.units import SLOT_S
+from msgspec.structs import replace
+
+from micmesh.archive.exchange import Known
+from micmesh.archive.summary import REMEMBERED, Extent, Record, Summary
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.tombstones import Tombstone, gaps_for
 from micmesh.web.access import TOO_SLOW, DropError
 
 KEPT_S = 60.0
-TAIL_BATCHES = 48  # 12 s or more
-_MOST_DRIFT = 200e-6  # of room time against Unix time
 _TRIM_EVERY_S = 1.0
 _MOST_AT_ONCE = 128  # entries; the gateway's own work gets a turn between two such runs
 
 
-Entry: TypeAlias = tuple[float, Event]  # with when it was published; the garbage collector skips a plain tuple
-
-
-def extent_up_to(frame: Frame) -> Extent:
-    """Its beginning is counted back from this frame, so that recent times stay right however room time drifts."""
-    return Extent(frame.captured_at - frame.seq * SLOT_S, frame.seq + 1, False)
-
-
-def time_of(seq: int, extent: Extent) -> float:
-    return extent.began_at + seq * SLOT_S
-
-
-def _at_earliest(extent: Extent) -> Extent:
-    """Counting slots from a stream's first frame goes wrong by seconds in a day; err toward looking further back."""
-    lasted_s = time_of(extent.frames, extent) - extent.began_at
-    return Extent(extent.began_at - lasted_s * _MOST_DRIFT, extent.frames, extent.ended)
-
-
 class Recent:
     def __init__(self) -> None:
-        self.opened_at: float | None = None  # when the gateway had caught up
-        self.whole_at: float | None = None  # since when the archive and these entries together lack nothing
-        self.trimmed_until = -math.inf  # what was published before is only in the archive
-        self.extents: dict[str, Extent] = {}
+        self.opened_at: float | None = None  # when the gateway began to lead
+        self.recovered_at = -math.inf  # when keepers last gave it a frame that the archive lacked, or it opened
+        self.trimmed_until = -math.inf
+        self.knows_the_past_since = math.inf  # the archive first told of earlier gateways just after this
+        self.predecessors_reach = -math.inf  # the last frame of those streams was captured then
+        self.extents: dict[str, Extent] = {}  # in which those streams count as ended
+        self.own_streams: set[str] = set()
         self.groups: Groups | None = None
         self.links: list[SameTalker] = []
         self.closed = False  # the room will say no more
-        self._entries: list[Entry] = []
+        self._entries: list[Record] = []  # the garbage collector skips a plain tuple
+        self._earlier_epoch = -1  # the last that an earlier gateway stored
+        self._extended_at = -math.inf
+        self._plans = deque[tuple[int, float]](maxlen=REMEMBERED)  # the epoch of each, and when it was published
         self._trimmed = 0
-        self._lacks_the_past = False
-        self.ends_told_by: dict[str, float] = {}  # of those that are told again here, when a predecessor had done so
         self._saves_trimmed: dict[str, int] = {}
         self._changed = asyncio.Event()
+        self._tombstones = 0
         self._deleted: list[Tombstone] = []
         self._deleted_until = -math.inf
-        self._gaps: dict[tuple[str, int], Gap] = {}  # in place of deleted frames, until their `saved` has come
+        self._gaps: dict[tuple[str, int], Gap] = {}  # in place of deleted frames and their `saved`
 
-    def open(self, tail: Tail, now: float) -> None:
-        made_at = [*(batch.at for batch in tail.batches), now]
-        if tail.before is not None:
-            self.trimmed_until = made_at[0]
-            self.extents = {stream: _at_earliest(extent) for stream, extent in tail.before.streams.items()}
-            self.links = list(tail.before.links)
-            self._saves_trimmed = {stream: extent.frames for stream, extent in self.extents.items()}
-        # A batch's notices were published, if ever, before the next batch was made.
-        for batch, published_by in zip(tail.batches, made_at[1:], strict=True):
-            self.extend(batch.events, published_by)
-        for stream, extent in tail.batches[-1].streams.items() if tail.batches else ():
-            if stream not in self.extents or self.extents[stream].frames < extent.frames:  # it ends in a gap
-                self.extents[stream] = _at_earliest(extent)
-        self.opened_at = now
+    @property
+    def knows_the_past(self) -> bool:
+        return self.knows_the_past_since < math.inf
+
+    @property
+    def begins_at(self) -> float:
+        """What was published before is only in the archive."""
+        return max(self.opened_at or math.inf, self.trimmed_until)
+
+    @property
+    def summary(self) -> Summary:
+        return Summary(self.extents, tuple(self.links), self.groups)
+
+    def is_long_ago(self, at: float) -> bool:
+        """Whether more lies between then and memory than the last moments of the gateway before."""
+        return at < max(self.trimmed_until, self.predecessors_reach - KEPT_S)
+
+    def open(self, now: float) -> None:
+        self.opened_at = self.recovered_at = self._extended_at = now
         self._wake()
 
-    def catch_up(self, tail: Tail, now: float) -> None:
-        """For a gateway that opened before it could read the archive: tells what its predecessor may not have told."""
-        batches = [*filter(None, [tail.before]), *tail.batches]
-        self._lacks_the_past = any(batch.streams for batch in batches)
-        if batches:
-            self.extents = {stream: _at_earliest(it) for stream, it in batches[-1].streams.items()} | self.extents
-            self.links = list(batches[-1].links)
-        for batch, next_batch in pairwise(tail.batches):
-            self.ends_told_by |= {event.stream: next_batch.at for event in batch.events if isinstance(event, End)}
-        # Of the plans, the gateway tells only the last: a client may have had any of them.
-        events = (event for batch in tail.batches for event in batch.events)
-        self.extend((event for event in events if not isinstance(event, Frame | Gap | Groups)), now)
-
-    def mark_whole(self, now: float) -> None:
-        if self._lacks_the_past and self.opened_at is not None:
-            self.trimmed_until = max(self.trimmed_until, self.opened_at)
-        self.whole_at = now
+    def learn(self, known: Known) -> None:
+        """What the archive has just said."""
+        for stream, extent in known.summary.streams.items():
+            if stream not in self.own_streams:
+                self._extend_earlier(stream, extent)
+        self.links = [*dict.fromkeys([*known.summary.links, *self.links])][-REMEMBERED:]
+        if self.opened_at is not None and not self.knows_the_past:
+            self.knows_the_past_since, self._earlier_epoch = self._extended_at, known.summary.epoch
+        self.erase(known.tombstones)
         self._wake()
 
-    def extend(self, events: Iterable[Event], now: float) -> None:
-        now = max(now, self._entries[-1][0]) if self._entries else now  # the host's clock may be set back
+    def extend(self, events: Sequence[Event], now: float) -> None:
+        """A frame that is recovered from the keepers comes together with its `saved`."""
+        now = self._extended_at = max(now, self._extended_at)  # the host's clock may be set back
+        recovered = {(event.stream, event.seq) for event in events if isinstance(event, Saved)}
+        self._entries += self._redacted([(now, event) for event in events])
         for event in events:
-            self._entries.append((now, self._redacted(event)))
             match event:
+                case Frame() if (event.stream, event.seq) in recovered:
+                    self.recovered_at = now
+                    if event.stream not in self.own_streams:
+                        self._extend_earlier(event.stream, Extent.up_to(event.seq, event.captured_at))
                 case Frame():
-                    self.extents[event.stream] = extent_up_to(event)
+                    self.own_streams.add(event.stream)
+                    self.extents[event.stream] = Extent.up_to(event.seq, event.captured_at)
                 case End() if extent := self.extents.get(event.stream):
-                    self.extents[event.stream] = Extent(extent.began_at, extent.frames, True)
+                    self.extents[event.stream] = replace(extent, ended=True)
                 case Groups():
                     self.groups = event
+                    self._plans.append((event.epoch, now))
                 case SameTalker() if event not in self.links:
-                    self.links = [*self.links, event][-LINKS_REMEMBERED:]
-        # The predecessor's last events count from this gateway's start, however long the room had none in between.
-        if self._entries and max(self._entries[0][0], self.opened_at or now) < now - KEPT_S - _TRIM_EVERY_S:
+                    self.links = [*self.links, event][-REMEMBERED:]
+        if self._entries and self._entries[0][0] < now - KEPT_S - _TRIM_EVERY_S:
             self._trim(now - KEPT_S)
         self._wake()
 
-    def erase(self, tombstones: Iterable[Tombstone]) -> None:
-        """From now on, what has been deleted is a gap. What has expired leaves within the minute anyway."""
-        if (deleted := [it for it in tombstones if it.why == "deleted"]) != self._deleted:
-            self._deleted, self._deleted_until = deleted, max((it.stop for it in deleted), default=-math.inf)
-            self._entries = [(at, self._redacted(event)) for at, event in self._entries]
+    def _extend_earlier(self, stream: str, extent: Extent) -> None:
+        if stream not in self.extents or self.extents[stream].frames < extent.frames:
+            self.extents[stream] = replace(extent, ended=True)
+            self.predecessors_reach = max(self.predecessors_reach, extent.reached_at)
 
-    def _redacted(self, event: Event) -> Event:
+    def erase(self, tombstones: Sequence[Tombstone]) -> None:
+        """From now on, what has been deleted is a gap. What has expired leaves within the minute anyway."""
+        if len(tombstones) != self._tombstones:
+            self._tombstones, self._deleted = len(tombstones), [it for it in tombstones if it.why == "deleted"]
+            self._deleted_until = max((it.stop for it in self._deleted), default=-math.inf)
+            for first in range(0, len(self._entries), _MOST_AT_ONCE):
+                run = slice(first, first + _MOST_AT_ONCE)
+                self._entries[run] = self._redacted(self._entries[run])
+
+    def _redacted(self, entries: list[Record]) -> list[Record]:
         """A `saved` becomes its frame's gap once more, so that positions stay as they are."""
-        if isinstance(event, Frame) and event.captured_at < self._deleted_until:
-            self._gaps |= gaps_for([event], self._deleted)
-            return self._gaps.get((event.stream, event.seq), event)
-        return self._gaps.pop((event.stream, event.seq), event) if isinstance(event, Saved) else event
+        if old := [it for _, it in entries if isinstance(it, Frame) and it.captured_at < self._deleted_until]:
+            self._gaps |= gaps_for(old, self._deleted)
+        if not self._gaps:
+            return entries
+        return [
+            (at, self._gaps.get((it.stream, it.seq), it) if isinstance(it, Frame | Saved) else it) for at, it in entries
+        ]
 
     def close(self) -> None:
         self.closed = True
@@ -133,13 +131,19 @@ class Recent:
 
     def holds_saved(self, stream: str, seq: int) -> bool:
         """Whether that frame's `saved` is here, or is yet to come."""
-        return seq >= self._saves_trimmed.get(stream, 0)
+        return stream in self.own_streams and seq >= self._saves_trimmed.get(stream, 0)
+
+    def plans_after(self, epoch: int) -> float:
+        """A time before every plan with a higher epoch."""
+        if epoch < self._earlier_epoch:
+            return -math.inf
+        return next((at for later, at in self._plans if later > epoch), math.inf)
 
     def position_at(self, at: float) -> int:
         """Of the first entry made at or after that time. Positions count from the gateway's start."""
         return self._trimmed + bisect_left(self._entries, at, key=itemgetter(0))
 
-    async def follow(self, position: int) -> AsyncGenerator[list[Entry], None]:
+    async def follow(self, position: int) -> AsyncGenerator[list[Record], None]:
         """Runs of entries until the room closes; one empty run marks having caught up. Raises DropError."""
         behind = True
         while (index := position - self._trimmed) >= 0:
@@ -156,7 +160,7 @@ class Recent:
                 await self.changed()
         raise DropError(TOO_SLOW, "too slow: you fell a minute behind; resume with from=")
 
-    def since(self, at: float) -> list[Entry]:
+    def since(self, at: float) -> list[Record]:
         return self._entries[self.position_at(at) - self._trimmed :]
 
     async def changed(self) -> None:
@@ -166,8 +170,16 @@ class Recent:
         self.trimmed_until = until
         stale = self.position_at(until) - self._trimmed
         self._saves_trimmed |= {it.stream: it.seq + 1 for _, it in self._entries[:stale] if isinstance(it, Saved)}
+        for _, event in self._entries[:stale]:
+            if isinstance(event, Gap):
+                self._gaps.pop((event.stream, event.first), None)
         del self._entries[:stale]
         self._trimmed += stale
+        for stream in sorted(self.extents, key=lambda it: self.extents[it].reached_at)[: -2 * REMEMBERED]:
+            if self.extents[stream].ended:
+                del self.extents[stream]
+                self.own_streams.discard(stream)
+                self._saves_trimmed.pop(stream, None)
 
     def _wake(self) -> None:
         self._changed.set()

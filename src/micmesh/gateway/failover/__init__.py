@@ -1,1 +1,1 @@
-"""Failover: a room has one leading gateway at a time, which fences out the others with a rising term, as in Raft."""
+"""Failover: how a gateway comes to lead, and how it goes on from the last one with no gap and little repeated."""

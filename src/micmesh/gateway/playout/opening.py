@@ -15,9 +15,8 @@ _POLL_S = 0.01
 
 
 class Opening:
-    def __init__(self, group: Group, epoch: int, context: GatewayContext, now_s: float) -> None:
+    def __init__(self, group: Group, context: GatewayContext, now_s: float) -> None:
         self.group = group
-        self.epoch = epoch
         self.first_slot: int | None = None  # once the stream may start
         earliest = max(
             group.born_slot - min(group.lead_slots - _ONSET_SLOTS, _MOST_LEAD_SLOTS), context.listening.first_slot

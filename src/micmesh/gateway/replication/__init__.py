@@ -1,1 +1,1 @@
-"""Makes each frame outlive the gateway: a quorum write to keepers' memory, then their disks, then the archive."""
+"""Saves each frame behind its publication: to two keepers' disks, and then to the archive."""

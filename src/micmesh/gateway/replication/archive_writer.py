@@ -1,229 +1,179 @@
-"""Appends published frames to the archive once two keepers have synced them, and only then says `saved`.
+"""Stores frames in the archive once two keepers have synced them, and only then says `saved`.
 
-`groups`, `end` and `same_talker` take the same way, so that no gateway can ever contradict one that a client has seen.
+Each stream is saved in order, and waits for no other. `groups` and links between voices are stored before they are
+published, so that a client that resumes can always be given them.
 """
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections import deque
+from collections.abc import Iterator
+from itertools import islice, takewhile
+from typing import NamedTuple
 
-import msgspec
-from msgspec import Struct
-from msgspec.structs import replace
+from micmesh.archive.exchange import Answer, Known, Record, Request
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import End, Event, Groups, Saved
+from micmesh.gateway.versions import COPIES, Unsaved, frame_event, link_event
+from micmesh.protocol.runs import joined, without
+from micmesh.tombstones import Tombstone
 
-from micmesh.archive.log import LINKS_REMEMBERED, AppendRequest, Batch, LogHead, NoAnswer
-from micmesh.events import End, Event, Groups, SameTalker, Saved
-from micmesh.gateway.replication.checkpoint import Checkpoint
-from micmesh.gateway.versions import COPIES, Entry, Position, frame_event
-from micmesh.protocol.messages import FrameVersion, ReplicaSet
-from micmesh.protocol.plan import Plan
-
-BATCH_EVERY_S = 0.25
+_STORE_EVERY_S = 0.25
 _LOOK_EVERY_S = 2.0
-_FRAMES_A_BATCH = 256  # half of the megabyte that a NATS message may hold
-_ENDED_REMEMBERED = 256
-_PLANS_QUEUED = 16  # one is told with each batch, so after a long outage the present one would come minutes late
+_FRAMES_A_REQUEST = 256
 _KEEPERS_HOLD_S = 180.0  # after the archive has a frame, in case its servers lose their disks
-_GATEWAY_HOLDS_S = 300.0
+_STREAMS_REMEMBERED = 1024
 
 
-def groups_event(room: str, plan: Plan) -> Groups:
-    return Groups(room, plan.epoch, {str(group.stream): group.nodes for group in plan.published})
-
-
-class _Draft(Struct, array_like=True, frozen=True):
-    """A batch with its audio still coded."""
+class _Notice(NamedTuple):
+    """A `groups` or `same_talker` that is yet to be stored."""
 
     at: float
-    checkpoint: Checkpoint
-    versions: list[FrameVersion] = []
-    notices: list[Saved | Groups | End | SameTalker] = []
-
-    def batch(self, room: str) -> Batch:
-        frames = (frame_event(room, version) for version in self.versions)
-        return self.checkpoint.batch(self.at, (*frames, *self.notices))
+    event: Event
+    then_publish: bool
 
 
 class ArchiveWriter:
-    def __init__(self, room: str, head: LogHead) -> None:
-        self.checkpoint = Checkpoint.at(head)
-        self.deposed = False
-        self.holed: set[int] = set()  # the streams in which it has skipped frames that are gone; the caller empties it
-        self.release_before = self.checkpoint.replica_set.release_before if self.checkpoint.replica_set else 0.0
+    def __init__(self, room: str, term: int, known: Known | None) -> None:
+        self.known = known
+        self.is_answering = False  # the last request succeeded
+        self.release_before = 0.0
         self._room = room
-        self._waiting: defaultdict[int, deque[Entry]] = defaultdict(deque)
-        self._ending: list[int] = []
-        self._plans: list[Plan] = []
-        self._links: list[SameTalker] = []
-        # Batches are held for a while, in case the archive loses what it has acknowledged.
-        self._drafts: deque[tuple[float, bytes]] = deque()
-        self._untold: _Draft | None = None
-        self._position = head.position
-        self._archived_number = self.checkpoint.number
-        self.confirmed = head.position  # unlike the position, it does not go back while the log is being refilled
+        self._term = term
+        self._own: dict[str, deque[Unsaved]] = {}  # by stream
+        self._rescued: dict[tuple[str, int], Unsaved] = {}  # by stream and seq
+        self._notices: list[_Notice] = []
+        self._stored: dict[str, list[range]] = {}  # by this writer; the archive lists only its last minutes
+        self._tombstones: tuple[Tombstone, ...] = ()
+        self._erased_until = -math.inf
+        self._in_flight: dict[Unsaved, list[Event]] = {}
+        self._notices_in_flight = 0
         self._requested_at_s = -math.inf
-        self._told_groups_at_s = head.batch.at if head.batch else -math.inf  # a predecessor may just have told some
-        self._awaits_answer = self._lost_touch = False
+        self._learn(known)
 
     @property
     def idle(self) -> bool:
-        return not (self._has_work() or self._archived_number < self.checkpoint.number)
+        return not (self._own or self._rescued or self._notices)
 
-    def unsaved(self) -> Iterator[Entry]:
-        return (entry for entries in self._waiting.values() for entry in entries)
+    @property
+    def awaits_groups(self) -> bool:
+        return any(isinstance(it.event, Groups) for it in self._notices)
+
+    @property
+    def has_rescued(self) -> bool:
+        return bool(self._rescued)
+
+    def add(self, frame: Unsaved) -> None:
+        frame.is_erased = self._is_erased(frame)
+        if frame.is_rescued:
+            self._rescued[frame.record.key] = frame
+        else:
+            self._own.setdefault(frame.record.stream, deque()).append(frame)
+
+    def store(self, notice: Event, now_s: float, then_publish: bool = False) -> None:
+        self._notices.append(_Notice(now_s, notice, then_publish))
+
+    def is_storing(self, notice: Event) -> bool:
+        return any(it.event == notice for it in self._notices)
+
+    def is_saving(self, stream: str, seq: int) -> bool:
+        own = self._own.get(stream)
+        return (stream, seq) in self._rescued or bool(own and own[0].record.seq <= seq <= own[-1].record.seq)
+
+    def unsaved_of(self, stream: str) -> deque[Unsaved]:
+        """Of one of this gateway's own streams, in order."""
+        return self._own.get(stream, deque())
+
+    def unsaved(self) -> Iterator[Unsaved]:
+        yield from (frame for frames in self._own.values() for frame in frames)
+        yield from self._rescued.values()
 
     def unsaved_since(self, now_s: float) -> float:
-        """When the oldest frame that is in no batch yet was emitted."""
-        return min((entries[0].version.emitted_at for entries in self._waiting.values() if entries), default=now_s)
+        """When the oldest unsaved frame of this gateway's own was emitted."""
+        return min((frames[0].record.emitted_at for frames in self._own.values()), default=now_s)
 
-    def add(self, entry: Entry) -> None:
-        self._waiting[entry.version.stream].append(entry)
+    def archived(self, stream: str) -> list[range]:
+        """The seqs that the archive is known to have. It lists no ends, so each gateway stores those again."""
+        listed = self.known.holds.runs(stream) if self.known and self.known.holds else []
+        return joined([*listed, *self._stored.get(stream, [])])
 
-    def attach(self, head: LogHead, backlog: Mapping[int, Sequence[Entry]]) -> set[int]:
-        """For a writer that began without the log. `backlog` holds the frames that come before those that wait here.
-
-        Returns the streams in which the log contradicts what this gateway has published. They are saved no further.
-        """
-        self.checkpoint, self._position = Checkpoint.at(head), head.position
-        self.confirmed = head.position
-        self._archived_number = self.checkpoint.number
-        last_epoch = self.checkpoint.plan.epoch if self.checkpoint.plan else -1
-        self._plans = [plan for plan in self._plans if plan.epoch > last_epoch]
-        diverged = set()
-        for stream in self._waiting.keys() | backlog.keys():
-            waiting, archived = self._waiting[stream], self.checkpoint.positions.get(stream, Position(0, 0, 0, 0))
-            waiting.extendleft(reversed(backlog.get(stream, ())))
-            while waiting and waiting[0].version.seq < archived.seq and waiting[0].adopted:
-                waiting.popleft()
-            if waiting and (archived.ended or waiting[0].version.seq < archived.seq):
-                diverged.add(stream)
-                waiting.clear()
-        return diverged
-
-    def end(self, stream: int) -> None:
-        self._ending.append(stream)
-
-    def link(self, stream: int, earlier: int) -> None:
-        if all(link.stream != str(stream) for link in (*self.checkpoint.links, *self._links)):
-            self._links.append(SameTalker(self._room, str(stream), str(earlier)))
-
-    def regroup(self, plan: Plan) -> None:
-        last = self._plans[-1] if self._plans else self.checkpoint.plan
-        if last is None or plan.epoch > last.epoch:
-            self._plans = [*self._plans, plan][-_PLANS_QUEUED:]
-        if self._is_quiet(self.checkpoint.positions):
-            del self._plans[:-1]
+    def lacks(self, stream: str, seqs: range) -> list[range]:
+        return without(seqs, self.archived(stream))
 
     def due_at_s(self) -> float:
-        if self._awaits_answer:
-            return math.inf
-        return self._requested_at_s + (_LOOK_EVERY_S if self.idle else BATCH_EVERY_S)
+        is_idle = self.idle and self.known is not None and self.known.holds is not None
+        return self._requested_at_s + (_LOOK_EVERY_S if is_idle else _STORE_EVERY_S)
 
-    def request(self, now_s: float, replica_set: ReplicaSet, nodes: tuple[int, ...]) -> AppendRequest:
-        self._awaits_answer, self._requested_at_s = True, now_s
-        if self._lost_touch:
-            return AppendRequest(confirmed=self.confirmed)
-        if self._archived_number == self.checkpoint.number:
-            self._draft(now_s, replica_set, nodes)
-        behind = min(self.checkpoint.number - self._archived_number, len(self._drafts))
-        if not behind:
-            return AppendRequest(confirmed=self.confirmed)
-        draft = msgspec.msgpack.decode(self._drafts[-behind][1], type=_Draft)
-        return AppendRequest(draft.batch(self._room), self._position, self.confirmed)
+    def request(self, now_s: float) -> Request:
+        """After a failure it only looks, since a request full of frames is costly to make."""
+        self._requested_at_s = now_s
+        frames = self._ready() if self.is_answering else []
+        self._in_flight = {frame: self._events_of(frame) for frame in frames}
+        self._notices_in_flight = len(self._notices) if self.is_answering else 0
+        records: list[Record] = [(it.at, it.event) for it in self._notices[: self._notices_in_flight]]
+        records += [(frame.record.emitted_at, event) for frame, events in self._in_flight.items() for event in events]
+        return Request(self._term, tuple(records))
 
-    def answered(self, answer: LogHead | NoAnswer, now_s: float) -> list[Event]:
+    def answered(self, answer: Answer, now_s: float) -> list[Event]:
         """The events that may now be published."""
-        self._awaits_answer, self._lost_touch = False, isinstance(answer, NoAnswer)
-        if isinstance(answer, NoAnswer):
+        was_answering, self.is_answering = self.is_answering, answer.stored
+        self._learn(answer.known)
+        if not answer.stored:
             return []
-        last = Checkpoint.at(answer)
-        mine = last.writer == self.checkpoint.writer
-        if not mine and last.term >= self.checkpoint.term:
-            self.deposed = True
-            return []
-        claimed_at = self.confirmed - self.checkpoint.number + bool(self._untold)
-        if not mine and answer.position < claimed_at - 1 and len(self._drafts) == self.checkpoint.number:
-            self.deposed = True  # a predecessor's batches are gone too: only a takeover fetches those from the keepers
-            return []
-        self._position, self._archived_number = answer.position, last.number if mine else 0
-        if self._archived_number < self.checkpoint.number:
-            self._requested_at_s = now_s - 0.9 * BATCH_EVERY_S  # refilling, so hardly wait
-            return []
+        if not was_answering or len(self._in_flight) >= _FRAMES_A_REQUEST // 2:
+            self._requested_at_s -= _STORE_EVERY_S  # there is more to store
+        events = [it.event for it in self._notices[: self._notices_in_flight] if it.then_publish]
+        del self._notices[: self._notices_in_flight]
+        for frame, stored in self._in_flight.items():
+            self._settle(frame)
+            if frame.is_rescued and (frame.record.is_end or not frame.is_erased):
+                events += stored
+            elif not frame.is_erased:
+                events += [event for event in stored if isinstance(event, Saved)]
         self.release_before = self.unsaved_since(now_s) - _KEEPERS_HOLD_S
-        while self._drafts and self._drafts[0][0] < now_s - _GATEWAY_HOLDS_S:
-            self._drafts.popleft()
-        self.confirmed = self._position
-        told, self._untold = self._untold, None
-        if told and isinstance(told.notices[0], Groups):
-            self._told_groups_at_s = now_s
-        return list(told.notices) if told else []
+        return events
 
-    def _has_work(self) -> bool:
-        has_plans = self._has_emptied() if self._is_quiet(self.checkpoint.positions) else self._plans
-        return bool(has_plans or self._ending or self._links or any(self._waiting.values()))
+    def _ready(self) -> list[Unsaved]:
+        """Every stream gets a share, and so do the rescued frames."""
+        share = _FRAMES_A_REQUEST // (len(self._own) + 1)
+        in_order = (takewhile(lambda it: not it.needs_copies, frames) for frames in self._own.values())
+        own = [frame for frames in in_order for frame in islice(frames, share)]
+        rescued = islice((it for it in self._rescued.values() if not it.needs_copies), _FRAMES_A_REQUEST - len(own))
+        return own + sorted(rescued, key=lambda it: it.record.key)
 
-    def _is_quiet(self, positions: Mapping[int, Position]) -> bool:
-        """There have been streams, and all have ended."""
-        return {position.ended for position in positions.values()} == {True} and not any(self._waiting.values())
+    def _events_of(self, frame: Unsaved) -> list[Event]:
+        room, record, on = self._room, frame.record, tuple(sorted(frame.synced_by)[:COPIES])
+        if record.is_end:
+            return [End(room, record.stream, record.seq - 1)]
+        link = [link_event(room, record.stream, *record.follows)] if record.follows else []
+        saved = [] if frame.is_erased else [Saved(room, record.stream, record.seq, record.digest.hex(), on)]
+        return [*link, frame_event(room, record), *saved]
 
-    def _has_emptied(self) -> bool:
-        """The newest plan has no groups, and clients do not know that yet."""
-        told = self.checkpoint.plan
-        return bool(self._plans) and not self._plans[-1].published and (told is None or bool(told.groups))
+    def _settle(self, frame: Unsaved) -> None:
+        stream, seq = frame.record.key
+        if frame.is_rescued:
+            del self._rescued[stream, seq]
+        elif self._own[stream].popleft() and not self._own[stream]:
+            del self._own[stream]
+        self._stored[stream] = joined([*self._stored.pop(stream, []), range(seq, seq + 1)])
+        if len(self._stored) > _STREAMS_REMEMBERED:
+            del self._stored[next(iter(self._stored))]
 
-    def _draft(self, now_s: float, replica_set: ReplicaSet, nodes: tuple[int, ...]) -> None:
-        positions = dict(self.checkpoint.positions)
-        versions: list[FrameVersion] = []
-        notices: list[Saved | Groups | End | SameTalker] = []
-        for stream, entries in self._waiting.items():
-            while entries and entries[0].is_durable and len(versions) < _FRAMES_A_BATCH:
-                entry = entries.popleft()
-                versions.append(version := entry.version)
-                on = tuple(sorted(entry.synced_by)[:COPIES])
-                notices.append(Saved(self._room, str(stream), version.seq, version.digest.hex(), on))
-                position = positions.get(stream, Position(0, 0, 0, 0))
-                if version.seq > position.seq:
-                    self.holed.add(stream)
-                positions[stream] = position.after(version)
-        plan = self.checkpoint.plan
-        if self._is_quiet(positions):
-            del self._plans[:-1]
-        if self._plans and self._may_tell_groups(versions, positions):
-            plan = self._plans.pop(0)
-            notices.insert(0, groups_event(self._room, plan))
-        links = (*self.checkpoint.links, *self._links)[-LINKS_REMEMBERED:]
-        notices += [*self._links, *self._ends(positions)]
-        self._links = []
-        if not notices:
+    def _learn(self, known: Known | None) -> None:
+        if known is None:
             return
-        number = self.checkpoint.number + 1
-        self.checkpoint = replace(
-            self.checkpoint,
-            number=number,
-            positions=positions,
-            plan=plan,
-            replica_set=replica_set,
-            nodes=nodes,
-            links=links,
-        )
-        self._untold = _Draft(now_s, self.checkpoint, versions, notices)
-        self._drafts.append((now_s, msgspec.msgpack.encode(self._untold)))
+        if self.known and known.losses != self.known.losses:
+            self._stored.clear()
+        self.known = known
+        if known.tombstones != self._tombstones:
+            self._tombstones = known.tombstones
+            self._erased_until = max((it.stop for it in known.tombstones), default=-math.inf)
+            for frame in self.unsaved():
+                frame.is_erased = self._is_erased(frame)
 
-    def _may_tell_groups(self, versions: list[FrameVersion], positions: dict[int, Position]) -> bool:
-        """A frame goes between any two, so that `from=` shows which a client has had. An empty room cannot wait."""
-        if self._is_quiet(positions):
-            return self._has_emptied()
-        is_before_any_frame = not positions and not any(self._waiting.values())
-        return is_before_any_frame or any(version.emitted_at > self._told_groups_at_s for version in versions)
+    def is_erased(self, stream: str, start: float, stop: float) -> bool:
+        """Whether any of that stream's sound between two Unix times has been deleted."""
+        is_near = start < self._erased_until
+        return is_near and any(it.stream in (None, stream) and it.overlaps(start, stop) for it in self._tombstones)
 
-    def _ends(self, positions: dict[int, Position]) -> list[End]:
-        ends = []
-        for stream in [stream for stream in self._ending if not self._waiting.get(stream)]:
-            self._ending.remove(stream)
-            self._waiting.pop(stream, None)
-            if position := positions.pop(stream, None):
-                positions[stream] = replace(position, ended=True)
-                ends.append(End(self._room, str(stream), position.seq - 1))
-        for stream in [stream for stream, position in positions.items() if position.ended][:-_ENDED_REMEMBERED]:
-            del positions[stream]
-        return ends
+    def _is_erased(self, frame: Unsaved) -> bool:
+        return self.is_erased(frame.record.stream, frame.record.captured_at, frame.record.captured_at + SLOT_S)

@@ -4,15 +4,17 @@ import math
 
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Erase, ErasedSpan, Topic
+from micmesh.protocol.wal import WriteAheadLog
 from micmesh.tombstones import Tombstone
 
 _REPEAT_S = 2.0
-_A_DATAGRAM = 30
+_A_DATAGRAM = 24
 
 
 class ErasureBroadcast:
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, journal: WriteAheadLog) -> None:
         self._link = link
+        self._journal = journal
         self._tombstones: tuple[Tombstone, ...] = ()
         self._queue: list[Tombstone] = []
         self._due_at_s = -math.inf
@@ -21,6 +23,7 @@ class ErasureBroadcast:
         if tombstones == self._tombstones:
             return
         known, self._tombstones = set(self._tombstones), tombstones
+        self._journal.erase(map(_span, tombstones))
         if new := [it for it in tombstones if it.why == "deleted" and it not in known]:
             self._queue, self._due_at_s = self._queue + new, -math.inf
 
@@ -28,6 +31,10 @@ class ErasureBroadcast:
         """The latest go first, since those are what a node may still hold."""
         if now_s >= self._due_at_s and self._tombstones:
             self._queue = self._queue or list(self._tombstones)
-            spans = tuple(ErasedSpan(it.start, it.stop, it.stream) for it in self._queue[-_A_DATAGRAM:])
+            spans = tuple(map(_span, self._queue[-_A_DATAGRAM:]))
             self._link.send(Topic.HEARTBEATS, Erase(spans, now_s))
             self._queue, self._due_at_s = self._queue[:-_A_DATAGRAM], now_s + _REPEAT_S
+
+
+def _span(tombstone: Tombstone) -> ErasedSpan:
+    return ErasedSpan(tombstone.start, tombstone.stop, tombstone.stream)

@@ -160,7 +160,7 @@ def outage_entries(outage: Outage, parts: Sequence[Manifest]) -> list[dict[str, 
         )
     struck: list[tuple[Role, str | None, list[int]]] = [
         *(("any", room, nodes) for room, nodes in share["nodes"].items()),
-        *(("gateway", room, [GATEWAY_ID]) for room in share["gateways"]),
+        *(("gateway", room, [GATEWAY_ID + seat for seat in seats]) for room, seats in share["gateways"].items()),
         ("archive", None, share["servers"]),
     ]
     for_s = None if outage.until_s == float("inf") else outage.until_s - outage.from_s

@@ -27,6 +27,9 @@ def draw(seed: int) -> Schedule:
         faults.append(replace(fault, at_s=max(random.choice(edges_s) + random.uniform(-1, 2), FIRST_FAULT_S)))
     has_standby = "the leader dies for good" in stories or random.random() < 0.2
     cast = tuple(replace(talker, moves_every_s=3 * talker.moves_every_s) for talker in brief.cast)
+    if random.random() < 0.15:
+        at_s = max(random.choice(edges_s) + random.uniform(-1, 2), FIRST_FAULT_S)
+        faults.append(ScheduledFault(at_s, "lost writes", for_s=random.uniform(0.05, 2)))
     return Schedule(seed, tuple(faults), max(brief.nodes, 6), brief.loss, cast, has_standby)
 
 

@@ -36,7 +36,7 @@ def make_lie(link: Link, random: Random) -> Callable[[], None]:
         heard = open_datagram(arrival)
         if heard and isinstance(heard.message, GATEWAY_ONLY) and random.random() < _SHARE:
             send(Topic.NEWS, _distorted(heard.message, random))
-            send(inbox_topic(GATEWAY_ID), Superseded(random.choice(_WILD_INTEGERS)))
+            send(inbox_topic(GATEWAY_ID), Superseded(random.choice(_WILD_INTEGERS), random.randbytes(4)))
         elif heard and isinstance(beat := heard.message, Heartbeat) and random.random() < 3 * _SHARE:
             epoch = random.choice(
                 (0, 2**53 - 1, next_serial(beat.plan.epoch << random.randint(1, 20), link.me, 0) % 2**53)

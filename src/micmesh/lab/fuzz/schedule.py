@@ -14,7 +14,7 @@ from micmesh.lab.scenario import Fault
 Moment: TypeAlias = Literal["now", "plan", "sync", "replication", "append", "recovery"]
 # Beyond a scenario's faults: a second gateway starts, perhaps while the first is frozen; a disk or a node misbehaves.
 LabFault: TypeAlias = Literal[
-    "rival", "rival while frozen", "flipped bits", "full disk", "slow disk", "archive rot", "liar"
+    "rival", "rival while frozen", "flipped bits", "full disk", "slow disk", "archive rot", "lost writes", "liar"
 ]
 
 FIRST_FAULT_S = 0.5

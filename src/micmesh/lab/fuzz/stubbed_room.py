@@ -53,7 +53,7 @@ class StubbedRoom(ExitStack):
         return station
 
     def archived(self) -> list[Event]:
-        return [event for batch in self._room.archive.memory.batches(self._name) for event in batch.events]
+        return [event for page in self._room.archive.memory.history(self._name) for event in page.events]
 
     def run(self, for_s: float) -> None:
         self.world.run_until(self.world.now_s + for_s)

@@ -4,14 +4,15 @@ import asyncio
 import hashlib
 import sys
 import time
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack, aclosing, closing
 from pathlib import Path
 
 import aiohttp
 
-from micmesh.archive.copy import read_back
-from micmesh.archive.jetstream import ArchiveUnreachableError, RoomArchive
-from micmesh.archive.log import AppendRequest, LogHead
+from micmesh.archive.copy import download_copy
+from micmesh.archive.exchange import Request
+from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.stores import Servers
 from micmesh.common import InputError
 from micmesh.lab.emulation.equipment import BOOT_S
 from micmesh.lab.realtime import programs
@@ -31,6 +32,7 @@ from micmesh.web.server import http_protocol, listening
 
 _FORK_S = 0.005  # a generous allowance for starting one node
 _ARCHIVE_PATIENCE_S = 60.0
+_READ_BACK_PATIENCE_S = 30.0
 _GONE_AFTER_S = 3.0
 
 
@@ -117,12 +119,9 @@ class _Launcher:
                 return started_at
 
     async def _open_archive(self, room: str) -> None:
-        archive = RoomArchive(self._urls, room, self._placement.token)
-        try:
-            while not isinstance(await archive.exchange(AppendRequest()), LogHead):
+        async with aclosing(RoomArchive(self._urls, room, self._placement.token)) as archive:
+            while not (await archive.writer.exchange(Request(term=0))).stored:
                 await asyncio.sleep(0.1)
-        finally:
-            await archive.close()
 
     def _manifest(self, started_at: float) -> Manifest:
         job, placement = self._job, self._placement
@@ -136,12 +135,15 @@ class _Launcher:
         return manifest
 
     async def _read_back(self) -> None:
-        folder, token = self._job.folder / "archive", self._placement.token
-        readings = (read_back(self._urls, room, folder, token) for room in self._placement.hosts)
+        folder, servers = (
+            self._job.folder / "archive",
+            Servers(self._urls, self._placement.token, _READ_BACK_PATIENCE_S),
+        )
+        readings = (download_copy(folder, room, servers.pages(room)) for room in self._placement.hosts)
         results = await asyncio.gather(*readings, return_exceptions=True)
         for room, failure in zip(self._placement.hosts, results, strict=True):
-            if isinstance(failure, ArchiveUnreachableError | ValueError):
-                print(f"The archive of {room} could not be read back: {failure!r}", file=sys.stderr)
+            if isinstance(failure, InputError):
+                print(f"The archive of {room} could not be read back: {failure}", file=sys.stderr)
             elif failure is not None:
                 raise failure
 

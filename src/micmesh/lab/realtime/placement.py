@@ -42,6 +42,7 @@ class Placement:
     me: int = field(default=0, repr=False)  # the repr is what all machines must agree on
     token: str | None = field(default=None, repr=False)
     with_standby: tuple[str, ...] = ()  # the rooms that have a second gateway
+    gateway_hosts: tuple[int, ...] = ()  # of every room's gateway and its standby, if they are not with its radio
 
     @property
     def here(self) -> Machine:
@@ -49,19 +50,25 @@ class Placement:
 
     @property
     def rooms_here(self) -> list[str]:
-        return [room for room, hosts in self.hosts.items() if self.me in hosts or self.me == self.standby_host(room)]
+        return [room for room, hosts in self.hosts.items() if self.me in (*hosts, *self.gateways_of(room))]
+
+    @property
+    def rooms_with_nodes_here(self) -> list[str]:
+        return [room for room, hosts in self.hosts.items() if self.me in hosts]
 
     def home(self, room: str | None) -> int:
-        """The machine with a room's relay and gateway, which also aims its faults. Machine 0 aims the archive's."""
+        """The machine with a room's relay, which also aims its faults. Machine 0 aims the archive's."""
         return 0 if room is None else self.hosts[room][0]
 
-    def standby_host(self, room: str) -> int | None:
-        """The machine after the room's home."""
-        return (self.home(room) + 1) % len(self.machines) if room in self.with_standby else None
+    def gateways_of(self, room: str) -> tuple[int, ...]:
+        """The machines of a room's gateway and of its standby: by default its home, and the one after that."""
+        hosts = self.gateway_hosts or (self.home(room), (self.home(room) + 1) % len(self.machines))
+        return hosts[: 1 + (room in self.with_standby)]
 
-    def standby_port(self, room: str) -> int:
-        machine = self.machines[self.standby_host(room) or 0]
-        return machine.first_port + _FIRST_ROOM + len(self.hosts) + self.with_standby.index(room)
+    def gateway_port(self, room: str, seat: int) -> int:
+        """The standby's seat is 1."""
+        number = len(self.hosts) + self.with_standby.index(room) if seat else list(self.hosts).index(room)
+        return self.machines[self.gateways_of(room)[seat]].first_port + _FIRST_ROOM + number
 
     @property
     def room_ports(self) -> int:
@@ -76,7 +83,10 @@ class Placement:
         return {
             "host": self.here.host,
             "nodes": {room.name: self.nodes_on(self.me, room) for room in rooms if room.name in self.rooms_here},
-            "gateways": [room for room in self.hosts if self.home(room) == self.me],
+            "gateways": {
+                room: [seat for seat, host in enumerate(self.gateways_of(room)) if host == self.me]
+                for room in self.hosts
+            },
             "servers": [server for server, host in enumerate(self.archive_hosts) if host == self.me],
         }
 
@@ -86,8 +96,8 @@ class Placement:
 
     def gateway_urls(self, room: str) -> str:
         """As the proxy takes them."""
-        url, standby = self.machines[self.home(room)].url(self.room_address(room)[1]), self.standby_host(room)
-        return url if standby is None else f"{url},{self.machines[standby].url(self.standby_port(room))}"
+        seats = enumerate(self.gateways_of(room))
+        return ",".join(self.machines[host].url(self.gateway_port(room, seat)) for seat, host in seats)
 
     def lab_url(self, machine: int) -> str:
         return self.machines[machine].url(self.machines[machine].first_port)
@@ -147,14 +157,23 @@ def on_several_machines(
     rooms_on: Sequence[int] = (),
     archive_on: Sequence[int] = (),
     splits: Mapping[str, Sequence[int]] = {},
+    gateways_on: Sequence[int] = (),
 ) -> Placement:
     """Unless told otherwise, rooms are dealt to all machines by their cost, and the archive goes on the last three."""
     count = len(machines)
-    for number in (me, *rooms_on, *archive_on, *(number for hosts in splits.values() for number in hosts)):
+    for number in (
+        me,
+        *rooms_on,
+        *archive_on,
+        *gateways_on,
+        *(number for hosts in splits.values() for number in hosts),
+    ):
         if not 0 <= number < count:
             raise InputError(f"there is no machine {number}; the {count} in --machines are numbered from 0")
     if archive_on and len(archive_on) != ARCHIVE_SERVERS:
         raise InputError(f"--archive-on takes {ARCHIVE_SERVERS} machines, one for each server")
+    if gateways_on and len(gateways_on) != 2:
+        raise InputError("--gateways-on takes 2 machines, one for the gateways and one for their standbys")
     if not token and not all(is_loopback(machine.host) for machine in machines):
         raise InputError("machines off loopback need a token; set MICMESH_TOKEN to the same secret on each")
     for machine in machines:
@@ -166,7 +185,7 @@ def on_several_machines(
         raise InputError(f"--split: no room is called {min(unknown)}")
     archive = tuple(archive_on) or tuple((-1 - server) % count for server in range(ARCHIVE_SERVERS))
     hosts = place_rooms(scenario.rooms, rooms_on or range(count), splits, archive)
-    placement = Placement(tuple(machines), hosts, archive, me, token, _with_standby(scenario))
+    placement = Placement(tuple(machines), hosts, archive, me, token, _with_standby(scenario), tuple(gateways_on))
     if (port := placement.busy_port()) is not None:
         raise InputError(f"port {port} is in use or not allowed; give this machine another port in --machines")
     return placement

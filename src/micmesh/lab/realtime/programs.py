@@ -80,7 +80,7 @@ class RoomPrograms:
         log_as_json()
         placement, started_at = self.site.placement, self.site.time.started_at
         keys, name = self.keys_of(GATEWAY_ID), self.room.name
-        port = placement.room_address(name)[1] if seat == GATEWAY_ID else placement.standby_port(name)
+        port = placement.gateway_port(name, seat - GATEWAY_ID)
         uvloop.run(
             serve(
                 self.room.name,

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from micmesh.archive.servers import server_command
 from micmesh.lab.emulation.channel import Conditions
-from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, OLD_DISK_S, ActiveFaults, DiskFate
 from micmesh.lab.realtime.placement import Placement
 from micmesh.lab.realtime.programs import RoomPrograms, Site, run_command
@@ -77,10 +76,8 @@ class RoomStage(ProcessStage):
         placement = site.placement
         self._is_home = placement.home(room.name) == placement.me
         roles = {node: Role("node", room.name, node) for node in placement.nodes_on(placement.me, room)}
-        if self._is_home:
-            roles = {GATEWAY_ID: Role("gateway", room.name)} | roles
-        if placement.standby_host(room.name) == placement.me:
-            roles = {STANDBY_SEAT: Role("gateway", room.name, 1)} | roles
+        seats = [seat for seat, host in enumerate(placement.gateways_of(room.name)) if host == placement.me]
+        roles = {GATEWAY_ID + seat: Role("gateway", room.name, seat or None) for seat in seats} | roles
         super().__init__(supervisor, site.job.scenario, room, roles, site.disks / "rooms" / room.name)
 
         def derived(purpose: str) -> bytes:

@@ -16,7 +16,6 @@ from micmesh.node.coordinator.node_status import node_status_reports
 from micmesh.protocol import grouping
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
-    Closed,
     Heartbeat,
     Outdated,
     Rankings,
@@ -80,9 +79,6 @@ class Coordinator:
                 self._inherit(plan, heard.at_s)
             case Ready(stream=stream):
                 self._ready.add((stream, heard.sender))
-            case Closed(stream=stream):
-                self._talkers.renew(stream)
-                self._handover.orphans = {k: it for k, it in self._handover.orphans.items() if it[0].stream != stream}
             case TalkerSnapshot() as snapshot:
                 self._handover.recall(snapshot, heard.sender)
             case VoiceReport(track=track, segments=segments):

@@ -1,1 +1,1 @@
-"""The keeper's role: acknowledging frame versions, and holding them on disk until the archive has them."""
+"""The keeper's role: holding published frames on disk until the archive has them, and remembering who leads."""

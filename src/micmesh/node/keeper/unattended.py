@@ -8,8 +8,8 @@ from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timing import REPLICA_SET_EVERY_S
 
-_UNATTENDED_S = 4 * REPLICA_SET_EVERY_S
-_TELLINGS = 8  # in answer to so many replica sets
+_UNATTENDED_S = 8 * REPLICA_SET_EVERY_S
+_TELLINGS = 16  # in answer to so many replica sets
 _MOST_STREAMS = 40  # one datagram
 _NODES_NAMED = 3
 

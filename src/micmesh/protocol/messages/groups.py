@@ -55,12 +55,6 @@ class Ready(Wire, frozen=True, tag=13):
     stream: Serial
 
 
-class Closed(Wire, frozen=True, tag=14):
-    """The gateway has ended this stream for good, so a plan that still has it must give its talker a new one."""
-
-    stream: Serial
-
-
 class Outdated(Wire, frozen=True, tag=15):
     """Tells a coordinator of a plan above its own, which it must outbid before the sender can follow it."""
 

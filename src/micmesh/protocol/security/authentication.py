@@ -17,6 +17,7 @@ from micmesh.protocol.messages import (
     Frame,
     Heartbeat,
     Message,
+    RecordReply,
     ReplicaSet,
     Signal,
     Sketches,
@@ -66,7 +67,7 @@ class Authenticator:
         self._own_keepers: tuple[int, ...] = ()  # a gateway's: its full datagrams have no room for former ones' MACs
         # Others overhear these too, but use only their timing, or audio that the gateway names by its hash.
         self._acted_on_by = {Signal: self._heads, Frame: self._keepers, Sketches: self._coordinators}
-        self._acted_on_by[BackfillFrame] = _Role()
+        self._acted_on_by[BackfillFrame] = self._acted_on_by[RecordReply] = _Role()
         self._signatures: dict[tuple[int, type], tuple[bytes, bytes]] = {}  # the last of a sender's, and what it covers
 
     def observe(self, message: Message, room_s: float) -> None:
@@ -112,7 +113,7 @@ class Authenticator:
             return [topic - inbox_topic(0)]
         if topic >= signal_topic(0):
             return self._others_in(self._heads)
-        if topic == Topic.REPLICATION:
+        if topic in (Topic.REPLICATION, Topic.RECORDS):
             return [*self._own_keepers, GATEWAY_ID]
         if topic in (Topic.ACKS, Topic.REPORTS, Topic.CLEAR):
             return [GATEWAY_ID]

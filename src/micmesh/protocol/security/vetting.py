@@ -3,31 +3,31 @@
 import math
 
 from micmesh.protocol.messages import (
+    Archived,
     ClearWanted,
-    Closed,
     Erase,
     Heartbeat,
     HighestEpoch,
     Listening,
     Message,
     Outdated,
-    RecoverRequest,
+    RecordsRequest,
     ReplicaSet,
     Replicate,
-    VersionsRequest,
+    Takeover,
 )
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 
 GATEWAY_ONLY = (
+    Archived,
     ClearWanted,
-    Closed,
     Erase,
     HighestEpoch,
     Listening,
-    RecoverRequest,
+    RecordsRequest,
     ReplicaSet,
     Replicate,
-    VersionsRequest,
+    Takeover,
 )
 
 FREE_COUNTER = 2**23  # half of all: over a year of ten plans a minute

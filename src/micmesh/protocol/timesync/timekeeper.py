@@ -79,6 +79,10 @@ class Timekeeper:
     def local_s(self, room_s: float) -> float:
         return self._clock.local_s(uncorrected_s(room_s, self._correction))
 
+    def reaches_back_to(self, local_s: float) -> bool:
+        """Whether this time base had begun by then."""
+        return self._clock.count_s(local_s) >= _FIRST_COUNT_S
+
     def receive(self, heard: Heard) -> None:
         match heard.message:
             case Beacon(count_s) | TimeReply(beacon=Beacon(count_s)) if count_s > _LAST_COUNT_S:

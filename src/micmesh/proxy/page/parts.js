@@ -13,15 +13,19 @@ export function element(tag, text = "", className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
+// The part of a stream's id that stays the same when another gateway takes over.
+export const planIdOf = (stream) => stream.split("-")[0];
+
 // A small number for a stream, which it keeps for as long as it is in its room's plan.
 function seatOf(status, stream) {
   if (!seats.has(status.room)) seats.set(status.room, []);
   const taken = seats.get(status.room);
-  if (!taken.includes(stream)) {
-    const free = taken.findIndex((old) => !status.streams.some((entry) => entry.stream === old));
-    taken[free < 0 ? taken.length : free] = stream;
+  const planId = planIdOf(stream);
+  if (!taken.includes(planId)) {
+    const free = taken.findIndex((old) => !status.streams.some((entry) => planIdOf(entry.stream) === old));
+    taken[free < 0 ? taken.length : free] = planId;
   }
-  return taken.indexOf(stream);
+  return taken.indexOf(planId);
 }
 
 export const colourOf = (status, stream) => COLOURS[seatOf(status, stream) % COLOURS.length];

@@ -6,20 +6,21 @@ import { may } from "./frame.js";
 import { Lane, levelDb, loudness } from "./lane.js";
 import { NodeMap } from "./map.js";
 import { MeetingBar } from "./meeting.js";
-import { colourOf, fromTemplate, measure, nodesHeard, notify, shortNames, showFigures, showTroubles } from "./parts.js";
+import { colourOf, fromTemplate, measure, nodesHeard, notify, planIdOf, shortNames, showFigures, showTroubles } from "./parts.js";
 import { Player } from "./player.js";
 
 const DRAW_MS = 64;
+const HALF_FRAME_S = 0.032;
 const FAULT_S = 10;
 const LOUDEST_FADES_DB = 0.002; // a frame
 const PLAYED_AT_DB = 74; // the loudest frame's level, where full scale is 90
 const MOST_GAIN_DB = 36;
 
 export class RoomView {
-  #lanes = new Map();
+  #lanes = new Map(); // by plan id, so that a takeover changes nothing on the screen
   #feed = new CaptionFeed();
   #chosen = null;
-  #hearing = null; // { stream, kind: "clean" } or { stream, node, kind: "raw", stop }
+  #hearing = null; // { planId, kind: "clean", playedAt } or { planId, node, kind: "raw", stop }
   #loudestDb = 30;
   #newest = { at: 0, seen: 0 };
   #find; #room; #path; #map; #bar; #meeting; #status; #lab; #player; #stopLive; #stopCaptions; #drawing;
@@ -76,17 +77,18 @@ export class RoomView {
     const status = this.#status;
     this.#map.update(status, this.#chosen);
     this.#showChosen();
-    for (const [stream, lane] of this.#lanes) {
-      if (status.streams.some((group) => group.stream === stream)) continue;
+    for (const [planId, lane] of this.#lanes) {
+      if (this.#groupOf(planId)) continue;
       lane.item.remove();
-      this.#lanes.delete(stream);
+      this.#lanes.delete(planId);
     }
     const labels = shortNames(status.nodes);
     for (const { stream, nodes: numbers } of status.streams) {
       const nodes = numbers.map((node) => labels.get(node));
-      const hearing = this.#hearing?.stream === stream && this.#hearing.kind;
-      const talker = Object.entries(this.#meeting?.talkers ?? {}).find(([, { streams }]) => streams.includes(stream));
-      this.#laneOf(stream).update({ colour: colourOf(status, stream), talker: talker ?? ["", {}], nodes, stream, hearing });
+      const planId = planIdOf(stream);
+      const hearing = this.#hearing?.planId === planId && this.#hearing.kind;
+      const talker = Object.entries(this.#meeting?.talkers ?? {}).find(([, { streams }]) => streams.map(planIdOf).includes(planId));
+      this.#laneOf(planId).update({ colour: colourOf(status, stream), talker: talker ?? ["", {}], nodes, stream, hearing });
     }
     this.#find(".empty").hidden = this.#lanes.size > 0;
     this.#find(".lab-bar").hidden = !this.#lab;
@@ -109,17 +111,20 @@ export class RoomView {
     this.#find("[data-do=kill]").hidden = !(this.#lab && node?.alive);
   }
 
-  #laneOf(stream) {
-    if (!this.#lanes.has(stream)) {
-      const reference = () => this.#status.streams.find((group) => group.stream === stream).nodes[0];
+  #groupOf(planId) {
+    return this.#status.streams.find(({ stream }) => planIdOf(stream) === planId);
+  }
+
+  #laneOf(planId) {
+    if (!this.#lanes.has(planId)) {
       const lane = new Lane(
-        (change) => this.#changeTalker(stream, change),
-        (kind) => this.#hear({ kind, stream, node: kind === "raw" ? reference() : undefined }),
+        (change) => this.#changeTalker(this.#groupOf(planId).stream, change),
+        (kind) => this.#hear({ kind, planId, node: kind === "raw" ? this.#groupOf(planId).nodes[0] : undefined }),
       );
-      this.#lanes.set(stream, lane);
+      this.#lanes.set(planId, lane);
       this.#find(".lanes").append(lane.item);
     }
-    return this.#lanes.get(stream);
+    return this.#lanes.get(planId);
   }
 
   #receive(event) {
@@ -127,9 +132,13 @@ export class RoomView {
     const db = levelDb(event.pcm);
     this.#loudestDb = Math.max(db, this.#loudestDb - (db > 0 ? LOUDEST_FADES_DB : 0));
     if (event.captured_at > this.#newest.at) this.#newest = { at: event.captured_at, seen: performance.now() };
-    this.#lanes.get(event.stream)?.add(event, db);
+    const [planId, hearing] = [planIdOf(event.stream), this.#hearing];
+    this.#lanes.get(planId)?.add(event, db);
     this.#map.glow(event.stream, loudness(db, this.#loudestDb));
-    if (this.#hearing?.kind === "clean" && this.#hearing.stream === event.stream) this.#play(event.pcm);
+    // A takeover repeats up to a second, which has been played already.
+    if (hearing?.kind !== "clean" || hearing.planId !== planId || event.captured_at < hearing.playedAt + HALF_FRAME_S) return;
+    hearing.playedAt = event.captured_at;
+    this.#play(event.pcm);
   }
 
   #draw() {
@@ -146,7 +155,7 @@ export class RoomView {
     const was = this.#hearing;
     was?.stop?.();
     this.#player ??= new Player();
-    const again = was?.kind === wish.kind && (wish.stream ? was.stream === wish.stream : was.node === wish.node);
+    const again = was?.kind === wish.kind && (wish.planId ? was.planId === wish.planId : was.node === wish.node);
     this.#hearing = again ? null : wish;
     if (!again && wish.kind === "raw") {
       wish.stop = follow(`${this.#path}/nodes/${wish.node}/pcm`, (data) => this.#play(new Int16Array(data)));
@@ -168,9 +177,10 @@ export class RoomView {
   }
 
   #caption({ lines, reset }) {
-    for (const [stream, lane] of this.#lanes) {
-      const finished = lines.filter((line) => line[0] === stream).map((line) => line[2]);
-      lane.caption(finished, this.#feed.drafts.get(stream) ?? "", reset);
+    for (const [planId, lane] of this.#lanes) {
+      const finished = lines.filter((line) => planIdOf(line[0]) === planId).map((line) => line[2]);
+      const draft = [...this.#feed.drafts].findLast(([stream]) => planIdOf(stream) === planId);
+      lane.caption(finished, draft?.[1] ?? "", reset);
     }
   }
 

@@ -1,4 +1,4 @@
-*Current. Commit f312ac6 has its scripts in `benchmarks/`.*
+*Replaced by [segments.md](../segments.md). Commit f312ac6 has the quorum log, and its scripts in `benchmarks/`.*
 
 # The archive: three independent replicas
 

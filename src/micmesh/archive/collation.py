@@ -1,0 +1,128 @@
+"""Turns the records of a page, which come in any order and any number of times, into one orderly history."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field, replace
+from operator import itemgetter
+from typing import TypeVar
+
+from micmesh.archive.segment import page_of
+from micmesh.archive.summary import FRAME_S, Extent, Record, Summary
+from micmesh.events import End, Frame, Gap, Groups, SameTalker, Saved
+from micmesh.tombstones import Tombstone
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+_REMEMBERED = 4096  # streams, and notices; far more than any summary names
+_SLACK_S = 0.5
+
+
+@dataclass(frozen=True, slots=True)
+class Collator:
+    """How far a reading has come."""
+
+    room: str
+    since: float
+    next_seqs: dict[str, int] = field(default_factory=dict)
+    told: dict[End | SameTalker, None] = field(default_factory=dict)  # an ordered set
+    epoch: int = -1
+
+    def collate(
+        self, records: Sequence[Record], summary: Summary, page: int, tombstones: Sequence[Tombstone]
+    ) -> "tuple[list[Record], Collator]":
+        """The page in order, and the collator for the next. A hole's time is when its first frame was captured."""
+        next_seqs, told, epoch = dict(self.next_seqs), dict(self.told), self.epoch
+        extents = {stream: it.whole for stream, it in summary.streams.items() if page_of(it.whole.reached_at) <= page}
+        keyed, last_at = list[tuple[float, Record]](), dict[str, float]()
+        places = _places(records)
+        for stream in sorted(places.keys() | extents.keys()):
+            for at, event in self._stream(stream, places[stream], extents.get(stream), next_seqs, tombstones):
+                last_at[stream] = max(last_at.get(stream, at), at)
+                keyed.append((last_at[stream], (at, event)))
+        ends = [(it.reached_at, End(self.room, s, it.frames - 1)) for s, it in extents.items() if it.ended]
+        # The summary's ends stand in for those whose own segments are lost.
+        for at, event in [*sorted(records, key=itemgetter(0)), *(it for it in ends if it[1].stream in next_seqs)]:
+            if isinstance(event, Groups) and event.epoch > epoch:
+                epoch = event.epoch
+                keyed.append((at, (at, event)))
+            elif isinstance(event, End | SameTalker) and event not in told:
+                told[event] = None
+                keyed.append((max(at, last_at.get(event.stream, at)) if isinstance(event, End) else at, (at, event)))
+        # A plan or a link goes before the frames that were published with it.
+        keyed.sort(key=lambda it: (it[0], not isinstance(it[1][1], Groups | SameTalker)))
+        return [record for _, record in keyed], replace(self, next_seqs=_last(next_seqs), told=_last(told), epoch=epoch)
+
+    def _stream(
+        self,
+        stream: str,
+        places: dict[int, list[Record]],
+        extent: Extent | None,
+        next_seqs: dict[str, int],
+        tombstones: Sequence[Tombstone],
+    ) -> Iterator[Record]:
+        """One stream's frames and gaps. It moves the stream on in `next_seqs`."""
+        next_seq = next_seqs.pop(stream, None)
+        for seq, records in sorted(places.items()):
+            at, event = records[0]
+            if next_seq is None or seq > next_seq:
+                after = Extent.up_to(seq, event.captured_at if isinstance(event, Frame) else at)
+                next_seq = self._first_seq(after) if next_seq is None else next_seq
+                yield from self._gaps(stream, range(next_seq, seq), after, tombstones)
+            if seq >= next_seq:
+                next_seq = seq + 1
+                yield from records
+        if extent and (next_seq is not None or extent.reached_at > self.since + _SLACK_S):
+            next_seq = self._first_seq(extent) if next_seq is None else next_seq
+            yield from self._gaps(stream, range(next_seq, extent.frames), extent, tombstones)
+            next_seq = max(next_seq, extent.frames)
+        if next_seq is not None:
+            next_seqs[stream] = next_seq
+
+    def _first_seq(self, extent: Extent) -> int:
+        """The first frame that this reading must surely have met, of a stream that it has not met yet."""
+        seq = math.ceil(max((self.since - extent.time_of(0)) / FRAME_S, 0))
+        sure_seq = (self.since + extent.doubt_s(seq) + _SLACK_S - extent.time_of(0)) / FRAME_S
+        return min(math.ceil(max(sure_seq, 0)), extent.frames - 1)
+
+    def _gaps(self, stream: str, hole: range, extent: Extent, tombstones: Sequence[Tombstone]) -> Iterator[Record]:
+        """Whatever no tombstone accounts for is damage. Tombstones come in the order of their starts."""
+        seq = hole.start
+        for tombstone in tombstones if hole else ():
+            covered = _covered(tombstone, extent, range(seq, hole.stop))
+            if covered and tombstone.stream in (None, stream):
+                if covered.start > seq:
+                    yield extent.time_of(seq), Gap(self.room, stream, seq, covered.start - 1, "damaged")
+                yield extent.time_of(covered.start), Gap(self.room, stream, covered.start, covered[-1], tombstone.why)
+                seq = covered.stop
+        if seq < hole.stop:
+            yield extent.time_of(seq), Gap(self.room, stream, seq, hole[-1], "damaged")
+
+
+def _places(records: Sequence[Record]) -> defaultdict[str, dict[int, list[Record]]]:
+    """By stream and seq: a gap, or a frame with its `saved` if it has one."""
+    places = defaultdict[str, dict[int, list[Record]]](dict)
+    for record in records:
+        if isinstance(event := record[1], Gap):
+            places[event.stream][event.first] = [record]
+        elif isinstance(event, Frame):
+            places[event.stream].setdefault(event.seq, [record])
+    for record in records:
+        if isinstance(event := record[1], Saved):
+            place = places[event.stream][event.seq]
+            if isinstance(place[-1][1], Frame):
+                place.append(record)
+    return places
+
+
+def _covered(tombstone: Tombstone, extent: Extent, hole: range) -> range:
+    """The part of a hole that a tombstone may cover. The times of frames that are gone can only be estimated."""
+    doubt_s = extent.doubt_s(hole.start)
+    start_s, stop_s = tombstone.start - FRAME_S - doubt_s, tombstone.stop + doubt_s
+    first, stop = ((at - extent.time_of(0)) / FRAME_S for at in (start_s, stop_s))
+    return range(*(math.ceil(min(max(seq, hole.start), hole.stop)) for seq in (first, stop)))
+
+
+def _last(items: dict[K, V]) -> dict[K, V]:
+    return items if len(items) <= _REMEMBERED else dict(list(items.items())[-_REMEMBERED:])

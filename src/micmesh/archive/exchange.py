@@ -1,0 +1,48 @@
+"""The one exchange by which a gateway adds to the archive, and learns what is there."""
+
+from dataclasses import dataclass
+
+from micmesh.archive.summary import Record, Summary
+from micmesh.protocol.runs import joined
+from micmesh.tombstones import Tombstone
+
+__all__ = ["Answer", "Holds", "Known", "Record", "Request"]
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    """Any gateway may store any event, at any time and more than once. A `saved` goes with its frame."""
+
+    term: int  # 0 for a standby, which only asks
+    records: tuple[Record, ...] = ()  # with none, the request only asks
+
+
+class Holds:
+    """The frames of the archive's last few minutes that are stored with their `saved`, or have been erased."""
+
+    def __init__(self) -> None:
+        self._runs: dict[str, list[range]] = {}
+
+    def add(self, stream: str, seqs: range) -> None:
+        self._runs[stream] = joined([*self.runs(stream), seqs])
+
+    def runs(self, stream: str) -> list[range]:
+        return self._runs.get(stream, [])
+
+    def has(self, stream: str, seq: int) -> bool:
+        return any(seq in run for run in self.runs(stream))
+
+
+@dataclass(frozen=True, slots=True)
+class Known:
+    term: int  # the highest that any gateway has told the archive
+    summary: Summary
+    tombstones: tuple[Tombstone, ...]  # all that has been deleted from the room, or has expired
+    holds: Holds | None  # None until the servers have been surveyed in this term
+    losses: int  # rises whenever `holds` shrinks because the servers have lost something
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    stored: bool  # every record is on two servers
+    known: Known | None  # None until two servers have answered once

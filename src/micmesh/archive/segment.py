@@ -1,0 +1,159 @@
+"""A segment is a few events, named by their hash and filed in the page of the time at which their sound was captured.
+
+The filing is the archive's whole index. A frame has one page, whoever stores it and however late, so reading, erasing
+and repairing a span of time touch only that span's pages.
+"""
+
+import hashlib
+import math
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator, Sequence, Set
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from micmesh.archive.summary import Record, Summary
+from micmesh.events import Frame, Gap, Saved
+from micmesh.tombstones import Tombstone, gaps_for
+
+PAGE_S = 15
+PAGES_A_DAY = 86_400 // PAGE_S
+LAST_PAGE = 2**40
+_CRC_BYTES = 4
+
+
+class Run(NamedTuple):
+    """Consecutive frames of one stream."""
+
+    stream: str
+    first: int
+    last: int
+    reached_at: float  # `captured_at` of the last
+
+
+class Label(Struct, array_like=True, frozen=True):
+    """What a server can tell of a segment without sending its audio."""
+
+    name: bytes  # a hash of the segment as it was first stored, which erasing does not change
+    earliest: float  # of the times by which its events are filed
+    latest: float
+    frames: int  # of two segments with one name, the one with fewer has been erased further
+    audible: tuple[str, ...]  # the streams of those frames
+    settled: tuple[Run, ...]  # the frames that have their `saved` here, or have been erased
+    has_summary: bool
+    has_notices: bool  # a plan, an end or a link
+
+    @property
+    def page(self) -> int:
+        return page_of(self.earliest)
+
+    def has_any_of(self, streams: Set[str]) -> bool:
+        return not streams.isdisjoint([*self.audible, *(run.stream for run in self.settled)])
+
+    def is_near(self, tombstone: Tombstone) -> bool:
+        has_stream = bool(self.audible) if tombstone.stream is None else tombstone.stream in self.audible
+        return has_stream and tombstone.overlaps(self.earliest, self.latest + 1)
+
+
+class Contents(Struct, array_like=True, frozen=True):
+    records: tuple[Record, ...]  # a gap's time is when its frame was captured
+    summary: Summary | None = None
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Contents).decode
+
+
+@dataclass(frozen=True, slots=True)
+class Segment:
+    label: Label
+    body: bytes  # a checksum of the label and the contents, and then the contents
+
+    @staticmethod
+    def of(contents: Contents, times: Sequence[float], name: bytes | None = None) -> "Segment":
+        packed = zlib.compress(_encode(contents), 1)
+        frames = [event for _, event in contents.records if isinstance(event, Frame)]
+        label = Label(
+            name=name or hashlib.blake2b(_encode(max(times)) + packed, digest_size=12).digest(),
+            earliest=float(min(times)),
+            latest=float(max(times)),
+            frames=len(frames),
+            audible=tuple(sorted({frame.stream for frame in frames})),
+            settled=_settled(contents.records),
+            has_summary=contents.summary is not None,
+            has_notices=any(not isinstance(event, Frame | Saved | Gap) for _, event in contents.records),
+        )
+        return Segment(label, _checksum(label, packed) + packed)
+
+    @property
+    def is_intact(self) -> bool:
+        return self.body[:_CRC_BYTES] == _checksum(self.label, self.body[_CRC_BYTES:])
+
+    def contents(self) -> Contents:
+        return _decode(zlib.decompress(self.body[_CRC_BYTES:]))
+
+    def redacted(self, tombstones: Sequence[Tombstone]) -> "Segment":
+        if not (near := [it for it in tombstones if self.label.is_near(it)]):
+            return self
+        contents = self.contents()
+        if (records := redacted(contents.records, near)) == contents.records:
+            return self
+        return Segment.of(
+            Contents(records, contents.summary), (self.label.earliest, self.label.latest), self.label.name
+        )
+
+
+def page_of(unix_s: float) -> int:
+    return math.floor(min(max(unix_s / PAGE_S, 0), LAST_PAGE))
+
+
+def cut(records: Sequence[Record], summary: Summary | None, now: float) -> list[Segment]:
+    """One segment for each page, in order. A summary is filed by the time at which it is stored."""
+    pages, times = defaultdict[int, list[Record]](list), defaultdict[int, list[float]](list)
+    for filed_at, record in filed(records):
+        pages[page_of(filed_at)].append(record)
+        times[page_of(filed_at)].append(filed_at)
+    if summary is not None:
+        times[page_of(now)].append(now)
+    return [
+        Segment.of(Contents(tuple(pages[page]), summary if page == page_of(now) else None), times[page])
+        for page in sorted(times)
+    ]
+
+
+def filed(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:
+    """Each record with the time by which it is filed. A `saved` is filed with its frame."""
+    captured_at = {(it.stream, it.seq): it.captured_at for _, it in records if isinstance(it, Frame)}
+    for at, event in records:
+        yield captured_at[event.stream, event.seq] if isinstance(event, Frame | Saved) else at, (at, event)
+
+
+def redacted(records: Sequence[Record], tombstones: Sequence[Tombstone]) -> tuple[Record, ...]:
+    """The records with a gap in place of each covered frame, and without its `saved`."""
+    gaps, kept = gaps_for((event for _, event in records), tombstones), list[Record]()
+    for at, event in records:
+        if not (isinstance(event, Frame | Saved) and (event.stream, event.seq) in gaps):
+            kept.append((at, event))
+        elif isinstance(event, Frame):
+            kept.append((event.captured_at, gaps[event.stream, event.seq]))
+    return tuple(kept)
+
+
+def _settled(records: Sequence[Record]) -> tuple[Run, ...]:
+    places = {
+        (event.stream, event.seq if isinstance(event, Saved) else event.first, at)
+        for at, (_, event) in filed(records)
+        if isinstance(event, Saved | Gap)
+    }
+    runs: list[Run] = []
+    for stream, seq, at in sorted(places):
+        follows = runs and (runs[-1].stream, runs[-1].last) == (stream, seq - 1)
+        runs.append(Run(stream, runs.pop().first if follows else seq, seq, float(at)))
+    return tuple(runs)
+
+
+def _checksum(label: Label, packed: bytes) -> bytes:
+    return zlib.crc32(packed, zlib.crc32(_encode(label))).to_bytes(_CRC_BYTES)

@@ -1,0 +1,94 @@
+"""A room in brief: its latest streams, links and plan. Summaries merge in any order, so anyone may write one."""
+
+from collections.abc import Iterable, Mapping
+from typing import TypeAlias
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from micmesh.events import RATE_HZ, End, Event, Frame, Groups, SameTalker
+
+FRAME_S = 1024 / RATE_HZ
+REMEMBERED = 256  # streams, and links
+_MOST_DRIFT = 200e-6  # of room time against Unix time
+
+Record: TypeAlias = tuple[float, Event]  # with the Unix time of its publication
+
+
+class Extent(Struct, array_like=True, frozen=True):
+    """How far a stream has come."""
+
+    began_at: float  # `captured_at` of its first frame
+    reached_at: float  # `captured_at` of its last frame
+    frames: int
+    ended: bool = False
+    published: int = 0  # frames, as its `end` or a takeover says; the last of them may not be stored
+
+    @staticmethod
+    def up_to(seq: int, captured_at: float) -> "Extent":
+        return Extent(captured_at - seq * FRAME_S, captured_at, seq + 1)
+
+    @property
+    def whole(self) -> "Extent":
+        """With the frames that were published and are not stored."""
+        if self.published <= self.frames:
+            return self
+        return replace(self, reached_at=self.time_of(self.published - 1), frames=self.published)
+
+    def time_of(self, seq: int) -> float:
+        """Counts back from the last frame, so that recent times stay right however room time drifts."""
+        return self.reached_at - (self.frames - 1 - seq) * FRAME_S
+
+    def doubt_s(self, seq: int) -> float:
+        """By how much `time_of` may be wrong."""
+        return FRAME_S / 2 + abs(self.frames - 1 - seq) * FRAME_S * _MOST_DRIFT
+
+    def merged(self, other: "Extent") -> "Extent":
+        shorter, longer = (self, other) if self.frames <= other.frames else (other, self)
+        ended, published = self.ended or other.ended, max(self.published, other.published)
+        return Extent(shorter.began_at, longer.reached_at, longer.frames, ended, published)
+
+
+class Summary(Struct, frozen=True):
+    streams: dict[str, Extent] = {}
+    links: tuple[SameTalker, ...] = ()
+    groups: Groups | None = None  # the one with the highest epoch
+
+    @property
+    def epoch(self) -> int:
+        return self.groups.epoch if self.groups else -1
+
+    def merged(self, other: "Summary") -> "Summary":
+        links = tuple(dict.fromkeys(self.links + other.links)) if other.links else self.links
+        groups = other.groups if other.epoch > self.epoch else self.groups
+        return Summary(_latest(self.streams, other.streams), links[-REMEMBERED:], groups)
+
+    def after(self, events: Iterable[Event]) -> "Summary":
+        streams, links, groups, ends = (
+            dict[str, Extent](),
+            list[SameTalker](),
+            self.groups,
+            list[tuple[str, int, bool]](),
+        )
+        for event in events:
+            match event:
+                case Frame() if event.stream not in streams or event.seq >= streams[event.stream].frames:
+                    streams[event.stream] = Extent.up_to(event.seq, event.captured_at)
+                case End():
+                    ends.append((event.stream, event.seq + 1, True))
+                case SameTalker():
+                    links.append(event)
+                    ends.append((event.earlier, event.from_seq or 0, False))
+                case Groups() if groups is None or event.epoch > groups.epoch:
+                    groups = event
+        for stream, published, ended in ends:
+            if extent := streams.get(stream) or self.streams.get(stream):
+                streams[stream] = extent.merged(replace(extent, ended=ended, published=published))
+        return self.merged(Summary(streams, tuple(links), groups))
+
+
+def _latest(some: Mapping[str, Extent], others: Mapping[str, Extent]) -> dict[str, Extent]:
+    streams = {**some, **{stream: it.merged(some.get(stream, it)) for stream, it in others.items()}}
+    if len(streams) > REMEMBERED:
+        return dict(sorted(streams.items(), key=lambda item: item[1].reached_at)[-REMEMBERED:])
+    return streams

@@ -1,0 +1,190 @@
+"""A room's archive is the union of the segments on its servers. It has no order, leader or vote.
+
+A segment is stored once two of the three servers have synced it. A server that lags, is rolled back or is wiped can
+only lack segments, so it can contradict no other, and anyone may copy a segment to it.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple, Protocol, TypeAlias, TypeVar
+
+from msgspec.structs import replace
+
+from micmesh.archive.deletions import Deletions
+from micmesh.archive.replica import Handle, Replica, Rules, State, View
+from micmesh.archive.segment import LAST_PAGE, PAGE_S, PAGES_A_DAY, Label, Segment
+from micmesh.tombstones import Tombstone
+
+T = TypeVar("T")
+
+LOOK_EVERY_S = 1.5
+
+
+class ArchiveUnreachableError(Exception):
+    """Too few servers answer, or one that is silent may have what is asked for."""
+
+
+class Gather(Protocol):
+    async def __call__(self, calls: Mapping[int, Awaitable[T]], enough: int) -> Mapping[int, T]:
+        """Makes the calls together. Once `enough` have given something true, the others may end in the background."""
+
+
+class Copy(NamedTuple):
+    server: int
+    handle: Handle
+    label: Label
+
+
+Listing: TypeAlias = Mapping[int, Mapping[Handle, Label | None]]  # by server
+
+
+class Union:
+    """It does no I/O but through its replicas, and tasks may share it. Coroutines raise ArchiveUnreachableError."""
+
+    def __init__(self, replicas: Sequence[Replica], gather: Gather, unix_s: Callable[[], float]) -> None:
+        self.replicas = replicas
+        self.majority = len(replicas) // 2 + 1
+        self.unix_s = unix_s
+        self.rules = Rules()
+        self.deletions = Deletions()
+        self.views: dict[int, View] = {}  # of the servers that answer
+        self.returns = 0  # rises whenever a server answers after a silence or a restart
+        self.returned_at = -math.inf
+        self._gather = gather
+        self._looked_at = -math.inf
+
+    @property
+    def expires_before(self) -> float:
+        return max(self.rules.retention.expired_before, self.unix_s() - self.rules.retention.seconds)
+
+    @property
+    def tombstones(self) -> tuple[Tombstone, ...]:
+        """All that has been deleted from the room, or has expired, in the order of their starts."""
+        return (*self._expiry, *self.deletions.tombstones) if self._expiry else self.deletions.tombstones
+
+    def tombstones_in(self, page: int) -> list[Tombstone]:
+        return [*self._expiry, *self.deleted_in(page)]
+
+    def deleted_in(self, page: int) -> list[Tombstone]:
+        return self.deletions.overlapping(page * PAGE_S, (page + 1) * PAGE_S + 1)
+
+    @property
+    def _expiry(self) -> list[Tombstone]:
+        return [Tombstone(0.0, self.expires_before, why="expired")] if self.expires_before > 0 else []
+
+    async def look(self) -> None:
+        """Learns the rules that any server has, and tells them to those that lack some."""
+        views = await self.ask(lambda replica: replica.look())
+        if any(it not in self.views or self.views[it].boot != view.boot for it, view in views.items()):
+            self.returns, self.returned_at = self.returns + 1, self.unix_s()
+        self.views = dict(views)
+        for server, view in views.items():
+            for name in view.state.rules.deletions - self.deletions.packed.keys():
+                if (packed := await self.call(server, self.replicas[server].get_deletion(name))) is None:
+                    raise ArchiveUnreachableError(f"archive server {self.replicas[server].name} stopped answering")
+                self.deletions.add(name, packed)
+            self.rules = self.rules.merged(view.state.rules)
+        rules = self.rules = replace(self.rules, deletions=frozenset(self.deletions.packed))
+        self._looked_at = self.unix_s()
+        told = [server for server, view in views.items() if await self._tell(server, view, rules)]
+        await self.update_states(told, lambda view: view.state.under(rules))
+
+    async def _tell(self, server: int, view: View, rules: Rules) -> bool:
+        """Gives a server the deletions that it lacks."""
+        for name in sorted(rules.deletions - view.state.rules.deletions):
+            if not await self.call(server, self.replicas[server].put_deletion(name, self.deletions.packed[name])):
+                return False
+        return self.views.get(server, view).boot == view.boot
+
+    async def look_if_due(self) -> None:
+        if len(self.views) < self.majority or not 0 <= self.unix_s() - self._looked_at < LOOK_EVERY_S:
+            await self.look()
+
+    async def publish(self, rules: Rules) -> None:
+        """Returns once a majority of the servers has those rules."""
+        self.rules = self.rules.merged(rules)
+        await self.look()
+        if sum(view.state.rules.merged(rules) == view.state.rules for view in self.views.values()) < self.majority:
+            raise ArchiveUnreachableError("too few archive servers took the change")
+
+    async def update_states(self, servers: Iterable[int], change: Callable[[View], State]) -> None:
+        """A server whose state another has changed meanwhile is left as it is."""
+        views = {it: self.views[it] for it in servers if it in self.views}
+        states = {it: state for it, view in views.items() if (state := change(view)) != view.state}
+        calls = {it: self.replicas[it].put_state(views[it], state) for it, state in states.items()}
+        for server, view in (await self._gather(calls, len(calls))).items():
+            if view and self.views.get(server) == views[server]:
+                self.views[server] = view
+
+    async def store(self, segment: Segment) -> None:
+        """Does not wait for the slowest server."""
+        calls = {server: self.call(server, replica.put(segment)) for server, replica in enumerate(self.replicas)}
+        if sum(map(bool, (await self._gather(calls, self.majority)).values())) < self.majority:
+            raise ArchiveUnreachableError("too few archive servers take new audio")
+
+    async def days(self) -> list[int]:
+        return sorted(set[int]().union(*(await self.ask(lambda replica: replica.days())).values()))
+
+    async def counts(self, day: int) -> Mapping[int, Mapping[int, int]]:
+        """By server, how many copies each page of a day has."""
+        return await self.ask(lambda replica: replica.pages(day))
+
+    async def pages(self, first: int, last: int, *, backwards: bool = False) -> AsyncGenerator[int, None]:
+        """Those from `first` to `last` that any server has. It lists one day at a time."""
+        for day in sorted(await self.days(), reverse=backwards):
+            if first // PAGES_A_DAY <= day <= last // PAGES_A_DAY:
+                for page in sorted(set[int]().union(*(await self.counts(day)).values()), reverse=backwards):
+                    if first <= page <= last:
+                        yield page
+
+    async def last_pages(self, count: int, last: int = LAST_PAGE) -> AsyncGenerator[int, None]:
+        """The newest comes first."""
+        async for page in self.pages(0, last, backwards=True):
+            yield page
+            if not (count := count - 1):
+                return
+
+    async def listing(self, page: int) -> Listing:
+        return await self.ask(lambda replica: replica.labels(page))
+
+    async def fetch(self, copy: Copy) -> Segment | None:
+        """None if the copy is damaged or gone."""
+        if (body := await self.call(copy.server, self.replicas[copy.server].get(copy.handle))) is None:
+            raise ArchiveUnreachableError(f"archive server {self.replicas[copy.server].name} stopped answering")
+        segment = Segment(copy.label, body)
+        return segment if segment.is_intact else None
+
+    async def fetch_any(self, copies: Iterable[Copy]) -> Segment | None:
+        for copy in copies:
+            if segment := await self.fetch(copy):
+                return segment
+        return None
+
+    def sure_servers(self, page: int, servers: Iterable[int]) -> int:
+        return sum(server in self.views and self.views[server].is_sure_of(page) for server in servers)
+
+    async def ask(self, call: Callable[[Replica], Awaitable[T | None]]) -> dict[int, T]:
+        """By server, the answers of all that answer, which are a majority."""
+        calls = {server: self.call(server, call(replica)) for server, replica in enumerate(self.replicas)}
+        answers = {server: it for server, it in (await self._gather(calls, len(calls))).items() if it is not None}
+        if len(answers) < self.majority:
+            raise ArchiveUnreachableError(f"the archive does not answer: {len(answers)} of {len(calls)} servers do")
+        return answers
+
+    async def call(self, server: int, call: Awaitable[T | None]) -> T | None:
+        if (answer := await call) is None:
+            self.views.pop(server, None)
+        return answer
+
+
+def by_name(listing: Listing) -> dict[bytes, list[Copy]]:
+    """Each segment's copies: first those that are erased furthest, and of one server's, the newest."""
+    named = defaultdict[bytes, list[Copy]](list)
+    for server, labels in sorted(listing.items()):
+        for handle, label in labels.items():
+            if label:
+                named[label.name].append(Copy(server, handle, label))
+    for copies in named.values():
+        copies.sort(key=lambda it: (it.label.frames, it.server, -it.handle.sequence))
+    return dict(named)

@@ -1,0 +1,137 @@
+"""A gateway's way into the archive. It remembers its last segments, and what the last few minutes should hold."""
+
+import math
+from collections import defaultdict, deque
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from micmesh.archive.exchange import Answer, Holds, Known, Request
+from micmesh.archive.history import read_summary, summary_of
+from micmesh.archive.replica import Rules, State, View
+from micmesh.archive.segment import Label, Run, Segment, cut, page_of
+from micmesh.archive.summary import Record, Summary
+from micmesh.archive.union import ArchiveUnreachableError, Union
+
+RECENT_PAGES = 20  # longer than keepers hold a frame that is saved
+SUMMARISE_EVERY_S = 2.0
+_SPARE_BYTES = 32 * 2**20  # two minutes of eight talkers
+_SPARED_S = 300.0  # before the newest, however long the archive has been away since
+
+
+class Writer:
+    def __init__(self, union: Union) -> None:
+        self.term = 0  # a standby has none
+        self.refusal = ""  # why the last exchange failed, if it did
+        self.spares: dict[bytes, Segment] = {}  # by name, oldest first, for when every server has lost one
+        self.written_at: dict[int, float] = {}  # by page, until the scrubber has read it back
+        self.settled = defaultdict[int, dict[bytes, tuple[Run, ...]]](dict)  # by recent page and segment
+        self.is_surveyed = False  # the scrubber has been through the recent pages, in this term
+        self._union = union
+        self._holds = Holds()
+        self._losses = 0
+        self._spared_at = deque[float]()  # of each spare
+        self._spare_bytes = 0
+        self._summary: Summary | None = None
+        self._summarised_at = -math.inf
+        self._has_news = False  # since then
+        self._returns = 0
+        self._deletions = frozenset[str]()
+
+    async def exchange(self, request: Request) -> Answer:
+        """Never raises. Use it from one task at a time."""
+        try:
+            await self._store(request.records, await self._look(request))
+            self.refusal = ""
+        except ArchiveUnreachableError as refusal:
+            self.refusal = str(refusal)
+        if self._summary is None:
+            return Answer(stored=False, known=None)
+        holds = self._holds if self.is_surveyed and self.term == request.term != 0 else None
+        known = Known(self._union.rules.term, self._summary, self._union.tombstones, holds, self._losses)
+        return Answer(not self.refusal, known)
+
+    def found(self, page: int, labels: Mapping[bytes, Label], expected: Sequence[bytes]) -> None:
+        """The scrubber has made sure of those segments. `expected` were settled before it began."""
+        lost = (self.settled.get(page, {}).keys() & expected) - labels.keys()
+        for name in lost:
+            del self.settled[page][name]
+        for label in labels.values():
+            self._settle(label)
+        if self._summary:  # the only copy of a stream may have been on a server that was away
+            self._summary = self._summary.merged(summary_of(labels.values()))
+        if lost:
+            self._losses += 1
+            self._count_holds()
+
+    async def _look(self, request: Request) -> Summary:
+        union = self._union
+        if request.term > union.rules.term or not request.records:
+            union.rules = union.rules.merged(Rules(request.term))
+            await union.look()
+        else:
+            await union.look_if_due()
+        is_behind = request.term != self.term or not request.term  # another gateway has been writing, or is
+        if self._summary is None or self._returns != union.returns or is_behind:
+            returns = union.returns
+            self._summary = (await read_summary(union)).merged(self._summary or Summary())
+            self._returns = returns
+        if request.term != self.term:
+            self.term, self.is_surveyed = request.term, False
+        is_new = not self._summary.streams and not any(view.state.boot for view in union.views.values())
+        await union.update_states(union.views, lambda view: self._greeted(view, is_new))
+        if union.rules.deletions != self._deletions:
+            self._deletions = union.rules.deletions
+            self.spares = {name: it.redacted(union.deleted_in(it.label.page)) for name, it in self.spares.items()}
+            self._spare_bytes = sum(len(segment.body) for segment in self.spares.values())
+            self.written_at = dict.fromkeys(self.written_at, -math.inf)  # they may have been written after the sweep
+        return self._summary
+
+    def _greeted(self, view: View, is_new_room: bool) -> State:
+        """A server that has restarted is sure only of the pages that are yet to be written."""
+        if view.state.boot == view.boot:
+            return view.state
+        return replace(view.state, boot=view.boot, sure_from=0 if is_new_room else page_of(self._union.unix_s()) + 1)
+
+    async def _store(self, records: Sequence[Record], summary: Summary) -> None:
+        """The summary that goes with the records is of what came before, which is surely stored and has been told."""
+        now = self._union.unix_s()
+        is_due = (self._has_news or bool(records)) and not 0 <= now - self._summarised_at < SUMMARISE_EVERY_S
+        for whole in cut(records, summary if is_due else None, now):
+            segment = whole.redacted(self._union.deleted_in(whole.label.page))
+            try:
+                await self._union.store(segment)
+            finally:
+                self.written_at[segment.label.page] = self._union.unix_s()
+            self._spare(segment)
+            self._settle(segment.label)
+        if is_due:
+            self._summarised_at, self._has_news = now, False
+        if records:
+            self._summary, self._has_news = summary.after(event for _, event in records), True
+
+    def _spare(self, segment: Segment) -> None:
+        if segment.label.name in self.spares:
+            return
+        self.spares[segment.label.name] = segment
+        self._spared_at.append(self._union.unix_s())
+        self._spare_bytes += len(segment.body)
+        while self._spare_bytes > _SPARE_BYTES or self._spared_at[0] < self._spared_at[-1] - _SPARED_S:
+            self._spared_at.popleft()
+            self._spare_bytes -= len(self.spares.pop(next(iter(self.spares))).body)
+
+    def _settle(self, label: Label) -> None:
+        if len(self.settled) >= RECENT_PAGES and label.page < min(self.settled):
+            return
+        self.settled[label.page][label.name] = label.settled
+        for run in label.settled:
+            self._holds.add(run.stream, range(run.first, run.last + 1))
+        if len(self.settled) > RECENT_PAGES + RECENT_PAGES // 4:
+            for page in sorted(self.settled)[:-RECENT_PAGES]:
+                del self.settled[page]
+            self._count_holds()
+
+    def _count_holds(self) -> None:
+        self._holds = Holds()
+        for run in sorted(run for page in self.settled.values() for runs in page.values() for run in runs):
+            self._holds.add(run.stream, range(run.first, run.last + 1))

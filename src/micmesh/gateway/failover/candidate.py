@@ -1,0 +1,79 @@
+"""How a gateway comes to lead: it shuts out lower terms, and asks the nodes how far the last leader had come.
+
+It fetches no frame first, and does not need the archive. Terms only say which gateway should have the air. If two lead
+at once, each publishes its own streams, so neither can contradict the other.
+"""
+
+import math
+
+from micmesh.archive.exchange import Known
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.stamps import term_stamp
+from micmesh.gateway.terms import next_term
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import ReplicaSet, Superseded, Takeover, TakeoverReply, Topic
+from micmesh.protocol.plan import GATEWAY_ID
+
+_ASK_EVERY_S = 0.06
+_ASKS_IN_A_HURRY = 16
+_ASK_AT_LEISURE_S = 0.3
+_LEAST_S = 0.2  # of hearing answers, in which every node has its turn at a long one
+_UNSURE_S = 2.0  # for most of the room to answer
+_BACK_OFF_S = 0.4
+
+
+class Candidate:
+    def __init__(self, context: GatewayContext, predecessor: ReplicaSet | None, after_term: int, now_s: float) -> None:
+        self.predecessor = predecessor  # the newest announcement that it knows of
+        self.term = next_term(after_term, context.link.boot, now_s)
+        self._context = context
+        self._remembers: dict[int, bool] = {}  # by node that has answered
+        self._answering_since_s = math.inf
+        self._ask_at_s = -math.inf
+        self._asks = self._refusals = 0
+
+    def receive(self, heard: Heard) -> None:
+        match heard.message:
+            case TakeoverReply(term, remembers, replica_set):
+                if term == self.term:
+                    self._answering_since_s = min(self._answering_since_s, heard.at_s)
+                    self._remembers[heard.sender] = remembers
+                self._consider(replica_set)
+            case ReplicaSet() as replica_set if heard.sender == GATEWAY_ID:
+                self._consider(replica_set)
+            case Superseded(term) if term > self.term:
+                # Refused twice, it has a living rival, and the two would keep outbidding each other.
+                jitter = 1 + self._context.link.boot % 1024 / 512
+                self.term = next_term(term, self._context.link.boot, heard.at_s)
+                self._ask_at_s = heard.at_s + min(self._refusals, 4) * _BACK_OFF_S * jitter
+                self._answering_since_s, self._remembers = math.inf, {}
+                self._refusals += 1
+
+    def step(self, now_s: float) -> float:
+        if not self._context.received.channel.hearing_for_s(now_s):
+            self._answering_since_s = math.inf
+        if now_s >= self._ask_at_s and self._context.time.locked:
+            link, self._asks = self._context.link, self._asks + 1
+            inherited = self.predecessor.rank if self.predecessor else (0, 0)
+            link.send(Topic.NEWS, Takeover(self.term, term_stamp(self.term, link.keys), self._asks, inherited))
+            self._ask_at_s = now_s + (_ASK_EVERY_S if self._asks < _ASKS_IN_A_HURRY else _ASK_AT_LEISURE_S)
+        return now_s + _ASK_EVERY_S / 3
+
+    def may_lead(self, archive: Known | None, now_s: float) -> bool:
+        """If so, its term is now above every term and epoch that it has learned of."""
+        last = self.predecessor
+        is_sure = self._has_heard_enough(last.progress.nodes) if last else archive is not None
+        if not self._context.time.locked or now_s - self._answering_since_s < (_LEAST_S if is_sure else _UNSURE_S):
+            return False
+        highest = max(last.progress.epoch if last else 0, max(archive.term, archive.summary.epoch) if archive else 0)
+        if highest:
+            self.term = max(self.term, next_term(highest, self._context.link.boot, 0))
+        return True
+
+    def _has_heard_enough(self, nodes: int) -> bool:
+        """Most of the room remembers a leader, or no node is left that could know of a later one."""
+        return 2 * sum(self._remembers.values()) > nodes or len(self._remembers) >= nodes
+
+    def _consider(self, replica_set: ReplicaSet | None) -> None:
+        if replica_set and (self.predecessor is None or replica_set.rank > self.predecessor.rank):
+            self.predecessor = replica_set

@@ -1,0 +1,100 @@
+"""The streams that have ended or been taken over, until the archive has all of them.
+
+Each goes into the gateway's announcements, so that a successor can finish the job. Its `end` or `same_talker` is
+published once the keepers have heard that, since no successor could then treat the stream as open.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import End, Event
+from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.gateway.versions import link_event
+from micmesh.protocol.messages import Frontier
+
+_GONE_AFTER_S = 5.0  # in which no station has offered a frame that the archive lacks
+
+
+@dataclass(slots=True)
+class _Closed:
+    frontier: Frontier
+    notice: Event
+    announced_in: float = math.inf  # the number of the first announcement that had it
+    is_published: bool = False
+    awaited_since_s: float = math.inf
+
+
+class ClosedStreams:
+    def __init__(
+        self,
+        room: str,
+        writer: ArchiveWriter,
+        save_end: Callable[[Frontier, float], None],
+        refetch: Callable[[Frontier, range, float], None],
+    ) -> None:
+        """`refetch` gets the frames of which no copy turns up."""
+        self._room = room
+        self._writer = writer
+        self._save_end = save_end
+        self._refetch = refetch
+        self._closed: dict[str, _Closed] = {}
+
+    @property
+    def idle(self) -> bool:
+        return not self._closed
+
+    @property
+    def has_news(self) -> bool:
+        return not all(it.is_published for it in self._closed.values())
+
+    @property
+    def frontiers(self) -> list[Frontier]:
+        """The most needed first: the unpublished, and then the newest."""
+        by_need = sorted(self._closed.values(), key=lambda it: not it.is_published)
+        return [it.frontier for it in reversed(by_need)]
+
+    def add(self, frontier: Frontier) -> None:
+        notice: Event = End(self._room, frontier.stream, frontier.seq - 1)
+        if frontier.successor:
+            notice = link_event(self._room, frontier.successor, frontier.stream, frontier.seq)
+        self._closed[frontier.stream] = _Closed(frontier, notice)
+
+    def announced(self, number: int) -> None:
+        for closed in self._closed.values():
+            closed.announced_in = min(closed.announced_in, number)
+
+    def publish(self, confirmed: int, now_s: float) -> list[Event]:
+        due = [it for it in self._closed.values() if not it.is_published and it.announced_in <= confirmed]
+        for closed in due:
+            closed.is_published = True
+            if closed.frontier.has_ended:
+                self._save_end(closed.frontier, now_s)
+            else:
+                self._writer.store(closed.notice, now_s)
+        return [closed.notice for closed in due]
+
+    def review(self, is_rescuing: bool, now_s: float) -> None:
+        """`is_rescuing` is false only while every frame that can be reached is being saved."""
+        for stream, closed in list(self._closed.items()):
+            self._await_frames(closed, is_rescuing, now_s)
+            is_storing = self._writer.is_storing(closed.notice) or self._writer.is_saving(stream, closed.frontier.seq)
+            if closed.is_published and closed.frontier.archived >= closed.frontier.seq and not is_storing:
+                del self._closed[stream]
+
+    def _await_frames(self, closed: _Closed, is_rescuing: bool, now_s: float) -> None:
+        frontier = closed.frontier
+        lacking = self._writer.lacks(frontier.stream, range(frontier.archived, frontier.seq))
+        archived = lacking[0].start if lacking else frontier.seq
+        if not lacking or is_rescuing or self._writer.is_saving(frontier.stream, archived):
+            closed.awaited_since_s = now_s
+        closed.awaited_since_s = min(closed.awaited_since_s, now_s)
+        if now_s - closed.awaited_since_s > _GONE_AFTER_S:
+            gone, archived = range(archived, lacking[-1].stop), frontier.seq
+            start, stop = (frontier.captured_at - (frontier.seq - seq) * SLOT_S for seq in (gone.start, gone.stop))
+            if not self._writer.is_erased(frontier.stream, start, stop):
+                self._refetch(frontier, gone, now_s)
+        closed.frontier = replace(frontier, archived=archived)

@@ -1,0 +1,94 @@
+"""What a gateway owes its predecessors' streams: a successor for each open one, and saving for each closed one.
+
+It learns of them from the last leader's announcement, and from the archive's summary where that is newer. Either may
+come late, as when the nodes that knew best were cut off during the takeover, or the frames have yet to be rescued.
+"""
+
+from msgspec.structs import replace
+
+from micmesh.archive.summary import Extent, Summary
+from micmesh.dsp.codec.framing import frame_start_s
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.failover.closed_streams import ClosedStreams
+from micmesh.gateway.failover.lease import WINDOW
+from micmesh.gateway.playout.absence import Absence
+from micmesh.gateway.playout.streams import Streams
+from micmesh.gateway.terms import Names
+from micmesh.protocol.messages import Frontier, Progress, ReplicaSet
+
+_SETTLED_S = 1.0  # after a rescue, in which an unannounced stream's end or successor would have turned up
+_STREAMS_CONSIDERED = 64  # of the summary's, which may have forgotten the links of older ones
+
+
+class Inheritance:
+    def __init__(self, context: GatewayContext, names: Names, streams: Streams, closed: ClosedStreams) -> None:
+        self.rank = 0, 0  # of the newest announcement that it has gone on from
+        self._context = context
+        self._names = names
+        self._streams = streams
+        self._closed = closed
+        self._progress = Progress()
+        self._taken: set[str] = set()
+        self._unannounced: dict[str, float] = {}  # open in the archive, with since when nothing more has turned up
+        self._is_first_look = True
+
+    @property
+    def idle(self) -> bool:
+        return not self._unannounced
+
+    def learn(self, predecessor: ReplicaSet | None, summary: Summary, is_rescuing: bool, now_s: float) -> None:
+        """Call it while the gateway has room time."""
+        closed = {link.earlier for link in summary.links if link.takeover}
+        closed |= {stream for stream, extent in summary.streams.items() if extent.ended}
+        if predecessor and predecessor.rank > self.rank:
+            self.rank, self._progress = predecessor.rank, predecessor.progress
+            self._take_announced(summary, closed, now_s)
+        newest = sorted(summary.streams, key=lambda it: summary.streams[it].reached_at)[-_STREAMS_CONSIDERED:]
+        self._unannounced = {
+            stream: now_s if is_rescuing else self._unannounced.get(stream, now_s)
+            for stream in newest
+            if not (stream in closed or stream in self._taken or self._names.is_own(stream))
+        }
+        for stream, since_s in self._unannounced.items():
+            extent, time = summary.streams[stream], self._context.time
+            is_fetchable = time.reaches_back_to(extent.reached_at)
+            may_be_live = self._is_first_look and is_fetchable and extent.reached_at > self._progress.at
+            if may_be_live or now_s - since_s > _SETTLED_S:
+                slot, last = (
+                    max(round((time.room_s(extent.reached_at) - frame_start_s(0)) / SLOT_S), 0),
+                    extent.frames - 1,
+                )
+                self._take(Frontier(stream, last, slot, extent.reached_at, 0, archived=last), is_fetchable, now_s)
+        self._is_first_look = False
+
+    def _take_announced(self, summary: Summary, closed: set[str], now_s: float) -> None:
+        progress = self._progress
+        is_fetchable = progress.time_base == self._context.time.time_base  # other slots mean nothing to the nodes
+        self._context.link.epochs.vouch(progress.plan_epoch)
+        self._taken -= self._streams.withdraw_takeovers()
+        if is_fetchable and not self._taken:
+            self._streams.absence = Absence(progress.needed_from_slot)
+        for frontier in progress.frontiers:
+            if frontier.stream not in self._taken and not (frontier.is_open and frontier.stream in closed):
+                self._take(_brought_up_to_date(frontier, summary.streams.get(frontier.stream)), is_fetchable, now_s)
+
+    def _take(self, frontier: Frontier, is_fetchable: bool, now_s: float) -> None:
+        self._taken.add(frontier.stream)
+        is_fetchable &= frontier.stop_slot is None or frontier.stop_slot > frontier.slot
+        if not is_fetchable:
+            frontier = replace(frontier, archived=frontier.seq)
+        if frontier.is_open:
+            self._streams.take_over(frontier, is_fetchable, now_s)
+        else:
+            self._closed.add(frontier)
+            if frontier.has_ended:
+                self._streams.note_end(frontier.stream)
+
+
+def _brought_up_to_date(frontier: Frontier, archived: Extent | None) -> Frontier:
+    """If the archive has more of an open stream than its window allowed, a later announcement has been missed."""
+    if not (frontier.is_open and archived and archived.frames > frontier.seq + WINDOW):
+        return frontier
+    last = archived.frames - 1
+    return replace(frontier, seq=last, slot=frontier.slot + last - frontier.seq, captured_at=archived.reached_at)

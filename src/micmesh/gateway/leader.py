@@ -1,0 +1,255 @@
+"""The main loop of the gateway that leads: play out, publish, announce how far it has come, and save behind.
+
+Every stream id and epoch that it publishes is made from its own term, so a frame has one author and one content.
+"""
+
+import math
+from itertools import accumulate
+from random import Random
+
+import msgspec
+from msgspec.structs import replace
+
+from micmesh.archive.exchange import Answer, Known
+from micmesh.archive.summary import Summary
+from micmesh.events import Event
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.failover.closed_streams import ClosedStreams
+from micmesh.gateway.failover.inheritance import Inheritance
+from micmesh.gateway.failover.lease import WINDOW, Lease
+from micmesh.gateway.playout.streams import Streams
+from micmesh.gateway.publisher import Publisher
+from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.gateway.replication.erasure import ErasureBroadcast
+from micmesh.gateway.replication.replica_set import ReplicaSetManager
+from micmesh.gateway.replication.replicator import Replicator
+from micmesh.gateway.replication.rescue import Rescue
+from micmesh.gateway.stamps import stamp_of, term_stamp
+from micmesh.gateway.terms import Names
+from micmesh.gateway.versions import Unsaved
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import (
+    DurableAck,
+    EndedUnattended,
+    Frontier,
+    MemoryAck,
+    Progress,
+    ReplicaSet,
+    Superseded,
+    Takeover,
+    TakeoverReply,
+    Topic,
+)
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.timing import REPLICA_SET_EVERY_S
+from micmesh.protocol.wal import WriteAheadLog
+from micmesh.web.alarms import Alarm
+
+_HURRIED_S = 0.05  # between announcements, while something waits for one to be heard
+_NEWS_EVERY_S = 0.09
+_FRONTIERS_BYTES = 1080  # what an announcement's datagram has room for
+_NODES_HEARD_S = 600.0
+_GONE_SHOWN_S = 3600.0
+
+
+class Leader:
+    def __init__(
+        self,
+        room: str,
+        term: int,
+        context: GatewayContext,
+        random: Random,
+        journal: WriteAheadLog,
+        predecessor: ReplicaSet | None,
+        archive: Known | None,
+    ) -> None:
+        self.term = term
+        self.is_replaced = False
+        self.names = Names(term)
+        self.writer = ArchiveWriter(room, term, archive)
+        self._context = context
+        self._journal = journal
+        self._predecessor = predecessor
+        self._lease = Lease()
+        self._keepers = ReplicaSetManager(context, random)
+        self._replicator = Replicator(context, term)
+        self._rescue = Rescue(context, self.writer, journal, self._save)
+        self._erasure = ErasureBroadcast(context.link, journal)
+        self._publisher = Publisher(room, context, self.names, self.writer, self._save)
+        self._closed = ClosedStreams(room, self.writer, self._publisher.save_end, self._refetch)
+        self._streams = Streams(context, self.names, lambda playout: self._closed.add(self._publisher.end(playout)))
+        self._inheritance = Inheritance(context, self.names, self._streams, self._closed)
+        self._announcement = ReplicaSet(term, 0, (), progress=Progress(at=-math.inf))
+        self._notices: list[Event] = []
+
+    @property
+    def idle(self) -> bool:
+        """Every stream has ended and is saved."""
+        parts = self._inheritance, self._closed, self._rescue, self.writer
+        return not self._streams.playouts and all(part.idle for part in parts)
+
+    def receive(self, heard: Heard) -> None:
+        match heard.message:
+            case MemoryAck() as ack if ack.term == self.term and heard.sender in self._keepers:
+                self._replicator.on_memory_ack(heard.sender, ack, heard.at_s)
+                self._lease.heard(heard.sender, ack.announced)
+            case DurableAck() as report if report.term == self.term and heard.sender in self._keepers:
+                self._replicator.on_durable_ack(heard.sender, report)
+                self._keepers.reported(heard.sender, report, heard.at_s)
+            case EndedUnattended():
+                self._streams.absence.receive(heard)
+            case Superseded(term):
+                self.is_replaced |= term > self.term
+            case ReplicaSet(term) | Takeover(term) if heard.sender == GATEWAY_ID:
+                self.is_replaced |= term > self.term
+            case TakeoverReply(replica_set=ReplicaSet() as last) if self._inheritance.rank < last.rank < (self.term, 0):
+                self._predecessor = max(last, self._predecessor or last, key=lambda it: it.rank)
+                self._keepers.review_at_s = heard.at_s  # before a stale frontier is taken over
+            case _:
+                self._rescue.receive(heard)
+
+    def answered(self, answer: Answer, now_s: float) -> None:
+        self._notices += self.writer.answered(answer, now_s)
+        self.is_replaced |= answer.known is not None and answer.known.term > self.term
+
+    def step(self, now_s: float, sound_ends_s: float) -> float:
+        context = self._context
+        self.names.number(context.plans.epochs)
+        if now_s >= self._keepers.review_at_s:
+            self._review(now_s)
+        self._replicator.step(now_s)  # before fetches can take all the spare air
+        wakes_s = [self._streams.step(now_s, sound_ends_s), self._rescue.step(now_s)]
+        if context.plans.newest and now_s < sound_ends_s:
+            self._publisher.regroup(context.plans.newest, now_s)
+        if now_s >= self._announce_at_s(now_s):
+            self._announce(now_s, sound_ends_s)
+        if any(it.chosen and self._lease.permits(it.stream, it.published.seq, now_s) for it in self._streams.playouts):
+            wakes_s.append(now_s)  # to write the journal as soon as those frames have been published
+        return min(*wakes_s, self._replicator.step(now_s), self._announce_at_s(now_s), self._keepers.review_at_s)
+
+    def publish(self, now_s: float) -> list[Event]:
+        events, self._notices = self._notices, []
+        if self.is_replaced:
+            return events
+        events += self._closed.publish(self._lease.confirmed, now_s)
+        for playout in self._streams.playouts:
+            events += self._publisher.publish(playout, self._lease, now_s)
+        return events
+
+    def flush(self, now_s: float) -> None:
+        """For a gateway that has been replaced: its last frames still go to the keepers."""
+        self._replicator.step(now_s)
+
+    def _save(self, frame: Unsaved, now_s: float) -> None:
+        if self.writer.is_saving(*frame.record.key):
+            return
+        self.writer.add(frame)
+        if not frame.is_erased:
+            self._replicator.replicate(frame, now_s)
+        if not frame.is_rescued:
+            self._journal.put(frame.record)
+
+    def _refetch(self, frontier: Frontier, seqs: range, now_s: float) -> None:
+        self._streams.refetch(frontier, seqs, now_s)
+        text = (
+            f"frames of stream {frontier.stream} were lost with a gateway and its keepers; their sound is fetched again"
+        )
+        self._context.alarms.report(Alarm.FRAMES_UNSAVED, text, now_s, _GONE_SHOWN_S)
+
+    def _review(self, now_s: float) -> None:
+        if self._context.time.locked:
+            summary = self.writer.known.summary if self.writer.known else Summary()
+            self._inheritance.learn(self._predecessor, summary, self._is_rescuing(now_s), now_s)
+        if gone := self._keepers.review(now_s, self.writer.unsaved_since(now_s)):
+            self._replicator.lose_copies(gone, self.writer.unsaved())
+        if plan := self._context.plans.newest:
+            self._publisher.link(plan, now_s)
+        self._closed.review(self._is_rescuing(now_s), now_s)
+        if self.writer.known:
+            self._erasure.update(self.writer.known.tombstones)
+        self._erasure.step(now_s)
+        if self._rescue.idle:
+            self._journal.release(self.writer.release_before, kept={})
+        if not self._journal.is_healthy(now_s):
+            text = "the gateway's disk is full, slow or failing: a power cut could lose the last frames"
+            self._context.alarms.report(Alarm.GATEWAY_DISK, text, now_s)
+
+    def _is_rescuing(self, now_s: float) -> bool:
+        """Whether frames that the archive lacks may yet be on their way to it."""
+        is_hearing = self._context.received.channel.hearing_for_s(now_s) > 0
+        return not (self._rescue.idle and self.writer.is_answering and is_hearing) or self.writer.has_rescued
+
+    def _is_waiting(self, now_s: float) -> bool:
+        """Whether anything waits, or soon will, for the keepers to hear an announcement."""
+        playouts = (it for it in self._streams.playouts if it.chosen)
+        return self._closed.has_news or any(
+            self._lease.runs_short(it.stream, it.published.seq, now_s) for it in playouts
+        )
+
+    def _can_move_a_full_window(self, now_s: float) -> bool:
+        """A stream that is catching up goes as fast as its frontier is announced."""
+        announced = {it.stream: it.seq for it in self._announcement.progress.frontiers}
+        full = (it for it in self._streams.playouts if it.published.seq >= announced.get(it.stream, math.inf) + WINDOW)
+        return any(self._publisher.frontier(it, now_s).seq > announced[it.stream] + WINDOW // 2 for it in full)
+
+    def _announce_at_s(self, now_s: float) -> float:
+        every_s = _NEWS_EVERY_S if self._keepers.is_news(now_s) else REPLICA_SET_EVERY_S
+        if self._is_waiting(now_s) and not self._lease.has_lapsed(now_s):
+            hurried_s = 0 if self._can_move_a_full_window(now_s) else _HURRIED_S
+            every_s = min(every_s, max(hurried_s, self._context.budget.rtt.timeout_s))
+        return self._announcement.progress.at + every_s
+
+    def _announce(self, now_s: float, sound_ends_s: float) -> None:
+        """Only news wakes the whole room. Keepers hear the rest with the next frames, or when they are polled."""
+        context, last = self._context, self._announcement
+        is_behind = self._streams.is_catching_up or now_s > sound_ends_s  # other repairs make do with the spare air
+        groups = plan.published if (plan := context.plans.newest) else ()
+        announcement = ReplicaSet(
+            term=self.term,
+            number=last.number + 1,
+            keepers=self._keepers.keepers,
+            former=self._keepers.former,
+            references=tuple(group.reference for group in groups if group.nodes),
+            release_before=float(self.writer.release_before),
+            wants_air=context.budget.is_short and is_behind,
+            offer_round=self._rescue.round if self.writer.is_answering else 0,
+            inherited=self._inheritance.rank,
+            progress=self._progress(now_s),
+            term_stamp=term_stamp(self.term, context.link.keys),
+        )
+        self._announcement = replace(announcement, stamp=stamp_of(announcement, context.link.keys))
+        is_news = self._keepers.is_news(now_s) or announcement.wants_air != last.wants_air
+        context.link.send(Topic.NEWS if is_news else Topic.HEARTBEATS, self._announcement)
+        self._lease.announced(self._announcement)
+        self._closed.announced(announcement.number)
+        if self._is_waiting(now_s):
+            self._replicator.poll(now_s)
+
+    def _progress(self, now_s: float) -> Progress:
+        context, frontiers = self._context, [*self._open_frontiers(now_s), *self._closed.frontiers]
+        sizes = accumulate(len(msgspec.msgpack.encode(frontier)) for frontier in frontiers)
+        needed = [it.slot - (it.seq - it.archived) for it in frontiers if it.archived < it.seq or it.is_open]
+        return Progress(
+            at=float(now_s),
+            time_base=context.time.time_base,
+            frontiers=tuple(it for it, size in zip(frontiers, sizes, strict=True) if size <= _FRONTIERS_BYTES),
+            needed_from_slot=max(min([self._streams.now_slot, *needed]), 0),
+            nodes=sum(context.received.reaches(node, now_s, _NODES_HEARD_S) for node in context.received.heard_at_s),
+            epoch=self.names.last_epoch,
+            plan_epoch=plan.epoch if (plan := context.plans.newest) else 0,
+        )
+
+    def _open_frontiers(self, now_s: float) -> list[Frontier]:
+        """A stream is announced once it has a frame to publish. Until then, the one that it takes over stays open."""
+        frontiers = []
+        for playout in self._streams.playouts:
+            taken_over = playout.earlier if isinstance(playout.earlier, Frontier) else None
+            if playout.chosen and not playout.is_announced:
+                playout.is_announced = True
+                if taken_over:
+                    self._closed.add(replace(taken_over, stop_slot=None, successor=playout.stream))
+            if playout.is_announced:
+                frontiers.append(self._publisher.frontier(playout, now_s))
+            elif taken_over:
+                frontiers.append(replace(taken_over, stop_slot=playout.stop_slot))
+        return frontiers

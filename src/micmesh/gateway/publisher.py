@@ -1,0 +1,144 @@
+"""Turns the versions that playout has chosen into what clients get, under this gateway's own ids and epochs."""
+
+import math
+from collections.abc import Callable
+from itertools import takewhile
+
+from msgspec.structs import replace
+
+from micmesh.archive.summary import REMEMBERED, Summary
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import Event, Frame, Groups, SameTalker, plan_id_of
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.failover.lease import Lease
+from micmesh.gateway.playout.stream import StreamPlayout
+from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.gateway.stamps import stamp_of
+from micmesh.gateway.terms import Names
+from micmesh.gateway.versions import Unsaved, Version, frame_event, link_event, with_digest
+from micmesh.protocol.messages import FrameRecord, Frontier
+from micmesh.protocol.plan import Plan
+
+_SYNCED_WITHIN_S = 0.35  # a frontier waits so long for a frame to be synced, and no longer
+
+
+class Publisher:
+    def __init__(
+        self,
+        room: str,
+        context: GatewayContext,
+        names: Names,
+        writer: ArchiveWriter,
+        save: Callable[[Unsaved, float], None],
+    ) -> None:
+        self._room = room
+        self._context = context
+        self._names = names
+        self._writer = writer
+        self._save = save
+        self._epochs: dict[str, int] = {}  # by open stream, of its last frame
+        self._last_streams: dict[int, str] = {}  # by plan id, the last that has had a frame
+        self._linked: set[tuple[int, int]] = set()  # of the plan's links, those that have been told
+        self._groups: Groups | None = None  # the last that was handed to the writer
+        self._has_frame_since_groups = True
+
+    def publish(self, playout: StreamPlayout, lease: Lease, now_s: float) -> list[Event]:
+        """The frames that may leave at this moment."""
+        events: list[Event] = []
+        while lease.permits(playout.stream, seq := playout.published.seq, now_s) and (version := playout.take(now_s)):
+            if seq == 0:
+                self._remember(playout)
+            if seq == 0 and isinstance(playout.earlier, str):
+                events.append(link_event(self._room, playout.stream, playout.earlier, None))
+            events.append(self._frame(playout, seq, version, now_s))
+            self._has_frame_since_groups = True
+        return events
+
+    def regroup(self, plan: Plan, now_s: float) -> None:
+        """Sends `groups` only after a frame has gone out since the last one, unless the room has just emptied.
+
+        A resuming client may name only frames, and this lets those show which `groups` it has seen.
+        """
+        last, epoch = self._groups, self._names.epoch(plan.epoch)
+        if self._writer.awaits_groups:
+            self._has_frame_since_groups = False
+        elif last is None or (
+            epoch > last.epoch and (self._has_frame_since_groups or (last.groups and not plan.published))
+        ):
+            self._groups = Groups(self._room, epoch, {self._names.stream(it.stream): it.nodes for it in plan.published})
+            self._writer.store(self._groups, now_s, then_publish=True)
+
+    def link(self, plan: Plan, now_s: float) -> None:
+        """Tells each of the plan's links once both of its streams have had a frame, from whichever gateway."""
+        self._linked &= set(plan.links)
+        for plan_id, earlier_id in sorted(set(plan.links) - self._linked):
+            summary = self._writer.known.summary if self._writer.known else Summary()
+            archived = sorted(summary.streams, key=lambda it: summary.streams[it].reached_at)
+            streams = {plan_id_of(stream): stream for stream in archived} | self._last_streams
+            if plan_id in streams and earlier_id in streams:
+                self._linked.add((plan_id, earlier_id))
+                if all(
+                    (plan_id_of(it.stream), plan_id_of(it.earlier)) != (plan_id, earlier_id) for it in summary.links
+                ):
+                    link = SameTalker(self._room, streams[plan_id], streams[earlier_id])
+                    self._writer.store(link, now_s, then_publish=True)
+
+    def frontier(self, playout: StreamPlayout, now_s: float) -> Frontier:
+        """At the last frame that two keepers have synced, so that a successor fetches the sound of the rest again."""
+        unsaved = reversed(self._writer.unsaved_of(playout.stream))
+        young = takewhile(lambda it: now_s - it.record.emitted_at < _SYNCED_WITHIN_S, unsaved)
+        exposed = min((it.record.seq for it in young if it.needs_copies), default=math.inf)
+        return self._frontier_at(playout, max(int(min(exposed, playout.published.seq)) - 1, 0))
+
+    def end(self, playout: StreamPlayout) -> Frontier:
+        del self._epochs[playout.stream]
+        return replace(self._frontier_at(playout, playout.published.seq), stop_slot=None, has_ended=True)
+
+    def save_end(self, end: Frontier, now_s: float) -> None:
+        place = end.stream, end.seq, end.slot, self._names.term, end.reference
+        record = FrameRecord(*place, (), (), True, float(end.captured_at), float(now_s), digest=b"", coded=b"")
+        self._save(Unsaved(self._stamped(record), False, is_rescued=not self._names.is_own(end.stream)), now_s)
+
+    def _remember(self, playout: StreamPlayout) -> None:
+        self._last_streams.pop(playout.plan_id, None)
+        self._last_streams[playout.plan_id] = playout.stream
+        if len(self._last_streams) > REMEMBERED:
+            del self._last_streams[next(iter(self._last_streams))]
+
+    def _stamped(self, record: FrameRecord) -> FrameRecord:
+        return replace(record, stamp=stamp_of(record, self._context.link.keys))
+
+    def _frontier_at(self, playout: StreamPlayout, seq: int) -> Frontier:
+        at, unsaved = playout.published, self._writer.unsaved_of(playout.stream)
+        back, archived = at.seq - seq, min(unsaved[0].record.seq, seq) if unsaved else seq
+        captured_at = at.reached_at - (back - 1) * SLOT_S
+        return Frontier(playout.stream, seq, at.slot - back, captured_at, at.reference, archived, playout.stop_slot)
+
+    def _frame(self, playout: StreamPlayout, seq: int, version: Version, now_s: float) -> Frame:
+        stream = playout.stream
+        epoch = self._epochs[stream] = max(self._epochs.get(stream, self._names.term), self._names.epoch(version.epoch))
+        record = FrameRecord(
+            stream=stream,
+            seq=seq,
+            slot=version.slot,
+            epoch=epoch,
+            reference=version.reference,
+            nodes=version.nodes,
+            borrowed=version.borrowed,
+            degraded=version.degraded,
+            captured_at=float(version.captured_at),
+            emitted_at=float(now_s),
+            digest=b"",
+            coded=version.coded,
+            active_percent=version.active_percent,
+            follows=_follows(playout.earlier) if seq == 0 else None,
+        )
+        record = with_digest(record)
+        self._save(Unsaved(self._stamped(record), version.overheard), now_s)
+        return frame_event(self._room, record)
+
+
+def _follows(earlier: str | Frontier | None) -> tuple[str, int | None] | None:
+    if isinstance(earlier, Frontier):
+        return earlier.stream, earlier.seq
+    return None if earlier is None else (earlier, None)

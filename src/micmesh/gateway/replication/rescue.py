@@ -1,0 +1,128 @@
+"""Saves the frames that other gateways published and did not live to save, and any that the archive has lost.
+
+Stations offer what they hold until they are told that the archive has it (`protocol.offers`). One copy is enough.
+A frame that has been fetched is saved as any other is, so its `saved` names keepers that have just synced it.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import islice
+
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.gateway.stamps import stamp_of
+from micmesh.gateway.versions import Unsaved
+from micmesh.protocol import wal_records
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Archived, FrameRecord, Offer, RecordReply, RecordsRequest, inbox_topic
+from micmesh.protocol.runs import runs_of
+from micmesh.protocol.wal import WriteAheadLog
+
+_OFFER_LASTS_S = 1.0
+_ANSWER_S = 0.06
+_A_REQUEST = 6
+_WANTED_AT_ONCE = 192  # of one station
+_CONSIDERED = 4096  # frames of one offer, which may be a lie
+_RECORD_BYTES = 500
+_RUNS_A_STREAM = 10
+
+_Key = tuple[str, int]  # stream, seq
+
+
+@dataclass(slots=True)
+class _Holder:
+    wanted: dict[_Key, None] = field(default_factory=dict)
+    offered_at_s: float = -math.inf
+    ask_at_s: float = -math.inf  # at once after a whole answer, and otherwise when the last request has timed out
+    asked: set[_Key] = field(default_factory=set)
+
+
+class Rescue:
+    def __init__(
+        self,
+        context: GatewayContext,
+        writer: ArchiveWriter,
+        journal: WriteAheadLog,
+        save: Callable[[Unsaved, float], None],
+    ) -> None:
+        self.round = 0  # see `ReplicaSet.offer_round`
+        self._context = context
+        self._writer = writer
+        self._journal = journal
+        self._save = save
+        self._holders: dict[int, _Holder] = {}
+        self._from_journal: list[_Key] = []
+
+    @property
+    def idle(self) -> bool:
+        return bool(self.round) and not self._from_journal and not any(it.wanted for it in self._holders.values())
+
+    def receive(self, heard: Heard) -> None:
+        if isinstance(offer := heard.message, Offer) and self.round:
+            offered = {stream: [range(*run) for run in runs] for stream, runs in offer.frames.items()}
+            holder = self._holders.setdefault(heard.sender, _Holder())
+            wanted = (key for stream, runs in offered.items() for key in self._unsaved(stream, runs, _CONSIDERED))
+            holder.wanted, holder.offered_at_s = dict.fromkeys(islice(wanted, _WANTED_AT_ONCE)), heard.at_s
+            self._answer(heard.sender, offered)
+        elif isinstance(reply := heard.message, RecordReply) and heard.sender in self._holders:
+            self._context.budget.spend(wal_records.size_on_air(reply.record) - _RECORD_BYTES, heard.at_s)
+            self._take(reply.record, heard.sender, heard.at_s)
+
+    def step(self, now_s: float) -> float:
+        if (known := self._writer.known) and known.holds is not None and self.round != known.losses + 1:
+            self.round = known.losses + 1
+            held = self._journal.held().items()
+            self._from_journal = [key for stream, seqs in held for key in self._unsaved(stream, runs_of(seqs), None)]
+        for key in self._from_journal[:_A_REQUEST]:  # a few at a time, so that no live frame waits
+            if record := self._journal.get(*key):
+                self._save_once(record, False, now_s)
+        del self._from_journal[:_A_REQUEST]
+        return min(self._ask(now_s), now_s + 0.002 if self._from_journal else math.inf)
+
+    def _ask(self, now_s: float) -> float:
+        """Keeps one request in flight to each station, as far as the spare air allows. Returns when to ask again."""
+        budget = self._context.budget
+        self._holders = {node: it for node, it in self._holders.items() if now_s - it.offered_at_s < _OFFER_LASTS_S}
+        busy = {node: it for node, it in self._holders.items() if it.wanted}
+        for node, holder in sorted(busy.items(), key=lambda item: item[1].ask_at_s):
+            if now_s < max(holder.ask_at_s, budget.free_at_s):
+                break
+            in_flight = {key for it in busy.values() if it.ask_at_s > now_s for key in it.asked}
+            keys = tuple(islice((key for key in holder.wanted if key not in in_flight), _A_REQUEST))
+            holder.asked, holder.ask_at_s = set(keys), now_s + _ANSWER_S + budget.rtt.timeout_s
+            if keys:
+                self._context.link.send(inbox_topic(node), RecordsRequest(keys))
+                budget.spend(len(keys) * _RECORD_BYTES, now_s)
+        return max(min((it.ask_at_s for it in busy.values()), default=math.inf), budget.free_at_s)
+
+    def _unsaved(self, stream: str, runs: Iterable[range], most: int | None) -> Iterator[_Key]:
+        """The frames that are neither in the archive nor on their way there."""
+        lacking = (seq for run in runs for seqs in self._writer.lacks(stream, run) for seq in seqs)
+        return ((stream, seq) for seq in islice(lacking, most) if not self._writer.is_saving(stream, seq))
+
+    def _answer(self, station: int, offered: dict[str, list[range]]) -> None:
+        archived = {}
+        for stream, runs in offered.items():
+            first = min((run.start for run in runs), default=0)
+            if relevant := [(it.start, it.stop) for it in self._writer.archived(stream) if it.stop > first]:
+                archived[stream] = tuple(relevant[:_RUNS_A_STREAM])
+        if archived:
+            self._context.link.send(inbox_topic(station), Archived(archived))
+
+    def _take(self, record: FrameRecord, station: int, now_s: float) -> None:
+        holder = self._holders[station]
+        holder.asked.discard(record.key)
+        if not holder.asked:
+            holder.ask_at_s = -math.inf
+        if record.stamp == stamp_of(record, self._context.link.keys):
+            self._save_once(record, True, now_s)
+        else:  # it is forged, or from before the gateway's key was changed
+            holder.wanted.pop(record.key, None)
+            self._context.link.send(inbox_topic(station), Archived({record.stream: ((record.seq, record.seq + 1),)}))
+
+    def _save_once(self, record: FrameRecord, overheard: bool, now_s: float) -> None:
+        for holder in self._holders.values():
+            holder.wanted.pop(record.key, None)
+        if any(self._unsaved(record.stream, [range(record.seq, record.seq + 1)], None)):
+            self._save(Unsaved(record, overheard, is_rescued=True), now_s)

@@ -1,0 +1,70 @@
+"""A gateway's term, and the stream ids and epochs that it makes from it, which no other gateway can ever publish.
+
+A term is the Unix time in ticks, and then ten random bits. So it is new even if the archive and every node have
+forgotten the last one. A term's epochs count on in ticks, far slower than time does, so a later term's are all higher.
+"""
+
+from collections.abc import Iterable
+from functools import cached_property
+
+import numpy as np
+
+_TICKS_PER_S = 1024
+_RANDOM_BITS = 10
+_TICK = 1 << _RANDOM_BITS
+_EPOCHS_UNHEARD_OF = 1024  # far more than a gateway can use after its last announcement
+_REMEMBERED = 1024  # planned streams
+
+
+def next_term(after: int, boot: int, now_s: float) -> int:
+    """`after` is the highest term or epoch that is known. It matters only if the clock is behind."""
+    return max(after // _TICK + _EPOCHS_UNHEARD_OF, int(now_s * _TICKS_PER_S)) * _TICK + boot % _TICK
+
+
+class Names:
+    """What clients know the plans' streams and epochs by. One epoch always means one grouping, under one set of ids."""
+
+    def __init__(self, term: int) -> None:
+        self.term = self.last_epoch = term
+        self._epochs: dict[int, int] = {}  # by a plan's epoch
+        self._streams: dict[int, str] = {}  # by plan id: the stream that its group goes by
+        self._further = 0
+
+    def epoch(self, plan_epoch: int) -> int:
+        """0 for a plan that is long past."""
+        return self._epochs.get(plan_epoch, 0)
+
+    def number(self, plan_epochs: Iterable[int]) -> None:
+        """Takes the plans that frames may still come under, in order. Each that is new gets the next epoch."""
+        self._epochs = {plan_epoch: self.epoch(plan_epoch) or self._next_epoch() for plan_epoch in plan_epochs}
+
+    def stream(self, plan_id: int) -> str:
+        """The id that a planned stream has, or will have once it opens."""
+        return self._streams.get(plan_id) or f"{plan_id}-{self._suffix}"
+
+    def is_own(self, stream: str) -> bool:
+        return self._suffix in stream.split("-")
+
+    def open(self, plan_id: int) -> str:
+        """The id of a new live stream for that group. If the group had another, the plans get new epochs."""
+        if self._streams.pop(plan_id, None) or len(self._streams) >= _REMEMBERED:
+            self._streams[plan_id] = self.aside(plan_id)
+            self._epochs = {plan_epoch: self._next_epoch() for plan_epoch in self._epochs}
+        else:
+            self._streams[plan_id] = self.stream(plan_id)
+        if len(self._streams) > _REMEMBERED:
+            del self._streams[next(iter(self._streams))]
+        return self._streams[plan_id]
+
+    def aside(self, plan_id: int) -> str:
+        """The id of a stream that only makes up for the past, so that no group goes by it."""
+        self._further += 1
+        return f"{plan_id}-{self._suffix}-{self._further}"
+
+    @cached_property
+    def _suffix(self) -> str:
+        return np.base_repr(self.term, 36).lower()
+
+    def _next_epoch(self) -> int:
+        self.last_epoch += _TICK
+        return self.last_epoch

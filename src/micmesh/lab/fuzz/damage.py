@@ -1,0 +1,179 @@
+"""What the faults destroyed, found by looking at each disk before and after. Nothing else excuses a missing frame.
+
+docs/checking.md states the rules. The explorer sees more than `micmesh check` can, so a gateway's disk counts too.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from micmesh.archive.segment import Segment, page_of
+from micmesh.events import Frame
+from micmesh.lab.emulation.faults import InjectedFault
+from micmesh.lab.emulation.memory_archive import MemoryArchive
+from micmesh.lab.simulator.world import STARTED_AT, World
+from micmesh.protocol import wal_records
+from micmesh.protocol.plan import GATEWAY_ID
+
+_UNKEPT_S = 1.0  # a frame may go this long without two keepers
+_BOOT_S = 2.0  # after a fault, until a gateway reaches its keepers again
+_KEEPER_S = 2.0  # a node that synced a frame this recently is a keeper
+_NEW_KEEPERS_S = 3.0  # for a gateway to replace its keepers, if there are nodes to be had
+_CUT_OFF_LOSS = 0.9
+_REFILLED_S = 150.0  # keepers hold a frame at least this long after it is saved
+_AUDIO_KEPT_S = 100.0  # by a node, for a gateway that cannot ask for it
+
+
+@dataclass(frozen=True)
+class Span:
+    """In true seconds."""
+
+    from_s: float
+    until_s: float
+
+
+class Damage:
+    """Frames go by their digests."""
+
+    def __init__(self, world: World, archive: MemoryArchive, room: str, nodes: int) -> None:
+        self.gateway_faults: list[Span] = []
+        self.unarchived: dict[str, Frame] = {}  # faults took these from every server that had them
+        self.liars: set[int] = set()
+        self.calm_from_s = 0.0  # the end of the last fault
+        self._world = world
+        self._archive = archive
+        self._room = room
+        self._nodes = nodes
+        self._synced_by = defaultdict[str, set[int]](set)
+        self._held_by = defaultdict[int, set[str]](set)  # what each station has synced, and no fault has taken
+        self._synced_s: dict[int, float] = {}
+        self._gone: set[int] = set()  # dead or cut off for good
+        self._unkept: list[Span] = []
+        self._gateway_changed_s = self._archive_harmed_s = -math.inf
+
+    def see_sync(self, station: int, data: bytes) -> None:
+        for digest in _digests(data):
+            self._synced_by[digest].add(station)
+            self._held_by[station].add(digest)
+            self._synced_s[station] = self._world.now_s
+
+    def see_new_gateway(self) -> None:
+        self._gateway_changed_s = self._world.now_s
+
+    def see_rival(self, until_s: float) -> None:
+        self.gateway_faults.append(Span(self._world.now_s, until_s))
+        self._unkept.append(Span(self._world.now_s, until_s + _BOOT_S))
+
+    @contextmanager
+    def striking(self, strike: InjectedFault) -> Iterator[None]:
+        """Goes round the beginning of a fault."""
+        fault, span = strike.fault, Span(strike.at_s, strike.until_s or math.inf)
+        destroys = fault.do == "kill" and fault.disk != "kept"
+        if strike.room is None:
+            with self.harming_servers(strike.victims if destroys else ()):
+                yield
+            return
+        on_gateway = any(victim >= GATEWAY_ID for victim in strike.victims)
+        with self.harming_disks(strike.victims if destroys or (on_gateway and fault.do == "kill") else ()):
+            yield
+        self._gone |= {*strike.victims} if strike.until_s is None else set()
+        if on_gateway or (fault.loss or 0) >= _CUT_OFF_LOSS:
+            self.gateway_faults.append(span)
+        out = self._out_of_action()
+        keepers = {
+            node for node, at_s in self._synced_s.items() if node < GATEWAY_ID and at_s > span.from_s - _KEEPER_S
+        }
+        if on_gateway and fault.do == "kill":
+            self._gateway_changed_s = span.from_s
+            self._unkept.append(Span(span.from_s, span.from_s))
+        elif on_gateway or fault.do == "radio" or self._nodes - len(out) < 2:
+            self._unkept.append(Span(span.from_s, span.until_s + _BOOT_S))
+        elif keepers.intersection(strike.victims) and len(keepers - out) < 2:
+            self._unkept.append(Span(span.from_s, span.from_s + _NEW_KEEPERS_S))
+
+    @contextmanager
+    def harming_disks(self, stations: Iterable[int]) -> Iterator[None]:
+        """A keeper answers for a frame that it had thrown away before the fault. A gateway need keep none."""
+        before = {it: self._on_disk(it) if it < GATEWAY_ID else set(self._held_by[it]) for it in stations}
+        yield
+        for station, digests in before.items():
+            self._held_by[station] -= digests - self._on_disk(station)
+
+    @contextmanager
+    def harming_servers(self, servers: Iterable[int]) -> Iterator[None]:
+        before = self._segments(servers)
+        yield
+        if before:
+            self._archive_harmed_s = self._world.now_s
+            left = self._segments(range(len(self._archive.servers)))
+            lost = (event for name in before.keys() - left.keys() for _, event in before[name].contents().records)
+            self.unarchived |= {event.digest: event for event in lost if isinstance(event, Frame)}
+
+    def synced_by(self, digest: str) -> set[int]:
+        return {station for station in self._synced_by.get(digest, ()) if station < GATEWAY_ID}
+
+    def servers_with(self, frame: Frame) -> int:
+        return sum(
+            any(
+                run.stream == frame.stream and run.first <= frame.seq <= run.last
+                for segment in server.segments(self._room, page_of(frame.captured_at))
+                for run in segment.label.settled
+            )
+            for server in self._archive.servers
+        )
+
+    def harmed_the_archive_since(self, unix_s: float) -> bool:
+        return self._archive_harmed_s >= unix_s - STARTED_AT
+
+    def excuses_unsaved(self, frame: Frame) -> bool:
+        """Whether the archive may lack a frame that a client got, and that was never called saved."""
+        emitted_s = frame.emitted_at - STARTED_AT
+        if self._gateway_changed_s < emitted_s - 1e-6 or self._holders(frame):
+            return False
+        was_unkept = any(it.from_s - _UNKEPT_S <= emitted_s <= it.until_s + 1e-6 for it in self._unkept)
+        was_struck = any(emitted_s < it.until_s + _BOOT_S for it in self.gateway_faults)
+        return was_struck and (was_unkept or len(self.synced_by(frame.digest)) >= 2)
+
+    def excuses_saved(self, frame: Frame, saved_s: float) -> bool:
+        """Whether faults took a saved frame from every server, and from its keepers too unless their time was up."""
+        keepers = {station for station in self._holders(frame) if station < GATEWAY_ID}
+        return frame.digest in self.unarchived and (not keepers or self.calm_from_s > saved_s + _REFILLED_S)
+
+    def surely_recorded(self, true_s: float) -> bool:
+        """Some honest node has been neither killed since a little before then, nor frozen at the time."""
+        spoiled = {victim for it in self._world.faults.struck if _may_lack(it, true_s) for victim in it.victims}
+        return not (spoiled | self.liars).issuperset(range(self._nodes))
+
+    def could_be_fetched(self, true_s: float) -> bool:
+        """Whether such a node still had that moment when the faults were over."""
+        return self.surely_recorded(true_s) and self.calm_from_s - true_s < _AUDIO_KEPT_S
+
+    def _holders(self, frame: Frame) -> set[int]:
+        stations = self._synced_by.get(frame.digest, set()) - self._gone
+        return {station for station in stations if frame.digest in self._held_by[station]}
+
+    def _out_of_action(self) -> set[int]:
+        in_force = (it for it in self._world.faults.struck if (it.until_s or math.inf) > self._world.now_s)
+        return {victim for it in in_force for victim in it.victims if victim < GATEWAY_ID}
+
+    def _on_disk(self, station: int) -> set[str]:
+        files = self._world.disks[station].files.values()
+        return {digest for data in files for digest in _digests(self._world.keys.read_disk(station, bytes(data)))}
+
+    def _segments(self, servers: Iterable[int]) -> dict[bytes, Segment]:
+        return {it.label.name: it for server in servers for it in self._archive.servers[server].segments(self._room)}
+
+
+def _digests(data: bytes) -> Iterator[str]:
+    return (record.digest.hex() for record in wal_records.parse(data))
+
+
+def _may_lack(strike: InjectedFault, true_s: float) -> bool:
+    """Whether a fault's victims may be unable to give the gateway their recording of that moment."""
+    until_s = (strike.until_s or math.inf) + 0.2
+    if true_s >= until_s or strike.fault.do == "radio":
+        return False
+    was_frozen = strike.fault.do == "pause" and strike.at_s < true_s + 0.3
+    return strike.fault.do == "kill" or was_frozen or until_s - strike.at_s > _AUDIO_KEPT_S

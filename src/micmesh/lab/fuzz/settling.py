@@ -1,0 +1,114 @@
+"""Promises 2 and 3 after the run: the archive has all that the client got, and takeovers join streams end to end."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import combinations, pairwise
+
+import numpy as np
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
+from micmesh.lab.fuzz.promises import Chains, Promises, name
+from micmesh.lab.simulator.world import STARTED_AT
+
+_LONGEST_REPEAT_S = 1.0
+_Streams = Mapping[str, Sequence[Frame]]
+
+
+def settle(promises: Promises, history: Sequence[Event]) -> None:
+    """`history` is what a reader of the archive gets."""
+    archived = _read(promises, history)
+    links = [*promises.links, *(event for event in history if isinstance(event, SameTalker))]
+    linked = Chains(links)
+    _check_ends(promises)
+    _check_kept(promises, archived, [event for event in history if isinstance(event, Gap)], linked)
+    for chain in Chains(link for link in promises.links if link.takeover).all():
+        for hole in _check_joins(promises, chain, promises.heard, "live"):
+            promises.require(False, "order_gap", f"live, {chain} lack the sound of {hole:.2f} s")
+    for chain in Chains(link for link in links if link.takeover).all():
+        for hole in _check_joins(promises, chain, archived, "in the archive"):
+            is_owed = promises.damage.could_be_fetched(hole) and not _was_saved(promises, chain, hole)
+            is_owed &= not _has_moment(archived, linked.of(chain[0]), STARTED_AT + hole)
+            promises.require(not is_owed, "order_gap", f"in the archive, {chain} lack the sound of {hole:.2f} s")
+
+
+def _read(promises: Promises, history: Iterable[Event]) -> _Streams:
+    streams, next_seqs, epoch = defaultdict[str, list[Frame]](list), Counter[str](), 0
+    for event in history:
+        match event:
+            case Frame(stream=stream, seq=first) | Gap(stream=stream, first=first):
+                promises.require(first <= next_seqs[stream], "order_gap", f"history skips to {stream}:{first}")
+                promises.require(first >= next_seqs[stream], "order_repeat", f"history goes back to {stream}:{first}")
+                next_seqs[stream] = (event.last if isinstance(event, Gap) else first) + 1
+            case Groups():
+                promises.require(event.epoch >= epoch, "labels_epoch_down", f"history goes back to {event.epoch}")
+                epoch = event.epoch
+            case End():
+                promises.require(promises.ends.get(event.stream, event.seq) == event.seq, "order_repeat", event)
+        if isinstance(event, Frame):
+            told = promises.told.get((event.stream, event.seq))
+            is_as_told = told and told.digest == event.digest and event.is_intact()
+            promises.require(is_as_told, "saved_changed", f"the archive's {name(event)} is not what was published")
+            streams[event.stream].append(event)
+        elif isinstance(event, Saved | Groups):
+            promises.see_told(event, STARTED_AT + promises.damage.calm_from_s)
+    return streams
+
+
+def _check_ends(promises: Promises) -> None:
+    for stream in promises.open:
+        promises.require(promises.has_vanished(stream), "order_unfinished", f"{stream} has no end and no successor")
+        promises.counts.update(vanished_streams=1)
+    for stream, seq in promises.ends.items():
+        frames = promises.heard.get(stream)
+        promises.require(not frames or seq == frames[-1].seq, "order_gap", f"{stream} does not end with its last frame")
+
+
+def _check_kept(promises: Promises, archived: _Streams, gaps: Sequence[Gap], linked: Chains) -> None:
+    kept = {(frame.stream, frame.seq) for frames in archived.values() for frame in frames}
+    for key in promises.saved_s.keys() - kept:
+        frame = promises.told[key]
+        promises.require(promises.is_excused(frame), "saved_not_archived", f"{name(frame)} is not in the archive")
+        has_gap = any(gap.stream == frame.stream and gap.first <= frame.seq <= gap.last for gap in gaps)
+        promises.counts.update(saved_destroyed=1, saved_destroyed_with_no_gap=not has_gap)
+    for key, frame in promises.unsaved.items():
+        if key in kept:
+            promises.require(False, "saved_never_said", f"{name(frame)} is archived, and the client was not told")
+        elif key not in promises.saved_s:
+            promises.require(promises.is_excused(frame), "saved_live_not_archived", name(frame))
+            is_made_good = _has_moment(archived, linked.of(frame.stream), frame.captured_at)
+            is_owed = promises.damage.could_be_fetched(frame.captured_at - STARTED_AT)
+            promises.require(is_made_good or not is_owed, "saved_moment_missing", name(frame))
+            promises.counts.update(unsaved_live_frames=1, unsaved_and_not_made_good=not is_made_good)
+
+
+def _check_joins(promises: Promises, chain: Sequence[str], streams: _Streams, where: str) -> Iterator[float]:
+    """Checks the repeats and the epochs of a chain, and yields the true time of each frame that it lacks."""
+    times_s = {it: np.array([frame.captured_at - STARTED_AT for frame in streams[it]]) for it in chain if it in streams}
+    for one, other in combinations(times_s, 2):
+        before_s, after_s = (np.searchsorted(times_s[other], times_s[one] + side * SLOT_S / 2) for side in (-1, 1))
+        repeated_s = np.count_nonzero(after_s > before_s) * SLOT_S
+        promises.require(repeated_s <= _LONGEST_REPEAT_S, "order_repeat", f"{where}, {one} and {other} share over 1 s")
+    earlier = {link.stream: link.earlier for link in promises.links if link.takeover}
+    for later in times_s:
+        stream = earlier.get(later)
+        while stream is not None and stream not in times_s:  # a gateway may die before its stream's first frame
+            stream = earlier.pop(stream, None)
+        rises = stream is None or streams[later][0].epoch >= streams[stream][-1].epoch
+        promises.require(rises, "labels_epoch_down", f"{where}, {later} goes back in epoch from {stream}")
+    for before_s, after_s in pairwise(sorted(time_s for each in times_s.values() for time_s in each.tolist())):
+        yield from np.arange(before_s + SLOT_S, after_s - SLOT_S / 2, SLOT_S).tolist()
+
+
+def _has_moment(archived: _Streams, streams: Iterable[str], unix_s: float) -> bool:
+    frames = (frame for stream in streams for frame in archived.get(stream, ()))
+    return any(abs(frame.captured_at - unix_s) <= SLOT_S / 2 and not frame.lost for frame in frames)
+
+
+def _was_saved(promises: Promises, chain: Sequence[str], true_s: float) -> bool:
+    """Whether a moment is that of a saved frame. Its loss is then a matter for promise 2, and history has a gap."""
+    for frames in filter(None, map(promises.heard.get, chain)):
+        seq = round((STARTED_AT + true_s - frames[0].captured_at) / SLOT_S)
+        if any((frames[0].stream, near) in promises.saved_s for near in (seq - 1, seq, seq + 1)):
+            return True
+    return False

@@ -1,0 +1,50 @@
+"""Every node remembers the leading gateway's last announcement for its successor, and follows only the highest term."""
+
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import ReplicaSet, Superseded, Takeover, TakeoverReply, inbox_topic
+from micmesh.protocol.plan import GATEWAY_ID
+
+_TURNS = 4  # a whole room's long answers at once would fill the channel for 0.1 s
+_TO_GATEWAY = inbox_topic(GATEWAY_ID)
+
+
+class Witness:
+    def __init__(self, link: Link) -> None:
+        self.replica_set: ReplicaSet | None = None
+        self._link = link
+        self._highest = Superseded(0, b"")
+
+    @property
+    def term(self) -> int:
+        return self._highest.term
+
+    def refuse(self) -> None:
+        self._link.send(_TO_GATEWAY, self._highest)
+
+    def answer(self, request: Takeover) -> None:
+        last = self.replica_set
+        if not self._follows(request):
+            self.refuse()
+        elif last is None or last.rank <= request.inherited:
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, remembers=last is not None))
+        elif self._link.me in last.keepers or (self._link.me + request.number) % _TURNS == 0:
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, last))
+
+    def accepts(self, replica_set: ReplicaSet) -> bool:
+        """Whether it is the newest. A leader that has missed its predecessor's last announcement is told of it."""
+        last = self.replica_set
+        if not self._follows(replica_set):
+            if self._link.me in replica_set.keepers:
+                self.refuse()
+            return False
+        if last and last.rank >= replica_set.rank:
+            return False
+        if last and last.term < replica_set.term and last.rank > replica_set.inherited:
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, last))
+        self.replica_set = replica_set
+        return True
+
+    def _follows(self, message: Takeover | ReplicaSet) -> bool:
+        if message.term > self.term:
+            self._highest = Superseded(message.term, message.term_stamp)
+        return message.term == self.term

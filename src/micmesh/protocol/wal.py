@@ -1,0 +1,196 @@
+"""A write-ahead log (WAL) of published frames: bounded, in segment files that are appended to or removed whole.
+
+Keepers have one, and so has each gateway. A station reads its disk only at boot, so the segments are also in memory.
+"""
+
+import math
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Set
+from dataclasses import dataclass, field
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol import wal_records
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import ErasedSpan, FrameRecord
+from micmesh.protocol.station import Append, Remove, Synced
+
+CAPACITY_BYTES = 24 << 20  # about ten minutes of a lively room
+_SEGMENT_BYTES = 256 << 10
+_SYNC_SLACK = 1.25  # times the interval: by then the next frames have usually woken the station anyway
+_STUCK_AFTER_S = 2.0
+_RETRY_AFTER_S = 10.0
+_ERASE_EVERY_S = 0.02  # a segment at a time, so that the station's other work goes on
+_UNAWAITED = 0  # a token
+_FILE = re.compile(r"(?:frames|versions|journal)-(\d+)")  # earlier releases wrote the last two, which read as empty
+
+
+@dataclass(slots=True)
+class _Segment:
+    name: str
+    data: bytearray = field(default_factory=bytearray)
+    offsets: defaultdict[str, dict[int, int]] = field(default_factory=lambda: defaultdict(dict))  # by stream and seq
+    last_emitted_at: float = -math.inf
+    first_captured_at: float = math.inf
+    to_erase: list[ErasedSpan] = field(default_factory=list)
+
+    @staticmethod
+    def read(name: str, data: bytes) -> "_Segment":
+        segment = _Segment(name, bytearray(data))
+        for offset, record in wal_records.scan(data):
+            segment.index(record, offset)
+        return segment
+
+    def index(self, record: FrameRecord, offset: int) -> None:
+        self.offsets[record.stream][record.seq] = offset
+        self.last_emitted_at = max(self.last_emitted_at, record.emitted_at)
+        self.first_captured_at = min(self.first_captured_at, record.captured_at)
+
+    def holds_any(self, frames: Mapping[str, Set[int]]) -> bool:
+        return any(stream in frames and not frames[stream].isdisjoint(seqs) for stream, seqs in self.offsets.items())
+
+
+class WriteAheadLog:
+    def __init__(self, link: Link, files: Mapping[str, bytes], sync_every_s: float) -> None:
+        self._link = link
+        self._sync_every_s = sync_every_s
+        found = {name: int(match[1]) for name in files if (match := _FILE.fullmatch(name))}
+        self._segments = {name: _Segment.read(name, files[name]) for name in found}
+        self._bytes = sum(len(segment.data) for segment in self._segments.values())
+        self._number = max(found.values(), default=0)
+        self._open = self._new_name()
+        self._waiting: list[FrameRecord] = []
+        self._waiting_bytes = 0
+        self._syncing: list[FrameRecord] = []
+        self._token = 0
+        self._appended_at_s = -math.inf
+        self._failed_at_s = -math.inf
+        self._deleted: set[ErasedSpan] = set()
+        self._deleted_until = -math.inf
+        self._has_to_erase = self._is_hurried = False
+
+    @property
+    def is_synced(self) -> bool:
+        return not (self._waiting or self._syncing)
+
+    def is_healthy(self, now_s: float) -> bool:
+        """Whether what is put here can be expected to reach the disk."""
+        stuck = bool(self._syncing) and now_s - self._appended_at_s > _STUCK_AFTER_S
+        return not stuck and now_s - self._failed_at_s > _RETRY_AFTER_S and self._bytes < CAPACITY_BYTES
+
+    def put(self, record: FrameRecord, is_rescued: bool = False) -> bool:
+        """Returns False if the frame has been deleted or the log is full. Nothing is ever pushed out.
+
+        Rescued frames have room of their own, because full logs empty only once those frames are saved.
+        """
+        is_deleted = record.captured_at < self._deleted_until and _is_covered(record, self._deleted)
+        if is_deleted or self._bytes >= CAPACITY_BYTES * (1 + is_rescued):
+            return False
+        if self._open not in self._segments:
+            self._segments[self._open] = _Segment(self._open)
+        segment, packed = self._segments[self._open], wal_records.pack(record)
+        segment.index(record, len(segment.data))
+        segment.data += packed
+        self._bytes += len(packed)
+        self._waiting.append(record)
+        self._waiting_bytes += len(packed)
+        return True
+
+    def hurry(self) -> None:
+        """Syncs what has been put as soon as the disk is free."""
+        self._is_hurried = bool(self._waiting)
+
+    def held(self) -> dict[str, set[int]]:
+        """The seqs of each stream."""
+        seqs = defaultdict[str, set[int]](set)
+        for segment in self._segments.values():
+            for stream, offsets in segment.offsets.items():
+                seqs[stream].update(offsets)
+        return dict(seqs)
+
+    def get(self, stream: str, seq: int) -> FrameRecord | None:
+        for segment in self._segments.values():
+            if (offset := segment.offsets.get(stream, {}).get(seq)) is not None:
+                return next(wal_records.scan(segment.data, offset))[1]
+        return None
+
+    def erase(self, tombstones: Iterable[ErasedSpan]) -> None:
+        for tombstone in set(tombstones) - self._deleted:
+            if tombstone.start == 0 and tombstone.stream is None:  # expiry is such a span, and grows all the time
+                self._deleted = {
+                    it for it in self._deleted if it.start or it.stream is not None or it.stop > tombstone.stop
+                }
+            self._deleted.add(tombstone)
+            self._deleted_until = max(self._deleted_until, tombstone.stop)
+            for segment in self._segments.values():
+                if tombstone.overlaps(segment.first_captured_at, segment.last_emitted_at):
+                    segment.to_erase.append(tombstone)
+                    self._has_to_erase = True
+
+    def release(self, before: float, kept: Mapping[str, Set[int]]) -> None:
+        """Removes the segments whose frames were all emitted before a Unix time, unless they hold a `kept` one."""
+        for segment in list(self._segments.values()):
+            if segment.last_emitted_at < before and not self._is_being_filled(segment) and not segment.holds_any(kept):
+                self._remove(segment)
+
+    def step(self, now_s: float) -> float:
+        wake_at_s = self._sync(now_s)
+        if not self._has_to_erase:
+            return wake_at_s
+        due = [segment for segment in self._segments.values() if segment.to_erase]
+        self._has_to_erase = bool(due)
+        if due and not self._is_being_filled(due[0]):
+            self._rewrite(due[0])
+        return min(wake_at_s, now_s + _ERASE_EVERY_S)
+
+    def synced(self, result: Synced) -> list[FrameRecord]:
+        """The records that are now on the disk."""
+        if result.token != self._token:
+            return []
+        done, self._syncing = self._syncing, []
+        if not result.ok:
+            self._failed_at_s = self._appended_at_s
+        return done if result.ok else []
+
+    def _sync(self, now_s: float) -> float:
+        if not self._waiting or self._syncing:
+            return math.inf
+        if now_s < self._appended_at_s + self._sync_every_s and not self._is_hurried:
+            return self._appended_at_s + _SYNC_SLACK * self._sync_every_s
+        data = self._segments[self._open].data
+        self._token += 1
+        self._link.emit(Append(self._open, bytes(data[-self._waiting_bytes :]), self._token))
+        self._syncing, self._waiting, self._waiting_bytes = self._waiting, [], 0
+        self._appended_at_s, self._is_hurried = now_s, False
+        if len(data) >= _SEGMENT_BYTES:
+            self._open = self._new_name()
+        return math.inf
+
+    def _rewrite(self, segment: _Segment) -> None:
+        """A disk does its jobs in order, so the new file is synced before the old one goes."""
+        tombstones, segment.to_erase = segment.to_erase, []
+        records = list(wal_records.parse(bytes(segment.data)))
+        if len(spared := [record for record in records if not _is_covered(record, tombstones)]) == len(records):
+            return
+        if spared:
+            data, name = b"".join(map(wal_records.pack, spared)), self._new_name()
+            self._segments[name] = _Segment.read(name, data)
+            self._bytes += len(data)
+            self._link.emit(Append(name, data, _UNAWAITED))
+        self._remove(segment)
+
+    def _remove(self, segment: _Segment) -> None:
+        self._bytes -= len(self._segments.pop(segment.name).data)
+        self._link.emit(Remove(segment.name))
+
+    def _is_being_filled(self, segment: _Segment) -> bool:
+        return segment.name == self._open and bool(self._waiting)
+
+    def _new_name(self) -> str:
+        self._number += 1
+        return f"frames-{self._number:08d}"
+
+
+def _is_covered(record: FrameRecord, tombstones: Iterable[ErasedSpan]) -> bool:
+    span = record.captured_at, record.captured_at + SLOT_S
+    return any(it.stream in (None, record.stream) and it.overlaps(*span) for it in tombstones)

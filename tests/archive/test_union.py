@@ -1,0 +1,236 @@
+"""The union of segments over three servers in memory."""
+
+import math
+from itertools import product
+from random import Random
+from unittest.mock import AsyncMock, patch
+
+import pytest
+
+from micmesh.archive import history
+from micmesh.archive.exchange import Answer, Known, Request
+from micmesh.archive.history import read_summary
+from micmesh.archive.replica import Retention, Rules
+from micmesh.archive.scrub import Scrubber
+from micmesh.archive.union import ArchiveUnreachableError, Union
+from micmesh.archive.writer import RECENT_PAGES, Writer
+from micmesh.events import End, Event, Frame, Gap, Saved
+from micmesh.lab.emulation.faults import DiskFate
+from micmesh.lab.emulation.memory_archive import MemoryArchive, at_once
+from micmesh.tombstones import Tombstone
+from tests.archive.adversary import attack
+from tests.gateway.scripted_room import ScriptedRoom, meeting
+
+MEETING = meeting("fir")
+REQUESTS = MEETING.requests
+EVENTS = [event for page in MEETING.pages for event in page.events]
+
+
+class Rig:
+    def __init__(self, now: float = MEETING.now) -> None:
+        self.now = now
+        self.archive = MemoryArchive(Random(0), lambda: self.now)
+        self.replace_the_gateway()
+
+    def replace_the_gateway(self) -> None:
+        self.union = self.archive.open("fir")
+        self.writer = Writer(self.union)
+        self.scrubber = Scrubber(self.union, self.writer)
+
+    def exchange(self, request: Request) -> Answer:
+        return at_once(self.writer.exchange(request))
+
+    def store(self, requests: list[Request]) -> None:
+        for request in requests:
+            self.now += 0.25
+            assert self.exchange(request).stored
+
+    def scrub_for(self, seconds: float) -> Known:
+        self.exchange(Request(1))
+        until = self.now + seconds
+        while self.now < until:
+            self.now += at_once(self.scrubber.step())
+        known = self.exchange(Request(1)).known
+        assert known
+        return known
+
+    def reboot(self, server: int, disk: DiskFate) -> None:
+        self.archive.servers[server].lose_power(disk)
+        self.archive.servers[server].answers_from_s = -math.inf
+
+    def held_by(self, server: int) -> list[bytes]:
+        return sorted(segment.label.name for segment in self.archive.servers[server].segments("fir"))
+
+    def events(self) -> list[Event]:
+        return [event for page in self.archive.history("fir") for event in page.events]
+
+
+def test_an_adversary_that_schedules_every_request_breaks_nothing() -> None:
+    assert attack(range(100)) == {}
+
+
+def test_the_adversary_finds_a_writer_that_is_content_with_one_server() -> None:
+    async def store_once(union: Union, segment: object) -> None:
+        if not await union.replicas[0].put(segment):  # type: ignore[arg-type]
+            raise ArchiveUnreachableError
+
+    with patch.object(Union, "store", store_once):
+        assert any(attack(range(seed, seed + 1)) for seed in range(200))
+
+
+def test_the_adversary_finds_a_reader_that_believes_a_wiped_server() -> None:
+    with patch.object(history.History, "_require_sure"):
+        assert any(attack(range(seed, seed + 1)) for seed in range(861, 4000, 2))
+
+
+def test_the_background_scrub_refills_a_wiped_server_and_mends_rot() -> None:
+    rig = Rig()
+    rig.store(REQUESTS)
+    rig.replace_the_gateway()
+    rig.reboot(1, "empty")
+    rig.scrub_for(2)
+    assert rig.held_by(1) == rig.held_by(0) and rig.scrubber.rot_found_at < 0
+    for name in rig.held_by(0)[::7]:
+        rig.archive.servers[0].rot("fir", name)
+    rig.scrub_for(100)
+    assert rig.held_by(0) == rig.held_by(1) and rig.scrubber.rot_found_at > 0
+
+
+def test_a_server_that_was_away_for_days_is_refilled_though_the_pages_are_no_longer_recent() -> None:
+    rig = Rig()
+    rig.archive.stop(2)
+    for day in range(RECENT_PAGES + 5):
+        room = ScriptedRoom("fir", rig.now + 86_400)
+        room.begin(str(day))
+        room.advance(4)
+        room.close()
+        rig.now = room.now
+        rig.store(room.requests)
+    rig.replace_the_gateway()
+    rig.reboot(2, "kept")
+    rig.scrub_for(3)
+    assert rig.held_by(2) == rig.held_by(0) and rig.union.sure_servers(0, range(3)) == 3
+
+
+def test_frames_that_only_a_silent_server_has_are_not_called_damaged() -> None:
+    rig = Rig()
+    rig.store(REQUESTS[:10])
+    rig.archive.servers[0].answers_from_s = math.inf
+    rig.store(REQUESTS[10:20])
+    rig.archive.servers[0].answers_from_s = -math.inf
+    rig.reboot(1, "empty")
+    rig.replace_the_gateway()
+    rig.store(REQUESTS[20:])
+    rig.archive.stop(2)
+    rig.scrub_for(10)
+    with pytest.raises(ArchiveUnreachableError):
+        rig.events()
+    rig.reboot(2, "kept")
+    assert rig.events() == EVENTS
+
+
+def test_a_gateway_is_told_of_frames_that_every_server_has_lost_and_may_store_them_again() -> None:
+    rig = Rig()
+    rig.store(REQUESTS)
+    rig.replace_the_gateway()
+    before = rig.scrub_for(2)
+    assert before.holds and (before.holds.runs("1"), before.holds.runs("2")) == ([range(200)], [range(100)])
+    for server in rig.archive.servers:
+        server.lose_power("old", old_by_s=rig.now - MEETING.now - 0.25 * 30.5)
+    after, kept = rig.scrub_for(4), [it for request in REQUESTS[:30] for _, it in request.records]
+    assert after.holds and after.losses > before.losses
+    assert after.holds.runs("1") == [range(sum(isinstance(it, Saved) and it.stream == "1" for it in kept))]
+    rig.store(REQUESTS[:25:-1])
+    assert rig.events() == EVENTS
+
+
+def test_the_last_frames_of_a_stream_are_a_gap_if_only_a_summary_remembers_them() -> None:
+    rig = Rig()
+    rig.store(REQUESTS)
+    rig.scrub_for(3)
+    lost = [it.label for it in rig.archive.servers[0].segments("fir") if it.label.frames][-3:]
+    for server, label in product(rig.archive.servers, lost):
+        server.rot("fir", label.name)
+    first = lost[0].settled[0].first
+    assert [it for it in rig.events() if isinstance(it, Gap | End)][-2:] == [
+        Gap("fir", "1", first, 199, "damaged"),
+        End("fir", "1", 199),
+    ]
+
+
+def test_a_successor_learns_the_term_the_epoch_and_how_far_each_stream_came() -> None:
+    rig = Rig()
+    rig.store([Request(7, request.records) for request in REQUESTS])
+    rig.replace_the_gateway()
+    known = rig.exchange(Request(0)).known
+    assert known and (known.term, known.summary.epoch) == (7, 4)
+    assert {stream: (it.frames, it.ended) for stream, it in known.summary.streams.items()} == {
+        "1": (200, True),
+        "2": (100, True),
+    }
+
+
+def test_a_standby_that_takes_over_knows_what_the_leader_stored_while_it_waited() -> None:
+    rig = Rig()
+    standby = rig.archive.connect("fir")
+    for request in REQUESTS:
+        rig.store([request])
+        known = standby.exchange(Request(0))[1].known
+    assert known and known.holds is None and known.summary.streams["1"].frames == 200
+    while not (known and known.holds):
+        rig.now += 0.25
+        known = standby.exchange(Request(2))[1].known
+    assert known.holds.runs("1") == [range(200)]
+
+
+@pytest.mark.parametrize("full", range(3))
+def test_one_server_that_answers_but_takes_no_writes_does_not_stop_saving(full: int) -> None:
+    rig = Rig()
+    with patch.object(rig.union.replicas[full], "put", AsyncMock(return_value=False)):
+        rig.store(REQUESTS)
+        rig.scrub_for(10)
+    assert rig.events() == EVENTS
+    rig.scrub_for(40)
+    assert rig.held_by(0) == rig.held_by(1) == rig.held_by(2)
+
+
+def test_a_frame_that_is_recovered_after_its_deletion_never_reaches_a_disk() -> None:
+    rig = Rig()
+    rig.archive.delete("fir", [Tombstone(0, rig.now, "2")])
+    rig.store(REQUESTS)
+    assert {it.stream for server in rig.archive.servers for it in server.events("fir") if isinstance(it, Frame)} == {
+        "1"
+    }
+
+
+def test_two_servers_that_may_have_forgotten_a_deletion_do_not_answer_alone() -> None:
+    rig = Rig()
+    rig.store(REQUESTS)
+    rig.archive.servers[0].answers_from_s = math.inf
+    rig.archive.delete("fir", [Tombstone(0, rig.now)])
+    rig.archive.servers[0].answers_from_s = -math.inf
+    rig.reboot(1, "empty")
+    rig.archive.stop(2)
+    with pytest.raises(ArchiveUnreachableError):
+        rig.events()
+
+
+def test_what_has_expired_is_a_gap_and_history_goes_on() -> None:
+    room = ScriptedRoom("fir")
+    room.begin("1")
+    room.begin("2")
+    room.advance(100)
+    room.end("2")
+    room.advance(600)
+    rig = Rig(room.now)
+    rig.archive = room.archive
+    rig.replace_the_gateway()
+    at_once(rig.union.publish(Rules(retention=Retention(1.0, 10.0))))
+    rig.scrub_for(2)
+    assert min(it.label.earliest for it in rig.archive.servers[0].segments("fir")) > room.now - 10 - 15
+    gaps = [event for event in rig.events() if isinstance(event, Gap) and event.stream == "1"]
+    seqs = [event.seq for event in rig.events() if isinstance(event, Frame)]
+    assert {gap.why for gap in gaps} == {"expired"} and len(seqs) == pytest.approx(10 / 0.064, abs=8)
+    assert [seq for gap in gaps for seq in range(gap.first, gap.last + 1)] + seqs == list(range(700))
+    assert Gap("fir", "2", 0, 99, "expired") in rig.events() and End("fir", "2", 99) in rig.events()
+    assert at_once(read_summary(rig.union)).streams["2"].ended
