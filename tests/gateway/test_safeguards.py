@@ -1,0 +1,88 @@
+"""Stories for safeguards that drawn faults seldom lean on. Each catches a bug of tests/planted_bugs.toml."""
+
+from collections.abc import Iterable
+
+import pytest
+from msgspec.structs import replace
+
+from micmesh.events import Frame, Saved
+from micmesh.gateway.replication import archive_writer
+from micmesh.gateway.versions import with_digest
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol import wal, wal_records
+from micmesh.protocol.messages import DurableAck, FrameRecord, Offer, RecordReply, Topic, inbox_topic
+from micmesh.protocol.plan import GATEWAY_ID
+
+
+def on_disk(room: StubbedRoom, station: int) -> list[FrameRecord]:
+    files = (room.world.keys.read_disk(station, bytes(data)) for data in room.world.disks[station].files.values())
+    return [record for data in files for record in wal_records.parse(data) if record.digest]
+
+
+def saved(room: StubbedRoom) -> list[Saved]:
+    return [notice for notice, _ in room.notices if isinstance(notice, Saved)]
+
+
+def claim_every_frame(room: StubbedRoom, nodes: Iterable[int], term: int) -> None:
+    """For a second in which no disk finishes a write, those nodes say that they have synced everything."""
+    for disk in room.world.disks.values():
+        disk.mean_sync_s = 1e6
+    for _ in range(10):
+        for node in nodes:
+            for newest in (128, 256, 384):
+                room.node(node).link.send(Topic.REPORTS, DurableAck(term, newest, b"\xff" * 16, True))
+        room.run(0.1)
+
+
+@pytest.mark.parametrize("forgers", ["nodes that are no keepers", "keepers, for an earlier term"])
+def test_no_frame_is_called_saved_on_the_word_of(forgers: str) -> None:
+    with StubbedRoom(nodes=12, talkers=1) as room:
+        room.run(1)
+        keepers, term = {node for node in range(12) if on_disk(room, node)}, room.gateway.term
+        if forgers == "nodes that are no keepers":
+            claim_every_frame(room, sorted({*range(12)} - keepers)[:2], term)
+        else:
+            claim_every_frame(room, keepers, term - 1)
+        digests = {node: {record.digest.hex() for record in on_disk(room, node)} for node in range(12)}
+        assert saved(room)
+        assert all(notice.digest in digests[node] for notice in saved(room) for node in notice.on)
+
+
+def test_a_saved_does_not_name_a_keeper_that_was_wiped_while_the_archive_was_away() -> None:
+    with StubbedRoom(nodes=10, talkers=1) as room:
+        room.run(1)
+        room.strike(do="pause", target="archive", count=3, for_s=5)
+        room.run(1)
+        wiped = sorted(node for node in range(10) if on_disk(room, node))[:3]
+        for node in wiped:
+            room.strike(do="kill", target=node, disk="empty")
+        before = len(saved(room))
+        room.run(7)
+        assert len(saved(room)) > before + 90
+        assert {node for notice in saved(room)[before:] for node in notice.on}.isdisjoint(wiped)
+
+
+def test_a_frame_that_a_node_has_made_up_is_not_rescued() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(2)
+        node = next(node for node in range(6) if on_disk(room, node))
+        forged = with_digest(replace(on_disk(room, node)[0], stream="7-a", seq=0, follows=None))
+        for _ in range(10):
+            room.node(node).link.send(inbox_topic(GATEWAY_ID), Offer({forged.stream: ((0, 1),)}))
+            room.node(node).link.send(inbox_topic(GATEWAY_ID), RecordReply(forged))
+            room.run(0.2)
+        assert not [event for event in room.archived() if isinstance(event, Frame) and event.stream == forged.stream]
+
+
+def test_no_station_lets_go_of_a_frame_that_waits_for_its_second_copy(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(archive_writer, "_KEEPERS_HOLD_S", 0.5)
+    monkeypatch.setattr(wal, "_SEGMENT_BYTES", 1000)
+    with StubbedRoom(talkers=1) as room:
+        room.run(1)
+        for node in range(6):
+            room.world.disks[node].mean_sync_s = 1e6
+        room.run(4)
+        archived = {event.digest for event in room.archived() if isinstance(event, Frame)}
+        unsaved = {frame.digest for frame, at in room.frames if at < room.now - 0.2} - archived
+        assert len(unsaved) > 40
+        assert unsaved <= {record.digest.hex() for record in on_disk(room, GATEWAY_ID)}
