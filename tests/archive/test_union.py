@@ -12,6 +12,7 @@ from micmesh.archive.exchange import Answer, Known, Request
 from micmesh.archive.history import read_summary
 from micmesh.archive.replica import Retention, Rules
 from micmesh.archive.scrub import Scrubber
+from micmesh.archive.segment import Segment, page_of
 from micmesh.archive.union import ArchiveUnreachableError, Union
 from micmesh.archive.writer import RECENT_PAGES, Writer
 from micmesh.events import End, Event, Frame, Gap, Saved
@@ -94,6 +95,23 @@ def test_the_background_scrub_refills_a_wiped_server_and_mends_rot() -> None:
         rig.archive.servers[0].rot("fir", name)
     rig.scrub_for(100)
     assert rig.held_by(0) == rig.held_by(1) and rig.scrubber.rot_found_at > 0
+
+
+def test_a_copy_with_one_wrong_bit_is_passed_over_for_an_intact_one() -> None:
+    rig = Rig()
+    rig.store(REQUESTS)
+    whole, held = rig.events(), rig.archive.servers[0].rooms["fir"].segments
+    held.update({key: Segment(it.label, it.body[:-1] + bytes([it.body[-1] ^ 1])) for key, it in held.items()})
+    assert rig.events() == whole
+
+
+def test_one_server_alone_is_not_believed_about_what_a_page_holds() -> None:
+    rig = Rig()
+    rig.store(REQUESTS)
+    rig.archive.stop(0)
+    rig.archive.stop(1)
+    with pytest.raises(ArchiveUnreachableError):
+        at_once(rig.union.listing(page_of(rig.now)))
 
 
 def test_a_server_that_was_away_for_days_is_refilled_though_the_pages_are_no_longer_recent() -> None:

@@ -128,6 +128,13 @@ def test_a_frame_whose_audio_was_not_overheard_is_not_acknowledged() -> None:
     assert bench.fetch(bench.offered(2)) == [record(0, coded=b"heard")]
 
 
+def test_other_audio_of_the_same_slot_and_reference_is_not_taken_for_a_frames_own() -> None:
+    bench = Bench()
+    heard = [Frame(stream, 100, 3, 2, (2, 4), (), coded) for stream, coded in ((7, b"own"), (8, b"another's"))]
+    bench.tell(bench.replica_set(1), *heard, Replicate(1, 1, ((record(0, b""), wal_records.audio_hash(b"own")),)))
+    assert bench.fetch(bench.offered(2)) == [record(0, coded=b"own")]
+
+
 def test_a_frame_that_has_been_erased_is_neither_written_nor_acknowledged() -> None:
     bench = Bench()
     bench.tell(Erase((ErasedSpan(49.0, 50.5, STREAM),), 60.0))

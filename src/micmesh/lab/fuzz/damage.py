@@ -26,7 +26,7 @@ _REFILLED_S = 150.0  # keepers hold a frame at least this long after it is saved
 _AUDIO_KEPT_S = 100.0  # by a node, for a gateway that cannot ask for it
 
 
-@dataclass(frozen=True)
+@dataclass
 class Span:
     """In true seconds."""
 
@@ -62,9 +62,15 @@ class Damage:
     def see_new_gateway(self) -> None:
         self._gateway_changed_s = self._world.now_s
 
-    def see_rival(self, until_s: float) -> None:
-        self.gateway_faults.append(Span(self._world.now_s, until_s))
-        self._unkept.append(Span(self._world.now_s, until_s + _BOOT_S))
+    def see_rival(self, until_s: float) -> Span:
+        self.gateway_faults.append(span := Span(self._world.now_s, until_s))
+        self._unkept.append(Span(span.from_s, until_s + _BOOT_S))
+        return span
+
+    def see_rival_lead(self, span: Span) -> None:
+        """A rival strikes the leader when it takes over, however long after its start that is."""
+        span.until_s = max(span.until_s, now_s := self._world.now_s)
+        self._unkept.append(Span(now_s, now_s + _BOOT_S))
 
     @contextmanager
     def striking(self, strike: InjectedFault) -> Iterator[None]:

@@ -16,8 +16,9 @@ from typing import cast
 from msgspec.structs import replace
 
 from micmesh.events import Event
+from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.equipment import Boot
-from micmesh.lab.fuzz.damage import Damage
+from micmesh.lab.fuzz.damage import Damage, Span
 from micmesh.lab.fuzz.gateways import APPENDING, ROOM, Gateways
 from micmesh.lab.fuzz.liar import make_lie
 from micmesh.lab.fuzz.promises import Promises
@@ -62,6 +63,7 @@ class Trial:
         self._client = VirtualClient(self._hear)
         self._machines: dict[int, Gateways] = {}
         self._nodes: dict[int, Node] = {}
+        self._rivals: dict[Gateway, Span] = {}  # that have yet to lead
         self._sound_ends_s = math.inf
         self._waiting: list[ScheduledFault] = []
         self._calm_from_s = max((scheduled.at_s for scheduled in schedule.faults), default=FIRST_FAULT_S)
@@ -83,7 +85,7 @@ class Trial:
             self._sound_ends_s = STARTED_AT + world.now_s + 0.1
             for machine in self._machines.values():
                 machine.close(self._sound_ends_s)
-            self._wait("closing", _CLOSING_S, lambda: self._leader.finished)
+            self._wait("closing", _CLOSING_S, lambda: self._leader.finished and not promises.is_behind(math.inf))
         if not promises.broken:
             settle(promises, [event for page in self.archive.memory.read_back(ROOM) for event in page.events])
         promises.counts.update(seconds=round(world.now_s))
@@ -137,6 +139,8 @@ class Trial:
                 moment = "plan"
             case Note("takeover"):
                 self._damage.see_new_gateway()
+                for rival in [rival for rival in self._rivals if rival.leads]:
+                    self._damage.see_rival_lead(self._rivals.pop(rival))
                 self._note(f"gateway {station} leads")
             case Append() if station < GATEWAY_ID:
                 moment = "sync"
@@ -206,11 +210,10 @@ class Trial:
         seat = self.world.faults.observer.gateway
         if seat not in self.world.processes:
             return None
-        self._damage.see_rival(until_s)
         if frozen:
             self._leader.freeze(True)
             self.world.at(until_s, partial(self._leader.freeze, False))
-        self._leader.start_another()
+        self._rivals[self._leader.start_another().core] = self._damage.see_rival(until_s)
         return f"beside gateway {seat}"
 
     def _rot_the_archive(self) -> str | None:
