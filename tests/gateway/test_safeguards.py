@@ -5,13 +5,17 @@ from collections.abc import Iterable
 import pytest
 from msgspec.structs import replace
 
+from micmesh.archive.exchange import Answer, Known
+from micmesh.archive.summary import Summary
 from micmesh.events import Frame, Saved
 from micmesh.gateway.replication import archive_writer
-from micmesh.gateway.versions import with_digest
+from micmesh.gateway.versions import Unsaved, with_digest
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol import wal, wal_records
 from micmesh.protocol.messages import DurableAck, FrameRecord, Offer, RecordReply, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.tombstones import Tombstone
+from tests.node.test_keeper import record
 
 
 def on_disk(room: StubbedRoom, station: int) -> list[FrameRecord]:
@@ -86,3 +90,13 @@ def test_no_station_lets_go_of_a_frame_that_waits_for_its_second_copy(monkeypatc
         unsaved = {frame.digest for frame, at in room.frames if at < room.now - 0.2} - archived
         assert len(unsaved) > 40
         assert unsaved <= {record.digest.hex() for record in on_disk(room, GATEWAY_ID)}
+
+
+def test_a_frame_that_is_deleted_on_its_way_to_the_archive_gets_no_saved() -> None:
+    writer = archive_writer.ArchiveWriter("fir", 1, None)
+    writer.answered(Answer(True, None), 60)
+    for seq in (0, 1):
+        writer.add(Unsaved(record(seq, b""), overheard=False, synced_by={1, 2}))
+    writer.request(60)
+    known = Known(1, Summary(), (Tombstone(0, record(0).captured_at + 0.5),), None, 0)
+    assert [it.seq for it in writer.answered(Answer(True, known), 60) if isinstance(it, Saved)] == [1]

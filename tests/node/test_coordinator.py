@@ -12,7 +12,7 @@ from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Sketches, SnapshotRequest, Topic, VoiceReport, inbox_topic
+from micmesh.protocol.messages import Outdated, Sketches, SnapshotRequest, Topic, VoiceReport, inbox_topic
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.snapshots import Snapshots
@@ -74,6 +74,19 @@ def test_if_nobody_has_the_snapshot_the_stream_is_ended_before_its_talker_gets_a
     plans = succeed(room, room.nearest(SEAT), lambda _: {})
     (new,) = set[int]().union(*plans) - {STREAM}
     assert plans == {frozenset({STREAM}), frozenset(), frozenset({new})}
+
+
+def test_when_two_sides_of_a_partition_meet_no_node_is_in_both_of_their_groups() -> None:
+    link = BareLink(ME)
+    plans = PlanFollower(link)
+    plans.adopt(Plan(3, 0, 0, (Group(STREAM, 0, (0, 1), 0, track=TRACK),)))
+    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
+    other_side = Plan(9, 0, 5, (Group(STREAM + 5, 0, (1, 2), 2, track=TRACK + 5),))
+    coordinator.receive(Heard(2, Outdated(other_side), 0))
+    coordinator.step(0.1)
+    assert plans.newest and {group.stream for group in plans.newest.groups} == {STREAM, STREAM + 5}
+    nodes = [node for group in plans.newest.groups for node in group.nodes]
+    assert len(nodes) == len({*nodes})
 
 
 def test_heads_get_fresh_paths_and_the_reference_keeps_up_with_a_walker() -> None:
