@@ -43,8 +43,7 @@ class Chair:
 
     async def give(self, order: Order) -> None:
         talkers = self._meeting["talkers"]
-        # Whoever has the newest stream: an older talker may have none left to stop.
-        talker = max(talkers, key=lambda name: max(map(int, talkers[name]["streams"])), default="1")
+        talker = max(talkers, key=int, default="1")  # the newest: an older talker may have no stream left
         method, path, body = {
             "mute": ("POST", "/mute", None),
             "unmute": ("POST", "/unmute", None),

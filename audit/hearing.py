@@ -19,6 +19,7 @@ _SEAM_S = 0.001  # the largest jump that still counts as continuous
 _STAMP_S = 0.010  # how wrong `captured_at` may be
 _DELIVERY_S = 0.100  # from `emitted_at` to the first of the clients, on a busy machine
 _MATCH_DB = 10  # a node's signal against that node's recording
+_SLEWS = (-1e-3, -5e-4, 0, 5e-4, 1e-3)  # at which a node that has just booted may be steering its clock
 
 
 def check_continuity(stream: list[Placed], truth: Truth) -> Iterator[Breach]:
@@ -66,7 +67,9 @@ def check_single_microphones(stream: list[Placed], truth: Truth) -> Iterator[Bre
     for placed in stream:
         frame = placed.frame
         plain = len(frame.contributors) == 1 and (frame.degraded or any(frame.pcm))
-        if plain and _in_the_run(placed, truth) and (match_db := placed.match_db(truth)) < _MATCH_DB:
+        if not plain or not _in_the_run(placed, truth) or placed.match_db(truth) >= _MATCH_DB:
+            continue
+        if (match_db := max(placed.match_db(truth, stretch) for stretch in _SLEWS)) < _MATCH_DB:
             promise = "order_degraded" if frame.degraded else "labels_single_node"
             yield Breach(promise, f"{_at(placed)} matches node {frame.reference} by {match_db:.1f} dB")
 

@@ -1,5 +1,6 @@
 """The promises that can be held against the record alone: labels, epochs, order, saving and resuming."""
 
+import math
 import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Set
@@ -9,6 +10,7 @@ from audit.privacy import Orders
 from audit.record import Breach, Frame, Json, Reading, Record
 
 _LONGEST_FRAME = 2048
+_NOTICE_S = 0.5  # from when a node adopts a plan until that plan is in force
 _STREAM_ID = re.compile(r"[\w-]+", re.ASCII)  # it must fit in a file's name, and in `from=`
 _SURELY_YOUNG_S = 9  # a fresh client is owed all of a stream that is under 10 s old
 
@@ -135,9 +137,20 @@ def _links(reading: Reading, record: Record) -> Iterator[Breach]:
 
 
 def _own_group(record: Record) -> Iterator[Breach]:
+    """Clients are not told every epoch's groups. A frame of such an epoch is held against the plans then in force."""
     groups = {plan["epoch"]: plan["groups"] for plan in (*record.plans, *record.live[0].of("groups"))}
-    for frame in record.live[0].frames:
-        if not frame.degraded and not {*frame.nodes} <= {*groups.get(frame.epoch, {}).get(frame.stream, ())}:
+    in_force, replaced_at = defaultdict[str, list[tuple[float, float, set[int]]]](list), dict[int, float]()
+    for plan in reversed([plan for plan in record.plans if "node" in plan]):
+        for stream, nodes in plan["groups"].items():
+            in_force[stream].append((plan["at"], replaced_at.get(plan["node"], math.inf) + _NOTICE_S, {*nodes}))
+        replaced_at[plan["node"]] = plan["at"]
+    for frame in (frame for frame in record.live[0].frames if not frame.degraded):
+        if frame.epoch in groups:
+            allowed = iter([{*groups[frame.epoch].get(frame.stream, ())}])
+        else:
+            plans = in_force[frame.stream.partition("-")[0]]
+            allowed = (nodes for start, stop, nodes in plans if start <= frame.emitted_at and frame.captured_at < stop)
+        if not any(nodes.issuperset(frame.nodes) for nodes in allowed):
             yield Breach("labels_other_group", f"{frame}: no plan of epoch {frame.epoch} gives it nodes {frame.nodes}")
 
 

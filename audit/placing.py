@@ -1,6 +1,6 @@
 """Finds from its audio when each frame of a stream was really captured, and whose voice the stream is."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
 import numpy as np
@@ -39,10 +39,11 @@ class Placed:
         """`source` at this frame's instants, between its own samples."""
         return _interpolate(source, self._instants(source))
 
-    def match_db(self, truth: Truth) -> float:
+    def match_db(self, truth: Truth, stretch: float = 0) -> float:
         """How well the frame is its reference's recording. Filtered alone, so that no neighbour rings into it."""
-        node = self.frame.reference
-        recorded = _interpolate(truth.recordings[node], self._instants(truth.mics[node]))
+        node, stretched = self.frame.reference, replace(self, step=self.step + stretch)
+        stretched.start -= stretch * len(self.sound) / 2
+        recorded = _interpolate(truth.recordings[node], stretched._instants(truth.mics[node]))
         error = np.frombuffer(self.frame.pcm, "<i2") / 32768 - recorded
         return decibels(energy(in_band(recorded)) / energy(in_band(error)))
 

@@ -190,6 +190,20 @@ def test_witnesses_that_disagree_are_caught(promise: str, plant: Callable[[Recor
     assert promise in broken(record)
 
 
+@pytest.mark.parametrize(
+    ("nodes", "replaced_at", "is_right"), [([0, 1], 9, True), ([0, 2], 9, False), ([0, 1], 0, False)]
+)
+def test_a_frame_whose_epoch_had_no_groups_event_is_held_against_the_plans_in_force(
+    nodes: list[int], replaced_at: float, is_right: bool
+) -> None:
+    record = record_with({FRAMES - 1: {"epoch": 6}})
+    record.plans += [
+        {"node": 0, "at": -1, "epoch": 1, "groups": {"7": nodes}},
+        {"node": 0, "at": replaced_at, "epoch": 2, "groups": {"7": [2]}},
+    ]
+    assert broken(record) == (set() if is_right else {"labels_other_group"})
+
+
 def test_the_archive_may_lack_only_what_was_erased() -> None:
     record = record_with({})
     record.access_log.append({"path": "/mute"})
