@@ -13,7 +13,7 @@ from micmesh.dsp.mwf.estimate import Channel, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import Samples
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Frame, Message, Signal
+from micmesh.protocol.messages import Frame, Heartbeat, Message, Signal
 from micmesh.protocol.station import Arrival
 
 SCENARIO = """
@@ -32,7 +32,8 @@ class Wiretap:
         self.tried: Counter[str] = Counter()
         self.wrong: list[str] = []
         self._received: dict[tuple[int, int], set[int]] = defaultdict(set)  # senders, by receiver and slot
-        self._used: dict[int, set[int]] = {}  # by stream, in the newest estimate
+        self._used: dict[int, set[int]] = {}  # by track, in the newest estimate
+        self._tracks: dict[tuple[int, int], int] = {}  # by epoch and stream
         self._judged: set[Frame] = set()
         self._open, self._send, self._push = Link.open, Link.send, Separator.push
         monkeypatch.setattr(Link, "open", lambda link, arrival: self.open(link, arrival))
@@ -48,17 +49,19 @@ class Wiretap:
     def push(self, separator: Separator, blocks: Blocks, repaired: Blocks) -> dict[int, Estimate]:
         before = deepcopy(separator)
         estimates = self._push(separator, blocks, repaired)
-        for stream, estimate in estimates.items():
-            used = self._used[stream] = {node for node, _ in estimate.channels}
+        for track, estimate in estimates.items():
+            used = self._used[track] = {node for node, _ in estimate.channels}
             if len(used) > 1 and any(node not in used for node, _ in (*blocks, *repaired)):
                 self.tried["garbled"] += 1
                 again = self._push(deepcopy(before), _garbled(blocks, used), _garbled(repaired, used))
-                if not np.array_equal(again[stream].voice, estimate.voice):
-                    self.wrong.append(f"a node outside {used} shaped {stream}")
+                if not np.array_equal(again[track].voice, estimate.voice):
+                    self.wrong.append(f"a node outside {used} shaped {track}")
         return estimates
 
     def send(self, link: Link, topic: int, message: Message) -> None:
         self._send(link, topic, message)
+        if isinstance(message, Heartbeat):
+            self._tracks |= {(message.plan.epoch, group.stream): group.track for group in message.plan.groups}
         if not isinstance(message, Frame) or message in self._judged:
             return
         self._judged.add(message)
@@ -66,8 +69,8 @@ class Wiretap:
         self.tried["borrowing"] += bool(message.borrowed)
         if unheard := named - {link.me} - self._received[link.me, message.slot]:
             self.wrong.append(f"head {link.me} names {unheard} in slot {message.slot}, but never heard them")
-        if len(named) > 1 and named != self._used[message.stream]:
-            self.wrong.append(f"head {link.me} names {named}, but used {self._used[message.stream]}")
+        if len(named) > 1 and named != (used := self._used[self._tracks[message.epoch, message.stream]]):
+            self.wrong.append(f"head {link.me} names {named}, but used {used}")
 
 
 def _garbled(blocks: Blocks, spared: set[int]) -> Blocks:

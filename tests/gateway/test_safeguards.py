@@ -100,3 +100,16 @@ def test_a_frame_that_is_deleted_on_its_way_to_the_archive_gets_no_saved() -> No
     writer.request(60)
     known = Known(1, Summary(), (Tombstone(0, record(0).captured_at + 0.5),), None, 0)
     assert [it.seq for it in writer.answered(Answer(True, known), 60) if isinstance(it, Saved)] == [1]
+
+
+def test_a_gateway_that_never_heard_its_successor_believes_the_keepers_and_starts_anew() -> None:
+    with StubbedRoom(talkers=1, standby_gateway=True) as room:
+        room.run(1)
+        room.strike(do="pause", target="archive", count=3)
+        room.strike(do="partition", target="gateway", for_s=3)
+        room.run(2.5)
+        term = room.gateway.term
+        room.strike(do="kill", target="gateway")
+        room.run(7)
+        assert room.gateway.term > term
+        assert room.frames[-1][1] > room.now - 0.5

@@ -209,7 +209,7 @@ def test_one_token_is_revoked_alone_at_once_and_for_good(tmp_path: Path, monkeyp
             )
             assert await asyncio.to_thread(main, ["token", "revoke", lost, "--url", access.url]) == 0
             with pytest.raises(InputError, match="has been revoked"):
-                await listening
+                await asyncio.wait_for(listening, 30)
         async with venue(room, SECRET, state=tmp_path) as access:
             assert [await status(access.url, "GET rooms", it) for it in (lost, kept)] == [401, 200]
 
