@@ -15,7 +15,6 @@ NODE = "node 1 --key room.key --disk disk --interface lo"
 GATEWAY = "gateway aspen --key room.key --interface lo --archive"
 REFUSALS = {
     "key precious": "exists",
-    "bench room.toml --out precious": "exists",
     "run room.toml --out precious": "not an empty folder",
     "run nan.toml --out new": "1.wav is corrupt",
     "separate unrelated --out corrupt": "not an empty folder",

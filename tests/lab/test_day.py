@@ -18,7 +18,6 @@ TINY_ROOM = "duration_s = 14\n[[room]]\nsize_m = [8, 6, 3]\nrt60_s = 0.3\nnodes 
 
 
 def made_up_day(folder: Path, gains_db: dict[int, float], conditions: Conditions = TIDY) -> Path:
-    results.create(folder)
     for seed, gain_db in gains_db.items():
         figures: dict[str, object] = {"gain_db": gain_db, "wer": None, "crashes": 0, "talkers": []}
         figures["ghost_streams"] = None if seed else 2
@@ -91,7 +90,8 @@ def test_parts_are_joined_and_compared_room_by_room(tmp_path: Path, capsys: pyte
 
 
 @pytest.mark.parametrize(
-    "option", ["--share=4/4", "--kinds=wedding", "--rooms=0", "--speech=nowhere", "--against=no", "--set=x"]
+    "option",
+    ["--share=4/4", "--kinds=wedding", "--rooms=0", "--speech=nowhere", "--against=no", "--set=x", "--method=magic"],
 )
 def test_bad_input_gets_one_line(option: str, tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
     assert main(["day", "--first-seed", "0", "--out", str(tmp_path / "day"), option]) == 2

@@ -5,12 +5,14 @@ Prints a table by kind of event, and writes DIR/day.html. Run the same command a
     micmesh day --first-seed 1000 --out days/tidy --speech LibriSpeech/test-clean
     micmesh day --first-seed 1000 --out days/real --real --rooms 20 --no-words --against days/before
     micmesh day --first-seed 1000 --out days/desk --real --kinds panel --set pa=roving --set desk_feed=true
+    micmesh day --first-seed 1000 --out days/real --real --rooms 20 --method all      (adds the peers to that day)
     micmesh day --first-seed 1000 --out days/part-0 --share 0/4      (`micmesh day-report` joins the four parts)
 """
 
 import argparse
 import sys
 import tomllib
+from collections.abc import Collection
 from pathlib import Path
 
 import psutil
@@ -20,9 +22,12 @@ from micmesh.commands.stations import add_caution, settings_from
 from micmesh.common import InputError
 from micmesh.lab.day import draw, results
 from micmesh.lab.day.running import Day, DrawnRoom, run_day
+from micmesh.lab.peers.trial import PEERS
 from micmesh.lab.rooms.workers import job_limit
 
 _BYTES_A_ROOM = 2_500_000_000  # of memory, while a real room is rendered
+_BYTES_WITH_PEERS = 5_000_000_000  # AuxIVA holds the whole of eight talkers' spectra several times
+_METHODS = [results.MESH, *PEERS]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -37,6 +42,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_caution(parser)
     add("--jobs", type=int, metavar="N", help="rooms at once (default: one for each core, if memory allows)")
     add("--kinds", default=",".join(draw.KINDS), metavar="KIND,...", help="only these (default: %(default)s)")
+    add("--method", default=results.MESH, metavar="NAME,...", help=f"of {', '.join(_METHODS)}; or all (default: mesh)")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="give every room this key of a scenario")
     add("--share", default="0/1", metavar="K/N", help="only the Kth of N equal shares of the rooms, from 0")
     add("--keep", action="store_true", help="keep each room's run, with its report, in DIR/runs (up to 1 GB each)")
@@ -45,7 +51,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    jobs = _jobs_that_fit() if arguments.jobs is None else arguments.jobs
+    methods = _METHODS if arguments.method == "all" else _chosen("--method", arguments.method, _METHODS)
+    jobs = _jobs_that_fit(methods) if arguments.jobs is None else arguments.jobs
     if arguments.rooms < 1 or jobs < 1 or arguments.first_seed < 0:
         raise InputError("--rooms and --jobs must be 1 or more, and --first-seed 0 or more")
     for option, folder in (("--speech", arguments.speech), ("--noises", arguments.noises)):
@@ -60,12 +67,13 @@ def run(arguments: argparse.Namespace) -> int:
         words=arguments.words,
         settings=settings_from(arguments),
         room_keys=tuple(map(_as_toml, arguments.set)),
+        methods=methods,
         keep_runs=arguments.keep,
         use_cache=arguments.cache,
     )
     failures = run_day(day, [room.with_keys(day.room_keys) for room in _rooms(arguments)], jobs)
-    if finished := results.load(day.folder):
-        day_report.report(arguments.out, finished, others)
+    if results.load_methods(day.folder):
+        day_report.report(arguments.out, others)
     if failures:
         print(f"Not finished: {', '.join(failures)}. The same command tries them again.", file=sys.stderr)
     return 1 if failures else 0
@@ -82,14 +90,19 @@ def _as_toml(setting: str) -> str:
     return line
 
 
-def _jobs_that_fit() -> int:
-    return max(1, min(job_limit(), psutil.virtual_memory().available // _BYTES_A_ROOM))
+def _chosen(option: str, names: str, known: Collection[str]) -> list[str]:
+    if unknown := set(names.split(",")) - set(known):
+        raise InputError(f"{option}: there is no {unknown.pop()!r}; choose from {', '.join(known)}")
+    return [name for name in known if name in names.split(",")]
+
+
+def _jobs_that_fit(methods: list[str]) -> int:
+    each = _BYTES_A_ROOM if methods == [results.MESH] else _BYTES_WITH_PEERS
+    return max(1, min(job_limit(), psutil.virtual_memory().available // each))
 
 
 def _rooms(arguments: argparse.Namespace) -> list[DrawnRoom]:
-    kinds = arguments.kinds.split(",")
-    if unknown := set(kinds) - draw.KINDS.keys():
-        raise InputError(f"--kinds: there is no {unknown.pop()!r}; choose from {', '.join(draw.KINDS)}")
+    kinds = _chosen("--kinds", arguments.kinds, draw.KINDS)
     share, _, shares = arguments.share.partition("/")
     if not (share.isdecimal() and shares.isdecimal() and int(share) < int(shares)):
         raise InputError("write --share as K/N, with K from 0 to N - 1")

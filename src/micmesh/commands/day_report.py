@@ -30,17 +30,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     results.join(arguments.join, arguments.folder)
-    finished = results.load_some(arguments.folder)
     if arguments.figures:
+        finished = results.load_some(arguments.folder)
         print(
             tables.as_text(tables.by_kind(finished, [_column(key, finished) for key in arguments.figures.split(",")]))
         )
     else:
-        report(arguments.folder, finished, results.load_some(arguments.against) if arguments.against else None)
+        report(arguments.folder, results.load_some(arguments.against) if arguments.against else None)
     return 0
 
 
-def report(folder: Path, finished: list[RoomResult], others: list[RoomResult] | None) -> None:
+def report(folder: Path, others: list[RoomResult] | None) -> None:
+    methods = results.load_methods(folder)
+    if has_peers := bool(methods.keys() - {results.MESH}):
+        _print_tables(tables.by_method(methods))
+    if results.MESH in methods or not has_peers:
+        _report_mesh(folder, results.load_some(folder), others)
+
+
+def _report_mesh(folder: Path, finished: list[RoomResult], others: list[RoomResult] | None) -> None:
     print(f"{len(finished)} rooms: {finished[0].conditions}")
     _print_tables(tables.all_by_kind(finished))
     print(tables.room_counts(finished), *tables.troubles(finished), sep="\n")

@@ -1,16 +1,20 @@
 """A day's folder: one small JSON file for each finished room, with that room's clips and timeline beside it.
 
 Rooms share no file, so an interrupted day resumes, and the folders of several machines join by copying.
+Each peer that ran the same rooms has such a folder of its own, in peers/.
 """
 
 import shutil
 from collections.abc import Iterable
+from itertools import chain
 from pathlib import Path
 
 import msgspec
 
 from micmesh.common import InputError
 from micmesh.lab.check.figures import Figures
+
+MESH = "mesh"
 
 
 class Conditions(msgspec.Struct, frozen=True):
@@ -45,6 +49,7 @@ class RoomResult(msgspec.Struct, frozen=True):
 
     def save(self, day: Path) -> None:
         draft = day / "rooms" / f"{self.name}.unfinished"
+        draft.parent.mkdir(parents=True, exist_ok=True)
         draft.write_bytes(msgspec.json.encode(self) + b"\n")
         draft.replace(draft.with_suffix(".json"))
 
@@ -57,9 +62,8 @@ def exhibit_path(day: Path, room: str, exhibit: str) -> Path:
     return day / "exhibits" / f"{room}-{exhibit}"
 
 
-def create(day: Path) -> None:
-    for part in ("rooms", "exhibits"):
-        (day / part).mkdir(parents=True, exist_ok=True)
+def folder_of(day: Path, method: str) -> Path:
+    return day if method == MESH else day / "peers" / method
 
 
 def load(day: Path) -> list[RoomResult]:
@@ -73,6 +77,12 @@ def load(day: Path) -> list[RoomResult]:
     return sorted(results, key=lambda result: (result.seed, result.kind))
 
 
+def load_methods(day: Path) -> dict[str, list[RoomResult]]:
+    """The finished rooms of the mesh and of each peer, for those that have any."""
+    methods = [MESH, *sorted(folder.name for folder in day.glob("peers/*"))]
+    return {method: results for method in methods if (results := load(folder_of(day, method)))}
+
+
 def load_some(day: Path) -> list[RoomResult]:
     if not (results := load(day)):
         raise InputError(f"{day} holds no finished room; give the --out folder of `micmesh day`")
@@ -80,7 +90,7 @@ def load_some(day: Path) -> list[RoomResult]:
 
 
 def require_conditions(day: Path, conditions: Conditions) -> None:
-    for result in load(day):
+    for result in chain(*load_methods(day).values()):
         if result.conditions != conditions:
             raise InputError(f"{day} holds another day ({result.conditions}), not ({conditions}); use a new folder")
 
@@ -88,9 +98,9 @@ def require_conditions(day: Path, conditions: Conditions) -> None:
 def join(parts: Iterable[Path], day: Path) -> None:
     """Copies the rooms of other folders into this one."""
     for part in parts:
-        require_conditions(day, load_some(part)[0].conditions)
-        for name in ("exhibits", "rooms"):
+        if not (methods := load_methods(part)):
+            raise InputError(f"{part} holds no finished room; give the --out folder of `micmesh day`")
+        require_conditions(day, next(chain(*methods.values())).conditions)
+        for name in ("exhibits", "rooms", "peers"):
             if (part / name).is_dir():
-                (day / name).mkdir(parents=True, exist_ok=True)
-                for path in (part / name).iterdir():
-                    shutil.copyfile(path, day / name / path.name)
+                shutil.copytree(part / name, day / name, copy_function=shutil.copyfile, dirs_exist_ok=True)

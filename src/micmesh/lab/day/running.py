@@ -17,9 +17,11 @@ from tqdm import tqdm
 
 from micmesh.common import InputError
 from micmesh.lab import scenario as scenarios
+from micmesh.lab.check.figures import Figures
 from micmesh.lab.check.report import check_run
 from micmesh.lab.day import results
-from micmesh.lab.day.results import Conditions, RoomResult, exhibit_path, room_name
+from micmesh.lab.day.results import MESH, Conditions, RoomResult, exhibit_path, folder_of, room_name
+from micmesh.lab.peers.trial import PEERS, try_peer
 from micmesh.lab.rooms import render
 from micmesh.lab.runs.run_folder import Job
 from micmesh.lab.simulator.run import run_virtual
@@ -57,6 +59,7 @@ class Day:
     words: bool
     settings: NodeSettings
     room_keys: tuple[str, ...] = ()
+    methods: Sequence[str] = (MESH,)
     keep_runs: bool = False
     use_cache: bool = False  # without it, each room is rendered beside its run and goes with it
 
@@ -69,19 +72,20 @@ class Day:
 def run_day(day: Day, rooms: Sequence[DrawnRoom], jobs: int) -> dict[str, str]:
     """Runs those of the rooms that have no result yet. Returns, by room, why any could not be finished."""
     results.require_conditions(day.folder, day.conditions)
-    finished = {result.name for result in results.load(day.folder)}
-    waiting = sorted((room for room in rooms if room.name not in finished), key=_expected_cost, reverse=True)
-    results.create(day.folder)
+    finished = {(method, each.name) for method, its in results.load_methods(day.folder).items() for each in its}
+    missing = {room: [method for method in day.methods if (method, room.name) not in finished] for room in rooms}
+    waiting = sorted((room for room in rooms if missing[room]), key=_expected_cost, reverse=True)
+    day.folder.mkdir(parents=True, exist_ok=True)
     failures = {}
     progress = tqdm(total=len(rooms), initial=len(rooms) - len(waiting), unit="room", smoothing=0, disable=None)
     with progress, ThreadPoolExecutor(jobs) as threads:
-        futures = {threads.submit(_in_own_process, day, room): room.name for room in waiting}
+        futures = {threads.submit(_in_own_process, day, room, missing[room]): room.name for room in waiting}
         try:
             for count, future in enumerate(as_completed(futures), len(rooms) - len(waiting) + 1):
                 if isinstance(error := future.exception(), InputError):
                     raise error
                 if error is None:
-                    news = _brief(future.result())
+                    news = future.result()
                 else:
                     news = failures[futures[future]] = f"failed: {error.__cause__ or repr(error)}"
                 progress.write(f"{count}/{len(rooms)} {futures[future]}: {news}", sys.stderr)
@@ -96,43 +100,62 @@ def _expected_cost(room: DrawnRoom) -> float:
     return sum(each.talkers * each.at_once**0.5 for each in room.scenario.rooms)
 
 
-def _brief(result: RoomResult) -> str:
-    gain_db, broken = result.figures["gain_db"], sum(result.figures["broken"].values())
+def _brief(method: str, result: RoomResult) -> str:
+    gain_db, broken = result.figures["gain_db"], sum(result.figures.get("broken", {}).values())
     gain = "no gain figure" if gain_db is None else f"gain {gain_db:.1f} dB"
-    return f"{gain}, {broken} broken, {sum(result.cpu_s.values()):.0f} s of CPU"
+    return (
+        f"{gain}, {broken} broken, {sum(result.cpu_s.values()):.0f} s of CPU" if method == MESH else f"{method} {gain}"
+    )
 
 
-def _in_own_process(day: Day, room: DrawnRoom) -> RoomResult:
+def _in_own_process(day: Day, room: DrawnRoom, methods: list[str]) -> str:
     """A room that runs out of memory then takes no other with it."""
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), die_with_parent, (os.getpid(),)) as process:
-        return process.submit(_run_room, day, room).result()
+        return process.submit(_run_room, day, room, methods).result()
 
 
-def _run_room(day: Day, room: DrawnRoom) -> RoomResult:
+def _run_room(day: Day, room: DrawnRoom, methods: list[str]) -> str:
+    """Saves each method's result as it comes, and returns a line about them."""
     folder = day.folder / "runs" / room.name
+    if MESH not in methods:  # a run of the mesh may have been kept there
+        folder = folder.with_suffix(".peers")
     shutil.rmtree(folder, ignore_errors=True)  # left by an interruption
     (folder / "logs").mkdir(parents=True)
     (folder / "scenario.toml").write_text(room.toml)
     os.environ["MICMESH_JOBS"] = "1"
     if not day.use_cache:
         os.environ["MICMESH_CACHE"] = str(folder / "cache")
-    scenario, cpu_s = room.scenario, dict[str, float]()
+    rendering_s, briefs, crashed = dict[str, float](), [], False
     with (folder / "logs" / "progress.log").open("w") as log, redirect_stderr(log):
-        with _timed(cpu_s, "render"):
-            scenes = render(scenario, day.speech, noises=day.noises)
-        with _timed(cpu_s, "run"):
-            manifest = run_virtual(Job(scenario, scenes, day.settings, folder, clear=day.words))
-        with _timed(cpu_s, "check"):
-            report = check_run(folder, words=day.words)
+        with _timed(rendering_s, "render"):
+            scenes = render(room.scenario, day.speech, noises=day.noises)
+        for method in methods:
+            cpu_s = dict(rendering_s)
+            if method == MESH:
+                figures = _run_mesh(day, room, scenes, folder, cpu_s)
+                crashed = figures["crashes"] > 0
+            else:
+                with _timed(cpu_s, "run"):
+                    figures = try_peer(PEERS[method], room.scenario, *scenes.values(), words=day.words)
+            result = RoomResult(room.kind, room.seed, day.conditions, room.toml, figures, cpu_s)
+            result.save(folder_of(day.folder, method))
+            briefs.append(_brief(method, result))
+    if not day.keep_runs:
+        shutil.rmtree(folder / "cache" if crashed else folder, ignore_errors=True)
+    return "; ".join(briefs)
+
+
+def _run_mesh(day: Day, room: DrawnRoom, scenes: dict[str, Path], folder: Path, cpu_s: dict[str, float]) -> Figures:
+    with _timed(cpu_s, "run"):
+        manifest = run_virtual(Job(room.scenario, scenes, day.settings, folder, clear=day.words))
+    with _timed(cpu_s, "check"):
+        report = check_run(folder, words=day.words)
     ((name, figures),) = report["rooms"].items()
     for exhibit in (folder / "detail").glob(f"{name}-*"):
-        shutil.copyfile(exhibit, exhibit_path(day.folder, room.name, exhibit.name.removeprefix(f"{name}-")))
-    figures["crashes"] = len(manifest.crashes)
-    result = RoomResult(room.kind, room.seed, day.conditions, room.toml, figures, cpu_s)
-    result.save(day.folder)
-    if not day.keep_runs:
-        shutil.rmtree(folder / "cache" if manifest.crashes else folder, ignore_errors=True)
-    return result
+        kept = exhibit_path(day.folder, room.name, exhibit.name.removeprefix(f"{name}-"))
+        kept.parent.mkdir(exist_ok=True)
+        shutil.copyfile(exhibit, kept)
+    return dict(figures, crashes=len(manifest.crashes))
 
 
 @contextmanager

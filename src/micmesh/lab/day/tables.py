@@ -2,13 +2,13 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from statistics import mean, median, stdev
 from typing import NamedTuple, TypeAlias
 
 from micmesh.common import InputError
 from micmesh.lab.day.draw import KINDS
-from micmesh.lab.day.results import RoomResult
+from micmesh.lab.day.results import MESH, RoomResult
 
 Rows: TypeAlias = list[list[str]]  # the first holds the headings
 
@@ -90,6 +90,39 @@ def by_kind(results: Sequence[RoomResult], columns: Sequence[Column]) -> Rows:
 def all_by_kind(results: Sequence[RoomResult]) -> dict[str, Rows]:
     """By title, those of `TABLES` for which the day has figures."""
     return _with_figures({title: by_kind(results, columns) for title, columns in TABLES.items()})
+
+
+def by_method(methods: Mapping[str, Sequence[RoomResult]]) -> dict[str, Rows]:
+    """By title: the mesh and its peers side by side, in the rooms that all of them ran."""
+    shared = set.intersection(*({result.name for result in results} for results in methods.values()))
+    rooms = {method: [result for result in results if result.name in shared] for method, results in methods.items()}
+    mesh = rooms.pop(MESH, [])
+
+    def table(column: Column, better: int, of_mesh: dict[str, str]) -> Rows:
+        """`better` is the sign of a change for the better, and `of_mesh` has the key of each of the mesh's rows."""
+        of_mesh = {name: key for name, key in of_mesh.items() if _known(mesh, key)}
+        entries = [(name, mesh, key) for name, key in of_mesh.items()]
+        entries += [(name, results, column.key) for name, results in rooms.items() if _known(results, column.key)]
+        rows = [["method", *(_kinds(entries[0][1]) if entries else ()), *(f"beats {name}" for name in of_mesh)]]
+        for name, results, key in entries:
+            medians = (cell(some, column._replace(key=key)) for some in _kinds(results).values())
+            wins = ("" if results is mesh else str(_wins(results, key, mesh, its, better)) for its in of_mesh.values())
+            rows.append([name, *medians, *wins])
+        return rows
+
+    words = {"the streams": "wer", "gated": "gated_wer", "captions": "caption_wer"}
+    legend = f"medians of {len(shared)} rooms, and the rooms in which a peer beats the mesh"
+    return _with_figures(
+        {
+            f"Gain, dB: {legend}": table(_GAIN, 1, {"the mesh": "gain_db"}),
+            f"Word errors, with the peers muted outside the true turns: {legend}": table(_WER, -1, words),
+        }
+    )
+
+
+def _wins(results: Sequence[RoomResult], key: str, others: Sequence[RoomResult], other_key: str, better: int) -> int:
+    values = ((result.figures[key], other.figures[other_key]) for result, other in pairs(results, others))
+    return sum(None not in both and better * (both[0] - both[1]) > 0 for both in values)
 
 
 def room_counts(results: Sequence[RoomResult]) -> str:

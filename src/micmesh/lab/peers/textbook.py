@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from scipy.ndimage import uniform_filter1d
 
 from micmesh.common import Floats
-from micmesh.lab.bench.baselines.given import BaselineInput, BaselineOutput, Stft
+from micmesh.lab.peers.given import Given, Separated, Stft
 
 _COHERENCE_WINDOW = 1024
 _STARTS, _ROUNDS = 10, 300
@@ -17,8 +17,8 @@ _FRAMES_A_SOLVE = 8
 
 
 def textbook(
-    given: BaselineInput, window: int = 2048, sharpness: float = 2, memory_s: float = 100, mu: float = 0.3
-) -> BaselineOutput:
+    given: Given, window: int = 2048, sharpness: float = 2, memory_s: float = 100, mu: float = 0.3
+) -> Separated:
     clusters, stft = cluster(_coherence(given), given.talkers), Stft(window)
     references = given.best_nodes(given.talkers)
     loudness = uniform_filter1d(abs(stft.analyse(given.mics[references])).astype(float) ** 2, 3, axis=1).clip(1e-20)
@@ -29,7 +29,7 @@ def textbook(
         nodes = [reference, *(node for node in mates if node != reference)]
         kept = np.exp(-_FRAMES_A_SOLVE * stft.window_s / 2 / memory_s)
         voices.append(stft.synthesise(_filter(stft.analyse(given.mics[nodes]), mask, kept, mu), given.mics.shape[1]))
-    return BaselineOutput(np.array(voices), references, len(given.mics), stft.window_s)
+    return Separated(np.array(voices), references, len(given.mics), stft.window_s)
 
 
 def cluster(coherence: Floats, count: int) -> NDArray[np.intp]:
@@ -43,7 +43,7 @@ def cluster(coherence: Floats, count: int) -> NDArray[np.intp]:
     return np.asarray(bases[misfits.argmin()].argmax(1))
 
 
-def _coherence(given: BaselineInput) -> Floats:
+def _coherence(given: Given) -> Floats:
     """Magnitude-squared, averaged over the band."""
     stft = Stft(_COHERENCE_WINDOW)
     spectra = stft.analyse(given.mics)[:, (stft.hz > 100) & (stft.hz < 7000)].swapaxes(0, 1)

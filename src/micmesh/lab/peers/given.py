@@ -1,5 +1,6 @@
-"""What a baseline is given, and what it gives back."""
+"""What a peer is given, and what it gives back."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,13 +9,15 @@ from scipy.optimize import linear_sum_assignment
 from scipy.signal import ShortTimeFFT, get_window
 
 from micmesh.common import RATE_HZ, Floats, Samples
+from micmesh.lab.scene import Turn
 
 
 @dataclass(frozen=True)
-class BaselineInput:
+class Given:
     mics: Samples  # (node, sample): every node's first microphone
     snr_db: Floats  # (talker, node), from the truth
     nearness_db: Floats  # (talker, node), from the truth too; very low for a faulty microphone
+    turns: Sequence[Turn] = ()  # the true ones
 
     @property
     def talkers(self) -> int:
@@ -31,7 +34,7 @@ class BaselineInput:
 
 
 @dataclass(frozen=True)
-class BaselineOutput:
+class Separated:
     voices: Samples  # (candidate, sample); in the order of talkers, unless `unsorted`
     references: list[int]  # by talker: the node at which its voice is estimated
     mics: int  # how many microphones' raw audio it took

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from scipy.ndimage import uniform_filter1d
 
 from micmesh.common import Floats
-from micmesh.lab.bench.baselines.given import BaselineInput, BaselineOutput, Stft
+from micmesh.lab.peers.given import Given, Separated, Stft
 
 Complexes: TypeAlias = NDArray[np.complex64]
 
@@ -22,7 +22,7 @@ _FRAMES_AN_UPDATE = 8
 _KEPT_A_FRAME = 0.97
 
 
-def central(given: BaselineInput, mics_a_talker: int = 2) -> BaselineOutput:
+def central(given: Given, mics_a_talker: int = 2) -> Separated:
     nodes, stft = given.best_nodes(mics_a_talker * given.talkers, nearest=True), Stft(_WINDOW)
     band = (stft.hz > 50) & (stft.hz < 7500)
     spectra = stft.analyse(given.mics[nodes])
@@ -31,9 +31,7 @@ def central(given: BaselineInput, mics_a_talker: int = 2) -> BaselineOutput:
     voices = np.zeros_like(spectra[: given.talkers])
     for frame in range(spectra.shape[-1]):
         voices[:, band, frame] = scale * model.separate(spectra[:, band, frame].T / scale)
-    return BaselineOutput(
-        stft.synthesise(voices, given.mics.shape[1]), nodes[: given.talkers], len(nodes), stft.window_s
-    )
+    return Separated(stft.synthesise(voices, given.mics.shape[1]), nodes[: given.talkers], len(nodes), stft.window_s)
 
 
 class _Shape:
