@@ -45,15 +45,15 @@ def test_a_revoked_key_is_shut_out_despite_nested_datagrams_and_false_parts_of_r
 
 def test_a_gateway_that_has_lost_its_roster_gets_the_newest_despite_false_parts_and_replayed_ones() -> None:
     aspen, _ = room_of_twelve(venue := Lobby())
-    replayed = []
-    for number in range(3):
+    false_parts, replayed = crowd(aspen.signed_roster), []
+    for number in range(2):
         replayed.append(lobby.encoded(parts_of(aspen.signed_roster)[0]).datagram)
         aspen.remove(name_of(f"table-{number}"), venue.now_s)
         venue.run(3)
     thief = hello(Identity(b"table-0"), "table-0", gateway=fingerprint(aspen.roster.gateway), serial=2**40)
-    venue.attack = [thief, *replayed, lobby.encoded(replace(parts_of(aspen.signed_roster)[0], data=b"")).datagram]
+    venue.attack = [thief, *replayed, *false_parts]
     newest, aspen = aspen.roster, venue.gateway("aspen")
-    venue.run(6)
+    venue.run(10)
     assert aspen.roster == newest
 
 
