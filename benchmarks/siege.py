@@ -73,7 +73,6 @@ def read(feed: URL) -> None:
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
             await asyncio.gather(*(reader(session) for _ in range(READERS)))
 
-    served.value = 0
     asyncio.run(hall())
 
 
@@ -192,7 +191,7 @@ def start_the_venue(stack: ExitStack, folder: Path) -> list[int]:
     return [start("node", f"node-{n}", "--stdin", *radio, "--disk", folder / f"node-{n}") for n in range(NODES)]
 
 
-def main(speech: Path | None, spells: int, spell_s: float) -> None:
+def main(speech: Path | None, spells: int, spell_s: float, apart: bool) -> None:
     room = {"nodes": NODES, "talkers": 3, "layout": "boardroom", "size_m": [8, 6, 3]}
     scene = Scene.load(render(scenario := parse({"duration_s": spell_s, "room": [room]}), speech)["aspen"])
     if reason := hosts.why_no_namespaces():
@@ -211,17 +210,21 @@ def main(speech: Path | None, spells: int, spell_s: float) -> None:
 
         stack.enter_context(running(play, cores=CORES[:-2]))
         feed = asyncio.run(open_the_meeting(owner))
-        attacks = [partial(flood, feed, port) for port in (8700, 8710)]
-        attacks += [partial(read, feed), partial(attack_the_lobby, folder / "aspen.key.roster")]
+        parts: dict[str, list[Callable[[], None]]] = {
+            "attendees": [partial(read, feed), partial(flood, feed, 8710)],
+            "staff port": [partial(flood, feed, 8700)],
+            "lobby": [partial(attack_the_lobby, folder / "aspen.key.roster")],
+        }
+        attacks = [attack for part in parts.values() for attack in part]
         with running(partial(read, feed), cores=CORES[-2:]):  # so that the recogniser runs in the calm too
             time.sleep(spell_s)
         for _ in range(spells):
-            print("calm ", json.dumps(asyncio.run(time_frames(owner, spell_s))), flush=True)
-            with running(*attacks, cores=CORES[-2:]):
-                attempts.value = 0
-                figures = asyncio.run(time_frames(owner, spell_s))
+            for name, some in ({"calm": []} | (parts if apart else {}) | {"siege": attacks}).items():
+                attempts.value = served.value = 0
+                with running(*some, cores=CORES[-2:]):
+                    figures = asyncio.run(time_frames(owner, spell_s))
                 figures |= {"readers_served": served.value, "floods_per_s": round(attempts.value / spell_s)}
-            print("siege", json.dumps(figures), flush=True)
+                print(f"{name:10}", json.dumps(figures), flush=True)
         with running(*attacks, cores=CORES[-2:]):
             time.sleep(5)
             print(json.dumps(asyncio.run(mute_and_revoke(owner, folder))))
@@ -233,4 +236,5 @@ if __name__ == "__main__":
     parser.add_argument("--speech", type=Path)
     parser.add_argument("--spells", type=int, default=3)
     parser.add_argument("--spell-s", type=float, default=60)
+    parser.add_argument("--apart", action="store_true", help="also try each kind of attack alone")
     main(**vars(parser.parse_args()))

@@ -124,7 +124,7 @@ def main() -> None:
     parser.add_argument("--speech", type=Path)
     parser.add_argument("--seeds", type=int, nargs="+")
     parser.add_argument("--weights", type=Path, nargs="+", help="in place of the shipped ones")
-    parser.add_argument("--teacher", type=Path, help="as for `micmesh train-speaker`")
+    parser.add_argument("--teacher", type=Path, help="as for `micmesh train speaker`")
     arguments = parser.parse_args()
     if arguments.action == "collect":
         arguments.trials.mkdir(parents=True, exist_ok=True)

@@ -9,11 +9,14 @@ import pytest
 import soundfile
 
 from micmesh import __version__
-from micmesh.commands.cli import COMMANDS, main
+from micmesh.commands.cli import COMMANDS, RUNNABLE, main
 
 NODE = "node 1 --key room.key --disk disk --interface lo"
 GATEWAY = "gateway aspen --key room.key --interface lo --archive"
 REFUSALS = {
+    "sepparate": "there is no command",
+    "train": "filter or tracker or speaker",
+    "door aspen=http://127.0.0.1:1 --state new --archive nats://127.0.0.1:1 --recogniser no:such": "cannot load the",
     "key precious": "exists",
     "run room.toml --out precious": "not an empty folder",
     "run nan.toml --out new": "1.wav is corrupt",
@@ -69,12 +72,12 @@ def contents(folder: Path) -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
-@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize("command", RUNNABLE)
 def test_help_has_an_example(command: str, capsys: pytest.CaptureFixture[str]) -> None:
-    if command.startswith("train-") or command == "replay-filter":
+    if command.startswith("train ") or command == "replay filter":
         pytest.importorskip("torch")
     with pytest.raises(SystemExit):
-        main([command, "--help"])
+        main([*command.split(), "--help"])
     assert f"micmesh {command} " in capsys.readouterr().out.partition("\n\n")[2]
 
 
@@ -104,6 +107,14 @@ def test_a_command_whose_extra_is_missing_names_it(
     monkeypatch.setitem(sys.modules, "uvloop", None)
     assert main(["door", "--help"]) == 2
     assert capsys.readouterr().err == "micmesh: `door` needs the module uvloop; run `pip install 'micmesh[gateway]'`\n"
+
+
+def test_the_help_lists_twenty_commands_and_old_names_still_work(capsys: pytest.CaptureFixture[str]) -> None:
+    assert sum(map(len, COMMANDS.values())) <= 20
+    for words, shown in [([], "\nserve:\n  node "), (["day-report", "--help"], "usage: micmesh day report")]:
+        with pytest.raises(SystemExit, match="0"):
+            main(words)
+        assert shown in capsys.readouterr().out
 
 
 def test_it_tells_its_version(capsys: pytest.CaptureFixture[str]) -> None:

@@ -3,6 +3,7 @@
 import argparse
 import importlib
 import os
+import re
 import sys
 from collections.abc import Sequence
 
@@ -10,35 +11,42 @@ from micmesh import __version__
 from micmesh.common import InputError
 from micmesh.orphans import PARENT_PID, die_with_parent
 
-# A command's module is imported only when it is asked for, so that a node never loads the room simulator.
 COMMANDS = {
-    "demo": "one simulated room, a live page, then a report",
-    "run": "run a scenario, as real processes or on virtual time",
-    "merge": "join the folders that several machines left of one run",
-    "check": "hold a run against the promises and measure it",
-    "day": "run and check a whole day of drawn rooms on virtual time, and compare with other methods",
-    "day-report": "join, tabulate and compare what `day` measured",
-    "train-speaker": "train the speaker embedding again",
-    "train-tracker": "train the talker tracker's nets again on simulated rooms",
-    "replay-tracker": "score the talker tracker alone, on sketches that are recorded once",
-    "train-filter": "train the network of the filter and the guard again, on simulated rooms",
-    "replay-filter": "score the filter and the guard alone, in rooms that are recorded once",
-    "explore": "play random schedules of faults on virtual time, and check the promises",
-    "captions": "live text for each talker, and WebVTT",
-    "separate": "turn your own recordings, one file a device, into one file a talker",
-    "key": "make a key for a gateway or a node",
-    "host": "run a whole room on this machine, with its microphones",
-    "node": "run one microphone node, on a sound card or piped PCM",
-    "gateway": "run a room's gateway",
-    "archive-server": "run one of the archive's three servers",
-    "door": "run the reverse proxy: a venue's rooms and pages at one address",
-    "token": "make a signed, expiring token for a role and a room",
-    "meeting": "open, mute, close, find, export and erase meetings",
-    "archive": "list, export, verify and delete what has been saved",
-    "listen": "write one talker's stream to standard output as PCM",
-    "rtp": "send a room to a mixing desk as RTP, with an SDP file",
-    "outputs": "encode a room's Ogg/Opus and WebRTC outputs, for the proxy",
+    "use": {
+        "demo": "one simulated room, a live page, then a report",
+        "host": "run a whole room on this machine, with its microphones",
+        "separate": "turn your own recordings, one file a device, into one file a talker",
+        "meeting": "open, mute, close, find, export and erase meetings",
+        "captions": "live text for each talker, and WebVTT",
+        "listen": "write one talker's stream to standard output as PCM",
+        "rtp": "send a room to a mixing desk as RTP, with an SDP file",
+        "archive": "list, export, verify and delete what has been saved",
+    },
+    "serve": {
+        "node": "run one microphone node, on a sound card or piped PCM",
+        "gateway": "run a room's gateway",
+        "archive-server": "run one of the archive's three servers",
+        "door": "run the reverse proxy: a venue's rooms and pages at one address",
+        "token": "make or revoke a token for a role and a room",
+    },
+    "lab": {
+        "run": "run a scenario, as real processes or on virtual time",
+        "merge": "join the folders that several machines left of one run",
+        "check": "hold a run against the promises and measure it",
+        "day": "run and check a day of drawn rooms, also with other methods; `day report` joins days",
+        "explore": "play random schedules of faults on virtual time, and check the promises",
+        "replay": "score the `filter` or the `tracker` alone, in rooms that are recorded once",
+        "train": "train the `filter`, the `tracker` or the `speaker` embedding again",
+    },
 }
+# `train filter` is the module train_filter, and also answers to its old name, `train-filter`.
+SECOND_WORDS = {"day": ("report",), "replay": ("filter", "tracker"), "train": ("filter", "tracker", "speaker")}
+_UNLISTED = ("key", "outputs")  # the second is only for the proxy to run
+RUNNABLE = [
+    *(name for group in COMMANDS.values() for name in group if name not in ("replay", "train")),
+    *(f"{first} {second}" for first, seconds in SECOND_WORDS.items() for second in seconds),
+    *_UNLISTED,
+]
 # The extra that brings each command's libraries. A command that is not listed needs the lab.
 _EXTRAS = dict.fromkeys(
     ("gateway", "door", "host", "archive", "archive-server", "listen", "meeting", "token", "rtp"), "gateway"
@@ -46,12 +54,11 @@ _EXTRAS = dict.fromkeys(
     "captions": "captions",
     "outputs": "outputs",
     "separate": "files",
-    "train-filter": "train",
-    "replay-filter": "train",
-    "train-speaker": "train",
-    "train-tracker": "train",
+    "train": "train",
+    "replay filter": "train",
 }
 _MODULE_EXTRAS = {"onnxruntime": "captions"}
+_AS_WRITTEN = argparse.RawDescriptionHelpFormatter
 
 
 def main(argv: Sequence[str] | None = None) -> int:
@@ -59,15 +66,19 @@ def main(argv: Sequence[str] | None = None) -> int:
         die_with_parent(int(parent_pid))
     words = list(sys.argv[1:] if argv is None else argv)
     try:
-        arguments = _parser(words[:1]).parse_args(words or ["--help"])
-        return int(arguments.run(arguments))
+        name, words = _command_in(words)
+        # Only the chosen command's module is imported, so that a node never loads the room simulator.
+        module = importlib.import_module(f"micmesh.commands.{re.sub('[ -]', '_', name)}")
+        parser = argparse.ArgumentParser(f"micmesh {name}", description=module.__doc__, formatter_class=_AS_WRITTEN)
+        module.add_arguments(parser)
+        return int(module.run(parser.parse_args(words)))
     except InputError as error:
         problem = str(error)
     except ModuleNotFoundError as error:
         if (error.name or "micmesh").startswith("micmesh"):
             raise
-        extra = _MODULE_EXTRAS.get(str(error.name)) or _EXTRAS.get(words[0], "lab")
-        problem = f"`{words[0]}` needs the module {error.name}; run `pip install 'micmesh[{extra}]'`"
+        extra = _MODULE_EXTRAS.get(str(error.name)) or _EXTRAS.get(name) or _EXTRAS.get(name.split()[0], "lab")
+        problem = f"`{name}` needs the module {error.name}; run `pip install 'micmesh[{extra}]'`"
     except OSError as error:
         if error.filename is None:
             raise
@@ -78,19 +89,27 @@ def main(argv: Sequence[str] | None = None) -> int:
     return 2
 
 
-def _parser(chosen: Sequence[str]) -> argparse.ArgumentParser:
+def _command_in(words: list[str]) -> tuple[str, list[str]]:
+    """Its name, and the words that follow. Without a command, it prints the help or the version and exits."""
+    for name in sorted(RUNNABLE, key=len, reverse=True):
+        for spelling in (name.split(), [name.replace(" ", "-")]):
+            if words[: len(spelling)] == spelling:
+                return name, words[len(spelling) :]
+    listing = "\n\n".join(
+        "\n".join([f"{heading}:", *(f"  {name:16}{summary}" for name, summary in group.items())])
+        for heading, group in COMMANDS.items()
+    )
     parser = argparse.ArgumentParser(
-        prog="micmesh",
-        description="One clean live audio stream per talker.",
-        epilog="Start with `micmesh demo`. `micmesh COMMAND --help` has examples.",
+        "micmesh",
+        "micmesh COMMAND ...",
+        f"One clean live audio stream per talker.\n\n{listing}",
+        "Start with `micmesh demo`. `micmesh COMMAND --help` has examples.",
+        formatter_class=_AS_WRITTEN,
     )
     parser.add_argument("--version", action="version", version=f"micmesh {__version__}")
-    commands = parser.add_subparsers(metavar="COMMAND", required=True)
-    for name, summary in COMMANDS.items():
-        command = commands.add_parser(name, help=summary, formatter_class=argparse.RawDescriptionHelpFormatter)
-        if name in chosen:
-            module = importlib.import_module(f"micmesh.commands.{name.replace('-', '_')}")
-            command.description = module.__doc__
-            command.set_defaults(run=module.run)
-            module.add_arguments(command)
-    return parser
+    parser.parse_known_args(words[:1] or ["--help"])
+    if words[0] in SECOND_WORDS:
+        raise InputError(f"say what to {words[0]}: {' or '.join(SECOND_WORDS[words[0]])}")
+    if words[0] == "bench":
+        raise InputError("`bench` is now `micmesh day --method all`")
+    raise InputError(f"there is no command {words[0]!r}; `micmesh --help` lists them")

@@ -6,7 +6,7 @@ Prints a table by kind of event, and writes DIR/day.html. Run the same command a
     micmesh day --first-seed 1000 --out days/real --real --rooms 20 --no-words --against days/before
     micmesh day --first-seed 1000 --out days/desk --real --kinds panel --set pa=roving --set desk_feed=true
     micmesh day --first-seed 1000 --out days/real --real --rooms 20 --method all      (adds the peers to that day)
-    micmesh day --first-seed 1000 --out days/part-0 --share 0/4      (`micmesh day-report` joins the four parts)
+    micmesh day --first-seed 1000 --out days/part-0 --share 0/4      (`micmesh day report` joins the four parts)
 """
 
 import argparse

@@ -1,8 +1,8 @@
 """Prints the table of a day that `micmesh day` ran, and writes DIR/day.html. It runs no room.
 
-micmesh day-report days/after --against days/before
-micmesh day-report days/whole --join days/part-*
-micmesh day-report days/after --figures leak_db,switches_per_min
+micmesh day report days/after --against days/before
+micmesh day report days/whole --join days/part-*
+micmesh day report days/after --figures leak_db,switches_per_min
 """
 
 import argparse

@@ -3,8 +3,8 @@
 Each scenario's first room is rendered and tracked once, and kept in FOLDER. Every room in FOLDER is then replayed, with
 a row for each caution. There is no radio, so nothing is late.
 
-    micmesh replay-filter FOLDER --record scenarios/lively.toml day/*.toml --speech LibriSpeech
-    micmesh replay-filter FOLDER --weights new.npz --cautions 0 0.3 1 --senders 16
+    micmesh replay filter FOLDER --record scenarios/lively.toml day/*.toml --speech LibriSpeech
+    micmesh replay filter FOLDER --weights new.npz --cautions 0 0.3 1 --senders 16
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Trains the network of the Wiener filter and the guard: builds the training rooms, learns in them, writes the weights.
 
-    micmesh train-filter --speech voices --noises noises --examples /big/disk --out src/micmesh/dsp/mwf/weights.npz
+    micmesh train filter --speech voices --noises noises --examples /big/disk --out src/micmesh/dsp/mwf/weights.npz
 
 On several machines, start the same command on each with its own --machine. Machine 0 writes the weights.
 A step's batch grows with the number of workers, which the weights record. A room takes about 0.2 GB of disk.

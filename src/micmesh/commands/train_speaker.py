@@ -3,7 +3,7 @@
 The gateway loads dsp/speaker/weights.npz.
 
     pip install --no-deps --target teacher senko==0.2.2
-    micmesh train-speaker --speech VOICES --noises NOISES --teacher teacher --work work --out weights.npz
+    micmesh train speaker --speech VOICES --noises NOISES --teacher teacher --work work --out weights.npz
 """
 
 import argparse

@@ -3,8 +3,8 @@
 Each seed is a room, and takes about a minute of one core. Its examples are kept in FOLDER, so machines can share the
 seeds between them. Fitting takes some ten minutes on eight cores.
 
-    micmesh train-tracker FOLDER --seeds 30000 32000 --speech voices --noises noises --responses otala.npy
-    micmesh train-tracker FOLDER --fit
+    micmesh train tracker FOLDER --seeds 30000 32000 --speech voices --noises noises --responses otala.npy
+    micmesh train tracker FOLDER --fit
 """
 
 import argparse

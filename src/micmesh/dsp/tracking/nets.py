@@ -1,6 +1,6 @@
 """The tracker's two nets. Both treat the nodes as a set (Deep Sets, Zaheer et al. 2017), so any room fits them.
 
-They use only operators that numpy and PyTorch share: `micmesh train-tracker` runs these same functions on tensors.
+They use only operators that numpy and PyTorch share: `micmesh train tracker` runs these same functions on tensors.
 Leading axes are a batch.
 """
 

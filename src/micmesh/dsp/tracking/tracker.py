@@ -28,7 +28,7 @@ _TENTATIVE_S = 4.0  # how long a track that is not confirmed is kept unheard
 
 
 class Thresholds(NamedTuple):
-    """`micmesh replay-tracker --set` shows what each one does."""
+    """`micmesh replay tracker --set` shows what each one does."""
 
     detection: float = 0.0  # the log odds of speech below which a detection is dropped
     birth: float = 1.0  # and below which it starts no track
