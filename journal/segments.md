@@ -63,7 +63,8 @@ It found no loss at any stage, but it did find these:
 | 1 of 12,000 | That search brought newer frames, and with them a new hole that nobody searched. | It brings only frames of the hole. |
 | 1 of 12,000 | A summary named a frame that only one server had taken, so its absence looked like damage. | Lone copies do not count. |
 
-ADVERSARY_RESULT
+After those, none of 40,000 fresh runs failed. `tests/archive/storm.py` holds three real servers to the same rules, while
+they are killed, frozen, rolled back and wiped.
 
 ## Wrong guesses
 - *A client can go live first, and get the earlier gateway's events when the archive is back.* Only until it leaves again:

@@ -209,6 +209,10 @@ class NatsReplica:
 
     async def _call(self, work: Callable[[JetStreamContext], Awaitable[T]], boot: str | None = None) -> T | None:
         """With a boot, it does nothing if the server has restarted since."""
+        # nats-py can swallow a cancellation that meets a reply, and the caller's task would then never end.
+        return await asyncio.shield(self._attempt(work, boot))
+
+    async def _attempt(self, work: Callable[[JetStreamContext], Awaitable[T]], boot: str | None) -> T | None:
         client = self._client
         if client is None or not client.is_connected or boot not in (None, self._boot):
             return None
@@ -226,11 +230,11 @@ class NatsReplica:
     async def _connect(self) -> None:
         client = Client()
         try:
-            connecting = client.connect(
-                self.name, **self._login, allow_reconnect=False, max_reconnect_attempts=1,
-                reconnect_time_wait=0, error_cb=_ignore,
-            )  # fmt: skip
-            await asyncio.wait_for(connecting, TIMEOUT_S)
+            async with asyncio.timeout(TIMEOUT_S):
+                await client.connect(
+                    self.name, **self._login, allow_reconnect=False, max_reconnect_attempts=1,
+                    reconnect_time_wait=0, error_cb=_ignore,
+                )  # fmt: skip
             if self._has_room:
                 await self._refuse_a_log(client.jetstream(timeout=TIMEOUT_S))
             self._client, self._boot = client, client._server_info["server_id"]  # nats-py has no public way to it

@@ -112,7 +112,7 @@ class _Host:
     async def _send_requests_to_the_archive(self) -> None:
         while True:
             answer = await self._archive.writer.exchange(await self._requests.get())
-            if answer.known:
+            if answer.stored and answer.known:
                 self._recent.learn(answer.known)
             self._core.answered(answer)
             self._step()

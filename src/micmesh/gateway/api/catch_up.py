@@ -1,7 +1,7 @@
 """Keeps `late` true for a client that reads history first.
 
 The buffers between a gateway and a client hold hundreds of frames, so a frame that leaves on time could wait behind
-them. Before the first such frame the gateway therefore sends a ping, which a client answers once it has read that far.
+them. After each burst of late frames the gateway therefore sends a ping, which a client answers once it has read that far.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ class CatchUp:
     def __init__(self, socket: web.WebSocketResponse) -> None:
         self._socket = socket
         self._unread = 0  # late frames since the last pong
-        self._is_over = False
+        self._is_deaf = False  # it does not answer pings
         self._pong = asyncio.Event()
 
     def on_pong(self, payload: bytes) -> None:
@@ -29,17 +29,17 @@ class CatchUp:
 
     async def before(self, sent: Event) -> bool:
         """Takes an event as it would leave now. Returns whether it has waited, so that `late` must be judged again."""
-        if self._is_over or not isinstance(sent, Frame):
+        if self._is_deaf or not isinstance(sent, Frame):
             return False
         if sent.late:
             self._unread += 1
             return False
         if self._unread < _FEW_FRAMES:
-            self._is_over = True
+            self._unread = max(self._unread - 1, 0)  # late frames that come singly never add up to a burst
             return False
         self._pong.clear()
         await self._socket.ping(_PING)
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._pong.wait(), _PONG_WITHIN_S)
-        self._unread, self._is_over = 0, not self._pong.is_set()  # a client that does not answer is not asked again
+        self._unread, self._is_deaf = 0, not self._pong.is_set()  # a client that does not answer is not asked again
         return True
