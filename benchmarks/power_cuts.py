@@ -1,14 +1,15 @@
 """After each declared cut of a machine's power: how soon frames were on time again, and how long `saved` took.
 
 Run power_cuts.toml on four machines, with `--rooms-on 0 --gateways-on 1,2 --archive-on 1,2,3` and `--disks` on storage
-that loses unsynced writes. Cut the power of machines 1 to 3 in turn, and let each rejoin (docs/machines.md). Declare the
-cuts to `micmesh merge`. `micmesh check` then judges the promises, and this gives the times:
+that loses unsynced writes. Cut the power of machines 1 to 3 in turn, and let each rejoin (docs/machines.md). Declare
+the cuts to `micmesh merge`. `micmesh check` then judges the promises, and this gives the times:
 
     python benchmarks/power_cuts.py RUN
 """
 
 import json
 import sys
+from itertools import pairwise
 from pathlib import Path
 
 _ON_TIME_S = 0.25
@@ -31,9 +32,7 @@ def main(run: Path) -> None:
             )
             # A takeover is over with the first frame that is on time after the longest time without one.
             on_time = sorted(it["received_at"] for it in near if it["received_at"] - it["captured_at"] <= _ON_TIME_S)
-            longest_s, again_at = max(
-                (later - earlier, later) for earlier, later in zip(on_time, on_time[1:], strict=False)
-            )
+            longest_s, again_at = max((later - earlier, later) for earlier, later in pairwise(on_time))
             waits = [
                 saved_at[key] - it["received_at"] for it in near if (key := (room, it["stream"], it["seq"])) in saved_at
             ]

@@ -1,7 +1,7 @@
 """Keeps `late` true for a client that reads history first.
 
 The buffers between a gateway and a client hold hundreds of frames, so a frame that leaves on time could wait behind
-them. After each burst of late frames the gateway therefore sends a ping, which a client answers once it has read that far.
+them. After each burst of late frames the gateway sends a ping, which a client answers once it has read that far.
 """
 
 import asyncio

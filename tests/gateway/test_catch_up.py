@@ -1,0 +1,31 @@
+"""A frame that is on time does not leave behind a burst of late ones until the client has read those."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+from msgspec.structs import replace
+
+from micmesh.events import Frame
+from micmesh.gateway.api.catch_up import CatchUp
+
+ON_TIME = Frame("aspen", "1", 0, 1, (1,), (), 1, False, False, 1024, "", 0, 0)
+LATE = replace(ON_TIME, late=True)
+
+
+def waits(frames: list[Frame]) -> list[int]:
+    """The places of the frames that waited for the client."""
+
+    async def story() -> list[int]:
+        catch_up = CatchUp(socket := AsyncMock())
+        socket.ping.side_effect = catch_up.on_pong
+        return [place for place, frame in enumerate(frames) if await catch_up.before(frame)]
+
+    return asyncio.run(story())
+
+
+def test_the_gateway_waits_after_every_burst_and_not_only_the_first() -> None:
+    assert waits(([LATE] * 40 + [ON_TIME] * 10) * 3) == [40, 90, 140]
+
+
+def test_late_frames_that_come_singly_cause_no_wait() -> None:
+    assert waits([LATE, ON_TIME, ON_TIME] * 100) == []
