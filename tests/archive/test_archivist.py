@@ -119,7 +119,7 @@ def test_an_export_joins_the_streams_of_one_talker_under_one_name(run: Path) -> 
     names = meeting_file(run, {1: Talker(["1"], "Ada")})
     assert archive("export", run, "aspen", "--out", run / "out", "--meeting", names) == 0
     assert json.loads((run / "out/export.json").read_text())["speakers"] == {"1": "Ada", "2": "Ada"}
-    assert np.array_equal(*(soundfile.read(run / f"out/{name}.flac")[0] for name in ("talker-1", "mixdown")))
+    assert np.array_equal(*(soundfile.read(run / f"out/{name}.flac")[0] for name in ("talker-Ada", "mixdown")))
 
 
 def test_an_export_says_exactly_what_it_cut_to_follow_drift(run: Path) -> None:

@@ -17,7 +17,7 @@ def speech(**streams: str) -> Speech:
 
 def test_a_talkers_turns_go_with_a_margin_and_the_others_speech_in_them_is_counted() -> None:
     found = speech(ada="..##.....#..", bob="...####.........####")
-    assert found == Speech([(1.5, 4.5), (8.5, 10.5)], {"ada": 3, "bob": 2})
+    assert found == Speech([(1.5, 4.5), (8.5, 10.5)], own_s=3, others_s=2)
 
 
 def test_whatever_is_not_saved_yet_may_be_the_talkers_speech() -> None:

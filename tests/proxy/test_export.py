@@ -71,8 +71,13 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
             "[00:00:04] Bob: 3 seconds <of> sound",
             "[00:00:08] Ada <Byron>: 3 seconds <of> sound\n",
         ]
+        assert "meeting-b0a2d/talker-Ada_Byron_.flac" in before.namelist()
         assert b"\n<v Ada &lt;Byron&gt;>3 seconds &lt;of&gt; sound\n" in before.read("meeting-b0a2d/transcript.vtt")
-        assert [Path(name).stem for name in after.namelist() if name.endswith(".flac")] == ["702", "mixdown"]
+        assert [Path(name).stem for name in after.namelist() if name.endswith(".flac")] == [
+            "702",
+            "mixdown",
+            "talker-Bob",
+        ]
         assert [b'"gated": true' in each.read("meeting-b0a2d/export.json") for each in (before, after)] == [True, False]
         assert not any(b"Ada" in after.read(name) for name in after.namelist())
     assert not (tmp_path / "state/exports").exists()

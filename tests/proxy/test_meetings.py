@@ -49,7 +49,7 @@ class Archive:
     async def speech(self, room: str, span: Span, streams: Sequence[str]) -> Speech:
         """Whoever it is spoke for the meeting's first millisecond."""
         await self.delete(room, ())
-        return Speech([(span.start, span.start + 0.001)], {})
+        return Speech([(span.start, span.start + 0.001)], 0, 0)
 
 
 @pytest.fixture(autouse=True)

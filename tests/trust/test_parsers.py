@@ -3,8 +3,11 @@
 tests/node/test_hostile_radio.py goes on with well-formed lies, and tests/proxy/test_hostile_clients.py with HTTP.
 """
 
+import asyncio
 import base64
+import zlib
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -14,6 +17,9 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh import events
+from micmesh.archive import deletions, nats_replica
+from micmesh.archive.segment import Contents, Segment
+from micmesh.archive.stores import Servers
 from micmesh.common import InputError
 from micmesh.dsp import codec
 from micmesh.protocol import link
@@ -25,6 +31,7 @@ from micmesh.protocol.security.identity import Identity
 from micmesh.protocol.station import Arrival, Send
 from micmesh.proxy import tokens
 from micmesh.proxy.meetings import Meeting, Talker, read_meeting
+from micmesh.tombstones import Tombstone
 from tests.protocol.bare_link import keys_of
 from tests.trust.mutation import CASES, mutations
 from tests.trust.test_enrolment import Lobby, name_of, room_of
@@ -103,3 +110,23 @@ def test_a_damaged_file_is_read_as_far_as_it_is_whole_or_is_refused(tmp_path: Pa
         (tmp_path / "m.json").write_bytes(stored)
         with suppress(InputError):
             read_meeting(tmp_path / "m.json")
+
+
+def test_whatever_a_stolen_gateway_writes_to_its_archive_the_proxy_gets_only_a_refusal() -> None:
+    segment = Segment.of(Contents(((1.0, events.End("aspen", "1", 0)),)), [1.0])
+    ((_, deletion),) = deletions.pack([Tombstone(1, 2)])
+
+    async def read(data: bytes, is_deletion: bool, _: object) -> None:
+        nats_replica._label({nats_replica._LABEL: base64.b64encode(data).decode()})
+        if is_deletion:
+            deletions.Deletions().add(deletions._name(data), data)
+        else:
+            Segment(segment.label, segment.body[:4] + zlib.compress(data)).contents()
+
+    async def story() -> None:
+        for data in mutations([deletion, *map(msgspec.msgpack.encode, (segment.label, segment.contents()))]):
+            for is_deletion in (True, False):
+                with suppress(InputError):
+                    await Servers([], None)._ask("aspen", partial(read, data, is_deletion))
+
+    asyncio.run(story())

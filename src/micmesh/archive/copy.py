@@ -9,6 +9,7 @@ import msgspec
 
 from micmesh.archive.history import Page
 from micmesh.archive.replica import QUORUM_LOG, OtherFormatError
+from micmesh.common import MALFORMED
 from micmesh.events import Event
 
 SUFFIX = ".pages"
@@ -43,7 +44,7 @@ def read_pages(folder: Path, room: str) -> Iterator[Page]:
         while len(header := file.read(_LENGTH.size)) == _LENGTH.size:
             try:
                 yield msgspec.msgpack.decode(zlib.decompress(file.read(_LENGTH.unpack(header)[0])), type=Page)
-            except (zlib.error, msgspec.DecodeError) as error:
+            except (zlib.error, *MALFORMED) as error:
                 raise ValueError(f"a damaged page: {error}") from error
 
 

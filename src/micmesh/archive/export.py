@@ -93,9 +93,8 @@ async def export(
         streams = list(tracks)
         if streams:
             _write_mix(tracks, length, draft / "mixdown.flac")
-            for talker in {talkers.of(stream) for stream in streams}:
-                if len(own := {stream: it for stream, it in tracks.items() if talkers.of(stream) == talker}) > 1:
-                    _write_mix(own, length, draft / f"talker-{talker}.flac")
+            for file, own in _by_talker(streams, names, talkers).items():
+                _write_mix({stream: tracks[stream] for stream in own}, length, draft / f"{file}.flac")
             speakers = {stream: re.sub(r"\s+", "_", talkers.name_of(stream, names)) for stream in streams}
             _write_rttm(room, speakers, draft)
             summary = {
@@ -157,6 +156,15 @@ async def _write_tracks(
         for track in tracks.values():
             track.pad(length)
     return tracks if length else {}, length
+
+
+def _by_talker(streams: list[str], names: Mapping[str, str], talkers: Talkers) -> dict[str, list[str]]:
+    """By the stem of its file, the streams of each talker who has a name, or more than one stream."""
+    files = defaultdict[str, list[str]](list)
+    for stream in streams:
+        name = re.sub(r"[^\w-]+", "_", talkers.name_of(stream, names).removeprefix("Talker "))
+        files[f"talker-{name.encode()[:200].decode(errors='ignore')}"].append(stream)
+    return {file: own for file, own in files.items() if len(own) > 1 or own[0] in names}
 
 
 def _write_mix(tracks: Mapping[str, _Track], length: int, path: Path) -> None:

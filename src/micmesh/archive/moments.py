@@ -37,12 +37,17 @@ class Moments:
 
 class Speech(Struct):
     moments: list[Moment]
-    speech_s: dict[str, float]  # by stream: for how long its talker speaks within them
+    own_s: float  # for how long the talker speaks within them
+    others_s: float  # and everyone else, added up
 
 
 class SpeechFinder:
     def __init__(self) -> None:
         self._frames = defaultdict[str, list[tuple[int, float, float, float]]](list)  # seq, start, stop and `active`
+
+    @property
+    def streams(self) -> list[str]:
+        return list(self._frames)
 
     def receive(self, frame: Frame) -> None:
         stop = frame.captured_at + frame.samples / RATE_HZ
@@ -61,4 +66,5 @@ class SpeechFinder:
             stream: sum(it[2] - it[1] for it in frames if it[3] >= _SPEAKS and moments.overlap(it[1], it[2]))
             for stream, frames in self._frames.items()
         }
-        return Speech(moments.spans, speech_s)
+        own_s = sum(seconds for stream, seconds in speech_s.items() if stream in streams)
+        return Speech(moments.spans, round(own_s, 1), round(sum(speech_s.values()) - own_s, 1))

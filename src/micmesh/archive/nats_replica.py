@@ -23,6 +23,7 @@ from nats.js.errors import APIError, NoStreamResponseError, NotFoundError
 from micmesh.archive.replica import FORMAT, QUORUM_LOG, Handle, OtherFormatError, State, View
 from micmesh.archive.segment import PAGES_A_DAY, Label, Segment
 from micmesh.archive.servers import login
+from micmesh.common import MALFORMED
 
 T = TypeVar("T")
 
@@ -263,7 +264,7 @@ class NatsReplica:
             return State(), 0
         try:
             return msgspec.msgpack.decode(message.data or b"", type=State), int(message.seq or 0)
-        except msgspec.DecodeError:
+        except MALFORMED:
             return State(), int(message.seq or 0)
 
     async def _configure(self, jetstream: JetStreamContext, state: State) -> None:
@@ -300,7 +301,7 @@ class NatsReplica:
 def _label(headers: Mapping[str, str]) -> Label | None:
     try:
         return msgspec.msgpack.decode(base64.b64decode(headers.get(_LABEL, "")), type=Label)
-    except (ValueError, msgspec.DecodeError):
+    except MALFORMED:
         return None
 
 

@@ -128,6 +128,7 @@ class Scrubber:
 
 @dataclass(slots=True)
 class Findings:
+    servers: int = 0  # that answered throughout
     segments: int = 0
     flawed: Counter[str] = field(default_factory=Counter)  # by server, copies that were absent, stale or damaged
 
@@ -135,7 +136,8 @@ class Findings:
 async def scrub(union: Union, *, repair: bool) -> Findings:
     """Reads every copy of every segment. Raises ArchiveUnreachableError."""
     await union.look()
-    findings, boots = Findings(), {server: view.boot for server, view in union.views.items()}
+    boots = {server: view.boot for server, view in union.views.items()}
+    findings = Findings(len(boots))
     async for page in union.pages(0, LAST_PAGE):
         await union.look_if_due()
         diagnosis = await (mend if repair else diagnose)(union, page, deep=True)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+import zlib
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from contextlib import aclosing
@@ -20,7 +21,7 @@ from micmesh.archive.nats_replica import rooms_of
 from micmesh.archive.replica import OtherFormatError, Retention, Rules
 from micmesh.archive.summary import Summary
 from micmesh.archive.union import ArchiveUnreachableError, Union
-from micmesh.common import InputError
+from micmesh.common import MALFORMED, InputError
 from micmesh.tombstones import Tombstone
 
 T = TypeVar("T")
@@ -130,6 +131,8 @@ class Servers:
                     return await request(archive)
                 except ArchiveUnreachableError as error:
                     await self._bear(archive, error, failures := failures + 1)
+                except (zlib.error, *MALFORMED) as error:  # a stolen gateway can write anything to its own room
+                    raise InputError(f"the archive of {room} holds something that is malformed ({error})") from None
 
     async def _bear(self, archive: RoomArchive, error: ArchiveUnreachableError, failures: int) -> None:
         if other := next((replica.problem for replica in archive.replicas if replica.has_other_format), None):

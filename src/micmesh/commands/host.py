@@ -138,12 +138,10 @@ class _Host:
 
     async def _copy_among(self, servers: Sequence[str]) -> None:
         """Raises InputError unless each of them then has every saved frame."""
-        archive = Servers(urls := _urls(servers), self._archive_token)
         for repair in (True, False):
-            findings = await archive.scrub(self._room, repair=repair)
-            await asyncio.gather(*(Servers([url], self._archive_token).rooms() for url in urls))
-        if findings.flawed.total():
-            raise InputError("a server still lacks something")
+            findings = await Servers(_urls(servers), self._archive_token).scrub(self._room, repair=repair)
+        if findings.servers < len(servers) or findings.flawed.total():
+            raise InputError("a server is away, or still lacks something")
 
     def _archive_server(self, index: int, servers: Sequence[str]) -> _Work:
         words = ["archive-server", index, "--servers", ",".join(servers), "--rooms", self._room, "--disk", self._disk]

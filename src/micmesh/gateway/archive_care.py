@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager
+from collections.abc import Iterator
+from contextlib import AbstractAsyncContextManager
 
+from micmesh import vital
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.scrub import REST_S, Scrubber
 from micmesh.web.alarms import Alarm, Alarms
@@ -15,13 +16,8 @@ _ROT_SHOWN_S = 600.0
 _log = logging.getLogger(__name__)
 
 
-@asynccontextmanager
-async def caring(archive: RoomArchive, alarms: Alarms) -> AsyncIterator[None]:
-    task = asyncio.create_task(_care(archive, alarms))
-    try:
-        yield
-    finally:
-        task.cancel()
+def caring(archive: RoomArchive, alarms: Alarms) -> AbstractAsyncContextManager[None]:
+    return vital.alongside(_care(archive, alarms))
 
 
 async def _care(archive: RoomArchive, alarms: Alarms) -> None:

@@ -18,7 +18,7 @@ from micmesh.archive import spans
 from micmesh.archive.moments import Speech, SpeechFinder
 from micmesh.archive.stores import Servers
 from micmesh.common import MALFORMED, RATE_HZ, InputError, to_pcm16
-from micmesh.events import Frame
+from micmesh.events import Frame, plan_id_of
 from micmesh.proxy.caption_board import Caption
 from micmesh.proxy.programs import child
 
@@ -79,11 +79,19 @@ class ArchiveReader:
             raise InputError(f"cannot start a process ({error})") from None
 
 
+def _servers(job: _Job) -> Servers:
+    return Servers(job.urls, os.environ.get(_TOKEN))
+
+
 async def _find_speech(job: _Job, frames: AsyncIterator[Frame]) -> None:
     finder = SpeechFinder()
     async for frame in frames:
         finder.receive(frame)
-    sys.stdout.buffer.write(msgspec.json.encode(finder.speech_of(job.streams, job.span.start, job.span.stop)))
+    # The archive may have streams of theirs that the proxy never heard of, as from a gateway that was cut off.
+    talkers = await spans.talkers_of(_servers(job), job.room, job.span)
+    known = {plan_id_of(it) for stream in job.streams for it in (stream, talkers.of(stream))}
+    theirs = [it for it in finder.streams if known & {plan_id_of(it), plan_id_of(talkers.of(it))}]
+    sys.stdout.buffer.write(msgspec.json.encode(finder.speech_of(theirs, job.span.start, job.span.stop)))
 
 
 async def _transcribe(job: _Job, frames: AsyncIterator[Frame]) -> None:
@@ -114,7 +122,7 @@ async def _cut_clip(job: _Job, frames: AsyncIterator[Frame]) -> None:
 
 
 def _main(job: _Job) -> None:
-    saved = spans.frames_of(Servers(job.urls, os.environ.get(_TOKEN)), job.room, job.span)
+    saved = spans.frames_of(_servers(job), job.room, job.span)
     work = {"speech": _find_speech, "transcript": _transcribe, "clip": _cut_clip}[job.kind]
     try:
         asyncio.run(work(job, (frame async for frame, _ in saved)))

@@ -118,11 +118,4 @@ class ArchivistApi:
                 speech = await self._reader.speech(meeting.room, meeting.span, talker.streams)
         except InputError as error:
             raise RefusalError(503, str(error)) from None
-        own_s = sum(seconds for stream, seconds in speech.speech_s.items() if stream in talker.streams)
-        return json_response(
-            {
-                "own_s": round(own_s, 1),
-                "others_s": round(sum(speech.speech_s.values()) - own_s, 1),
-                "moments": speech.moments,
-            }
-        )
+        return json_response(speech)

@@ -38,7 +38,7 @@ class Redaction:
         if meeting:
             for it in tombstones:
                 if it.stop > meeting.opened_at:
-                    spans[None if it.stream is None else str(it.stream)].append((it.start, it.stop))
+                    spans[it.stream].append((it.start, it.stop))
             for stream, erased_at in meeting.erased_streams.items():
                 spans[stream].append((0, erased_at))
         self._moments = {stream: Moments(its) for stream, its in spans.items()}
