@@ -22,8 +22,10 @@ def check_takeovers(record: Record, talkers: Mapping[str, int]) -> Iterator[Brea
     streams, chains = record.live[0].streams(), _chains(record.takeovers.items())
     spent = defaultdict[frozenset[str], list[Json]](list)
     for later, earlier in record.takeovers.items():
-        links = (link for reading in record.live for link in reading.of("same_talker") if link.get("takeover"))
-        told_at = min(link["received_at"] for link in links if link["stream"] == later)
+        links = [
+            it for each in record.live for it in each.of("same_talker") if it["stream"] == later and it.get("takeover")
+        ]
+        told_at = min(link["received_at"] for link in links)
         last_at = max((frame.emitted_at for frame in streams[earlier]), default=-math.inf)
         unspent = (fault for fault in record.faults if hits_gateway(fault) and fault not in spent[chains[later]])
         causes = [fault for fault in unspent if fault["at"] <= told_at and last_at < until(fault) + _NOTICED_S]
@@ -37,6 +39,9 @@ def check_takeovers(record: Record, talkers: Mapping[str, int]) -> Iterator[Brea
             yield Breach("order_takeover", f"{name}, which then got an end")
         if talkers.keys() >= {later, earlier} and talkers[later] != talkers[earlier]:
             yield Breach("order_takeover", f"{name}, and carries another talker")
+        repeated = [frame for frame in streams[earlier] if frame.seq == links[0].get("from_seq")]
+        if repeated and streams[later] and abs(repeated[0].captured_at - streams[later][0].captured_at) > _SEAM_S:
+            yield Breach("order_takeover", f"{name}, and does not begin at the moment of {repeated[0]}")
         if streams[earlier] and streams[later] and streams[later][0].epoch < streams[earlier][-1].epoch:
             yield Breach("labels_epoch_down", name)
 

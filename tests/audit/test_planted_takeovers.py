@@ -72,6 +72,12 @@ def told(record: Record, event: Json) -> Record:
     return record
 
 
+def from_seq(seq: int) -> Record:
+    record = taken_over()
+    record.live[0].events[-1]["from_seq"] = seq
+    return record
+
+
 def linked_early() -> Record:
     record = taken_over(faults=(fault(1.0, "pause", "gateway"),))
     record.live[0].events[-1]["received_at"] = 1.1
@@ -86,6 +92,8 @@ CASES: dict[str, tuple[Callable[[], Record], set[str]]] = {
     "a lower epoch": (lambda: taken_over(epoch=4), {"labels_epoch_down"}),
     "no fault of the gateway": (lambda: taken_over(faults=(WIPE,)), {"order_takeover"}),
     "a fault that is long over": (lambda: taken_over(faults=(fault(-9, "kill", "gateway"),)), {"order_takeover"}),
+    "a true from_seq": (lambda: from_seq(SEAM - 2), set()),
+    "a from_seq that is one frame out": (lambda: from_seq(SEAM - 1), {"order_takeover"}),
     "an earlier stream that goes on": (linked_early, {"order_takeover"}),
     "an end after the takeover": (
         lambda: told(taken_over(), {"type": "end", "stream": "7", "seq": SEAM - 1, "received_at": 9}),

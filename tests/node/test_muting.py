@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 from typing import Any
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
@@ -16,6 +16,7 @@ from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.stamps import listening_stamp
 from micmesh.lab.emulation.equipment import SoundCard
 from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import Fault, parse
 from micmesh.lab.scene import Scene
@@ -24,9 +25,10 @@ from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.listening import LEASE_S, ListeningGate
 from micmesh.node.node import Node
+from micmesh.node.sender import spool
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Listening, ListeningReply, ListeningState
+from micmesh.protocol.messages import Listening, ListeningReply, ListeningState, Signal
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Append, Capture, Effect, Note, Send
 from tests.gateway.stories import fault_at, frames_of, trial
@@ -135,6 +137,23 @@ def test_a_node_that_misses_the_whole_mute_is_named_and_none_of_its_sound_is_pub
     room = played(scene, None, deafen)
     assert unmuted == [room.frames(0, MUTED_S)[-1].reference]
     assert not room.frames(MUTED_S - 0.064, UNMUTED_S) and room.frames(UNMUTED_S, 99)
+
+
+def test_sound_from_before_a_mute_reaches_the_nodes_is_neither_taken_by_the_gateway_nor_left_in_a_spool() -> None:
+    with patch.object(spool, "_BEHIND_SLOTS", 20), StubbedRoom(nodes=3, talkers=1) as room:
+        began, taken = room.now, list[Heard]()
+        room.gateway.listening.set(ListeningState(1, "m", began, None), began)
+        room.run(1)
+        room.gateway.observers.append(taken.append)
+        room.strike(do="partition", target="gateway", one_way=True, for_s=4)
+        room.run(1)
+        muted_slot = max(it.message.slot for it in taken if isinstance(it.message, Signal)) + 4
+        room.gateway.listening.set(ListeningState(2, "m", began, room.now), room.now)
+        room.run(2.9)
+        assert all(it.message.slot < muted_slot for it in taken if isinstance(it.message, Signal))
+        assert room.node(0)._spool.get(muted_slot + 10)
+        room.run(3)
+        assert not any(room.node(node)._spool.get(muted_slot + later) for node in range(3) for later in range(60))
 
 
 def test_every_node_confirms_a_mute_within_a_second_and_none_does_to_a_gateway_that_is_cut_off(scene: Scene) -> None:
