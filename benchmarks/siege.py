@@ -2,8 +2,9 @@
 
 It starts a venue with the public commands, in a network namespace of its own, so it needs root. Spells of calm and of
 siege alternate, while one client times every frame through the proxy. In a siege there are 1,100 readers, an attendee
-who floods both ports, and the attacks on the lobby, all from the operator's own address. The attackers get the last
-two cores and the venue the rest. At the end, under siege, it mutes the room again and again, and revokes a node.
+who floods both ports, and the attacks on the lobby, all from the operator's own address. At the end, under siege,
+it mutes the room again and again, and revokes a node. It wants eight cores: as in a venue, the nodes, the servers and
+the attackers share none.
 """
 
 import argparse
@@ -51,7 +52,8 @@ UPGRADE = (
     + "A" * 22
     + "==\r\n"
 )
-CORES = sorted(os.sched_getaffinity(0))
+_CORES = sorted(os.sched_getaffinity(0))
+FOR_NODES, FOR_SERVERS, FOR_ATTACKERS = _CORES[:-4], _CORES[-4:-1], _CORES[-1:]
 served, attempts = multiprocessing.Value("i"), multiprocessing.Value("i")  # readers who got a caption; floods' requests
 
 
@@ -170,6 +172,7 @@ def start_the_venue(stack: ExitStack, folder: Path) -> list[int]:
         secrets = {"MICMESH_TOKEN": secret, "MICMESH_ARCHIVE_TOKEN": SECRET}
         command, log = [sys.executable, "-m", "micmesh", *map(str, words)], subprocess.DEVNULL
         process = subprocess.Popen(command, 0, stdin=subprocess.PIPE, stderr=log, env=os.environ | secrets)
+        os.sched_setaffinity(process.pid, FOR_NODES if words[0] == "node" else FOR_SERVERS)
         stack.callback(stack.enter_context(process).kill)
         return process.stdin.fileno() if process.stdin else -1
 
@@ -197,7 +200,7 @@ def main(speech: Path | None, spells: int, spell_s: float, apart: bool) -> None:
     if reason := hosts.why_no_namespaces():
         sys.exit(reason)
     file_limit()
-    os.sched_setaffinity(0, CORES[:-2])
+    os.sched_setaffinity(0, FOR_SERVERS)
     with ExitStack() as stack:
         folder = Path(stack.enter_context(TemporaryDirectory()))
         owner = Client(URL_OF_PROXY, tokens.issue(SECRET, "operator", "operate", "aspen", 86_400))
@@ -208,7 +211,7 @@ def main(speech: Path | None, spells: int, spell_s: float, apart: bool) -> None:
             with playing(scenario, scene, pipes):
                 time.sleep(1e6)
 
-        stack.enter_context(running(play, cores=CORES[:-2]))
+        stack.enter_context(running(play, cores=FOR_NODES))
         feed = asyncio.run(open_the_meeting(owner))
         parts: dict[str, list[Callable[[], None]]] = {
             "attendees": [partial(read, feed), partial(flood, feed, 8710)],
@@ -216,16 +219,16 @@ def main(speech: Path | None, spells: int, spell_s: float, apart: bool) -> None:
             "lobby": [partial(attack_the_lobby, folder / "aspen.key.roster")],
         }
         attacks = [attack for part in parts.values() for attack in part]
-        with running(partial(read, feed), cores=CORES[-2:]):  # so that the recogniser runs in the calm too
+        with running(partial(read, feed), cores=FOR_ATTACKERS):  # so that the recogniser runs in the calm too
             time.sleep(spell_s)
         for _ in range(spells):
             for name, some in ({"calm": []} | (parts if apart else {}) | {"siege": attacks}).items():
                 attempts.value = served.value = 0
-                with running(*some, cores=CORES[-2:]):
+                with running(*some, cores=FOR_ATTACKERS):
                     figures = asyncio.run(time_frames(owner, spell_s))
                 figures |= {"readers_served": served.value, "floods_per_s": round(attempts.value / spell_s)}
                 print(f"{name:10}", json.dumps(figures), flush=True)
-        with running(*attacks, cores=CORES[-2:]):
+        with running(*attacks, cores=FOR_ATTACKERS):
             time.sleep(5)
             print(json.dumps(asyncio.run(mute_and_revoke(owner, folder))))
         print("access log:", (folder / "proxy/access.jsonl").stat().st_size, "bytes")
