@@ -23,8 +23,8 @@ from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.protocol.timing import CLEAR_DUE_S
 
-_MOST_KBPS = 280
-_CEILING_KBPS = 3500  # of all traffic together
+_MOST_KBPS = 265  # shared out; a talker who joins in takes more until the next wish, and 300 is the limit
+_CEILING_KBPS = 3150  # of all live traffic together; repairs and onsets come on top
 _OVERHEAD_BYTES = 90  # of a datagram, besides its audio
 _FRAME_BYTES = 120, 480  # least and most; below the least, the promised frame sounds better
 _MOST_DEREVERBERATED = 4  # talkers at once, on average

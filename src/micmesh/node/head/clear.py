@@ -37,6 +37,7 @@ class ClearEmitter:
         self._wish, self._wished_at_s = ClearWanted(0, dereverberate=False), -math.inf
         self._dereverberator: Dereverberator | None = None
         self._filtered: _Filtered | None = None
+        self._debt_bytes = 0  # sent beyond its share, for an onset or a repeat; the next frames pay it back
         self._spoke_in: dict[int, int] = {}  # by stream: the last slot with speech
         self._sent: dict[tuple[int, int], ClearFrame] = {}  # by stream and slot
 
@@ -84,12 +85,16 @@ class ClearEmitter:
         """Losses come in spells, so the gateway that lacks a promised frame may well lack the clear one."""
         if frame := self._sent.get((wanted.stream, wanted.slot)):
             self._link.send(Topic.CLEAR, frame)
+            self._debt_bytes += len(frame.coded or b"")
 
     def _encode(self, samples: Samples, usual_energy: float, promised: bytes | None) -> bytes | None:
         """None if the promised frame is as near to these samples as their share of the air could get."""
-        coded = codec.encode(samples, _STEP_PER_RMS * math.sqrt(usual_energy / BLOCK), self._wish.frame_bytes)
+        share, step = self._wish.frame_bytes, _STEP_PER_RMS * math.sqrt(usual_energy / BLOCK)
+        coded = codec.encode(samples, step, share - min(self._debt_bytes, share) // 3)
         errors = [np.square(codec.decode(each) - samples).sum() for each in (coded, promised) if each]
-        return None if errors[-1] < errors[0] else coded
+        is_worth_sending = errors[0] <= errors[-1]
+        self._debt_bytes = max(self._debt_bytes + is_worth_sending * len(coded) - share, 0)
+        return coded if is_worth_sending else None
 
 
 def _owed(filtered: _Filtered) -> dict[int, Estimate]:
