@@ -73,6 +73,7 @@ class Saved(_Tagged, frozen=True, tag="saved"):
 class Groups(_Tagged, frozen=True, tag="groups"):
     epoch: int
     groups: dict[str, tuple[int, ...]]
+    inseparable: bool = False  # people cannot be told apart, so one stream has them all
 
 
 class End(_Tagged, frozen=True, tag="end"):

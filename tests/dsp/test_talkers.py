@@ -9,7 +9,6 @@ import pytest
 from micmesh.dsp.identity.segments import Segment, Segmenter
 from micmesh.dsp.identity.snapshot import Snapshot
 from micmesh.dsp.identity.talkers import MOST_FILTERED, Talkers
-from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.dsp.speaker.embedding import DIMENSIONS, trained_net
 from micmesh.dsp.tracking.places import TrackNews
@@ -23,7 +22,7 @@ class Room:
         self.talkers = Talkers(count(FIRST).__next__)
         self.kin: dict[tuple[int, int], float] = {}  # by the track that is heard, and another
         self.merged: dict[int, int] = {}
-        self.are_nodes_together, self.crosstalk = False, 0.0
+        self.are_nodes_together = False
         self.slot = 0
         self._random = np.random.default_rng(0)
 
@@ -45,9 +44,7 @@ class Room:
             for track, voice in voices.items() if reported else ():
                 vector = np.eye(1, DIMENSIONS, voice)[0] + self._random.normal(0, 0.04, DIMENSIONS)
                 unit = (vector / np.linalg.norm(vector)).astype(np.float32)
-                segment = Segment(
-                    self.slot - 7, self.slot, 8, step == 0, -6 if voice == NOISE else 6, unit, self.crosstalk
-                )
+                segment = Segment(self.slot - 7, self.slot, 8, step == 0, -6 if voice == NOISE else 6, unit)
                 for _ in range(2):
                     self.talkers.hear(track, segment)
 
@@ -142,20 +139,18 @@ def test_forty_are_known_but_only_so_many_are_filtered_and_the_longest_silent_co
     assert (len(room.talkers.streams), room.talkers.links[-1]) == (MOST_FILTERED, (room.streams[1], FIRST))
 
 
-@pytest.mark.parametrize(("are_nodes_together", "crosstalk"), [(True, 0.05), (False, 0.6), (True, 0.6)])
-def test_a_room_has_one_stream_only_while_its_nodes_are_together_and_its_streams_full_of_crosstalk(
-    room: Room, are_nodes_together: bool, crosstalk: float
+@pytest.mark.parametrize(("are_nodes_together", "are_mixed"), [(True, False), (False, True), (True, True)])
+def test_a_room_has_one_stream_only_while_its_nodes_are_together_and_its_tracks_mix_voices(
+    room: Room, are_nodes_together: bool, are_mixed: bool
 ) -> None:
-    room.are_nodes_together, room.crosstalk = are_nodes_together, crosstalk
-    room.talk({1: ANN, 2: BOB}, 10)
-    is_lost = are_nodes_together and crosstalk > 0.5
-    assert (room.talkers.separability.is_lost, {*room.streams.values()}) == (
-        is_lost,
-        {THIRD} if is_lost else {FIRST, SECOND},
-    )
+    room.are_nodes_together = are_nodes_together
+    for turn in range(20):
+        room.talk({1: 3 + turn, 2: 33 + turn} if are_mixed else {1: ANN, 2: BOB}, 1)
+    is_lost, before = are_nodes_together and are_mixed, {*room.streams.values()}
+    assert (room.talkers.separability.is_lost, len(before)) == (is_lost, 1 if is_lost else 2)
     room.are_nodes_together = False
-    room.talk({1: ANN, 2: BOB}, 3)
-    assert len(room.streams) == 2 and THIRD not in room.streams.values() and not room.talkers.links
+    room.talk({1: ANN, 2: BOB}, 8)
+    assert len(room.streams) == 2 and not (is_lost and before & {*room.streams.values()})
 
 
 def test_a_successor_knows_the_voices(room: Room) -> None:
@@ -173,8 +168,7 @@ def test_a_successor_knows_the_voices(room: Room) -> None:
 def test_a_turns_first_segment_is_short_and_survives_the_radio() -> None:
     segmenter, random, segments = Segmenter(trained_net()), np.random.default_rng(0), []
     for slot in range(60):
-        voice = random.standard_normal(BLOCK, np.float32)
-        segmenter.push(slot, Estimate(voice, 2 * voice, (), float(not 16 <= slot < 40), 1, None), is_bare=slot < 30)
+        segmenter.push(slot, random.standard_normal(BLOCK, np.float32), active=float(not 16 <= slot < 40))
         segments += [segment] if (segment := segmenter.take()) else []
     assert [segment[:4] for segment in segments] == [
         (0, 5, 6, True),
@@ -182,7 +176,6 @@ def test_a_turns_first_segment_is_short_and_survives_the_radio() -> None:
         (40, 45, 6, True),
         (46, 53, 8, False),
     ]
-    assert [segment.crosstalk for segment in segments[::3]] == pytest.approx([0.75, 0.1], abs=0.02)
     decoded = Segment.decode(segments[0].encode())
     assert decoded and decoded[:4] == segments[0][:4] and decoded.vector @ segments[0].vector > 0.999
     assert Segment.decode(bytes(len(segments[0].encode()))) is None

@@ -65,7 +65,8 @@ class Publisher:
         elif last is None or (
             epoch > last.epoch and (self._has_frame_since_groups or (last.groups and not plan.published))
         ):
-            self._groups = Groups(self._room, epoch, {self._names.stream(it.stream): it.nodes for it in plan.published})
+            groups = {self._names.stream(it.stream): it.nodes for it in plan.published}
+            self._groups = Groups(self._room, epoch, groups, plan.inseparable)
             self._writer.store(self._groups, now_s, then_publish=True)
 
     def link(self, plan: Plan, now_s: float) -> None:

@@ -65,7 +65,7 @@ class Stages:
         estimates, frames = self._separator.push(blocks, {}), {}
         for group in self._groups:
             track, estimate = group.track, estimates[group.track]
-            self._segmenters[track].push(self._slot - 2, estimate)
+            self._segmenters[track].push(self._slot - 2, estimate.voice, estimate.active)
             if segment := self._segmenters[track].take():
                 self._talkers.hear(track, segment)
             samples = None if estimate.reference is None else self._guards[track].decide(estimate).samples

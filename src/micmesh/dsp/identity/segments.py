@@ -5,7 +5,6 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.primitives.units import Samples
 from micmesh.dsp.speaker.embedding import DIMENSIONS, SpeakerNet
 from micmesh.dsp.speaker.scoring import Voiceprint
@@ -16,14 +15,7 @@ _HOP_FRAMES = 8
 _FIRST_FRAMES = 6  # a turn's first segment is short, since a talker who has moved is waiting for it
 _PAUSE_SLOTS = 12  # a longer silence ends a turn
 _PACKED = np.dtype(
-    [
-        ("slots", "<u4", 2),
-        ("frames", "u1"),
-        ("starts", "?"),
-        ("speech", "i1"),
-        ("crosstalk", "u1"),
-        ("vector", "i1", DIMENSIONS),
-    ]
+    [("slots", "<u4", 2), ("frames", "u1"), ("starts", "?"), ("speech", "i1"), ("vector", "i1", DIMENSIONS)]
 )
 
 
@@ -34,7 +26,6 @@ class Segment(NamedTuple):
     starts_turn: bool
     speech_log_odds: float
     vector: Samples  # of unit length
-    crosstalk: float = 0.0  # the share of its reference's energy that was others', in frames that were sent unfiltered
 
     @property
     def voiceprint(self) -> Voiceprint:
@@ -44,21 +35,17 @@ class Segment(NamedTuple):
         vector = np.round(self.vector * 127 / np.abs(self.vector).max())
         speech = np.clip(round(4 * self.speech_log_odds), -127, 127)
         slots = self.first_slot % 2**32, self.last_slot % 2**32
-        return np.array(
-            (slots, self.frames, self.starts_turn, speech, round(255 * self.crosstalk), vector), _PACKED
-        ).tobytes()
+        return np.array((slots, self.frames, self.starts_turn, speech, vector), _PACKED).tobytes()
 
     @classmethod
     def decode(cls, data: bytes) -> Self | None:
         if len(data) != _PACKED.itemsize:
             return None
-        slots, frames, starts_turn, speech, crosstalk, vector = np.frombuffer(data, _PACKED)[0]
+        slots, frames, starts_turn, speech, vector = np.frombuffer(data, _PACKED)[0]
         if not (0 < frames <= _WINDOW_FRAMES and vector.any()):
             return None
         unit = vector.astype(np.float32) / np.linalg.norm(vector.astype(np.float32))
-        return cls(
-            int(slots[0]), int(slots[1]), int(frames), bool(starts_turn), int(speech) / 4, unit, int(crosstalk) / 255
-        )
+        return cls(int(slots[0]), int(slots[1]), int(frames), bool(starts_turn), int(speech) / 4, unit)
 
 
 class Segmenter:
@@ -67,16 +54,11 @@ class Segmenter:
     def __init__(self, net: SpeakerNet) -> None:
         self._net = net
         self._frames = deque[Samples](maxlen=_WINDOW_FRAMES)
-        self._energies = deque[tuple[float, float]](maxlen=_WINDOW_FRAMES)  # of crosstalk, and of the reference
         self._fresh_slots: list[int] = []
         self._spoke_slot = -_PAUSE_SLOTS - 1
 
-    def push(self, slot: int, estimate: Estimate, is_bare: bool = False) -> None:
-        """`is_bare` says that the guard chose the reference's own sound."""
-        voice, reference = estimate.voice, estimate.voice if estimate.reference is None else estimate.reference
-        if estimate.active >= _LEAST_ACTIVE and voice.any():
-            energy = float(reference @ reference)
-            self._energies.append((is_bare * max(energy - float(voice @ voice), 0), energy))
+    def push(self, slot: int, voice: Samples, active: float) -> None:
+        if active >= _LEAST_ACTIVE and voice.any():
             if abs(slot - self._spoke_slot) > _PAUSE_SLOTS:
                 self._frames.clear()
                 self._fresh_slots = []
@@ -89,5 +71,4 @@ class Segmenter:
             return None
         self._fresh_slots = []
         vector, speech_log_odds = self._net.embed(np.concatenate(self._frames))
-        others, whole = np.sum(self._energies, axis=0).tolist()
-        return Segment(slots[0], slots[-1], len(slots), starts_turn, speech_log_odds, vector, others / (whole + 1e-30))
+        return Segment(slots[0], slots[-1], len(slots), starts_turn, speech_log_odds, vector)

@@ -91,12 +91,12 @@ class Talkers:
         if (seat := self.seats.get(track)) is None or 0 <= seat.reported_slot - segment.first_slot < _FORGOTTEN_SLOTS:
             return
         seat.reported_slot = segment.last_slot
-        self.separability.hear(segment)
         seat.speech_log_odds = _SPEECH_KEPT * seat.speech_log_odds + segment.speech_log_odds
         if segment.speech_log_odds > 0:
             usual = self.odds.change if segment.starts_turn else self.odds.mid_turn
             seat.segments.append((segment, max(usual, seat.next_change)))
             seat.next_change = -math.inf
+            self.separability.hear(bool(seat.holder.voiceprint.log_likelihood_ratio(segment.voiceprint) < 0))
             seat.holder.voiceprint += segment.voiceprint
             self._judge(track)
             self._answer()

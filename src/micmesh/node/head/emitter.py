@@ -33,7 +33,6 @@ class Emitter:
         separator: Separator,
         floor: codec.NoiseFloor,
     ) -> None:
-        self.bare: set[int] = set()  # the tracks for which the guard chose the microphone in the last slot
         self._link = link
         self._plans = plans
         self._time = time
@@ -57,7 +56,6 @@ class Emitter:
 
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
-        self.bare = set()
         for group in self._assignment.groups:
             estimate, emits = estimates[group.track], group.head == self._link.me
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
@@ -65,8 +63,6 @@ class Emitter:
                 estimate = replace(estimate, outlook=None, active=active)
             if (decision := self._decide(group, estimate)) is None:  # the gateway will send a degraded frame
                 continue
-            if decision.samples is not None and not decision.filtered:
-                self.bare.add(group.track)
             if emits and not (on_probation or group.is_candidate) and self._may_send(group, slot, decision):
                 decision = self._fine_enough(group, slot, decision)
                 faint = is_faint(decision, self._guards[group.track].floor_rms)

@@ -165,9 +165,9 @@ class Head:
         estimates = self._separator.push(blocks, self._blocks(slot - 1))
         self._jitter_buffer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
         self._emitter.move_on(slot)
+        self._voices.push(slot - 1, self._assignment, estimates)
         if plan.from_slot < slot:
             self._emitter.deliver(plan, slot - 1, estimates, self.overload.on_probation)
-            self._voices.push(slot - 1, self._assignment, estimates, self._emitter.bare)
             self._clear.take(slot - 1, self._assignment.emits, estimates, self._emitter.sent(slot - 1))
 
     def _blocks(self, slot: int) -> dict[Channel, Samples]:

@@ -1,6 +1,6 @@
 """Tells the coordinator how each track that this head serves sounds, once filtered and before the guard."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
 
 from micmesh.dsp.identity.segments import Segmenter
 from micmesh.dsp.mwf.estimate import Estimate
@@ -15,13 +15,12 @@ class VoiceReporter:
         self._segmenters: dict[int, Segmenter] = {}  # by track
         self._last: dict[int, bytes] = {}
 
-    def push(self, slot: int, assignment: Assignment, estimates: Mapping[int, Estimate], bare: Container[int]) -> None:
-        """`bare` has the tracks for which the guard chose the reference's own sound."""
+    def push(self, slot: int, assignment: Assignment, estimates: Mapping[int, Estimate]) -> None:
         tracks = [group.track for group in assignment.emits]
         self._segmenters = {track: self._segmenters.get(track) or Segmenter(self._net) for track in tracks}
         self._last = {track: segment for track, segment in self._last.items() if track in tracks}
         for track, segmenter in self._segmenters.items():
-            segmenter.push(slot, estimates[track], track in bare)
+            segmenter.push(slot, estimates[track].voice, estimates[track].active)
 
     def take(self) -> list[VoiceReport]:
         reports = []
