@@ -25,15 +25,16 @@ _LEAST_ENROLLED_S = 0.3
 class Odds(NamedTuple):
     """Prior log odds. `benchmarks/identity` replays rooms with others."""
 
-    change: float = -6.0  # that another person begins a turn in a seat
+    change: float = -4.5  # that another person begins a turn in a seat
     mid_turn: float = -9.0  # or takes over within a turn
     after_jump: float = -2.0  # or that a track has jumped to another person
     unswapped: float = -1.5  # that whoever lost their seat has not taken the other's
     stranger: float = 0.0  # that such a person is new, against their being any of the known
+    swap: float = -1.0  # that whoever lost their seat has taken the other's
     leak: float = -3.0  # that a seat's sound is only that of another, who is speaking at the time
     unplaced: float = -2.0  # that a new track is a certain talker's who has no place
     least_kin: float = -8.0  # the tracker's odds for any other talker count as no lower than this
-    kin_weight: float = 1.0
+    kin_weight: float = 1.4
     return_trip: float = -3.0  # that a talker was here, and has been heard at their own place since
     at_once: float = -1.5  # for each hearing there while they were speaking here
     voice_weight: float = 1.5
@@ -64,7 +65,9 @@ class Seat:
     holder: Talker  # every segment goes into their voiceprint, until it proves to be another's
     heard_slot: int = 0
     turn_slot: int = 0  # when the last run of hearings began
-    segments: deque[tuple[Segment, float]] = field(default_factory=lambda: deque(maxlen=_OPEN_SEGMENTS))  # with priors
+    # The last segments of speech, newest first: their first and last slots, and the prior log odds of a change there.
+    segments: Floats = field(default_factory=lambda: np.zeros((0, 3)))
+    voices: Voiceprint = field(default_factory=lambda: Voiceprint.stack([]))  # of each of those
     next_change: float = -math.inf  # the log odds of another talker from the next segment on, if something says so
     reported_slot: int = -1  # the end of the last segment, of speech or not
     speech_log_odds: float = 0.0  # a fading sum
@@ -74,23 +77,31 @@ class Seat:
     def chance_of(self, talker: Talker) -> float:
         return self.beliefs[talker].chance if talker in self.beliefs else float(talker is self.holder)
 
+    def add(self, segment: Segment, usual_change: float) -> None:
+        row = segment.first_slot, segment.last_slot, max(usual_change, self.next_change)
+        self.segments, self.next_change = np.vstack([row, self.segments])[:_OPEN_SEGMENTS], -math.inf
+        self.voices = Voiceprint(np.vstack([segment.voiceprint.sums, self.voices.sums])[:_OPEN_SEGMENTS])
+        self.holder.voiceprint += segment.voiceprint
+
     def tail(self, segments: int | None) -> Voiceprint:
-        if segments is None:
-            return self.holder.voiceprint
-        return sum((segment.voiceprint for segment, _ in [*self.segments][-segments:]), Voiceprint())
+        return self.holder.voiceprint if segments is None else Voiceprint(self.voices.sums[:segments].sum(axis=0))
+
+    def since(self, slots: Floats) -> Floats:
+        """For each of those slots, the sums of the voiceprint of what has been heard here since."""
+        return np.asarray((self.segments[:, 1] >= slots[:, None]) @ self.voices.sums)
 
     def hand_to(self, holder: Talker, next_change: float = -math.inf) -> None:
         self.holder, self.next_change, self.beliefs = holder, next_change, {}
-        self.segments.clear()
+        self.segments, self.voices = self.segments[:0], Voiceprint.stack([])
 
 
-def weigh(seat: Seat, others: Mapping[Talker, float], odds: Odds) -> dict[Talker | None, Belief]:
-    """`others` has the chance that each other talker is the one who was last heard at their own place."""
+def weigh(seat: Seat, others: Mapping[Talker, Seat | None], odds: Odds) -> dict[Talker | None, Belief]:
+    """`others` has each other talker's own seat."""
     voices = Voiceprint.stack([other.voiceprint for other in others])
     heard = np.full((len(others), _HEARINGS_KEPT), -np.inf)
     for row, other in zip(heard, others, strict=True):
         row[: len(other.heard_slots)] = np.array(other.heard_slots) - WINDOW_SLOTS / 2
-    changes = _changes(seat, voices, heard, np.array([*others.values()]), odds)
+    changes = _changes(seat, voices, heard, [*others.values()], odds)
     log_odds = np.vstack([[0, -np.inf, *_returns(seat, [*others], voices, heard, odds)], changes])
     weights = np.exp(log_odds - log_odds.max())
     chances, counts = weights.sum(axis=0) / weights.sum(), weights.argmax(axis=0)
@@ -111,19 +122,25 @@ def _ratio(one: Voiceprint, other: Voiceprint, odds: Odds) -> Floats:
     return np.asarray(odds.voice_weight * one.log_likelihood_ratio(other).clip(max=odds.most_voice))
 
 
-def _changes(seat: Seat, voices: Voiceprint, heard: Floats, at_home: Floats, odds: Odds) -> Floats:
+def _changes(seat: Seat, voices: Voiceprint, heard: Floats, homes: Sequence[Seat | None], odds: Odds) -> Floats:
     """By how many of the last segments, from 1: that they are a leak, a stranger's, or each of the others'."""
-    tails = Voiceprint(Voiceprint.stack([it.voiceprint for it, _ in reversed(seat.segments)]).sums.cumsum(axis=0))
-    table = np.reshape([(it.first_slot, it.last_slot, prior) for it, prior in reversed(seat.segments)], (-1, 3, 1))
-    firsts, lasts, priors = table.swapaxes(0, 1)
+    firsts, lasts, priors = seat.segments.T[..., None]
+    tails = Voiceprint(seat.voices.sums.cumsum(axis=0)[:, None])
     befores = seat.holder.voiceprint - tails
-    not_holder = np.where(befores.seconds > _LEAST_ENROLLED_S, -_ratio(befores, tails, odds), -np.inf)[:, None]
-    theirs = not_holder + _ratio(voices, Voiceprint(tails.sums[:, None]), odds)
+    not_holder = np.where(befores.seconds > _LEAST_ENROLLED_S, -_ratio(befores, tails, odds), -np.inf)
+    theirs = not_holder + _ratio(voices, tails, odds)
 
     at_once = np.sum((heard >= firsts[..., None]) & (heard <= lasts[..., None]), axis=2).cumsum(axis=0)
     is_back = np.any(heard > firsts[..., None] + REFRESH_SLOTS, axis=2)
-    alibis = np.log(1 + 1e-9 - at_home + at_home * np.exp(odds.return_trip * is_back + odds.at_once * at_once))
+    movers = theirs + odds.return_trip * is_back + odds.at_once * at_once
+    for other in np.flatnonzero(is_back.any(axis=0)):  # unless it is this seat's holder who has been heard at theirs
+        if home := homes[other]:
+            there = Voiceprint(home.since(firsts[:, 0])[:, None])
+            its_before = home.holder.voiceprint - there
+            swapped = _ratio(befores, there, odds) - _ratio(its_before, there, odds) + _ratio(its_before, tails, odds)
+            movers[:, other] = np.logaddexp(movers[:, other], (odds.swap + not_holder + swapped)[:, 0])
+
     is_leaking = 2 * REFRESH_SLOTS * at_once >= (lasts - firsts + 1).cumsum(axis=0)
-    leaks = np.max(theirs, axis=1, keepdims=True, where=is_leaking, initial=-np.inf) - tails.seconds[:, None]
-    movers = theirs + alibis - np.log(max(len(at_home), 1)) / 2
-    return np.hstack([odds.leak + leaks, priors + odds.stranger + not_holder, priors + movers])
+    leaks = np.max(theirs, axis=1, keepdims=True, where=is_leaking, initial=-np.inf) - tails.seconds
+    anyone = -np.log(max(len(homes), 1)) / 2
+    return np.hstack([odds.leak + leaks, priors + odds.stranger + not_holder, priors + anyone + movers])

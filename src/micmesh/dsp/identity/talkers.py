@@ -7,10 +7,12 @@ starting a stream, ending one, and linking two.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
-from micmesh.dsp.identity.evidence import Odds, Seat, Talker, weigh
+import numpy as np
+
+from micmesh.dsp.identity.evidence import Belief, Odds, Seat, Talker, weigh
 from micmesh.dsp.identity.segments import Segment
 from micmesh.dsp.identity.separability import Separability
 from micmesh.dsp.identity.snapshot import Snapshot
@@ -34,6 +36,8 @@ class Thresholds(NamedTuple):
     """The chances at which something is done."""
 
     doubt: float = 0.2  # a stream is opened while another place sounds
+    standing_doubt: float = 0.2
+    eclipse: float = 2
     follow: float = 0.5  # it goes to that place
     stay: float = 0.3  # and stays there
     settle: float = 0.99  # a seat is another known talker's for good
@@ -93,11 +97,8 @@ class Talkers:
         seat.reported_slot = segment.last_slot
         seat.speech_log_odds = _SPEECH_KEPT * seat.speech_log_odds + segment.speech_log_odds
         if segment.speech_log_odds > 0:
-            usual = self.odds.change if segment.starts_turn else self.odds.mid_turn
-            seat.segments.append((segment, max(usual, seat.next_change)))
-            seat.next_change = -math.inf
             self.separability.hear(bool(seat.holder.voiceprint.log_likelihood_ratio(segment.voiceprint) < 0))
-            seat.holder.voiceprint += segment.voiceprint
+            seat.add(segment, self.odds.change if segment.starts_turn else self.odds.mid_turn)
             self._judge(track)
             self._answer()
 
@@ -147,8 +148,8 @@ class Talkers:
     def _judge(self, track: int) -> None:
         if (seat := self.seats.get(track)) is None or self.separability.is_lost:
             return
-        at_home = {it.holder: it.chance_of(it.holder) for it in self.seats.values()}
-        seat.beliefs = weigh(seat, {it: at_home.get(it, 0.0) for it in self.known if it is not seat.holder}, self.odds)
+        homes = {it.holder: it for it in self.seats.values()}
+        seat.beliefs = weigh(seat, {it: homes.get(it) for it in self.known if it is not seat.holder}, self.odds)
         likeliest, (chance, segments) = max(seat.beliefs.items(), key=lambda item: item[1].chance)
         limits, seconds = self.thresholds, seat.tail(segments).seconds
         is_candidate, is_long = seat.holder not in self.known, seconds >= limits.long_s
@@ -179,7 +180,7 @@ class Talkers:
     def _settle(self, seat: Seat, talker: Talker | None, segments: int | None) -> None:
         """The seat has another holder from now on."""
         former, tail = seat.holder, seat.tail(segments)
-        since_slot = former.born_slot if segments is None else seat.segments[-segments][0].first_slot
+        since_slot = former.born_slot if segments is None else int(seat.segments[segments - 1, 0])
         talker = talker or self._enrol(Talker(since_slot))
         home = self._homes().get(talker)
         talker.voiceprint += tail
@@ -190,7 +191,10 @@ class Talkers:
         if segments is None:
             self._merge(former, talker, keeps_younger=True)
         if home is not None and former in self.known:
-            self.seats[home].hand_to(former, self.odds.unswapped)
+            left = self.seats[home]
+            there = left.tail(int(np.sum(left.segments[:, 1] >= since_slot)))
+            talker.voiceprint, former.voiceprint = talker.voiceprint - there, former.voiceprint + there
+            left.hand_to(former, self.odds.unswapped)
         elif home is not None:
             del self.seats[home]
 
@@ -218,19 +222,41 @@ class Talkers:
         unserved = [it for it in lately if it not in speakers][:_MOST_CANDIDATES]
         unserved += [it for it in latest if it not in speakers and self.seats[it].holder.is_live]
         served = [it for it, talker in speakers.items() if talker.is_live or it in self.streams or it in lately]
+        eclipsed = self._eclipsed()
+        served = [it for it in served if speakers[it] not in eclipsed]
         filtered = [it for it in latest if it in served or it in unserved][:MOST_FILTERED]
         self.speakers = speakers = {track: speakers[track] for track in filtered if track in speakers}
         for talker in self.known:
             self._set_live(talker, talker in speakers.values())
         self.streams = {track: speakers[track].last_stream if track in speakers else None for track in filtered}
-        doubts = [
-            (chance, talker.last_stream, track)
-            for track in filtered
-            for talker in speakers.values()
-            if talker is not speakers.get(track)
-            and (chance := self.seats[track].chance_of(talker)) > self.thresholds.doubt
-        ]
-        self.doubts = tuple(sorted(doubt[1:] for doubt in sorted(doubts)[-_MOST_DOUBTS:]))
+        doubts = sorted(doubt for track in filtered for doubt in self._doubts_at(track))
+        self.doubts = tuple(sorted(doubt[1:] for doubt in doubts[-_MOST_DOUBTS:]))
+
+    def _doubts_at(self, track: int) -> Iterator[tuple[float, int, int]]:
+        """Each with its chance first. That a stream is a double can stay in doubt for good, so it takes more."""
+        seat, limits = self.seats[track], self.thresholds
+        for talker in self.speakers.values():
+            chance, segments = seat.beliefs.get(talker) or Belief(float(talker is seat.holder), None)
+            is_standing = (
+                segments is None and seat.holder in self.known and seat.holder.voiceprint.seconds > limits.long_s
+            )
+            if talker is not self.speakers.get(track) and chance > (
+                limits.standing_doubt if is_standing else limits.doubt
+            ):
+                yield chance, talker.last_stream, track
+
+    def _eclipsed(self) -> set[Talker | None]:
+        homes = self._homes()
+        return {
+            talker
+            for holder, track in homes.items()
+            for talker, (chance, segments) in self.seats[track].beliefs.items()
+            if talker is not holder
+            and segments is None
+            and chance > self.thresholds.eclipse
+            and talker in homes
+            and self.seats[homes[talker]].heard_slot < holder.born_slot + 20
+        }
 
     def _set_live(self, talker: Talker, is_live: bool) -> None:
         if is_live and not talker.is_live:
