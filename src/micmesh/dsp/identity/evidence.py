@@ -30,7 +30,7 @@ class Odds(NamedTuple):
     after_jump: float = -2.0  # or that a track has jumped to another person
     unswapped: float = -1.5  # that whoever lost their seat has not taken the other's
     stranger: float = 0.0  # that such a person is new, against their being any of the known
-    swap: float = -1.0  # that whoever lost their seat has taken the other's
+    swap: float = -2.0  # that whoever lost their seat has taken the other's
     leak: float = -3.0  # that a seat's sound is only that of another, who is speaking at the time
     unplaced: float = -2.0  # that a new track is a certain talker's who has no place
     least_kin: float = -8.0  # the tracker's odds for any other talker count as no lower than this

@@ -7,12 +7,12 @@ starting a stream, ending one, and linking two.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.identity.evidence import Belief, Odds, Seat, Talker, weigh
+from micmesh.dsp.identity.evidence import Odds, Seat, Talker, weigh
 from micmesh.dsp.identity.segments import Segment
 from micmesh.dsp.identity.separability import Separability
 from micmesh.dsp.identity.snapshot import Snapshot
@@ -35,9 +35,7 @@ _LINKS_REPEATED = 8
 class Thresholds(NamedTuple):
     """The chances at which something is done."""
 
-    doubt: float = 0.2  # a stream is opened while another place sounds
-    standing_doubt: float = 0.2
-    eclipse: float = 2
+    doubt: float = 0.3  # a stream is opened while another place sounds
     follow: float = 0.5  # it goes to that place
     stay: float = 0.3  # and stays there
     settle: float = 0.99  # a seat is another known talker's for good
@@ -222,41 +220,18 @@ class Talkers:
         unserved = [it for it in lately if it not in speakers][:_MOST_CANDIDATES]
         unserved += [it for it in latest if it not in speakers and self.seats[it].holder.is_live]
         served = [it for it, talker in speakers.items() if talker.is_live or it in self.streams or it in lately]
-        eclipsed = self._eclipsed()
-        served = [it for it in served if speakers[it] not in eclipsed]
         filtered = [it for it in latest if it in served or it in unserved][:MOST_FILTERED]
         self.speakers = speakers = {track: speakers[track] for track in filtered if track in speakers}
         for talker in self.known:
             self._set_live(talker, talker in speakers.values())
         self.streams = {track: speakers[track].last_stream if track in speakers else None for track in filtered}
-        doubts = sorted(doubt for track in filtered for doubt in self._doubts_at(track))
-        self.doubts = tuple(sorted(doubt[1:] for doubt in doubts[-_MOST_DOUBTS:]))
-
-    def _doubts_at(self, track: int) -> Iterator[tuple[float, int, int]]:
-        """Each with its chance first. That a stream is a double can stay in doubt for good, so it takes more."""
-        seat, limits = self.seats[track], self.thresholds
-        for talker in self.speakers.values():
-            chance, segments = seat.beliefs.get(talker) or Belief(float(talker is seat.holder), None)
-            is_standing = (
-                segments is None and seat.holder in self.known and seat.holder.voiceprint.seconds > limits.long_s
-            )
-            if talker is not self.speakers.get(track) and chance > (
-                limits.standing_doubt if is_standing else limits.doubt
-            ):
-                yield chance, talker.last_stream, track
-
-    def _eclipsed(self) -> set[Talker | None]:
-        homes = self._homes()
-        return {
-            talker
-            for holder, track in homes.items()
-            for talker, (chance, segments) in self.seats[track].beliefs.items()
-            if talker is not holder
-            and segments is None
-            and chance > self.thresholds.eclipse
-            and talker in homes
-            and self.seats[homes[talker]].heard_slot < holder.born_slot + 20
-        }
+        doubts = sorted(
+            (self.seats[track].chance_of(talker), talker.last_stream, track)
+            for track in filtered
+            for talker in speakers.values()
+            if talker is not speakers.get(track)
+        )
+        self.doubts = tuple(sorted(it[1:] for it in doubts[-_MOST_DOUBTS:] if it[0] > self.thresholds.doubt))
 
     def _set_live(self, talker: Talker, is_live: bool) -> None:
         if is_live and not talker.is_live:
