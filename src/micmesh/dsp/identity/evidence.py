@@ -133,7 +133,7 @@ def _changes(seat: Seat, voices: Voiceprint, heard: Floats, homes: Sequence[Seat
     at_once = np.sum((heard >= firsts[..., None]) & (heard <= lasts[..., None]), axis=2).cumsum(axis=0)
     is_back = np.any(heard > firsts[..., None] + REFRESH_SLOTS, axis=2)
     movers = theirs + odds.return_trip * is_back + odds.at_once * at_once
-    for other in np.flatnonzero(is_back.any(axis=0)):  # unless it is this seat's holder who has been heard at theirs
+    for other in np.flatnonzero(is_back.any(axis=0)).tolist():  # but it may be this holder who was heard there
         if home := homes[other]:
             there = Voiceprint(home.since(firsts[:, 0])[:, None])
             its_before = home.holder.voiceprint - there
