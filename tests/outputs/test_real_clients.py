@@ -1,6 +1,7 @@
 """Each output, into a real client: ffmpeg, Chromium and GStreamer."""
 
 import asyncio
+import io
 import shutil
 import subprocess
 import sys
@@ -12,6 +13,8 @@ from pathlib import Path
 import aiohttp
 import numpy as np
 import pytest
+import soundfile
+import soxr
 
 from micmesh.client import Client
 from micmesh.dsp.primitives.units import SLOT_S
@@ -116,6 +119,25 @@ def test_ffmpeg_opens_the_mix_a_talker_and_a_channel_as_ogg_opus(monkeypatch: py
                 [True, False],
             ]
             await until_nobody_listens(room)
+
+    asyncio.run(story())
+
+
+def test_a_clear_source_asks_for_the_clear_signal_only_while_it_is_heard(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def story() -> None:
+        async with talking(monkeypatch) as (room, url, token):
+            outputs = f"{url}/v1/rooms/aspen/outputs"
+            async with aiohttp.request("GET", f"{outputs}/mix.ogg?token={token}") as plain:
+                await plain.content.readany()
+                assert not room.clear.watchers
+                for _ in range(2):
+                    async with aiohttp.request("GET", f"{outputs}/mix-clear.ogg?token={token}") as clear:
+                        ogg = await clear.content.readexactly(12_000)
+                        assert len(room.clear.watchers) == 1
+                    samples, rate_hz = soundfile.read(io.BytesIO(ogg[: ogg.rindex(b"OggS")]))
+                    assert carries(soxr.resample(samples, rate_hz, 48_000)) == [True, True]
+                    while room.clear.watchers:
+                        await asyncio.sleep(0.02)
 
     asyncio.run(story())
 
