@@ -51,7 +51,8 @@ def excused(record: Record, nodes: int) -> dict[str, Frame]:
 
 
 def _takes(fault: Json, sync: Json) -> bool:
-    if sync["node"] not in fault["nodes"] or fault["at"] < sync["at"]:
+    """A kill takes a moment to land, so a sync from within its span came before it."""
+    if sync["node"] not in fault["nodes"] or until(fault) < sync["at"]:
         return False
     rolled_back = fault.get("disk") == "old" and fault["at"] - sync["at"] < _OLD_DISK_S
     return bool(fault["until"] is None or fault.get("disk") == "empty" or rolled_back)

@@ -24,7 +24,7 @@ def check_ledger(record: Record, orders: Orders, excused: Mapping[str, Frame]) -
     for reading in record.live:
         yield from _order(reading, set())
         yield from _saved(reading, record, erasable)
-        yield from _notices_in_order(reading, excused.keys())
+        yield from _notices_in_order(reading, may_lack)
         yield from _nothing_missed(reading, record, may_lack)
         yield from _gaps(reading, record, orders, excused.keys())
         yield from _links(reading, record)
@@ -83,8 +83,8 @@ def _order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
             yield Breach("labels_epoch_down", f"{reading.name} got groups {later['epoch']} after {earlier['epoch']}")
 
 
-def _notices_in_order(reading: Reading, excused: Set[str]) -> Iterator[Breach]:
-    """A `saved` may be repeated, but none may be passed over."""
+def _notices_in_order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
+    """A `saved` may be repeated, but none may be passed over, unless its frame was erased or destroyed."""
     next_seq: dict[str, int] = {}
     for saved in reading.of("saved"):
         stream, seq = saved["stream"], int(saved["seq"])
@@ -93,7 +93,7 @@ def _notices_in_order(reading: Reading, excused: Set[str]) -> Iterator[Breach]:
             yield Breach(
                 "resume_repeat", f"{reading.name} said that it had `saved` of {stream}:{seq}, and got it again"
             )
-        passed_over = {it for it in range(due, seq) if f"{stream}:{it}" not in excused}
+        passed_over = {it for it in range(due, seq) if f"{stream}:{it}" not in may_lack}
         if passed_over and not reading.skipped(stream) >= passed_over:
             yield Breach("saved_out_of_order", f"{reading.name} was told of {stream}:{seq} before {due}")
         next_seq[stream] = max(due, seq + 1)
@@ -207,7 +207,8 @@ def _nothing_missed(reading: Reading, record: Record, may_lack: set[str]) -> Ite
     streams, steady = reading.streams(), record.live[0].streams()
     saved = {(event["stream"], event["seq"]) for event in reading.of("saved")}
     ends = {(event["stream"], event["seq"]) for event in reading.of("end")}
-    replaced = set(record.takeovers.values())
+    takeovers = (link for link in record.live[0].of("same_talker") if link.get("takeover"))
+    repeated_from = {link["as"]: link.get("from_seq", math.inf) for link in takeovers}
     joined_at = min((frame.received_at for frame in reading.frames), default=0)
     for stream, archived in record.archive.streams().items():
         frames, skipped = streams.get(stream, []), reading.skipped(stream)
@@ -216,10 +217,9 @@ def _nothing_missed(reading: Reading, record: Record, may_lack: set[str]) -> Ite
             continue
         last = max([whole[-1].seq, *record.live[0].skipped(stream)])
         had = skipped | {frame.seq for frame in frames}
-        if stream in replaced:
-            if lacks := {
-                f.seq for f in steady.get(stream, []) if str(f) not in may_lack and f.seq > max(had, default=-1)
-            }:
+        if stream in repeated_from:  # its successor has the sound of the rest
+            owed = (f.seq for f in steady.get(stream, []) if str(f) not in may_lack and f.seq < repeated_from[stream])
+            if lacks := {seq for seq in owed if seq > max(had, default=-1)}:
                 yield Breach("resume_incomplete", f"{reading.name} lacks {stream} from {min(lacks)} to its takeover")
         elif max(had, default=None) != last or {seq for ended, seq in ends if ended == stream} != {last}:
             yield Breach("resume_incomplete", f"{reading.name} lacks the end of {stream}, which is {last}")
@@ -232,6 +232,6 @@ def _nothing_missed(reading: Reading, record: Record, may_lack: set[str]) -> Ite
                 "resume_incomplete", f"{reading.name} lacks {len(unsaved)} `saved` of {stream}, from {unsaved[0]}"
             )
     epochs = {event["epoch"] for event in reading.of("groups")}
-    owed = {event["epoch"] for event in record.live[0].of("groups") if event["epoch"] > min(epochs, default=0)}
-    if missed := owed - epochs:
+    owed_epochs = {event["epoch"] for event in record.live[0].of("groups") if event["epoch"] > min(epochs, default=0)}
+    if missed := owed_epochs - epochs:
         yield Breach("resume_incomplete", f"{reading.name} lacks the groups of epochs {sorted(missed)}")

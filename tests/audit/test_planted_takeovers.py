@@ -93,6 +93,11 @@ CASES: dict[str, tuple[Callable[[], Record], set[str]]] = {
     "no fault of the gateway": (lambda: taken_over(faults=(WIPE,)), {"order_takeover"}),
     "a fault that is long over": (lambda: taken_over(faults=(fault(-9, "kill", "gateway"),)), {"order_takeover"}),
     "a true from_seq": (lambda: from_seq(SEAM - 2), set()),
+    "a resumed client that lacks only what is repeated": (lambda: missed(from_seq(SEAM - 2), LAST), set()),
+    "a resumed client that lacks one frame more": (
+        lambda: missed(from_seq(SEAM - 2), range(SEAM - 3, SEAM)),
+        {"resume_incomplete", "order_gap"},
+    ),
     "a from_seq that is one frame out": (lambda: from_seq(SEAM - 1), {"order_takeover"}),
     "an earlier stream that goes on": (linked_early, {"order_takeover"}),
     "an end after the takeover": (

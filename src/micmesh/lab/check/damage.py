@@ -66,10 +66,12 @@ class Damage:
         return fault.do == "kill" or fault in self._at_the_end
 
     def _took_copy(self, node: int, synced_s: float) -> bool:
-        reach_s = {"kept": 0.0, "old": _OLD_DISK_S, "empty": np.inf}
+        """A kill takes a moment to land, so a sync from within its span came before it."""
+        reach_s = {"kept": -np.inf, "old": _OLD_DISK_S, "empty": np.inf}
         return any(
-            node in fault.nodes and (fault in self._at_the_end or 0 <= fault.at_s - synced_s < reach_s[fault.disk])
+            fault in self._at_the_end or fault.at_s - reach_s[fault.disk] < synced_s < fault.until_s
             for fault in self.faults
+            if node in fault.nodes
         )
 
     def _without_keepers_until_s(self, fault: Fault, syncs: NDArray[np.void]) -> float:
