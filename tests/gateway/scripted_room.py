@@ -97,8 +97,8 @@ class ScriptedRoom:
         for server in self.archive.servers:
             server.answers_from_s = -math.inf if is_up else math.inf
 
-    def restart(self, after_s: float = 0.001) -> None:
-        """A new gateway takes every stream over, under the id TALKER-TERM."""
+    def restart(self, after_s: float = 0.001, repeated: int = 0) -> None:
+        """A new gateway takes every stream over, under the id TALKER-TERM, and says that it repeats so many frames."""
         self.recent, self._union = Recent(), self.archive.open(self.name)
         self._writer, self._term = Writer(self._union), self._term + 1
         self.monitor = Monitor(self.name, Link(GATEWAY_ID, self.keys, Random(0)), self.recent, Alarms())
@@ -112,7 +112,7 @@ class ScriptedRoom:
         earlier, self._next_seq, self._unstored = self._next_seq, {}, []
         for stream, seq in earlier.items():
             self._next_seq[successor := f"{talker(stream)}-{self._term}"] = 0
-            self._note(SameTalker(self.name, successor, stream, takeover=True, from_seq=seq))
+            self._note(SameTalker(self.name, successor, stream, takeover=True, from_seq=seq - repeated))
         if earlier:
             self.regroup()
 

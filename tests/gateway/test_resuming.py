@@ -271,6 +271,26 @@ def test_frames_that_keepers_offer_only_half_a_minute_after_a_takeover_are_not_c
     asyncio.run(story())
 
 
+def test_saves_that_are_recovered_out_of_order_all_come_also_for_frames_that_the_new_stream_repeats() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.advance(4)
+        room.archive_is_up = True
+        room.restart(repeated=4)
+        frames = [event for event in room.history if isinstance(event, Frame)]
+        async with connected(room, {"from": "1:44", "saved": "1:40"}) as received:
+            for frame in (frames[seq] for seq in (40, 41, 43, 42)):
+                room.recent.extend([frame, Saved("aspen", "1", frame.seq, frame.digest, (1, 2))], room.now)
+                await live(room, 2)
+        assert saves(received, "1") == [40, 41, 42, 43]
+
+    asyncio.run(story())
+
+
 def test_a_client_that_lacks_the_end_of_an_old_stream_is_not_made_to_read_all_that_came_since() -> None:
     async def story() -> None:
         room = ScriptedRoom()

@@ -269,7 +269,8 @@ class Cursor:
         return is_news and (self.names_saves or published_at >= self._heard_until or not had_every_frame)
 
     def _note_hole(self, stream: str, seq: int, estimate: Extent) -> None:
-        if not self._handovers.is_superseded(stream, seq):
+        """A frame that another stream carries is not owed, but the `saved` of one that the client has is."""
+        if seq < self._next_seq[stream] or not self._handovers.is_superseded(stream, seq):
             span = _rest_of(self._streams.get(stream, estimate), seq)
             self.hole_at, self.hole_until = min(self.hole_at, span.start), max(self.hole_until, span.stop)
 
