@@ -9,7 +9,8 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from random import Random
+from typing import Any, NamedTuple
 
 import aiohttp
 
@@ -21,7 +22,16 @@ from micmesh.lab.scene import Scene
 from tests.field import hosts
 
 TOKEN = "for the clients"
-_PERIOD = 128
+
+
+class Delivery(NamedTuple):
+    """How a sound card hands over its samples."""
+
+    period: int
+    jitter_s: float  # the most by which a period is late
+
+
+_EVEN = Delivery(128, 0)
 
 
 class Venue(ExitStack):
@@ -38,7 +48,7 @@ class Venue(ExitStack):
         self.started_at = 0.0
         self.enter_context(hosts.loopback())
 
-    def start(self, scenario: Scenario, scene: Scene, *node_options: str) -> None:
+    def start(self, scenario: Scenario, scene: Scene, *node_options: str, delivery: Delivery = _EVEN) -> None:
         """The scene plays over and over."""
         (room,) = scenario.rooms
         for n in range(3):
@@ -51,7 +61,7 @@ class Venue(ExitStack):
             self._launch(f"node-{n}", words)
         self.started_at = time.time()
         pipes = [self.processes[f"node-{n}"].stdin for n in range(room.nodes)]
-        self.enter_context(playing(scenario, scene, [pipe.fileno() for pipe in pipes if pipe]))
+        self.enter_context(playing(scenario, scene, [pipe.fileno() for pipe in pipes if pipe], delivery))
 
     async def open_meeting(self) -> None:
         """As the proxy would."""
@@ -72,10 +82,10 @@ class Venue(ExitStack):
 
 
 @contextmanager
-def playing(scenario: Scenario, scene: Scene, pipes: Sequence[int]) -> Iterator[None]:
+def playing(scenario: Scenario, scene: Scene, pipes: Sequence[int], delivery: Delivery = _EVEN) -> Iterator[None]:
     """Plays the scene, over and over, into a pipe for each node."""
     stopped = threading.Event()
-    player = threading.Thread(target=_play, args=(scenario, _Loop(scene), pipes, stopped))
+    player = threading.Thread(target=_play, args=(scenario, _Loop(scene), pipes, delivery, stopped))
     player.start()
     try:
         yield
@@ -84,23 +94,26 @@ def playing(scenario: Scenario, scene: Scene, pipes: Sequence[int]) -> Iterator[
         player.join()
 
 
-def _play(scenario: Scenario, sound: "_Loop", pipes: Sequence[int], stopped: threading.Event) -> None:
+def _play(
+    scenario: Scenario, sound: "_Loop", pipes: Sequence[int], delivery: Delivery, stopped: threading.Event
+) -> None:
     """Like a sound card, it hands over each period as it ends, and drops what nobody reads."""
-    (room,) = scenario.rooms
+    (room,), (period, jitter_s), random = scenario.rooms, delivery, Random(1)
     clocks = [Clock(scenario, room, node) for node in range(room.nodes)]
     microphones = [LabMicrophone(sound, node, clock, 1e6) for node, clock in enumerate(clocks)]
     started_at = time.time()
     for pipe in pipes:
         os.set_blocking(pipe, False)
     # Periods that all ended together would have to wait for each other here.
-    due = [(0.0, n, each.first_sample + n * _PERIOD // room.nodes, b"") for n, each in enumerate(microphones)]
+    due = [(0.0, n, each.first_sample + n * period // room.nodes, b"") for n, each in enumerate(microphones)]
     while not stopped.is_set():
         at_s, node, sample, pcm = due[0]
         time.sleep(max(0, started_at + at_s - time.time()))
         with suppress(BlockingIOError, BrokenPipeError):
             os.write(pipes[node], pcm)
-        pcm = to_pcm16(microphones[node].read(sample, sample + _PERIOD)).T.tobytes()
-        heapq.heapreplace(due, (clocks[node].true_s((sample + _PERIOD) / RATE_HZ), node, sample + _PERIOD, pcm))
+        pcm = to_pcm16(microphones[node].read(sample, sample + period)).T.tobytes()
+        at_s = clocks[node].true_s((sample + period) / RATE_HZ) + random.uniform(0, jitter_s)
+        heapq.heapreplace(due, (at_s, node, sample + period, pcm))
 
 
 class _Loop:

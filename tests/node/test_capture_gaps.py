@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.codec.framing import join_halves
-from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET
+from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, SLOT_S
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.protocol.station import Capture
 from micmesh.protocol.timesync.timekeeper import Timekeeper
@@ -36,3 +36,15 @@ def test_a_frame_that_was_recorded_whole_before_a_pause_is_not_lost(spare: int) 
         frame = capture.replay(4)
         assert frame is not None
         np.testing.assert_allclose(frame, join_halves(*TONE.reshape(-1, BLOCK)[4:6]), atol=0.01)
+
+
+def test_a_block_that_the_card_has_not_delivered_is_overdue_and_is_soon_looked_for_again() -> None:
+    capture, now_s = CaptureBuffer(cast(Timekeeper, RoomClock())), 5 * SLOT_S + 0.01
+    capture.record(Capture(0, TONE[:, : 5 * BLOCK - 100]))
+    list(capture.cut())
+    for late_s in (0, SLOT_S):
+        assert capture.next_block_at_s(now_s + late_s, 0) < now_s + late_s + 0.003
+    capture.record(Capture(5 * BLOCK - 100, TONE[:, 5 * BLOCK - 100 : 6 * BLOCK + 100]))
+    assert [slot for slot, _ in capture.cut()] == [4, 5]
+    assert capture.next_block_at_s(now_s + SLOT_S, 0) > 7 * SLOT_S
+    assert capture.overdue_slot == 4

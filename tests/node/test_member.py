@@ -42,7 +42,8 @@ class Harness:
         time = Timekeeper(BareLink(ME), Random(0))
         for now_s in (0, 0.7, 8) if timed else ():  # nobody answers, so it founds room time
             time.step(now_s)
-        self.member = Member(self.link, plans, CaptureBuffer(time), AudioSpool(self.link, time, {}))
+        self.capture = CaptureBuffer(time)
+        self.member = Member(self.link, plans, self.capture, AudioSpool(self.link, time, {}))
         self.hear(9, first)
 
     def hear(self, slot: int, block: Samples, late_s: float = 0) -> list[Signal]:
@@ -114,6 +115,12 @@ def test_a_reference_that_another_node_filters_sends_all_its_detail_or_says_that
 
 def test_a_signal_cut_on_an_unsteady_clock_is_not_fit_for_a_passthrough() -> None:
     assert not Harness((ME, 1), 1, timed=False).hear(10, VOICE)[0].fine
+
+
+def test_a_signal_says_how_long_it_waited_for_its_sound_card_but_not_for_its_processor() -> None:
+    harness = Harness((ME, 1), ME)
+    harness.capture.overdue_slot, late_s = 11, harness.member.send_offset_s + 0.03
+    assert [harness.hear(slot, VOICE, late_s)[0].held_ms for slot in (10, 11)] == [0, 30]
 
 
 def test_one_retransmission_serves_every_head_that_asks_at_once() -> None:

@@ -17,11 +17,11 @@ PLAN = Plan(1, 0, 99, tuple(Group(stream, 0, (stream, 10 + stream, 20 + stream),
 class Room:
     """A queue that is offered each level's signals, then the frames, the sketches and the rest."""
 
-    def __init__(self, delay_s: float = 0.003, jitter_s: float = 0.002, loss: float = 0.02) -> None:
+    def __init__(self, delay_s: float = 0.003, jitter_s: float = 0.002, loss: float = 0.02, held_ms: int = 0) -> None:
         self.controller, self._random = RateController(0), Random(0)
         self.controller.follow(PLAN)
         self._delay_s, self._jitter_s, self._loss = delay_s, jitter_s, loss
-        self.slot, self._free_at_s = 0, 0.0
+        self.slot, self._free_at_s, self._most_held_ms = 0, 0.0, held_ms
 
     def play(self, span_s: float, kbps: int, repairs: int = 0) -> list[tuple[int, float]]:
         """For each slot, the level and the queue at its start."""
@@ -34,7 +34,9 @@ class Room:
                 at_s = self._queue(end_s + signal_offsets_s(PLAN)[node], profile.signal_bytes + 70, kbps)
                 if self._random.random() > self._loss:
                     at_s += self._delay_s + self._jitter_s * self._random.expovariate(1)
-                    self.controller.note(Heard(node, Signal(self.slot, b""), at_s), at_s)
+                    held_ms = self._random.randint(0, self._most_held_ms) if self._most_held_ms else 0
+                    at_s += held_ms / 1000
+                    self.controller.note(Heard(node, Signal(self.slot, b"", held_ms=held_ms), at_s), at_s)
             self._queue(end_s + 0.025, 3500 + 2500 * profile.frames + 3600 * profile.sketches, kbps)
             for _ in range(repairs):
                 self.controller.note(Heard(0, Signal(self.slot, b"", repeated=True), end_s + 0.04), end_s + 0.04)
@@ -55,6 +57,12 @@ def test_each_level_allows_no_more_than_the_last() -> None:
 @pytest.mark.parametrize("radio", [(0.003, 0.002, 0.25), (0.01, 0.008, 0.02), (0.04, 0, 0)])
 def test_loss_alone_or_delay_or_jitter_is_not_congestion(radio: tuple[float, float, float]) -> None:
     assert not any(level for level, _ in Room(*radio).play(30, 4000))
+
+
+def test_a_late_sound_card_is_not_congestion_and_hides_none() -> None:
+    room = Room(held_ms=50)
+    assert not any(level for level, _ in room.play(10, 4000))
+    assert room.play(5, 1000)[-1][0] > 0
 
 
 def test_a_signal_that_is_sent_before_its_turn_does_not_make_the_radios_delay_look_like_a_queue() -> None:

@@ -3,6 +3,9 @@
 Sound is handed over late by a varying amount, and never early. So each quarter second's quickest delivery is kept, a
 line is fitted near the top of those, and the clock slews towards that line. The fit is a quantile regression, which
 shrugs off both a busy window and one lucky delivery.
+
+A source such as a phone delivers so unevenly that its quickest deliveries still scatter by milliseconds. That scatter
+sets how long a line is fitted, how large a slip must be, and how large an error the clock leaves alone.
 """
 
 import math
@@ -14,13 +17,18 @@ from micmesh.dsp.primitives.units import RATE_HZ
 from micmesh.protocol.timesync.clock import CountClock
 
 _WINDOW_S = 0.25
-_FITTED_WINDOWS = 360
+_FITTED_WINDOWS = 360  # for an even source
+_MOST_WINDOWS = 2400
+_EVEN_SCATTER_S = 2e-4
+_DRIFT_PRIOR = 0.5 / 1e-4**2  # for each second of scatter: crystals are within about 100 ppm
+_LEFT_ALONE_SCATTERS = 2
 _LEAST_WINDOWS = 6
 _QUANTILE = 0.9
 _ROUNDS = 4  # of reweighting, each time from the last line
 _NEAR_S = 3e-6
 _SLEW_OVER_S = 10.0
 _SLIP_S = 0.003  # a lasting error above this is not drift: the card has dropped samples, or made some up
+_SLIP_SCATTERS = 4
 _SLIP_WINDOWS = 6
 
 
@@ -33,9 +41,10 @@ class SampleClock:
         self._next_sample: int | None = None
         self._window_ends_s = host_s + _WINDOW_S
         self._quickest = (host_s, -math.inf)  # when, and its offset
-        self._windows = deque[tuple[float, float]](maxlen=_FITTED_WINDOWS)
+        self._windows = deque[tuple[float, float]](maxlen=_MOST_WINDOWS)
         self._strays_s: list[float] = []  # how far each of the last windows was off the line, if far
         self._line_at_s, self._offset_s, self._drift = host_s, 0.0, 0.0
+        self._scatter_s = 0.0  # the median distance of the windows from the line
 
     @property
     def drift_ppm(self) -> float:
@@ -43,6 +52,9 @@ class SampleClock:
 
     def local_s(self, host_s: float) -> float:
         return self._clock.count_s(host_s)
+
+    def host_s(self, local_s: float) -> float:
+        return self._clock.local_s(local_s)
 
     def deliver(self, samples: int, host_s: float) -> int:
         """Takes note that so many more samples have come, and returns the number of the first."""
@@ -64,7 +76,7 @@ class SampleClock:
         if not self._windows:
             self._windows.append((at_s, 0.0))
             return -round(stray_s * RATE_HZ)
-        if abs(stray_s) < _SLIP_S:
+        if len(self._windows) < 2 * _LEAST_WINDOWS or abs(stray_s) < max(_SLIP_S, _SLIP_SCATTERS * self._scatter_s):
             self._strays_s.clear()
             self._windows.append((at_s, offset_s))
             self._steer(host_s)
@@ -82,13 +94,19 @@ class SampleClock:
     def _steer(self, host_s: float) -> None:
         if len(self._windows) < _LEAST_WINDOWS:
             return
-        times_s, offsets_s = np.array(self._windows).T
+        # A line's error of slope falls as its length to the power 1.5.
+        fitted = round(_FITTED_WINDOWS * max(self._scatter_s / _EVEN_SCATTER_S, 1) ** (2 / 3))
+        times_s, offsets_s = np.array(self._windows)[-fitted:].T
         terms = np.stack([np.ones(len(times_s)), times_s - host_s])
         line = np.array([self._line(host_s), self._drift])
         for _ in range(_ROUNDS):
             above_s = offsets_s - line @ terms
             weighted = terms * np.where(above_s > 0, _QUANTILE, 1 - _QUANTILE) / np.maximum(abs(above_s), _NEAR_S)
-            line = np.linalg.solve(weighted @ terms.T, weighted @ offsets_s)
+            self._scatter_s = float(np.median(abs(above_s)))
+            prior = np.diag([0, _DRIFT_PRIOR * self._scatter_s])  # a few uneven windows say little of drift
+            line = np.linalg.solve(weighted @ terms.T + prior, weighted @ offsets_s)
         self._line_at_s, (self._offset_s, self._drift) = host_s, line.tolist()
         error_s = host_s + self._offset_s - self.local_s(host_s)
+        # To the filter, a slew is an error of rate, and a steady offset is nothing.
+        error_s = math.copysign(max(abs(error_s) - _LEFT_ALONE_SCATTERS * self._scatter_s, 0), error_s)
         self._clock.steer(host_s, self._drift, error_s / min(_SLEW_OVER_S, float(host_s - times_s[0]) / 4))

@@ -100,7 +100,7 @@ class RateController:
             missed = message.slot - self._slots.get(heard.sender, message.slot) - 1
             self._losses_a_second += (0 < missed < 4) * missed / _LOSSES_MEMORY_S  # a longer gap is an absence
             self._slots[heard.sender], offset_s = message.slot, self._offsets_s[heard.sender]
-            self._delays_s.append((offset_s, room_s - (message.slot + 1) * SLOT_S - offset_s))
+            self._delays_s.append((offset_s, room_s - (message.slot + 1) * SLOT_S - offset_s - message.held_ms / 1000))
 
     def update(self, now_s: float, gateway_heard_at_s: float | None = None) -> None:
         if now_s - self._updated_at_s < _UPDATE_EVERY_S:

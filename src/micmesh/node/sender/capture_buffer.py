@@ -42,6 +42,7 @@ class CaptureBuffer:
         self._earlier: list[_Cut] = []
         self._partial_blocks: deque[tuple[int, Samples]] = deque(maxlen=_PARTIAL_BLOCKS_KEPT)
         self._next_slot: int | None = None
+        self.overdue_slot: int | None = None  # the last one whose sound the card did not have in time
 
     @property
     def steady(self) -> bool:
@@ -96,9 +97,11 @@ class CaptureBuffer:
     def next_block_at_s(self, now_s: float, send_offset_s: float) -> float:
         """When to cut again. A sound card that is a little late is tried again soon, not a whole slot later."""
         slot = int(self._time.room_s(now_s) / SLOT_S)
-        if self._next_slot == slot - 1:
-            return max((self._sample_at(slot) + REACH + 2) / RATE_HZ + send_offset_s, now_s + _RETRY_S)
-        return (self._sample_at(slot + 1) + REACH + 2) / RATE_HZ + send_offset_s
+        awaited = self._next_slot if self._next_slot is not None and slot - 2 <= self._next_slot < slot else slot
+        due_s = (self._sample_at(awaited + 1) + REACH + 2) / RATE_HZ
+        if now_s >= due_s:
+            self.overdue_slot = awaited
+        return due_s + send_offset_s if awaited == slot else max(due_s + send_offset_s, now_s + _RETRY_S)
 
     def replay(self, slot: int) -> Samples | None:
         """What the first microphone recorded during a past slot's frame."""

@@ -70,6 +70,9 @@ class Member:
         if room_s / SLOT_S < slot + 1 + _FRESH_SLOTS and self.sends(slot):
             fused = self.fuser.fuse(slot, block) if self.fuser else None
             signal = self._code_live(slot, block[0]) if fused is None else replace(self._code(slot, fused), fused=True)
+            if slot == self._capture.overdue_slot:  # the wait must not be taken for a queue on the radio
+                held_s = room_s - (slot + 1) * SLOT_S - self.send_offset_s
+                signal = replace(signal, held_ms=max(round(1000 * held_s), 0))
             self._sent[slot], self._retransmitted_at_s[slot] = signal, -math.inf
             for old in [old for old in self._sent if old < slot - _FRESH_SLOTS]:
                 del self._sent[old], self._retransmitted_at_s[old]

@@ -22,6 +22,7 @@ class Signal(Wire, frozen=True, tag=20):
     fine: bool = False  # neither its coding noise nor its clock's slew would matter, even in a plain frame
     repeated: bool = False  # so its time of arrival says nothing about the channel
     smeared: bool = False  # see `codec.has_pre_echo`: it is no use as a fallback either
+    held_ms: Annotated[int, Meta(ge=0, le=255)] = 0  # by which a late sound card made it miss its turn
 
 
 class BackfillFrame(Wire, frozen=True, tag=25):
