@@ -4,9 +4,7 @@ import numpy as np
 import pytest
 
 from micmesh.devices.sample_clock import SampleClock
-from micmesh.devices.steady_clock import SteadyClock
 from micmesh.dsp.primitives.units import RATE_HZ
-from micmesh.protocol.station import Capture
 
 PERIOD = 128
 
@@ -46,23 +44,13 @@ def test_dropped_samples_leave_a_gap_in_the_numbering_and_no_step_in_the_clock()
     assert clock.local_s(531) == pytest.approx(play(50, 30)[0].local_s(531), abs=3e-4)
 
 
-def test_a_phones_uneven_pieces_give_a_steady_clock_and_sound_that_keeps_to_it() -> None:
-    """Pieces of 20 ms of a tone come up to 30 ms late. The tone's phase shows when each sample was truly taken."""
-    random, card, steady, delivered_s, captures = np.random.default_rng(0), SampleClock(500), None, 0.0, []
+def test_a_phones_uneven_pieces_are_no_slips_and_give_its_rate_in_the_end() -> None:
+    """Pieces of 20 ms come up to 30 ms late."""
+    random, clock, delivered_s, errors_s = np.random.default_rng(0), SampleClock(500), 0.0, []
     for piece in range(1, 120 * 50):
-        delivered_s = max(delivered_s, 501 + piece / 50 / (1 + 80e-6) + random.uniform(0, 0.03))
-        first = card.deliver(320, delivered_s)
-        steady = steady or (SteadyClock(card, delivered_s) if piece == 200 else None)
-        tone = np.exp(2j * np.pi * np.arange(320 * piece - 320, 320 * piece) / 64)
-        if steady and (capture := steady.retime(Capture(first, np.array([tone.real, tone.imag], np.float32)))):
-            captures.append(capture)
-    assert steady and card.slips == 0
-    sound = np.hstack([capture.samples for capture in captures])
-    assert captures[-1].first_sample + captures[-1].samples.shape[1] - captures[0].first_sample == sound.shape[1]
-    taken_s = np.unwrap(np.arctan2(*sound[::-1].astype(float))) * 64 / (2 * np.pi) / RATE_HZ / (1 + 80e-6)
-    assert np.abs(np.diff(taken_s) * RATE_HZ - 1).max() < 0.01
-    local_s_a_second = 30 / (taken_s[-1] - taken_s[-1 - 30 * RATE_HZ])
-    assert local_s_a_second == pytest.approx(steady.local_s(601) - steady.local_s(600), abs=5e-6)
-    assert steady.local_s(601) - steady.local_s(600) == pytest.approx(
-        steady.local_s(507) - steady.local_s(506), abs=1e-9
-    )
+        taken_s = 501 + piece / 50 / (1 + 80e-6)
+        delivered_s = max(delivered_s, taken_s + random.uniform(0, 0.03))
+        first = clock.deliver(320, delivered_s)
+        errors_s.append(clock.local_s(taken_s) - first / RATE_HZ)
+    assert clock.slips == 0
+    assert np.ptp(errors_s[-30 * 50 :]) < 30 * 5e-6

@@ -53,9 +53,6 @@ class SampleClock:
     def local_s(self, host_s: float) -> float:
         return self._clock.count_s(host_s)
 
-    def host_s(self, local_s: float) -> float:
-        return self._clock.local_s(local_s)
-
     def deliver(self, samples: int, host_s: float) -> int:
         """Takes note that so many more samples have come, and returns the number of the first."""
         first = round(host_s * RATE_HZ) - samples if self._next_sample is None else self._next_sample

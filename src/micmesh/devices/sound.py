@@ -15,7 +15,6 @@ import numpy as np
 from micmesh import vital
 from micmesh.common import InputError
 from micmesh.devices.sample_clock import SampleClock
-from micmesh.devices.steady_clock import SteadyClock
 from micmesh.dsp.primitives.units import RATE_HZ
 from micmesh.protocol.station import Capture
 
@@ -90,7 +89,6 @@ class LiveSound:
         self._ended = False
         self._heard_s = _host_s()
         self._clock = SampleClock(self._heard_s)
-        self._steady = SteadyClock(self._clock, self._heard_s)
         self._source = source
 
     def settle(self) -> None:
@@ -108,7 +106,6 @@ class LiveSound:
             if len(offsets_s) == 1:  # that second may have held a pipe's backlog
                 self._clock = SampleClock(self._heard_s)
             elif len(offsets_s) >= _LEAST_SETTLING_S and abs(offsets_s[-1] - offsets_s[-2]) < _STEADY_S:
-                self._steady = SteadyClock(self._clock, self._heard_s)
                 _log.info("sound settled", extra={"drift_ppm": round(self._clock.drift_ppm)})
                 return
         raise InputError(
@@ -117,12 +114,12 @@ class LiveSound:
         )
 
     def now_s(self) -> float:
-        return self._steady.local_s(_host_s())
+        return self._clock.local_s(_host_s())
 
     def local_s(self, unix_ns: int) -> float:
         """What the clock read at a recent Unix time. A stall between these two readings only looks like delay."""
         age_s = max(time.time_ns() - unix_ns, 0) / 1e9
-        return self._steady.local_s(_host_s() - age_s)
+        return self._clock.local_s(_host_s() - age_s)
 
     def read(self, now_s: float) -> Capture | None:
         if not self._deliveries:
@@ -138,8 +135,7 @@ class LiveSound:
         if self._clock.slips > slips:
             _log.warning("the sound slipped against its clock; samples were dropped on the way here")
         whole = np.frombuffer(b"".join(pieces), "<i2").reshape(-1, self._channels).T
-        samples = np.divide(whole, 32768, dtype=np.float32, order="C")
-        return self._steady.retime(Capture(stop - whole.shape[1], samples))
+        return Capture(stop - whole.shape[1], np.divide(whole, 32768, dtype=np.float32, order="C"))
 
     def _delivered(self) -> Iterator[tuple[int, int, bytes]]:
         """Each piece that has come: how many samples, the number of the first, and the samples."""
