@@ -7,18 +7,19 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.identity.segments import Segment
+from micmesh.dsp.identity.talkers import MOST_FILTERED
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.node.coordinator.coordinator import Coordinator
-from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Outdated, Sketches, SnapshotRequest, Topic, VoiceReport, inbox_topic
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Heartbeat, Outdated, Sketches, SnapshotRequest, Topic, VoiceReport, inbox_topic
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.snapshots import Snapshots
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from tests.node.toy_room import ToyRoom, new_tracker
-from tests.protocol.bare_link import BareLink
+from tests.protocol.bare_link import BareLink, keys_of
 
 ME, TRACK, STREAM, SEAT = 19, 1, 2, (1.0, 1.0)
 
@@ -98,9 +99,19 @@ def test_heads_get_fresh_paths_and_the_reference_keeps_up_with_a_walker() -> Non
     coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
     for slot in range(140):
         hear(coordinator, room, slot)
-        for track in coordinator._finder.news.heard if slot % 8 == 0 else ():
+        for group in plans.newest.groups if plans.newest and slot % 8 == 0 else ():
+            if group.track not in coordinator._finder.news.heard or group.head is None:
+                continue
             segment = Segment(slot - 7, slot, 8, False, 9.0, np.ones(DIMENSIONS, np.float32))
-            coordinator.receive(Heard(0, VoiceReport(track, (segment.encode(),)), slot * SLOT_S))
+            coordinator.receive(Heard(group.head, VoiceReport(group.track, (segment.encode(),)), slot * SLOT_S))
     assert sum(topic == Topic.PATHS for topic, _ in link.said()) > 3 * 6
     assert plans.newest
     assert [(group.reference, group.moves) for group in plans.newest.published] == [(room.nearest((3, 2)), 0)]
+
+
+def test_the_heartbeat_of_the_fullest_room_fits_a_datagram() -> None:
+    link, serial = Link(ME, keys_of(ME), Random(0)), 2**52
+    groups = tuple(Group(serial + n, 2**35, (n,), n, n, 255, 255, serial) for n in range(MOST_FILTERED))
+    plan = Plan(serial, 2**35, ME, groups, (serial,) * 12, ((serial, serial),) * 8)
+    link.send(Topic.NEWS, Heartbeat(plan, 1000, 5, ((serial, serial),) * 8))
+    assert link.sent_bytes

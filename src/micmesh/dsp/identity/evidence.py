@@ -23,7 +23,7 @@ _LEAST_ENROLLED_S = 0.3
 
 
 class Odds(NamedTuple):
-    """Prior log odds. `benchmarks/identity` replays rooms with others."""
+    """Prior log odds, and two weights. `benchmarks/identity` replays rooms with others."""
 
     change: float = -4.5  # that another person begins a turn in a seat
     mid_turn: float = -9.0  # or takes over within a turn
@@ -34,11 +34,10 @@ class Odds(NamedTuple):
     leak: float = -3.0  # that a seat's sound is only that of another, who is speaking at the time
     unplaced: float = -2.0  # that a new track is a certain talker's who has no place
     least_kin: float = -8.0  # the tracker's odds for any other talker count as no lower than this
-    kin_weight: float = 1.4
+    kin_weight: float = 1.4  # by which the tracker's log odds are multiplied
     return_trip: float = -3.0  # that a talker was here, and has been heard at their own place since
     at_once: float = -1.5  # for each hearing there while they were speaking here
-    voice_weight: float = 1.5
-    most_voice: float = 9.0
+    voice_weight: float = 1.5  # and the voices'
 
 
 @dataclass(eq=False)
@@ -119,7 +118,7 @@ def _returns(seat: Seat, others: Sequence[Talker], voices: Voiceprint, heard: Fl
 
 
 def _ratio(one: Voiceprint, other: Voiceprint, odds: Odds) -> Floats:
-    return np.asarray(odds.voice_weight * one.log_likelihood_ratio(other).clip(max=odds.most_voice))
+    return np.asarray(odds.voice_weight * one.log_likelihood_ratio(other))
 
 
 def _changes(seat: Seat, voices: Voiceprint, heard: Floats, homes: Sequence[Seat | None], odds: Odds) -> Floats:

@@ -13,12 +13,13 @@ from typing import NamedTuple
 import numpy as np
 
 from micmesh.dsp.identity.evidence import Odds, Seat, Talker, weigh
+from micmesh.dsp.identity.seating import seat_everyone
 from micmesh.dsp.identity.segments import Segment
 from micmesh.dsp.identity.separability import Separability
 from micmesh.dsp.identity.snapshot import Snapshot
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.places import TrackNews
-from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS
+from micmesh.dsp.tracking.track import WINDOW_SLOTS
 
 MOST_FILTERED = 20  # tracks. The talker who has been silent longest gives way, and costs nothing until they speak.
 MOST_KNOWN = 64
@@ -117,7 +118,7 @@ class Talkers:
         talker.first_stream = snapshot.first_stream
         talker.voiceprint = max(talker.voiceprint, snapshot.voiceprint, key=lambda it: float(it.seconds))
         if snapshot.track and talker not in self._homes():
-            self.seats.setdefault(snapshot.track, Seat(talker))
+            self.seats.setdefault(snapshot.track, Seat(talker, heard_slot=-_FORGOTTEN_SLOTS))
 
     def _talker_of(self, first: int, last: int) -> Talker:
         for talker in self.known:
@@ -214,13 +215,13 @@ class Talkers:
             self._merge(younger, older, keeps_younger=False)
 
     def _answer(self) -> None:
-        latest = sorted(self.seats, key=lambda track: -self.seats[track].heard_slot)
-        speakers = self._speakers(latest)
-        lately = [it for it in latest if self._slot - self.seats[it].heard_slot < _CANDIDATE_SLOTS]
-        unserved = [it for it in lately if it not in speakers][:_MOST_CANDIDATES]
-        unserved += [it for it in latest if it not in speakers and self.seats[it].holder.is_live]
-        served = [it for it, talker in speakers.items() if talker.is_live or it in self.streams or it in lately]
-        filtered = [it for it in latest if it in served or it in unserved][:MOST_FILTERED]
+        limits, latest = self.thresholds, dict(sorted(self.seats.items(), key=lambda item: -item[1].heard_slot))
+        speakers = seat_everyone(latest, self._homes(), self.speakers, limits.follow, limits.stay)
+        lately = [track for track, seat in latest.items() if self._slot - seat.heard_slot < _CANDIDATE_SLOTS]
+        served = [track for track, it in speakers.items() if it.is_live or track in self.streams or track in lately]
+        candidates = [track for track in lately if track not in speakers][:_MOST_CANDIDATES]
+        left = [track for track, seat in latest.items() if track not in speakers and seat.holder.is_live]
+        filtered = [track for track in latest if track in {*served, *candidates, *left}][:MOST_FILTERED]
         self.speakers = speakers = {track: speakers[track] for track in filtered if track in speakers}
         for talker in self.known:
             self._set_live(talker, talker in speakers.values())
@@ -231,7 +232,7 @@ class Talkers:
             for talker in speakers.values()
             if talker is not speakers.get(track)
         )
-        self.doubts = tuple(sorted(it[1:] for it in doubts[-_MOST_DOUBTS:] if it[0] > self.thresholds.doubt))
+        self.doubts = tuple(sorted(it[1:] for it in doubts[-_MOST_DOUBTS:] if it[0] > limits.doubt))
 
     def _set_live(self, talker: Talker, is_live: bool) -> None:
         if is_live and not talker.is_live:
@@ -239,26 +240,3 @@ class Talkers:
             talker.first_stream = talker.first_stream or talker.last_stream
             self.links += [(talker.last_stream, earlier)] if earlier else []
         talker.is_live = is_live
-
-    def _speakers(self, latest: list[int]) -> dict[int, Talker]:
-        """Whose stream each track feeds. The tracks that were heard last have the first choice."""
-        homes, speakers = self._homes(), dict[int, Talker]()
-        for track in latest:
-            seat = self.seats[track]
-            for talker, (chance, segments) in seat.beliefs.items():
-                if talker is None or talker is seat.holder or talker not in homes or talker in speakers.values():
-                    continue
-                home, is_here = self.seats[homes[talker]], self.streams.get(track) == talker.last_stream
-                is_away = (
-                    home.heard_slot < seat.heard_slot - REFRESH_SLOTS * (not is_here) or home.chance_of(talker) < 0.5
-                )
-                can_be_undone = talker.is_live and (segments or seat.holder not in self.known)
-                if is_away and can_be_undone and chance > (self.thresholds.stay if is_here else self.thresholds.follow):
-                    speakers.setdefault(track, talker)
-        for talker, home_track in homes.items():
-            if talker not in speakers.values():
-                track = home_track
-                while track in speakers:  # to the seat of whoever has taken theirs
-                    track = homes[speakers[track]]
-                speakers[track] = talker
-        return speakers

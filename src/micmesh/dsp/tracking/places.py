@@ -27,7 +27,6 @@ class Place(NamedTuple):
     ranking: tuple[int, ...]  # healthy nodes, best first. Whether they are alive is not the tracker's to say.
     scores: Mapping[int, float]  # by node, in dB; only their differences mean anything
     last_heard_slot: int
-    first_heard_slot: int = 0  # the start of the first window that it was heard in
 
 
 class TrackNews(NamedTuple):
@@ -164,5 +163,4 @@ class PlaceFinder:
             tuple(sorted(scores, key=lambda node: -scores[node])),
             scores,
             track.heard_slot,
-            track.born_slot - WINDOW_SLOTS,
         )

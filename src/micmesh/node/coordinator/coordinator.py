@@ -40,6 +40,7 @@ _NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is 
 _IMPROVE_EVERY_S = 6.0
 _REPORT_EVERY_S = 2.0
 _RANKED_NODES = 40  # so many that some are left on either side of a partition
+_RANKED_IN_ALL = 480  # so that they fit a datagram
 _ENDED_REMEMBERED = 12
 
 
@@ -81,7 +82,7 @@ class Coordinator:
                 self._ready.add((stream, heard.sender))
             case TalkerSnapshot() as snapshot:
                 self._handover.recall(snapshot, heard.sender)
-            case VoiceReport(track=track, segments=segments):
+            case VoiceReport(track, segments) if track in self._groups and self._groups[track].head == heard.sender:
                 for segment in filter(None, map(Segment.decode, segments)):
                     self._talkers.hear(track, segment)
 
@@ -236,7 +237,7 @@ class Coordinator:
             self._report_at_s = now_s + _REPORT_EVERY_S
             for report in node_status_reports(self._members, self._finder, now_s):
                 self._link.send(Topic.REPORTS, report)
-            places = self._finder.places
+            places, most = self._finder.places, min(_RANKED_NODES, _RANKED_IN_ALL // max(len(self._groups), 1))
             ranked = (group for group in self._groups.values() if group.track in places and not group.is_candidate)
-            rankings = {group.stream: places[group.track].ranking[:_RANKED_NODES] for group in ranked}
+            rankings = {group.stream: places[group.track].ranking[:most] for group in ranked}
             self._link.send(Topic.REPORTS, Rankings(rankings))
