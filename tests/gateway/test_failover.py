@@ -14,6 +14,8 @@ from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
+from micmesh.node.keeper.witness import Witness
+from micmesh.protocol.messages import Takeover
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.stitching import Stitcher
 from micmesh.web.alarms import Alarm
@@ -151,6 +153,25 @@ def test_a_power_cut_of_the_gateway_and_every_node_loses_no_frame_that_was_heard
         room.run(2)
         ended = {notice.stream for notice, _ in room.notices if isinstance(notice, End)}
         assert len(links(room)) == 2 and {link.stream for link in links(room)} == ended
+
+
+def test_after_a_power_cut_a_gateway_goes_on_from_its_journal_if_the_archive_missed_a_whole_term() -> None:
+    with StubbedRoom() as room:
+        room.run(1)
+        room.strike(do="pause", target="archive", count=3, for_s=5.5)
+        room.strike(do="kill", target="gateway", for_s=0.2)
+        room.run(5)
+        room.strike(do="kill", target="gateway", for_s=1)
+        with patch.object(Witness, "answer", _answer_as_if_rebooted):
+            room.run(4)
+        assert_all_is_saved(room)
+        assert len(links(room)) == 4
+        assert_seamless(room)
+
+
+def _answer_as_if_rebooted(witness: Witness, request: Takeover, answer: Any = Witness.answer) -> None:
+    witness.replica_set = None
+    answer(witness, request)
 
 
 def test_a_leader_that_comes_back_from_a_power_cut_as_the_standby_hands_over_its_journal() -> None:

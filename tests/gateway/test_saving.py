@@ -2,10 +2,12 @@
 
 import math
 from itertools import pairwise
+from unittest.mock import patch
 
 import pytest
 
 from micmesh.events import Frame, Groups, Saved
+from micmesh.gateway.failover.lease import Lease
 from micmesh.gateway.replication import archive_writer
 from micmesh.gateway.replication.replica_set import KEEPERS
 from micmesh.lab.fuzz.gateways import ROOM
@@ -91,6 +93,20 @@ def test_a_frame_goes_out_between_any_two_groups_events_also_while_frames_or_the
                 room.run(1.5)
     told = [at for notice, at in room.notices if isinstance(notice, Groups) and at > began]
     assert len(told) >= 4
+    assert all(any(one <= at < other for _, at in room.frames) for one, other in pairwise(told))
+
+
+def test_a_frame_goes_out_between_the_groups_events_of_two_gateways() -> None:
+    with StubbedRoom() as room:
+        room.run(0.5)
+        began = room.now
+        with patch.object(Lease, "permits", lambda *_: False):
+            for _ in range(2):
+                room.strike(do="kill", target="gateway", for_s=0.2)
+                room.run(2)
+        room.run(2)
+    told = [at for notice, at in room.notices if isinstance(notice, Groups)]
+    assert told[-1] > began
     assert all(any(one <= at < other for _, at in room.frames) for one, other in pairwise(told))
 
 

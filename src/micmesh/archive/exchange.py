@@ -40,6 +40,7 @@ class Known:
     tombstones: tuple[Tombstone, ...]  # all that has been deleted from the room, or has expired
     holds: Holds | None  # None until the servers have been surveyed in this term
     losses: int  # rises whenever `holds` shrinks because the servers have lost something
+    is_whole: bool = True  # no server, silent or just back, may have more than the summary says
 
 
 @dataclass(frozen=True, slots=True)

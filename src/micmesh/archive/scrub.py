@@ -86,6 +86,7 @@ class Scrubber:
         written = {*self._writer.settled, *(spare.label.page for spare in self._writer.spares.values())}
         for page in sorted({page async for page in union.last_pages(RECENT_PAGES)} | written, reverse=True):
             yield await catch_up(page)
+        await self._writer.reread()
         self._writer.is_surveyed = self._surveyed_for[1] == self._writer.term
         for day in reversed(await union.days()):
             counts = await union.counts(day)

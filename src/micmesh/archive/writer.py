@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from micmesh.archive.exchange import Answer, Holds, Known, Request
-from micmesh.archive.history import read_summary, summary_of
+from micmesh.archive.history import read_summary
 from micmesh.archive.replica import Rules, State, View
 from micmesh.archive.segment import Label, Run, Segment, cut, page_of
 from micmesh.archive.summary import Record, Summary
@@ -36,6 +36,7 @@ class Writer:
         self._summarised_at = -math.inf
         self._has_news = False  # since then
         self._returns = 0
+        self._reread_for = 0  # the union's `returns`
         self._deletions = frozenset[str]()
 
     async def exchange(self, request: Request) -> Answer:
@@ -48,8 +49,18 @@ class Writer:
         if self._summary is None:
             return Answer(stored=False, known=None)
         holds = self._holds if self.is_surveyed and self.term == request.term != 0 else None
-        known = Known(self._union.rules.term, self._summary, self._union.tombstones, holds, self._losses)
+        union = self._union
+        is_sure = len(union.views) == len(union.replicas) or union.sure_servers(0, union.views) >= union.majority
+        is_whole = is_sure and self._reread_for == union.returns
+        known = Known(union.rules.term, self._summary, union.tombstones, holds, self._losses, is_whole)
         return Answer(not self.refusal, known)
+
+    async def reread(self) -> None:
+        """The written summaries lack whatever was only on a server that was away, so the recent pages are read too."""
+        returns = self._union.returns
+        summary = await read_summary(self._union, RECENT_PAGES)
+        if self._summary:
+            self._summary, self._reread_for = summary.merged(self._summary), returns
 
     def found(self, page: int, labels: Mapping[bytes, Label], expected: Sequence[bytes]) -> None:
         """The scrubber has made sure of those segments. `expected` were settled before it began."""
@@ -58,8 +69,6 @@ class Writer:
             del self.settled[page][name]
         for label in labels.values():
             self._settle(label)
-        if self._summary:  # the only copy of a stream may have been on a server that was away
-            self._summary = self._summary.merged(summary_of(labels.values()))
         if lost:
             self._losses += 1
             self._count_holds()
@@ -74,6 +83,7 @@ class Writer:
         is_behind = request.term != self.term or not request.term  # another gateway has been writing, or is
         if self._summary is None or self._returns != union.returns or is_behind:
             returns = union.returns
+            self._reread_for = self._reread_for if self._summary else returns
             self._summary = (await read_summary(union)).merged(self._summary or Summary())
             self._returns = returns
         if request.term != self.term:

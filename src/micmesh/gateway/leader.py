@@ -11,7 +11,6 @@ import msgspec
 from msgspec.structs import replace
 
 from micmesh.archive.exchange import Answer, Known
-from micmesh.archive.summary import Summary
 from micmesh.events import Event
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.failover.closed_streams import ClosedStreams
@@ -78,7 +77,7 @@ class Leader:
         self._publisher = Publisher(room, context, self.names, self.writer, self._save)
         self._closed = ClosedStreams(room, self.writer, self._publisher.save_end, self._refetch)
         self._streams = Streams(context, self.names, lambda playout: self._closed.add(self._publisher.end(playout)))
-        self._inheritance = Inheritance(context, self.names, self._streams, self._closed)
+        self._inheritance = Inheritance(context, self.names, self._streams, self._closed, self.writer, journal)
         self._announcement = ReplicaSet(term, 0, (), progress=Progress(at=-math.inf))
         self._notices: list[Event] = []
 
@@ -158,8 +157,7 @@ class Leader:
 
     def _review(self, now_s: float) -> None:
         if self._context.time.locked:
-            summary = self.writer.known.summary if self.writer.known else Summary()
-            self._inheritance.learn(self._predecessor, summary, self._is_rescuing(now_s), now_s)
+            self._inheritance.learn(self._predecessor, self._is_rescuing(now_s), now_s)
         if gone := self._keepers.review(now_s, self.writer.unsaved_since(now_s)):
             self._replicator.lose_copies(gone, self.writer.unsaved())
         if plan := self._context.plans.newest:

@@ -20,6 +20,7 @@ from micmesh.protocol.messages import FrameRecord, Frontier
 from micmesh.protocol.plan import Plan
 
 _SYNCED_WITHIN_S = 0.35  # a frontier waits so long for a frame to be synced, and no longer
+_FIRST_WORDS = 48  # frames that go out in a burst, and would make the live ones behind them late if they waited
 
 
 class Publisher:
@@ -40,7 +41,7 @@ class Publisher:
         self._last_streams: dict[int, str] = {}  # by plan id, the last that has had a frame
         self._linked: set[tuple[int, int]] = set()  # of the plan's links, those that have been told
         self._groups: Groups | None = None  # the last that was handed to the writer
-        self._has_frame_since_groups = True
+        self._has_frame_since_groups = False
 
     def publish(self, playout: StreamPlayout, lease: Lease, now_s: float) -> list[Event]:
         """The frames that may leave at this moment."""
@@ -59,7 +60,9 @@ class Publisher:
 
         A resuming client may name only frames, and this lets those show which `groups` it has seen.
         """
-        last, epoch = self._groups, self._names.epoch(plan.epoch)
+        if self._writer.known is None:
+            return
+        last, epoch = self._groups or self._writer.known.summary.groups, self._names.epoch(plan.epoch)
         if self._writer.awaits_groups:
             self._has_frame_since_groups = False
         elif last is None or (
@@ -88,7 +91,8 @@ class Publisher:
         """At the last frame that two keepers have synced, so that a successor fetches the sound of the rest again."""
         unsaved = reversed(self._writer.unsaved_of(playout.stream))
         young = takewhile(lambda it: now_s - it.record.emitted_at < _SYNCED_WITHIN_S, unsaved)
-        exposed = min((it.record.seq for it in young if it.needs_copies), default=math.inf)
+        first = 0 if isinstance(playout.earlier, Frontier) else _FIRST_WORDS
+        exposed = min((it.record.seq for it in young if it.needs_copies and it.record.seq >= first), default=math.inf)
         return self._frontier_at(playout, max(int(min(exposed, playout.published.seq)) - 1, 0))
 
     def end(self, playout: StreamPlayout) -> Frontier:

@@ -21,6 +21,10 @@ def next_term(after: int, boot: int, now_s: float) -> int:
     return max(after // _TICK + _EPOCHS_UNHEARD_OF, int(now_s * _TICKS_PER_S)) * _TICK + boot % _TICK
 
 
+def term_of(stream: str) -> int:
+    return int(stream.split("-")[1], 36)
+
+
 class Names:
     """What clients know the plans' streams and epochs by. One epoch always means one grouping, under one set of ids."""
 

@@ -87,14 +87,18 @@ class ClosedStreams:
 
     def _await_frames(self, closed: _Closed, is_rescuing: bool, now_s: float) -> None:
         frontier = closed.frontier
-        lacking = self._writer.lacks(frontier.stream, range(frontier.archived, frontier.seq))
-        archived = lacking[0].start if lacking else frontier.seq
-        if not lacking or is_rescuing or self._writer.is_saving(frontier.stream, archived):
+        unsaved = self._writer.unsaved_in(frontier.stream, range(frontier.archived, frontier.seq))
+        archived = unsaved[0].start if unsaved else frontier.seq
+        if not unsaved or is_rescuing or self._writer.is_saving(frontier.stream, archived):
             closed.awaited_since_s = now_s
         closed.awaited_since_s = min(closed.awaited_since_s, now_s)
         if now_s - closed.awaited_since_s > _GONE_AFTER_S:
-            gone, archived = range(archived, lacking[-1].stop), frontier.seq
-            start, stop = (frontier.captured_at - (frontier.seq - seq) * SLOT_S for seq in (gone.start, gone.stop))
-            if not self._writer.is_erased(frontier.stream, start, stop):
-                self._refetch(frontier, gone, now_s)
+            if lacking := self._writer.lacks(frontier.stream, range(archived, frontier.seq)):
+                self._give_up(frontier, range(lacking[0].start, lacking[-1].stop), now_s)
+            archived = frontier.seq
         closed.frontier = replace(frontier, archived=archived)
+
+    def _give_up(self, frontier: Frontier, gone: range, now_s: float) -> None:
+        start, stop = (frontier.captured_at - (frontier.seq - seq) * SLOT_S for seq in (gone.start, gone.stop))
+        if not self._writer.is_erased(frontier.stream, start, stop):
+            self._refetch(frontier, gone, now_s)

@@ -94,7 +94,7 @@ class Backfill:
         if best is not None and best not in signals:
             self._link.send(inbox_topic(best), SignalsRequest((slot,)))
 
-    def fetch(self, slots: range, preferred: Sequence[int], senders: frozenset[int], now_s: float) -> float:
+    def fetch(self, slots: Sequence[int], preferred: Sequence[int], senders: frozenset[int], now_s: float) -> float:
         """Asks for as many of the slots as the air allows, and returns when to call again."""
         channel = self._received.channel
         if channel.hearing_for_s(now_s) < _SETTLE_S or not channel.has_heard(now_s - _SETTLE_S):

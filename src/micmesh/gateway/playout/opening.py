@@ -1,12 +1,15 @@
 """Opens a new stream with its first words, which were spoken before the tracker was sure of their talker.
 
 The words come from the capture buffer of the stream's reference. They are fetched before anything is published, so
-that a node that does not answer only shortens the backfill.
+that a node that does not answer only shortens the backfill, and the stream is live from the moment that it begins.
 """
 
+from micmesh.dsp.codec.framing import frame_start_s
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.protocol.plan import Group
+from micmesh.protocol.timing import DEADLINE_S
 
 _ONSET_SLOTS = 1  # speech begins at least this far into the tracker's first window; before it, another may be talking
 _MOST_LEAD_SLOTS = 36  # with the wait for a first filtered frame, backfill must stay under 3 s
@@ -21,7 +24,7 @@ class Opening:
         earliest = max(
             group.born_slot - min(group.lead_slots - _ONSET_SLOTS, _MOST_LEAD_SLOTS), context.listening.first_slot
         )
-        self.slots = range(earliest, group.born_slot - 1)  # the rest come unasked
+        self.slots = range(earliest, group.born_slot - 1)  # of the first words
         self._context = context
         self._backfill = Backfill(context.link, context.received, context.budget)
         self._fetch_until_s = now_s + _FETCH_S
@@ -33,10 +36,12 @@ class Opening:
         return now_s
 
     def _fetch(self, now_s: float) -> bool:
-        """Asks for the latest of the missing slots first. Returns whether any is missing."""
+        """Asks for the latest missing slots first, up to the present. Returns whether any is missing."""
         node, received = self.group.reference, self._context.received.slots
         gap = max((slot for slot in self.slots if node in received[slot].unrecorded), default=self.slots.start - 1)
-        wanted = range(self.slots.stop - 1, gap, -1)
+        overdue = int((self._context.time.room_s(now_s) - frame_start_s(0) - DEADLINE_S) / SLOT_S)
+        since_birth = [slot for slot in range(self.slots.stop, overdue + 1) if node not in received[slot].unrecorded]
+        wanted = [*range(gap + 1, self.slots.stop), *since_birth][::-1]
         if is_missing := any(node not in received[slot].signals for slot in wanted):
             self._backfill.fetch(wanted, [node], frozenset([node]), now_s)
         return is_missing

@@ -5,6 +5,7 @@ published, so that a client that resumes can always be given them.
 """
 
 import math
+import sys
 from collections import deque
 from collections.abc import Iterator
 from itertools import islice, takewhile
@@ -12,8 +13,8 @@ from typing import NamedTuple
 
 from micmesh.archive.exchange import Answer, Known, Record, Request
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Event, Groups, Saved
-from micmesh.gateway.versions import COPIES, Unsaved, frame_event, link_event
+from micmesh.events import Event, Groups, Saved
+from micmesh.gateway.versions import COPIES, Unsaved, events_of
 from micmesh.protocol.runs import joined, without
 from micmesh.tombstones import Tombstone
 
@@ -43,6 +44,7 @@ class ArchiveWriter:
         self._rescued: dict[tuple[str, int], Unsaved] = {}  # by stream and seq
         self._notices: list[_Notice] = []
         self._stored: dict[str, list[range]] = {}  # by this writer; the archive lists only its last minutes
+        self._untold_from: dict[str, int] = {}  # by inherited stream
         self._tombstones: tuple[Tombstone, ...] = ()
         self._erased_until = -math.inf
         self._in_flight: dict[Unsaved, list[Event]] = {}
@@ -91,13 +93,21 @@ class ArchiveWriter:
         """When the oldest unsaved frame of this gateway's own was emitted."""
         return min((frames[0].record.emitted_at for frames in self._own.values()), default=now_s)
 
-    def archived(self, stream: str) -> list[range]:
-        """The seqs that the archive is known to have. It lists no ends, so each gateway stores those again."""
-        listed = self.known.holds.runs(stream) if self.known and self.known.holds else []
-        return joined([*listed, *self._stored.get(stream, [])])
+    def save_again(self, stream: str, from_seq: int) -> None:
+        """Its author may have stored those frames and not lived to say `saved`, so they count as unsaved."""
+        self._untold_from[stream] = from_seq
+
+    def saved(self, stream: str) -> list[range]:
+        """The seqs that need no more saving. The archive lists no ends, so each gateway stores those again."""
+        stop = self._untold_from.get(stream, sys.maxsize)
+        told = (range(run.start, min(run.stop, stop)) for run in self._listed(stream) if run.start < stop)
+        return joined([*told, *self._stored.get(stream, [])])
+
+    def unsaved_in(self, stream: str, seqs: range) -> list[range]:
+        return without(seqs, self.saved(stream))
 
     def lacks(self, stream: str, seqs: range) -> list[range]:
-        return without(seqs, self.archived(stream))
+        return without(seqs, joined([*self._listed(stream), *self._stored.get(stream, [])]))
 
     def due_at_s(self) -> float:
         is_idle = self.idle and self.known is not None and self.known.holds is not None
@@ -132,6 +142,9 @@ class ArchiveWriter:
         self.release_before = self.unsaved_since(now_s) - _KEEPERS_HOLD_S
         return events
 
+    def _listed(self, stream: str) -> list[range]:
+        return self.known.holds.runs(stream) if self.known and self.known.holds else []
+
     def _ready(self) -> list[Unsaved]:
         """Every stream gets a share, and so do the rescued frames."""
         share = _FRAMES_A_REQUEST // (len(self._own) + 1)
@@ -142,11 +155,8 @@ class ArchiveWriter:
 
     def _events_of(self, frame: Unsaved) -> list[Event]:
         room, record, on = self._room, frame.record, tuple(sorted(frame.synced_by)[:COPIES])
-        if record.is_end:
-            return [End(room, record.stream, record.seq - 1)]
-        link = [link_event(room, record.stream, *record.follows)] if record.follows else []
-        saved = [] if frame.is_erased else [Saved(room, record.stream, record.seq, record.digest.hex(), on)]
-        return [*link, frame_event(room, record), *saved]
+        saved = Saved(room, record.stream, record.seq, record.digest.hex(), on)
+        return events_of(room, record) + [saved] * (not record.is_end and not frame.is_erased)
 
     def _settle(self, frame: Unsaved) -> None:
         stream, seq = frame.record.key

@@ -98,14 +98,14 @@ class Rescue:
 
     def _unsaved(self, stream: str, runs: Iterable[range], most: int | None) -> Iterator[_Key]:
         """The frames that are neither in the archive nor on their way there."""
-        lacking = (seq for run in runs for seqs in self._writer.lacks(stream, run) for seq in seqs)
+        lacking = (seq for run in runs for seqs in self._writer.unsaved_in(stream, run) for seq in seqs)
         return ((stream, seq) for seq in islice(lacking, most) if not self._writer.is_saving(stream, seq))
 
     def _answer(self, station: int, offered: dict[str, list[range]]) -> None:
         archived = {}
         for stream, runs in offered.items():
             first = min((run.start for run in runs), default=0)
-            if relevant := [(it.start, it.stop) for it in self._writer.archived(stream) if it.stop > first]:
+            if relevant := [(it.start, it.stop) for it in self._writer.saved(stream) if it.stop > first]:
                 archived[stream] = tuple(relevant[:_RUNS_A_STREAM])
         if archived:
             self._context.link.send(inbox_topic(station), Archived(archived))

@@ -70,6 +70,10 @@ class Timekeeper:
         return held.claim.time_base if (held := self._held) else 0
 
     @property
+    def master(self) -> int | None:
+        return held.claim.station if (held := self._held) else None
+
+    @property
     def only_follows(self) -> bool:
         return self.locked and self._master is None
 
