@@ -21,12 +21,12 @@ def outlook_of(errors: list[float], risks: list[float]) -> Outlook:
 
 def estimate_at(level: float, seed: int, risk: float = 1e-9) -> Estimate:
     voice, noise = level * np.random.default_rng(seed).standard_normal((2, BLOCK), np.float32)
-    outlook = outlook_of([0.02, 0.05, 0.15, 0.5, 0.5], [risk, risk, risk, 0.99])
+    outlook = outlook_of([0.02, 0.5, 0.5], [risk, 0.99])
     return Estimate(voice, voice + noise, ((1, 0), (2, 0)), 1.0, BLOCK * level**2, outlook)
 
 
 def between_turns() -> Estimate:
-    outlook = outlook_of([1e-4, 0.04, 0.2, 1e-4, 1], [1e-7] * 4)
+    outlook = outlook_of([1e-4, 1e-4, 1], [1e-7] * 2)
     return replace(estimate_at(0.1, 0), active=1e-4, outlook=outlook)
 
 
@@ -49,7 +49,7 @@ def test_a_resting_stream_opens_at_a_lower_risk_while_its_talker_may_be_speaking
             guard = Guard(1, silent_rests=False)
             for _ in range(20):
                 guard.decide(between_turns())
-            doubtful = replace(between_turns(), outlook=outlook_of([1e-4, 0.04, 0.2, 1e-4, 1], [risk] * 4))
+            doubtful = replace(between_turns(), outlook=outlook_of([1e-4, 1e-4, 1], [risk] * 2))
             if guard.decide(doubtful, elsewhere).samples is doubtful.reference:
                 return float(risk)
         return 1.0
@@ -61,7 +61,7 @@ def test_a_resting_stream_is_silent_whatever_the_risk_unless_its_talker_may_be_e
     guard = Guard(1)
     for _ in range(20):
         guard.decide(between_turns())
-    doubtful = replace(between_turns(), active=0.3, outlook=outlook_of([1e-4, 0.04, 0.2, 1e-4, 1], [0.3] * 4))
+    doubtful = replace(between_turns(), active=0.3, outlook=outlook_of([1e-4, 1e-4, 1], [0.3] * 2))
     assert guard.decide(doubtful).samples is None
     assert guard.decide(doubtful, elsewhere=True).samples is doubtful.reference
     assert guard.decide(estimate_at(0.1, 0)).filtered
@@ -74,16 +74,24 @@ def test_a_frame_with_no_reference_is_muted_only_between_turns() -> None:
     assert not guard.may_mute(replace(lost, active=0.05))
 
 
-def test_a_blend_fades_from_one_depth_to_the_next() -> None:
+def test_a_filtered_frame_fades_in_from_a_passthrough_and_from_silence() -> None:
     guard, estimate = Guard(1), estimate_at(0.1, 0)
     assert estimate.reference is not None
-    guard.decide(estimate)
-    shallow = guard.decide(replace(estimate, outlook=outlook_of([0.02, 0.05, 0.15, 0.5, 0.5], [0.1, 0.1, 1e-9, 0.99])))
-    assert shallow.samples is not None
-    depths = (shallow.samples - estimate.reference) / (estimate.voice - estimate.reference)
-    assert depths[0] == pytest.approx(1, abs=0.01)
-    assert depths[-1] < 0.7
-    assert abs(np.diff(depths)).max() < 0.02
+    after_silence = guard.decide(estimate).samples
+    assert not guard.decide(estimate_at(0.1, 0, risk=0.5)).filtered
+    after_passthrough = guard.decide(estimate).samples
+    for samples, origin in (after_silence, 0 * estimate.voice), (after_passthrough, estimate.reference):
+        assert samples is not None
+        shares = (samples - origin) / (estimate.voice - origin)
+        assert shares[[0, -1]] == pytest.approx([0, 1], abs=1e-3)
+        assert abs(np.diff(shares)).max() < 0.03
+
+
+def test_the_last_frame_before_a_rest_fades_out() -> None:
+    guard = Guard(1)
+    guard.decide(estimate_at(0.1, 0))
+    *_, last = (each for _ in range(40) if (each := guard.decide(between_turns()).samples) is not None)
+    assert abs(last[-4:]).max() < 0.01 * last.std()
 
 
 def test_with_no_outlook_the_reference_goes_out_as_it_is() -> None:

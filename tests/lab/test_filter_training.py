@@ -8,9 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from micmesh.dsp.mwf.filter import WienerFilter
 from micmesh.dsp.mwf.grid import analyse
-from micmesh.dsp.mwf.model import Fit
 from micmesh.dsp.mwf.network import Network, trained_weights
 from micmesh.dsp.mwf.separator import Separator
 from tests.dsp.toy_room import room
@@ -31,6 +29,15 @@ steps = 3
 frames_per_step = 2
 learning_rate = 1e-3
 loss = { promise = 0.3, margin = 0.3, powers = 0.3, activity = 0.5, risk = 0.3 }
+[calibration]
+first_seed = 3
+rooms = 1
+duration_s = 8
+tidy_share = 1
+steps = 3
+learning_rate = 1e-3
+weight_decay = 0
+noise = 0
 """
 
 
@@ -50,9 +57,7 @@ def last_voice(network: Network) -> tuple[Separator, np.ndarray]:
 
 
 @pytest.mark.parametrize("layer", ["powers.out", "mic_noise.out", "gains.out"])
-def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(
-    layer: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(layer: str) -> None:
     weights = {name: torch.tensor(array, requires_grad=True) for name, array in trained_weights().items()}
     network = trainable.TrainableNetwork(weights)
     separator, _ = last_voice(network)
@@ -62,17 +67,6 @@ def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(
     )
     np.testing.assert_allclose(voices.detach().numpy(), last_voice(Network())[1], atol=0.03)
     (slopes,) = torch.autograd.grad(voices.abs().square().sum(), network.outputs[head])
-
-    # Training takes no gradient through the post-filter's innovation term either.
-    trace = separator.filter.trace
-    assert trace
-    innovation, as_solved = separator.filter.innovation(trace.fit, trace.rows), WienerFilter.innovation
-
-    def held(wiener: WienerFilter, fit: Fit, rows: list[int]) -> np.ndarray:
-        assert isinstance(wiener.network, Nudged)
-        return innovation if wiener.network.frames == 10 else as_solved(wiener, fit, rows)
-
-    monkeypatch.setattr(WienerFilter, "innovation", held)
 
     class Nudged(Network):
         frames, by = 0, 0.0

@@ -16,13 +16,15 @@ from pathlib import Path
 
 from micmesh.common import InputError
 from micmesh.dsp.mwf.network import load_weights, trained_weights
+from micmesh.dsp.primitives.units import Floats
 from micmesh.lab.rooms import render
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.scenario import load, random_for
 from micmesh.lab.training.filter.dataset import write_example
 from micmesh.lab.training.filter.episode import Conditions
 from micmesh.lab.training.filter.example import Example
-from micmesh.lab.training.filter.replay import Record, Score, record, score
+from micmesh.lab.training.filter.replay import replay
+from micmesh.lab.training.filter.scoring import Recorded, table
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -47,10 +49,9 @@ def run(arguments: argparse.Namespace) -> int:
         )
         if not (rooms := sorted(filter(Example.is_in, arguments.folder.glob("*")))):
             raise InputError(f"{arguments.folder} holds no room; add some with --record")
-        records = list(pool.map(partial(_replay, arguments.weights, Conditions(arguments.senders)), rooms))
-    print(*(f"{name:>17}" for name in ("caution", *Score._fields)))
-    for caution in arguments.cautions:
-        print(*(f"{round(figure, 2):17g}" for figure in (caution, *score(records, caution))))
+        weights = load_weights(arguments.weights) if arguments.weights else dict(trained_weights())
+        records = list(pool.map(partial(_replay, weights, Conditions(arguments.senders)), rooms))
+    print(table(records, weights, arguments.cautions))
     return 0
 
 
@@ -63,5 +64,5 @@ def _add(folder: Path, speech: Path | None, noises: Path | None, is_helped: bool
         write_example(folder / file.stem, rendered, is_helped, random_for(scenario.seed, "tracks"))
 
 
-def _replay(weights: Path | None, conditions: Conditions, room: Path) -> Record:
-    return record(Example(room), load_weights(weights) if weights else trained_weights(), conditions)
+def _replay(weights: dict[str, Floats], conditions: Conditions, room: Path) -> list[Recorded]:
+    return replay(Example(room), weights, conditions)

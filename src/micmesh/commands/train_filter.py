@@ -1,6 +1,10 @@
 """Trains the network of the Wiener filter and the guard: builds the training rooms, learns in them, writes the weights.
 
     micmesh train filter --speech voices --noises noises --examples /big/disk --out src/micmesh/dsp/mwf/weights.npz
+    micmesh train filter --speech voices --noises noises --examples /big/disk --out calibrated.npz --calibrate
+
+The second runs the whole mesh with the weights in use, and fits only their risk head to what its heads saw. Do that
+after any change to the filter or the tracker, with no recordings left from before.
 
 On several machines, start the same command on each with its own --machine. Machine 0 writes the weights.
 A step's batch grows with the number of workers, which the weights record. A room takes about 0.2 GB of disk.
@@ -15,8 +19,10 @@ import numpy as np
 import torch
 
 from micmesh.common import log_as_json
-from micmesh.dsp.mwf.network import load_weights
+from micmesh.dsp.mwf.network import WEIGHTS_FILE, load_weights
 from micmesh.lab.rooms.workers import job_limit
+from micmesh.lab.scenario import random_for
+from micmesh.lab.training.filter.calibration import calibrate, record_rooms
 from micmesh.lab.training.filter.dataset import Dataset, Sounds
 from micmesh.lab.training.filter.recipe import DEFAULT_RECIPE, load_recipe
 from micmesh.lab.training.filter.trainable import first_weights
@@ -33,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--recipe", type=Path, default=DEFAULT_RECIPE, metavar="FILE.toml")
     add("--stage", type=int, metavar="N", help="only this stage, counted from 0, starting from the weights in --resume")
     add("--resume", type=Path, metavar="FILE.npz")
+    add("--calibrate", action="store_true", help="follow the recipe's calibration, and not its stages")
     add("--commit", default="", help="of the code, to record in the weights")
     add("--jobs", type=int, default=job_limit(), metavar="N", help="workers on this machine")
     add("--machines", type=int, default=1, metavar="N")
@@ -45,9 +52,9 @@ def run(arguments: argparse.Namespace) -> int:
     torch.set_num_threads(1)
     recipe = load_recipe(arguments.recipe)
     weights, history = first_weights(recipe.seed), []
-    if arguments.resume:
-        history = json.loads(str(np.load(arguments.resume)["provenance"]))
-        weights = {name: torch.tensor(array) for name, array in load_weights(arguments.resume).items()}
+    if resumed := WEIGHTS_FILE if arguments.calibrate else arguments.resume:
+        history = json.loads(str(np.load(resumed)["provenance"]))
+        weights = {name: torch.tensor(array) for name, array in load_weights(resumed).items()}
     machines = Machines(arguments.first, arguments.machines, arguments.machine, arguments.jobs)
     machines.join()
     sounds = Sounds(arguments.speech, arguments.noises, arguments.responses)
@@ -56,8 +63,14 @@ def run(arguments: argparse.Namespace) -> int:
         arrays = {name: tensor.detach().numpy().astype(np.float16) for name, tensor in weights.items()}
         np.savez_compressed(arguments.out, allow_pickle=False, provenance=json.dumps(history), **arrays)
 
+    readers = sorted(path.name for path in sounds.speech.iterdir() if path.is_dir()) if sounds.speech else []
+    if arguments.calibrate:
+        if rooms := record_rooms(arguments.examples, sounds, recipe.calibration, machines):
+            calibrate(weights, [each for room in rooms for each in room], recipe.calibration, random_for(recipe.seed))
+            history.append({"commit": arguments.commit, "seed": recipe.seed} | msgspec.to_builtins(recipe.calibration))
+            save()
+        return 0
     for stage in recipe.stage if arguments.stage is None else [recipe.stage[arguments.stage]]:
-        readers = sorted(path.name for path in sounds.speech.iterdir() if path.is_dir()) if sounds.speech else []
         workers = {"machines": machines.total, "workers_each": machines.workers, "torch": str(torch.__version__)}
         history.append({"commit": arguments.commit, "seed": recipe.seed, "readers": readers, **workers})
         history[-1] |= msgspec.to_builtins(stage)

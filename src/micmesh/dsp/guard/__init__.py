@@ -1,4 +1,4 @@
-"""The guard: sends as much of the filter's work as is safe, and else the reference passthrough, or silence.
+"""The guard: sends the filter's estimate when that is safe, and else the reference passthrough, or silence.
 
 No blind filter is never worse than its best microphone, so the 1 dB promise is kept by a decision on every frame.
 `policy.py` makes it, from the outlook of the network's risk head.
@@ -11,14 +11,14 @@ import numpy as np
 
 from micmesh.dsp.codec import NoiseFloor
 from micmesh.dsp.guard.policy import Policy
-from micmesh.dsp.mwf.estimate import PASSTHROUGH, SILENCE, Estimate
-from micmesh.dsp.mwf.network import DEPTHS
+from micmesh.dsp.mwf.estimate import Estimate
+from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE
 from micmesh.dsp.primitives.units import BLOCK, Samples
 
 _STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
 PLAIN_STEP_PER_FLOOR = 0.6  # of a passthrough: adds 3% to the microphone's own noise
 _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest block so far may be loud
-_FADE = np.minimum(np.arange(BLOCK, dtype=np.float32) / 192, 1)  # from one depth to the next
+_FADE = np.sin(np.pi / 2 * np.minimum(np.arange(BLOCK, dtype=np.float32) / 64, 1)) ** 2  # 4 ms
 
 
 @dataclass(frozen=True)
@@ -34,7 +34,6 @@ class Guard:
         self._policy = Policy(caution, silent_rests)
         self._floor = NoiseFloor()
         self._blocks = 0
-        self._depth = 1.0
 
     @property
     def floor_rms(self) -> float:
@@ -55,15 +54,16 @@ class Guard:
         self._floor.update(reference)
         self._blocks += 1
         power = float(np.dot(reference, reference)) / BLOCK
+        before = self._policy.option
         option = self._policy.choose(outlook, estimate.active, power * BLOCK / estimate.usual_energy, elsewhere)
         errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
         step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])
         if option == SILENCE:
-            self._depth = 1.0
             return GuardDecision(None)
         if option == PASSTHROUGH:
-            self._depth = DEPTHS[-1]
             plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
             return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)
-        depth, self._depth = self._depth + (DEPTHS[option] - self._depth) * _FADE, DEPTHS[option]
-        return GuardDecision(reference + depth * (estimate.voice - reference), step, True, noise_power)
+        # A frame that names one node must be that node's signal, so only a filtered frame can hold a crossfade.
+        origin = {FILTERED: estimate.voice, SILENCE: np.zeros_like(reference), PASSTHROUGH: reference}[before]
+        samples = origin + _FADE * (estimate.voice - origin)
+        return GuardDecision(samples * _FADE[::-1] if self._policy.is_closing else samples, step, True, noise_power)

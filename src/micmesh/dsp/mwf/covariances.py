@@ -34,6 +34,7 @@ _STEP = np.array([1, 0.9, 4], np.float32)  # prior, rate, bound
 _LOADING = 1.5e-4
 _FIRST_LEVEL = 0.6  # a talker's first guessed power at other microphones, over that at its reference
 _FIRST_SHORT = 1e-8
+_COMPARED_TILES = slice(32 // LANES, 64 // LANES)  # 310 to 560 Hz, where speech is strongest
 _SPARE_PLACES = 4  # for talkers yet to be found; pages that are never written cost no memory
 
 
@@ -126,6 +127,13 @@ class SpatialCovariances:
         products[SHORT] *= self._short_scale[source]
         np.multiply(self.levels[source], vectors, out=products[DIFFUSE])
         return products
+
+    def likeness(self, source: int) -> Floats:
+        """(source,): the cosine between each LONG and this source's, over some bins and without the diagonals."""
+        longs = self._matrices[self._places, LONG, _COMPARED_TILES]
+        longs[:, :, self._diagonal] = 0
+        sizes = np.sqrt(np.einsum("stel,stel->stl", longs, longs)) + 1e-9
+        return np.asarray((np.einsum("stel,tel->stl", longs, longs[source]) / sizes / sizes[source]).mean((1, 2)))
 
     def whiten(self, vectors: Spectra) -> Spectra:
         """Q times `vectors`, for the last solve."""

@@ -3,26 +3,25 @@
 from dataclasses import dataclass
 from typing import NamedTuple, Self, TypeAlias
 
-from micmesh.dsp.mwf.network import DEPTHS, MARGINS_DB, Tensor
+from micmesh.dsp.mwf.network import MARGINS_DB, PASSTHROUGH, Tensor
 from micmesh.dsp.primitives.units import Samples
 
 Channel: TypeAlias = tuple[int, int]  # (node, microphone); another node's signal is (node, 0)
 
-SILENCE, PASSTHROUGH = len(DEPTHS), len(DEPTHS) + 1  # the ways to send a frame that follow the blends
-
 
 class Outlook(NamedTuple):
-    """The risk head's outputs. Options are the blends, then silence, then the reference passthrough."""
+    """The risk head's outputs. Options are the estimate, silence, and the reference passthrough."""
 
     margin_logits: Tensor  # (..., option, margin): that the frame is checked, and falls short of that margin
     log_errors: Tensor  # (..., option): the energy of the error, over the reference's
+    evidence: Tensor = None  # (..., feature): the risk head's inputs
 
     @classmethod
-    def read(cls, outputs: Tensor) -> Self:
+    def read(cls, outputs: Tensor, evidence: Tensor = None) -> Self:
         """A passthrough names one microphone and is that microphone, so it has no risk."""
         logits = outputs[..., : PASSTHROUGH * len(MARGINS_DB)]
         shaped = logits.reshape(*outputs.shape[:-1], PASSTHROUGH, len(MARGINS_DB))
-        return cls(shaped, outputs[..., PASSTHROUGH * len(MARGINS_DB) :])
+        return cls(shaped, outputs[..., PASSTHROUGH * len(MARGINS_DB) :], evidence)
 
 
 @dataclass(frozen=True)

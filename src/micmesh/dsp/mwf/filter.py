@@ -18,7 +18,7 @@ from scipy.special import expit
 from micmesh.dsp.mwf import features
 from micmesh.dsp.mwf.covariances import PARTS, SHORT, Former, carry_over, power_of
 from micmesh.dsp.mwf.features import Observation, TalkerCues
-from micmesh.dsp.mwf.grid import BINS, CELL_OF_BIN, GROUP, GROUPS, JUDGED, LOW, smooth
+from micmesh.dsp.mwf.grid import BINS, CELL_OF_BIN, GROUP, GROUPS, JUDGED, smooth
 from micmesh.dsp.mwf.model import Fit, SpatialModel
 from micmesh.dsp.mwf.network import Network, Tensor
 from micmesh.dsp.mwf.steering import SteeringVectors
@@ -40,7 +40,6 @@ class Separation(NamedTuple):
     voices: Spectra
     references: Spectra
     error: Floats  # the energy by which the model expects a voice to be wrong
-    mic_snr: Floats  # (talker, 2): as estimated in the low band, at the reference and at the best microphone
     activity: Floats  # (talker, 2): logits of being audible, and of speaking
     learned_frames: Floats
 
@@ -53,7 +52,8 @@ class Trace(NamedTuple):
     fit: Fit
     rows: list[int]  # of the fit, which went through the post-filter
     at_reference: Spectra  # for those rows
-    first: Spectra  # and their estimates by the first solve
+    first: Spectra  # their estimates by the first solve
+    innovation: Spectra  # what the other microphones could not foretell of their references, in the first solve
 
 
 def post_filter(xp: Tensor, gains: Tensor, voices: Tensor, at_reference: Tensor, first: Tensor, own: Tensor) -> Tensor:
@@ -73,7 +73,7 @@ class WienerFilter:
         self._post_filtered: dict[int, tuple[int, Floats, Spectra]] = {}  # by talker: row of the fit, gains, voice
         # By source, and not divided by the room's level: each part's last power; the mean power; the last reference's.
         self._past: Floats = np.zeros((0, len(PARTS) + 2, BINS), np.float32)
-        self._chances: Floats = np.zeros((0, 2), np.float32)
+        self.chances: Floats = np.zeros((0, 2), np.float32)  # by source: of being audible, and of speaking
         self._path_age: Floats = np.zeros((0, 1), np.float32)
         self._innovation: Floats = np.zeros((0, GROUPS), np.float32)  # each microphone's mean of late
 
@@ -81,7 +81,7 @@ class WienerFilter:
         self.learn()
         sources = [*talkers, len(self._past) - 1 if len(self._past) else None]
         self.references = np.array([*references, 0])
-        self._past, self._chances = carry_over(self._past, sources), carry_over(self._chances, sources)
+        self._past, self.chances = carry_over(self._past, sources), carry_over(self.chances, sources)
         self._path_age = carry_over(self._path_age, sources)
         self._innovation = carry_over(self._innovation - 1, mics) + 1
         self._steering = SteeringVectors(len(sources), len(mics))
@@ -96,7 +96,10 @@ class WienerFilter:
             self.model.start(talker, self._steering.path(talker))
 
     def speaking_chance(self, talker: int) -> float:
-        return float(self._chances[talker, 1])
+        return float(self.chances[talker, 1])
+
+    def path_likeness(self, talker: int) -> Floats:
+        return self._steering.likeness(talker)
 
     def separate(self, spectra: Spectra, present: NDArray[np.bool_], wanted: Sequence[int]) -> Separation:
         """`spectra` is (mic, bin), and zero where a microphone is not `present`."""
@@ -113,25 +116,26 @@ class WienerFilter:
         mic_features, innovation = features.mic_features(seen, self.model, first, self._innovation)
         mic_noise = np.exp(self.network.mic_noise(mic_features))[:, GROUP_OF_BIN]
         self._innovation[present] += 0.05 * (np.minimum(innovation, 30) - self._innovation)[present]
-        self._chances = expit(activity)
-        self._chances[-1] = 1
+        self.chances = expit(activity)
+        self.chances[-1] = 1
 
-        sounding = np.flatnonzero(self._chances[:, 0] > _AUDIBLE_CHANCE)
+        sounding = np.flatnonzero(self.chances[:, 0] > _AUDIBLE_CHANCE)
         scales = np.exp(np.minimum(np.moveaxis(corrections[sounding], -1, 0), 25))[..., CELL_OF_BIN]
         power = (base[:, sounding] * scales).clip(*POWER_RANGE)
         fit = self.model.solve(seen.frame, present, sounding, power, mic_noise, last=True)
 
         talkers = [talker for talker in wanted if talker in sounding]
         rows = np.searchsorted(sounding, talkers).tolist()
-        self.trace = Trace(seen, base[:, sounding], fit, rows, cues.at_reference[talkers], first.voices[talkers])
+        unforeseen = (first.whitened * (cues.is_present / first.precision))[talkers]
+        terms = cues.at_reference[talkers], first.voices[talkers], unforeseen
+        self.trace = Trace(seen, base[:, sounding], fit, rows, *terms)
         self._has_unlearned_frame = True
-        voices, error, mic_snr = self._finish(self.trace, talkers)
+        voices, error = self._finish(self.trace, talkers)
         found = [talkers.index(talker) if talker in talkers else None for talker in wanted]
         return Separation(
             np.asarray(carry_over(voices, found) * seen.amplitude, np.complex64),
             spectra[self.references[[*wanted]]],
             carry_over(error, found),
-            carry_over(mic_snr, found),
             activity[[*wanted]],
             self.model.learned_frames[[*wanted]],
         )
@@ -156,7 +160,7 @@ class WienerFilter:
             return
         self._has_unlearned_frame = False
         seen, fit = self.trace.seen, self.trace.fit
-        self.model.learn(fit, self._chances[fit.sources, 1] > _LEARNING_CHANCE, seen.amplitude, seen.present)
+        self.model.learn(fit, self.chances[fit.sources, 1] > _LEARNING_CHANCE, seen.amplitude, seen.present)
         total = fit.power.sum(0)
         posterior = np.minimum(power_of(fit.voices) + fit.error, POWER_RANGE[1])
         posterior[-1] = total[-1]
@@ -179,16 +183,16 @@ class WienerFilter:
     def _guess(self, seen: Observation, cues: TalkerCues) -> Floats:
         """(part, source, bin): mostly the last frame's powers, and a share of what each reference has now."""
         heard = np.where(cues.is_present, smooth(seen.power[self.references]) * cues.share, 0.3)
-        fresh = 0.1 * (0.05 + self._chances[:, 1:]) * heard
+        fresh = 0.1 * (0.05 + self.chances[:, 1:]) * heard
         fresh[-1] = 0.05 * seen.floor / seen.level + 0.02
         guess = 0.9 * self._past[:, : len(PARTS)].swapaxes(0, 1) / seen.level + _FIRST_SPLIT * fresh
         guess = guess.clip(*POWER_RANGE)
-        guess[SHORT, self._chances[:, 0] <= _AUDIBLE_CHANCE] = 0
+        guess[SHORT, self.chances[:, 0] <= _AUDIBLE_CHANCE] = 0
         return np.asarray(guess)
 
-    def _finish(self, trace: Trace, talkers: list[int]) -> tuple[Spectra, Floats, Floats]:
-        """Post-filters the wanted talkers who are sounding. Returns their voices, errors and microphones' SNRs."""
-        seen, _, fit, rows, at_reference, first = trace
+    def _finish(self, trace: Trace, talkers: list[int]) -> tuple[Spectra, Floats]:
+        """Post-filters the wanted talkers who are sounding. Returns their voices and errors."""
+        seen, _, fit, rows, at_reference, first, innovation = trace
         echo = self._past[talkers, : len(PARTS)].sum(1) / seen.level
         gains = self.network.gains(
             talkers,
@@ -196,19 +200,6 @@ class WienerFilter:
             features.poolings(seen, at_reference, fit.voices[rows], fit.error[rows]),
         )
         by_bin = np.moveaxis(gains, -1, 0)[..., CELL_OF_BIN]
-        voices = post_filter(np, by_bin, fit.voices[rows], at_reference, first, self.innovation(fit, rows))
+        voices = post_filter(np, by_bin, fit.voices[rows], at_reference, first, innovation)
         self._post_filtered = dict(zip(talkers, zip(rows, by_bin.swapaxes(0, 1), voices, strict=True), strict=True))
-        weights, low = seen.level * JUDGED, self.model.bands[0]
-        mic_snr = np.zeros((len(rows), 2), np.float32)
-        for snr, row, talker in zip(mic_snr, rows, talkers, strict=True):
-            image = self.model.image(fit, row, 0)
-            own, rest = power_of(np.stack([image, seen.frame[low.mics, LOW] - image])) @ weights[LOW]
-            ratios = own / (rest + 1e-28) * seen.present[low.mics]
-            snr[:] = ratios[low.covariances.references[talker]], ratios.max()
-        return voices, fit.error[rows] @ weights, mic_snr
-
-    def innovation(self, fit: Fit, rows: list[int]) -> Spectra:
-        """What the other microphones could not foretell of each reference; nothing where the reference is missing."""
-        assert self._seen
-        is_present = self._seen.present[self.references[fit.sources[rows]], None]
-        return np.asarray(fit.whitened[rows] * (is_present / fit.precision[rows]), np.complex64)
+        return voices, fit.error[rows] @ (seen.level * JUDGED)

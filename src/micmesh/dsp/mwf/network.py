@@ -1,7 +1,7 @@
 """The recurrent network that drives the Wiener filter, and its risk head, which is the guard's.
 
 It has four heads. `powers` corrects each source's powers and says who is speaking (the per-talker VAD); `mic_noise`
-finds sound that only one microphone has; `gains` is the post-filter; `risks` says how each blend would fare.
+finds sound that only one microphone has; `gains` is the post-filter; `risks` says how each option would fare.
 `powers` works at three scales (a cell, a group of cells, the frame), and sees the low band whole for its harmonics.
 Sources share all weights, and meet only through the maximum of each feature, so there may be any number of them.
 
@@ -22,12 +22,14 @@ from micmesh.dsp.primitives.units import Floats
 
 Tensor: TypeAlias = Any  # numpy's or PyTorch's
 
-DEPTHS = (1.0, 0.8, 0.55)  # the shares of what the filter removed that a blend may remove
+WEIGHTS_FILE = Path(__file__).with_name("weights.npz")
+FILTERED, SILENCE, PASSTHROUGH = OPTIONS = range(3)  # the ways to send a frame
 MARGINS_DB = (-1.0, 0.5, 2.0, 4.0, 7.0)  # over the best microphone; under the first, the promise is broken
-POWER_FEATURES, MIC_FEATURES, GAIN_FEATURES, RISK_FEATURES = 33, 8, 16, 32
+POWER_FEATURES, MIC_FEATURES, GAIN_FEATURES, RISK_FEATURES = 33, 8, 16, 55
 GAINS, POOLINGS = 6, 3
 
 _FINE, _COARSE, _WHOLE, _HARMONIC = 32, 96, 128, 2
+EVIDENCE = RISK_FEATURES + POOLINGS * _FINE + 2 * _WHOLE  # inputs of the risk head
 _REGION_EDGES = np.array([0, 4, 10, 24, 32, GROUPS])  # in groups
 _IN_REGION = (np.arange(GROUPS) >= _REGION_EDGES[:-1, None]) & (np.arange(GROUPS) < _REGION_EDGES[1:, None])
 _REGIONS = (_IN_REGION / _IN_REGION.sum(1, keepdims=True)).astype(np.float32)
@@ -65,10 +67,10 @@ LAYERS = {  # inputs and outputs
     "gains.up": (_COARSE, GROUP * _FINE),
     "gains.fine": (_FINE, _FINE),
     "gains.out": (_FINE, GAINS),
-    "risks.enter": (RISK_FEATURES + POOLINGS * _FINE + _WHOLE, _WHOLE),
+    "risks.enter": (EVIDENCE, _WHOLE),
     "risks.whole": (2 * _WHOLE, 2 * _WHOLE),
     "risks.second": (2 * _WHOLE, _WHOLE),
-    "risks.out": (_WHOLE, (len(DEPTHS) + 1) * (len(MARGINS_DB) + 1) + 1),
+    "risks.out": (_WHOLE, PASSTHROUGH * len(MARGINS_DB) + len(OPTIONS)),
 }
 _MEMORIES = {
     "powers.whole": (_WHOLE,),
@@ -86,7 +88,7 @@ def load_weights(file: Path) -> dict[str, Floats]:
 
 @cache
 def trained_weights() -> Mapping[str, Floats]:
-    return load_weights(Path(__file__).with_name("weights.npz"))
+    return load_weights(WEIGHTS_FILE)
 
 
 class Network:
@@ -144,13 +146,21 @@ class Network:
         self._pooled = self._spread((xp.asarray(poolings) @ cells).reshape(len(rows), POOLINGS * _FINE), rows)
         return self._output("gains", 0.3 * dense("gains.out", cells))
 
-    def risks(self, talkers: Sequence[int], features: Floats) -> Floats:
-        """(talker, output). `estimate.Outlook` reads them."""
-        xp, dense, relu, rows = self.xp, self._dense, self._relu, [*talkers]
-        inputs = xp.concat([xp.asarray(features), self._pooled[rows], self._whole[rows]], axis=-1)
-        whole = relu(dense("risks.enter", inputs))
-        whole = xp.concat([whole, self._remember("risks.whole", whole, rows)], axis=-1)
-        return self._output("risks", 3 * dense("risks.out", relu(dense("risks.second", whole))))
+    def risks(self, talkers: Sequence[int], features: Floats, shares: Floats) -> tuple[Floats, Floats]:
+        """(talker, output), which `estimate.Outlook` reads, and the evidence that they were judged from.
+
+        `shares` (talker, source) say whose sound was removed, so that the head also sees those sources' states.
+        """
+        xp, rows = self.xp, [*talkers]
+        rivals = xp.asarray(shares) @ self._whole
+        evidence = xp.concat([xp.asarray(features), self._pooled[rows], self._whole[rows], rivals], axis=-1)
+        return self._output("risks", self.judge(evidence, rows)), self._output("evidence", evidence)
+
+    def judge(self, evidence: Tensor, rows: list[int] | None = None) -> Tensor:
+        """The risk head alone, so that it can be calibrated on evidence that real heads recorded."""
+        whole = self._relu(self._dense("risks.enter", evidence))
+        whole = self.xp.concat([whole, self._remember("risks.whole", whole, rows)], axis=-1)
+        return 3 * self._dense("risks.out", self._relu(self._dense("risks.second", whole)))
 
     def _down(self, head: str, cells: Tensor) -> Tensor:
         """From cells to groups, each of which also sees its two neighbours."""

@@ -8,12 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.codec.framing import passthrough_frame
+from micmesh.dsp.mwf.covariances import power_of
 from micmesh.dsp.mwf.estimate import Channel, Estimate, Outlook
 from micmesh.dsp.mwf.filter import Separation, WienerFilter
 from micmesh.dsp.mwf.grid import analyse, synthesise
 from micmesh.dsp.mwf.network import Network
 from micmesh.dsp.mwf.normaliser import GainNormaliser
-from micmesh.dsp.mwf.risk_features import RiskFeatures
+from micmesh.dsp.mwf.risk_features import Images, RiskFeatures
 from micmesh.dsp.mwf.windows import Windows
 from micmesh.dsp.primitives.stft import OVERLAP
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples, Spectra
@@ -31,6 +32,7 @@ class _Output:
     features: RiskFeatures = field(default_factory=RiskFeatures)
     tail: Samples | None = None  # what the last window gives to the next frame; None if it was not filtered
     channels: frozenset[Channel] = frozenset()  # that shaped the tail
+    mask: Floats | float = 0.0  # the talker's share of each bin of the reference, in the last window
 
 
 class Separator:
@@ -53,8 +55,7 @@ class Separator:
 
         Any of them may change at any slot, and what was learned is kept.
         """
-        kept = {s: output for s, output in self._outputs.items() if self._talkers[s] == talkers.get(s)}
-        self._outputs = {stream: kept.get(stream) or _Output() for stream in talkers if stream in wanted}
+        self._outputs = {stream: self._output_at(stream, at) for stream, at in talkers.items() if stream in wanted}
         channels = list(dict.fromkeys([*channels, *talkers.values()]))
         if channels != self._channels or talkers != self._talkers:
             self._rearrange(channels, dict(talkers))
@@ -81,10 +82,17 @@ class Separator:
                 output.tail = None
             return {stream: self._unfiltered(stream, active=0.5) for stream in self._outputs}
         used = frozenset(channel for channel, there in zip(self._channels, present, strict=True) if there)
-        features = [output.features.of(found, row, present) for row, output in enumerate(self._outputs.values())]
-        risks = self.filter.network.risks([*map(self._source_of, self._outputs)], np.array(features))
-        parts = zip(self._outputs, synthesise(found.voices), risks, strict=True)
-        return {stream: self._filtered(stream, samples, Outlook.read(risk), used) for stream, samples, risk in parts}
+        images, sources = Images(self.filter), [*map(self._source_of, self._outputs)]
+        inputs = [
+            output.features.of(self.filter, images, found, row, sources[row])
+            for row, output in enumerate(self._outputs.values())
+        ]
+        outlooks = map(Outlook.read, *self.filter.network.risks(sources, *map(np.array, zip(*inputs, strict=True))))
+        kept, removed = power_of(np.stack([found.voices, found.references - found.voices]))
+        for output, mask in zip(self._outputs.values(), kept / (kept + removed + 1e-22), strict=True):
+            output.mask = mask
+        parts = zip(self._outputs, synthesise(found.voices), outlooks, strict=True)
+        return {stream: self._filtered(stream, samples, outlook, used) for stream, samples, outlook in parts}
 
     def heard(self) -> tuple[Sequence[Channel], Samples]:
         """The channels, and the two blocks of each that the last `push` saw, with zeros for one that was lost."""
@@ -130,6 +138,16 @@ class Separator:
         """Whether this talker has been heard for long enough to be filtered well."""
         learned = self.filter.model.learned_frames
         return stream in self._talkers and bool(learned[self._source_of(stream)] >= _MATURE_FRAMES)
+
+    def _output_at(self, stream: int, reference: Channel) -> _Output:
+        """A new reference gets its tail from the old one's mask, so that the change costs no unfiltered frame."""
+        output = self._outputs.get(stream)
+        if output and reference == self._talkers[stream]:
+            return output
+        if not output or output.tail is None or reference not in output.channels:
+            return _Output()
+        masked = output.mask * analyse(self._windows.samples[self._channels.index(reference)])
+        return _Output(tail=synthesise(masked)[BLOCK:], channels=output.channels)
 
     def _rearrange(self, channels: list[Channel], talkers: dict[int, Channel]) -> None:
         rows = {channel: row for row, channel in enumerate(self._channels)}

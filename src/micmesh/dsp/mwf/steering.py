@@ -35,6 +35,12 @@ class SteeringVectors:
         """(mic, bin), over the steered bins only."""
         return self._conjugates[:, talker].T.conj()
 
+    def likeness(self, talker: int) -> Floats:
+        """(talker,): how far each path's beam takes in this talker's path, from 0 to 1."""
+        vectors = self._conjugates[::8]
+        sizes = np.square(self._paths[..., 1]).sum(1) + 1e-9
+        return np.asarray(power_of(np.matvec(vectors, vectors[:, talker].conj())).mean(0) / sizes / sizes[talker])
+
     def match(self, frame: Spectra, power: Floats, present: NDArray[np.bool_]) -> tuple[Floats, Floats]:
         """Scores (talker, bin), in standard deviations of an unrelated sound's, and what each would score alone."""
         phasors = frame[:, :_STEERED_BINS] * (1 / np.sqrt(power[:, :_STEERED_BINS] + 1e-20))

@@ -19,6 +19,7 @@ from micmesh.dsp.primitives.units import SLOT_S, Floats, Samples, Spectra
 from micmesh.lab.training.filter.example import Example, Track
 
 WARM_UP_FRAMES = 5 / SLOT_S  # of a talker's turns, which `gain_db` leaves out
+CHECKED = 1e-2  # of a talker's usual energy; the promise holds from there
 
 
 class Conditions(NamedTuple):

@@ -13,20 +13,23 @@ from torch import Tensor
 from torch.nn.functional import binary_cross_entropy_with_logits, pad, smooth_l1_loss, softplus
 
 from micmesh.dsp.mwf.covariances import power_of
-from micmesh.dsp.mwf.estimate import PASSTHROUGH, SILENCE, Estimate, Outlook
-from micmesh.dsp.mwf.grid import BINS, FIRST_BIN, JUDGED, smooth
-from micmesh.dsp.mwf.network import DEPTHS, MARGINS_DB
+from micmesh.dsp.mwf.estimate import Estimate, Outlook
+from micmesh.dsp.mwf.grid import BINS, FIRST_BIN, HZ, JUDGED, smooth
+from micmesh.dsp.mwf.network import MARGINS_DB, PASSTHROUGH, SILENCE
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.stft import OVERLAP, SYNTHESIS, WINDOW
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET
-from micmesh.lab.training.filter.episode import Labels
+from micmesh.lab.training.filter.episode import CHECKED, Labels
 from micmesh.lab.training.filter.recipe import LossWeights
 from micmesh.lab.training.filter.trainable import TrainableNetwork, powers_of, voices_of
 
-_AUDIBLE, CHECKED = 1e-3, 1e-2  # of a talker's usual energy; the promise holds from the second
+_AUDIBLE = 1e-3  # of a talker's usual energy
 _ERROR_KEEP = 0.997  # for each frame of a turn
 _OUT_OF_TURN, _WARMING_UP = 0.3, 0.6  # weights: the first is for leak, the second for the first words
-_DEPTHS, _MARGINS_DB = torch.tensor(DEPTHS)[:, None], torch.tensor(MARGINS_DB)
+_MARGINS_DB = torch.tensor(MARGINS_DB)
+_FAINTEST = 3e-4  # of a bin's mean power in speech
+_REMOVED_SPEECH = 2.0  # the weight of a magnitude that is too low, against one that is too high
+_MEL_DENSITY = torch.as_tensor(JUDGED / (HZ + 700) / (JUDGED / (HZ + 700)).sum())
 _JUDGED = torch.as_tensor(JUDGED)
 
 
@@ -64,7 +67,8 @@ class EpisodeLoss:
         voices = torch.zeros(labels.images.shape, dtype=torch.cfloat)
         if rows:
             voices = voices.index_copy(0, torch.as_tensor(fit.sources[rows]), voices_of(wiener, outputs, power))
-        outcome = self._outcome(voices * torch.as_tensor(scale), seen.frame[wiener.references[:-1]] * scale, labels)
+        voices = voices * torch.as_tensor(scale)
+        outcome = self._outcome(voices, seen.frame[wiener.references[:-1]] * scale, labels)
 
         usable = np.array([each.outlook is not None and each.reference is not None for each in estimates.values()])
         serving = usable & ~np.array([track.is_spare for track in labels.tracks])  # a spare teaches only risk
@@ -79,9 +83,10 @@ class EpisodeLoss:
             "error": (30 * (errors[:, 0] / 30).log1p() * weights).sum(),
             "promise": (_shortfall(outcome.margins_db[:, 0], 1.5) * promised).sum(),
             "margin": (_shortfall(outcome.margins_db[:, 0], 2.5) * promised * at_stake).sum(),
+            "spectrum": (_compressed_error(voices, labels) * weights).sum(),
             "powers": _log_distance(power[:, rows].sum(0), torch.as_tensor(true_power + smooth(true_power)) / 2),
             "activity": _surprise(outputs["activity"][:-1], np.c_[loudness > _AUDIBLE, loudness > CHECKED]).sum(),
-            "risk": (_risk(Outlook.read(outputs.pop("risks")), outcome, checked) * torch.as_tensor(usable)).sum(),
+            "risk": (risk_loss(Outlook.read(outputs.pop("risks")), outcome, checked) * torch.as_tensor(usable)).sum(),
         }
         self._tally.update({name: term.item() for name, term in terms.items()} | {"turns": int(labels.in_turn.sum())})
         self._tally.update(checked=int(checked.sum()), misses=int((checked & (outcome.margins_db[:, 0] < -1)).sum()))
@@ -96,9 +101,8 @@ class EpisodeLoss:
         tails = torch.stack([self._tails.get(track.stream, torch.zeros(3, OVERLAP)) for track in labels.tracks])
         self._tails = {track.stream: tail for track, tail in zip(labels.tracks, samples[..., BLOCK:], strict=True)}
         filtered, plain, image = (samples[..., :BLOCK] + pad(tails, (0, BLOCK - OVERLAP))).unbind(1)
-        blends = _DEPTHS * filtered[:, None] + (1 - _DEPTHS) * plain[:, None]
-        errors = torch.cat([blends, image[:, None], plain[:, None]], 1).square().sum(-1) + 1e-14
-        bars = torch.as_tensor(np.c_[np.tile(labels.best_snr[:, None], len(DEPTHS)), labels.reference_snr])
+        errors = torch.stack([filtered, image, plain], 1).square().sum(-1) + 1e-14
+        bars = torch.as_tensor(np.c_[labels.best_snr, labels.reference_snr])
         margins_db = 10 * (errors[:, SILENCE, None].detach() / errors[:, :PASSTHROUGH] / (bars + 1e-9)).log10()
         return Outcome(errors, margins_db, (plain + image).detach().square().sum(-1) + 1e-14)
 
@@ -119,6 +123,13 @@ def _shortfall(margins_db: Tensor, width_db: float) -> Tensor:
     return softplus(1 - margins_db / width_db).log1p()
 
 
+def _compressed_error(voices: Tensor, labels: Labels) -> Tensor:
+    """Of magnitudes to the power 0.3 (Braun and Tashev 2021). A recogniser needs faint sounds that an SNR ignores."""
+    powers = torch.view_as_real(torch.stack([voices, torch.as_tensor(labels.images)])).square().sum(-1)
+    found, true = (powers * torch.as_tensor(BLOCK / labels.usual[:, None], dtype=torch.float) + _FAINTEST) ** 0.15
+    return ((found - true).square() * torch.where(found < true, _REMOVED_SPEECH, 1)) @ _MEL_DENSITY
+
+
 def _log_distance(power: Tensor, true_power: Tensor) -> Tensor:
     """The SCMs learn from the powers, and no gradient comes back from there. So the powers must also be true."""
     return smooth_l1_loss((power + 1e-3).log(), (true_power + 1e-3).log(), reduction="sum") / BINS
@@ -128,7 +139,7 @@ def _surprise(logits: Tensor, truth: np.ndarray | Tensor) -> Tensor:
     return binary_cross_entropy_with_logits(logits, torch.as_tensor(truth).float(), reduction="none")
 
 
-def _risk(outlook: Outlook, outcome: Outcome, checked: Tensor) -> Tensor:
+def risk_loss(outlook: Outlook, outcome: Outcome, checked: Tensor) -> Tensor:
     short = (outcome.margins_db.detach()[..., None] < _MARGINS_DB) & checked[:, None, None]
     log_errors = (outcome.errors.detach() / outcome.heard[:, None] + 1e-4).log().clamp(max=3)
     surprise = _surprise(outlook.margin_logits, short)

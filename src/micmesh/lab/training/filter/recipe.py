@@ -17,6 +17,7 @@ class LossWeights(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     powers: float
     activity: float
     risk: float
+    spectrum: float = 0.0  # of compressed magnitudes
 
 
 class Stage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -32,11 +33,26 @@ class Stage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     frames_per_step: int  # of each worker, in a room of middling cost
     learning_rate: float
     loss: LossWeights
+    stop_after: int | None = None  # so many of the steps, and leave the next stage to finish lowering the rate
+
+
+class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The last stage: the whole mesh runs in some rooms, and the risk head alone learns from what its heads saw."""
+
+    first_seed: int
+    rooms: int
+    duration_s: float
+    tidy_share: float
+    steps: int
+    learning_rate: float
+    weight_decay: float
+    noise: float  # on the evidence, drawn once a span, so that the head cannot tell the rooms apart
 
 
 class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     seed: int
     stage: list[Stage]
+    calibration: Calibration
 
 
 def load_recipe(path: Path) -> Recipe:

@@ -72,7 +72,7 @@ def powers_of(wiener: WienerFilter, outputs: Mapping[str, Tensor]) -> Tensor:
 def voices_of(wiener: WienerFilter, outputs: Mapping[str, Tensor], power: Tensor) -> Tensor:
     """(talker, bin): the last frame's sounding talkers, after the post-filter, and divided by the room's amplitude."""
     assert wiener.trace
-    seen, _, fit, rows, at_reference, first = wiener.trace
+    seen, _, fit, rows, *terms = wiener.trace
     mic_noise = outputs["mic_noise"].exp().index_select(-1, _GROUP_OF_BIN) * torch.as_tensor(seen.present[:, None])
     changes, mic_changes, moves = power - power.detach(), mic_noise - mic_noise.detach(), []
     for band, solution in zip(wiener.model.bands, fit.bands, strict=True):
@@ -95,5 +95,4 @@ def voices_of(wiener: WienerFilter, outputs: Mapping[str, Tensor], power: Tensor
         moves.append((pairs * inputs[:, None]).sum(-1).T)
     voices = torch.as_tensor(fit.voices[rows]) + torch.complex(*torch.cat(moves, -1).chunk(2))
     gains = outputs["gains"].permute(2, 0, 1).index_select(-1, _CELL_OF_BIN)
-    fixed = map(torch.as_tensor, (at_reference, first, wiener.innovation(fit, rows)))
-    return torch.as_tensor(post_filter(torch, gains, voices, *fixed))
+    return torch.as_tensor(post_filter(torch, gains, voices, *map(torch.as_tensor, terms)))

@@ -26,7 +26,7 @@ from micmesh.lab.training.filter.recipe import Stage
 from micmesh.lab.training.filter.worker import steps
 
 _TALLIED = ("frames", "turns", "checked", "misses", "filtered_error", "plain_error")
-_TERMS = ("error", "promise", "margin", "powers", "activity", "risk")
+_TERMS = ("error", "promise", "margin", "spectrum", "powers", "activity", "risk")
 _WARM_UP_STEPS, _REPORT_EVERY_STEPS = 40, 50
 _PATIENCE = timedelta(hours=2)  # a slower machine may still be making its rooms
 
@@ -58,11 +58,11 @@ def train(
     reports = torch.zeros(machines.workers, len(shared) + len(_TALLIED + _TERMS)).share_memory_()
     barrier = context.Barrier(machines.workers + 1)
     for worker, report in enumerate(reports):
-        identity = seed, stage.first_seed, machines.number, worker
+        identity = seed, stage.first_seed, stage.steps, machines.number, worker
         work = partial(_work, weights, stage, dataset, built, identity, shared, report, barrier)
         context.Process(target=work, daemon=True).start()
     optimiser, tally = _Optimiser(weights, stage), torch.zeros(len(_TALLIED + _TERMS))
-    for step in range(stage.steps):
+    for step in range(stage.stop_after or stage.steps):
         barrier.wait()  # the workers now leave their gradients, and take the weights
         barrier.wait()
         summed = reports.sum(0)
@@ -95,7 +95,7 @@ def _work(
     weights = {name: tensor.detach().clone().requires_grad_() for name, tensor in weights.items()}
     try:
         tallies = steps(weights, [*map(dataset.example, seeds)], stage, random_for(*identity))
-        for _, tally in zip(range(stage.steps), tallies, strict=False):
+        for _, tally in zip(range(stage.stop_after or stage.steps), tallies, strict=False):
             gradient = _flat({name: torch.zeros_like(w) if w.grad is None else w.grad for name, w in weights.items()})
             for tensor in weights.values():
                 tensor.grad = None
