@@ -43,27 +43,27 @@ def test_a_pause_is_filtered_and_only_a_longer_silence_is_muted() -> None:
     assert decisions[-1].samples is None
 
 
-def test_a_resting_stream_opens_at_a_lower_risk_while_its_talker_may_be_speaking_elsewhere() -> None:
-    def least_risk_that_opens(elsewhere: bool) -> float:
-        for risk in np.geomspace(1e-6, 0.9, 40):
-            guard = Guard(1, silent_rests=False)
-            for _ in range(20):
-                guard.decide(between_turns())
-            doubtful = replace(between_turns(), outlook=outlook_of([1e-4, 1e-4, 1], [risk] * 2))
-            if guard.decide(doubtful, elsewhere).samples is doubtful.reference:
-                return float(risk)
-        return 1.0
-
-    assert 2 * least_risk_that_opens(elsewhere=True) < least_risk_that_opens(elsewhere=False) < 1
+def test_at_the_default_caution_a_risk_of_two_in_a_hundred_is_not_taken() -> None:
+    assert Guard(1).decide(estimate_at(0.1, 0, risk=0.001)).filtered
+    assert not Guard(1).decide(estimate_at(0.1, 0, risk=0.02)).filtered
 
 
-def test_a_resting_stream_is_silent_whatever_the_risk_unless_its_talker_may_be_elsewhere() -> None:
-    guard = Guard(1)
+def test_a_resting_stream_is_not_muted_while_its_talker_may_be_speaking_elsewhere() -> None:
+    guard, quiet = Guard(1e-6), between_turns()
+    assert [guard.decide(quiet) for _ in range(40)][-1].samples is not quiet.reference
+    assert guard.decide(quiet, elsewhere=True).samples is quiet.reference
+
+
+@pytest.mark.parametrize(
+    ("silent_rests", "risk", "opens"),
+    [(True, 0.1, False), (True, 0.5, True), (False, 0.001, False), (False, 0.1, True)],
+)
+def test_a_silent_rest_ends_only_when_its_talker_has_likely_begun(silent_rests: bool, risk: float, opens: bool) -> None:
+    guard = Guard(1, silent_rests)
     for _ in range(20):
         guard.decide(between_turns())
-    doubtful = replace(between_turns(), active=0.3, outlook=outlook_of([1e-4, 1e-4, 1], [0.3] * 2))
-    assert guard.decide(doubtful).samples is None
-    assert guard.decide(doubtful, elsewhere=True).samples is doubtful.reference
+    doubtful = replace(between_turns(), active=0.3, outlook=outlook_of([1e-4, 1e-4, 1], [risk] * 2))
+    assert guard.decide(doubtful).samples is (doubtful.reference if opens else None)
     assert guard.decide(estimate_at(0.1, 0)).filtered
 
 

@@ -117,3 +117,41 @@ def test_only_a_head_sends_frames_and_never_its_standby() -> None:
 
     assert frames_sent_by(3) > 10
     assert frames_sent_by(0) == 0
+
+
+@pytest.mark.parametrize("fine", [True, False])
+def test_a_head_sends_no_passthrough_of_another_nodes_coarse_signal(fine: bool) -> None:
+    link, mics = BareLink(1), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0, 1), head=1),)))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=1e12), codec.NoiseFloor())
+    for slot in range(8, 30):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        head.receive(Heard(0, Signal(slot, codec.encode(mics[0, slot], 2e-4), fine=fine), now_s))
+        head.hear(slot, mics[1:2, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    assert any(isinstance(frame, Frame) and frame.coded for _, frame in link.said()) == fine
+
+
+@pytest.mark.parametrize("doubts", [(), ((100, 1),)])
+def test_a_resting_stream_carries_its_microphone_while_a_place_sounds_where_its_talker_may_be(
+    doubts: tuple[tuple[int, int], ...], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", True)
+    link, mics = BareLink(0), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    groups = [
+        Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first, track=first) for first in range(TALKERS)
+    ]
+    plans.adopt(Plan(1, 0, 1, tuple(groups)))
+    plans.doubts = doubts
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
+    for slot in range(75):  # talker 0 speaks until slot 42, and then talker 1
+        now_s = (slot + 1) * SLOT_S + 0.01
+        for node in range(1, NODES):
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
+        head.hear(slot, mics[:1, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    assert any(isinstance(frame, Frame) and frame.slot > 66 and frame.coded for _, frame in link.said()) == bool(doubts)
