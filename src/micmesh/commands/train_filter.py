@@ -13,6 +13,7 @@ A step's batch grows with the number of workers, which the weights record. A roo
 import argparse
 import json
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -39,6 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--recipe", type=Path, default=DEFAULT_RECIPE, metavar="FILE.toml")
     add("--stage", type=int, metavar="N", help="only this stage, counted from 0, starting from the weights in --resume")
     add("--resume", type=Path, metavar="FILE.npz")
+    add("--average-with", type=Path, metavar="FILE.npz", help="earlier weights, to average the result with")
     add("--calibrate", action="store_true", help="follow the recipe's calibration, and not its stages")
     add("--commit", default="", help="of the code, to record in the weights")
     add("--jobs", type=int, default=job_limit(), metavar="N", help="workers on this machine")
@@ -53,7 +55,7 @@ def run(arguments: argparse.Namespace) -> int:
     recipe = load_recipe(arguments.recipe)
     weights, history = first_weights(recipe.seed), []
     if resumed := WEIGHTS_FILE if arguments.calibrate else arguments.resume:
-        history = json.loads(str(np.load(resumed)["provenance"]))
+        history = load_history(resumed)
         weights = {name: torch.tensor(array) for name, array in load_weights(resumed).items()}
     machines = Machines(arguments.first, arguments.machines, arguments.machine, arguments.jobs)
     machines.join()
@@ -75,4 +77,13 @@ def run(arguments: argparse.Namespace) -> int:
         history.append({"commit": arguments.commit, "seed": recipe.seed, "readers": readers, **workers})
         history[-1] |= msgspec.to_builtins(stage)
         train(weights, stage, Dataset(arguments.examples, sounds, stage), machines, recipe.seed, save)
+    if arguments.average_with and machines.number == 0:
+        for name, earlier in load_weights(arguments.average_with).items():
+            weights[name] = (weights[name] + torch.tensor(earlier)) / 2
+        history.append({"averaged_with_stages": len(load_history(arguments.average_with))})
+        save()
     return 0
+
+
+def load_history(file: Path) -> list[dict[str, Any]]:
+    return list(json.loads(str(np.load(file)["provenance"])))
