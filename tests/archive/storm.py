@@ -16,6 +16,7 @@ from random import Random
 
 from micmesh.archive import scrub
 from micmesh.archive.exchange import Record, Request
+from micmesh.archive.history import History
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.events import Frame, Gap, Saved
@@ -60,7 +61,7 @@ class Storm:
         """Returns how many frames it came through."""
         deleted, next_seq = list(self.deleted), 0
         async with self.open() as archive:
-            async for page in archive.pages_since(0):
+            async for page in History(archive.union, "fir", mends=True).pages():
                 for event in page.events:
                     if isinstance(event, Frame):
                         assert event == self.frame(next_seq) and not any(it.covers(event) for it in deleted), next_seq

@@ -13,6 +13,7 @@ from random import Random
 import pytest
 
 from micmesh.archive.exchange import Answer, Request
+from micmesh.archive.history import History
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.replica import Handle, Replica, Rules, State
 from micmesh.archive.scrub import Scrubber
@@ -112,7 +113,8 @@ def test_two_servers_that_lack_saved_audio_take_new_audio_but_do_not_answer_for_
         await store(servers, REQUESTS[40:])
         async with opened(servers.urls) as reader:
             with pytest.raises(ArchiveUnreachableError, match="silent"):
-                await anext(reader.pages_since(0))
+                await anext(History(reader.union, "fir").pages())
+            assert not (await anext(reader.pages_since(0))).is_sure
         await servers.restart(2)
         assert await stored(servers.urls) == EVENTS
 

@@ -180,7 +180,7 @@ class ScriptedRoom:
         return self._union.returned_at if self.archive_is_up else math.inf
 
     async def pages_since(self, since: float) -> AsyncGenerator[Page, None]:
-        async for page in History(self._union, self.name, since, mends=True).pages():
+        async for page in History(self._union, self.name, since, mends=True, waits=False).pages():
             self.pages_read += 1
             yield page
 

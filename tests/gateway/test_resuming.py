@@ -9,13 +9,16 @@ from unittest.mock import patch
 
 import pytest
 
+from micmesh.archive.exchange import Request
 from micmesh.archive.history import Page
 from micmesh.archive.union import ArchiveUnreachableError
+from micmesh.archive.writer import Writer
 from micmesh.client.progress import Progress
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api import feed
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
+from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom
 
@@ -287,6 +290,92 @@ def test_saves_that_are_recovered_out_of_order_all_come_also_for_frames_that_the
                 room.recent.extend([frame, Saved("aspen", "1", frame.seq, frame.digest, (1, 2))], room.now)
                 await live(room, 2)
         assert saves(received, "1") == [40, 41, 42, 43]
+
+    asyncio.run(story())
+
+
+def test_a_client_resumes_with_one_server_dead_and_two_restarted_and_only_a_stream_with_a_hole_waits() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(100)
+        lost = room.archive.servers[0].segments("aspen")[5].label
+        for server in room.archive.servers[:2]:
+            server.rot("aspen", lost.name)
+            server.lose_power("kept")
+        room.archive.stop(2)
+        room.restart()
+        room.advance(1000)
+        async with connected(room, {"from": "1:3"}) as received:
+            await live(room, 4)
+            assert seqs(received, "1-2") == list(range(1004))
+            assert seqs(received, "1") == list(range(3, lost.settled[0].first))
+            room.archive_is_up = True
+            await live(room, 4)
+        assert (seqs(received, "1"), of_kind(received, Gap)) == (list(range(3, 100)), [])
+
+    asyncio.run(story())
+
+
+def test_a_fresh_client_of_a_gateway_that_has_no_archive_yet_is_told_the_earlier_links_later() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("2")
+        room.link("2", "1")
+        room.advance(20)
+        room.archive_is_up = False
+        room.restart()
+        room.advance(10)
+        async with connected(room, None) as received:
+            room.archive_is_up = True
+            await live(room, 8)
+        assert set(of_kind(received, SameTalker)) == set(of_kind(room.history, SameTalker))
+
+    asyncio.run(story())
+
+
+def test_a_plan_that_came_after_frames_which_are_still_unsaved_is_not_taken_for_one_that_the_client_had() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.advance(20)
+        room.archive_is_up = True
+        plan = Groups("aspen", 2, {"1": (1,)})
+        at_once(Writer(room.archive.open("aspen")).exchange(Request(1, ((room.now, plan),))))
+        room.regroup()  # the same plan, which its gateway dies before it can store again
+        room.restart()
+        room.store()
+        async with connected(room, {"from": "1:45"}) as received:
+            await live(room, 8)
+        assert [event.epoch for event in received if isinstance(event, Groups)] == [2, 3]
+
+    asyncio.run(story())
+
+
+def test_a_client_that_names_only_frames_gets_the_saves_that_were_recovered_behind_later_ones() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(200)
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.advance(200)
+        room.archive_is_up = True
+        room.restart()
+        last = [event for event in room.history if isinstance(event, Frame)][-1]
+        records = tuple((last.emitted_at, it) for it in (last, Saved("aspen", "1", last.seq, last.digest, (1, 2))))
+        at_once(Writer(room.archive.open("aspen")).exchange(Request(2, records)))
+        room.restart()
+        room.advance(200)
+        room.recovers = True
+        room.advance(8)
+        room.restart()
+        async with connected(room, {"from": "1:400,1-3:200"}) as received:
+            await live(room, 8)
+        assert set(saves(received, "1")) >= set(range(200, 400))
 
     asyncio.run(story())
 

@@ -23,6 +23,7 @@ class Page(Struct, frozen=True):
     start: float  # Unix time
     records: tuple[Record, ...]  # in the order of their publication, but with each `saved` right after its frame
     summary: Summary = Summary()  # of the room up to the page's end
+    is_sure: bool = True  # or else a silent server may have more of it
 
     @property
     def events(self) -> list[Event]:
@@ -32,8 +33,14 @@ class Page(Struct, frozen=True):
 class History:
     """One reading, from a Unix time to the present."""
 
-    def __init__(self, union: Union, room: str, since: float = -math.inf, *, mends: bool = False) -> None:
-        """With `mends`, whatever it reads is on two servers first, so that a gateway may pass its `saved` on."""
+    def __init__(
+        self, union: Union, room: str, since: float = -math.inf, *, mends: bool = False, waits: bool = True
+    ) -> None:
+        """With `mends`, whatever it reads is on two servers first, so that a gateway may pass its `saved` on.
+
+        Unless it `waits`, a page of which a silent server may have more is read all the same, and says so.
+        """
+        self._waits, self._is_sure = waits, True
         self._mends = mends
         self._union = union
         self._since = since - FRAME_S
@@ -43,6 +50,7 @@ class History:
 
     async def pages(self) -> AsyncGenerator[Page, None]:
         """Raises ArchiveUnreachableError. If it is called again after that, it goes on where it was."""
+        self._is_sure = True
         await self._union.look()
         while True:
             # The newest page may still grow, so it is read only when a fresh listing shows no other.
@@ -60,7 +68,7 @@ class History:
 
     async def _read(self, number: int) -> Page:
         await self._union.look_if_due()
-        since = self._since
+        since, self._is_sure = self._since, True
         records, summary = await self._records(number, lambda label: label.latest > since, sure_servers=1)
         summary = self._summary.merged(summary).after(event for _, event in records)
         ordered, collator = self._collator.collate(records, summary, number, self._union.tombstones)
@@ -68,7 +76,7 @@ class History:
             records += await self._search(holes, number)
             ordered, collator = self._collator.collate(records, summary, number, self._union.tombstones)
         self._summary, self._collator, self._next_page = summary, collator, number + 1
-        return Page(number * PAGE_S, tuple(ordered), summary)
+        return Page(number * PAGE_S, tuple(ordered), summary, self._is_sure)
 
     async def _search(self, holes: Sequence[tuple[float, Gap]], last_page: int) -> list[Record]:
         """Looks once more, and on every server that could have them, before frames are said to be lost."""
@@ -112,9 +120,10 @@ class History:
         And a gateway must have told both of them the rules since they restarted, or they may have forgotten a deletion.
         """
         union, sure = self._union, self._union.sure_servers
-        is_known = sure(page, answered) >= servers and sure(LAST_PAGE, answered) >= union.majority
-        if len(answered) < len(union.replicas) and not is_known:
-            raise ArchiveUnreachableError("an archive server is silent, and may have what the others have lost")
+        if len(answered) < len(union.replicas):
+            self._is_sure &= sure(page, answered) >= servers
+            if sure(LAST_PAGE, answered) < union.majority or (self._waits and not self._is_sure):
+                raise ArchiveUnreachableError("an archive server is silent, and may have what the others have lost")
 
 
 def _lies_in(hole: Gap, event: Event) -> bool:

@@ -37,8 +37,8 @@ class RoomArchive:
         return self.union.returned_at if len(self.union.views) >= self.union.majority else math.inf
 
     def pages_since(self, since: float) -> AsyncGenerator[Page, None]:
-        """From a Unix time to the present. Raises ArchiveUnreachableError."""
-        return History(self.union, self._room, since, mends=True).pages()
+        """For a gateway's clients, from a Unix time to the present. Raises ArchiveUnreachableError."""
+        return History(self.union, self._room, since, mends=True, waits=False).pages()
 
     async def summary_at(self, at: float) -> Summary:
         """Raises ArchiveUnreachableError."""

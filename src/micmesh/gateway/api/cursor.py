@@ -17,13 +17,15 @@ from micmesh.archive.spans import Span
 from micmesh.archive.summary import FRAME_S, REMEMBERED, Extent, Summary
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api.handovers import Handovers
-from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.api.recent import KEPT_S, Recent
+from micmesh.protocol.timing import DEADLINE_S
 from micmesh.web.access import RefusalError
 
 YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
 _SLACK_S = 1.0
 _KEPT_UP_FRAMES = 16  # a client that lacks no more of a stream was there when its gateway died
 _BACKFILL_S = 5.0  # a stream that opened after a client left may begin this long before
+_RECOVERY_S = 300.0  # a dead gateway's last frames may be saved this long after it, and in any order
 _MOST_UNDECIDED = 20_000  # over a minute's events with no frame of a stream that the client named: it had left by then
 
 _POSITION = re.compile(r"([^:,]{1,64}):([0-9]{1,15})")
@@ -37,6 +39,7 @@ class Cursor:
         self.names_saves = asked_saved is not None
         self._asked = asked
         self._streams: Mapping[str, Extent] = {}
+        self._recent: Recent | None = None  # once it has been placed
         self._heard_until = -math.inf  # it has had the plans, links and ends from before then
         self._next_seq = dict(asked)
         self._handovers = Handovers(self._next_seq)
@@ -89,6 +92,7 @@ class Cursor:
     def look_back(self, recent: Recent) -> list[Span]:
         """The spans of history that a resuming client must be shown: first the one that runs on from where it left."""
         streams = self._streams = recent.extents
+        self._recent = recent
         known = {stream: streams[stream] for stream in self._asked if stream in streams}
         for stream in _passed_over(self._asked.keys(), recent):
             self._next_seq.setdefault(stream, 0)
@@ -116,6 +120,11 @@ class Cursor:
             if (extent := self._streams.get(stream)) and first < min(asked, extent.frames):
                 unsaved[stream, first] = _rest_of(extent, first)
         return unsaved
+
+    def left_while_unsaved(self, own_streams: Set[str]) -> dict[str, float]:
+        """Streams of earlier gateways whose last `saved` may not have come when it left, with when each one stopped."""
+        earlier = {it: self._streams[it].reached_at for it in self._asked.keys() & self._streams.keys() - own_streams}
+        return {stream: at for stream, at in earlier.items() if self.left_at - _RECOVERY_S < at < self.left_at}
 
     def take(self, *, is_last: bool = False) -> list[Event]:
         """What to send next."""
@@ -168,10 +177,21 @@ class Cursor:
             # It may have had any plan from before the first frame that it lacks. Only the last cannot take it back.
             lacked = (it for it in frames if it.emitted_at > self.left_at or it.stream in self._asked)
             lacked_at = min((it.emitted_at for it in lacked if it.emitted_at >= self.left_at), default=math.inf)
+            lacked_at = min(lacked_at, self._next_frame_at())
             doubtful = [it.epoch for it, at, _ in undecided if isinstance(it, Groups) and at <= lacked_at]
             self.epoch = max([self.epoch, *(epoch - 1 for epoch in doubtful)])
         for shown in undecided:
             self._decide(*shown)
+
+    def _next_frame_at(self) -> float:
+        """About when the frame after the client's last was published, if there was one. It may not be saved yet."""
+        known = {stream: self._streams[stream] for stream in self._asked if stream in self._streams}
+        lengths = [(stream, extent.frames) for stream, extent in known.items()]
+        lengths += [(link.earlier, link.from_seq or 0) for link in (self._recent.links if self._recent else ())]
+        if not any(frames > self._asked.get(stream, math.inf) for stream, frames in lengths):
+            return math.inf
+        captured_at = max((extent.time_of(self._asked[stream]) for stream, extent in known.items()), default=math.inf)
+        return max(captured_at + DEADLINE_S, self.left_at + FRAME_S)
 
     def reach_present(self) -> None:
         """Says that all that has happened so far has been shown."""
@@ -238,13 +258,18 @@ class Cursor:
         if stream not in self._next_seq and stream not in self._ended:
             if published_at < self.left_at or (published_at == self.left_at and stream in self._met):
                 self._met.add(stream)
-            elif seq == 0 or extent.began_at >= self.left_at - _BACKFILL_S:
+            elif seq == 0 or extent.began_at >= self.left_at - self._unseen_s(stream):
                 self._next_seq[stream] = self._next_saved[stream] = 0
             elif not self._is_fresh:
                 self._next_seq[stream] = self._next_saved[stream] = self._first_saved[stream] = seq
         if (next_seq := self._next_seq.get(stream)) is not None and seq > next_seq:
             self._note_hole(stream, next_seq, extent)
         return next_seq
+
+    def _unseen_s(self, stream: str) -> float:
+        """For how long a stream may have run unseen by a client, which may have left while catching up on others."""
+        is_live = stream in self._streams and not self._streams[stream].ended
+        return KEPT_S if is_live and not self._is_fresh else _BACKFILL_S
 
     def _has_frame(self, event: Saved | End, published_at: float) -> bool:
         if (next_seq := self._next_seq.get(event.stream)) is not None and event.seq >= next_seq:

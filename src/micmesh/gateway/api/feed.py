@@ -15,7 +15,7 @@ from typing import Protocol
 from micmesh.archive.history import Page
 from micmesh.archive.segment import PAGE_S
 from micmesh.archive.spans import Span
-from micmesh.archive.summary import Record, Summary
+from micmesh.archive.summary import Extent, Record, Summary
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.archive.writer import SUMMARISE_EVERY_S
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker
@@ -58,6 +58,7 @@ class Feed:
         self._has_searched = False  # for what is missing, just now and with no hope of more
         self._left_at = -math.inf  # the client lacks frames from about then
         self._is_behind = False  # it must not go live without its start
+        self._lacks_links = cursor is None  # a new gateway may not know those of earlier gateways yet
         self._plans: list[Record] = []  # the gateway's own, which must come after those that are only in the archive
         self._connected_at = unix_s()
 
@@ -128,6 +129,8 @@ class Feed:
         # One that left before this gateway had reached the archive may have been live without its start.
         is_placed = cursor.named <= recent.own_streams or since > recent.knows_the_past_since + _OVERLAP_S
         self._has_start = is_placed and since >= recent.begins_at and all(starmap(recent.holds_saved, unsaved))
+        if not cursor.names_saves and cursor.left_while_unsaved(recent.own_streams):
+            since = -math.inf  # a recovered frame's `saved` may have been waiting for its turn when the client left
         # While the archive is away, a frame's `saved` may come minutes after it.
         return min([since, *(span.start for span in unsaved.values())]) if self._has_start else -math.inf
 
@@ -136,8 +139,8 @@ class Feed:
         if self._spans is None:
             spans = cursor.look_back(recent)
             self._left_at = spans[0].start
-            saved = Summary() if cursor.names_saves else await self._past.summary_at(cursor.left_at - _OVERLAP_S)
-            self._spans = _joined([*spans, *cursor.unsaved(saved.streams).values(), *await self._missed_plans()])
+            saved = {} if cursor.names_saves else await self._surely_told()
+            self._spans = _joined([*spans, *cursor.unsaved(saved).values(), *await self._missed_plans()])
             cursor.rewind()
             cursor.begin()
         while self._spans:
@@ -151,6 +154,16 @@ class Feed:
             del self._spans[0]
         self._has_start = True
         self._show_plans(until=recent.trimmed_until)  # the others are about to be shown from memory
+
+    async def _surely_told(self) -> dict[str, Extent]:
+        """How far the client must have had each stream's `saved`, if it does not say."""
+        cursor = self._cursor
+        told = dict((await self._past.summary_at(cursor.left_at - _OVERLAP_S)).streams)
+        stopped_at = {stream: round(at) for stream, at in cursor.left_while_unsaved(self._recent.own_streams).items()}
+        summaries = {at: await self._past.summary_at(at - _OVERLAP_S) for at in set(stopped_at.values())}
+        for stream, at in stopped_at.items():
+            told[stream] = summaries[at].streams.get(stream, Extent(at, at, 0))
+        return told
 
     async def _missed_plans(self) -> list[Span]:
         """A client that names its epoch may lack plans from before its last frame, if they were withheld."""
@@ -171,6 +184,7 @@ class Feed:
             async with aclosing(self._past.pages_since(since)) as pages:
                 async for page in pages:
                     yield self._show_page(page)
+                    is_final &= page.is_sure or self._recent.closed
                     if (since := max(since, page.start)) > until:
                         break
             self._has_searched = is_final
@@ -179,8 +193,9 @@ class Feed:
 
     def _show_page(self, page: Page) -> list[Event]:
         may_be_recovered = self._may_be_recovered and page.start > self._recent.predecessors_reach - _KEEPERS_REACH_S
+        may_be_found = may_be_recovered or not (page.is_sure or self._recent.closed)  # on a server that is silent
         for at, event in page.records:
-            if isinstance(event, Gap) and event.why == "damaged" and may_be_recovered:
+            if isinstance(event, Gap) and event.why == "damaged" and may_be_found:
                 self._cursor.doubt(event, at)
             else:
                 self._cursor.show(event, at, in_turn=may_be_recovered)
@@ -188,6 +203,10 @@ class Feed:
 
     def _show_recent(self, entries: list[Record]) -> list[Event]:
         cursor, own = self._cursor, self._recent.own_streams
+        if self._lacks_links and self._recent.knows_the_past:
+            self._lacks_links = False
+            for link in (it for it in self._recent.links if it.stream not in own):
+                cursor.show(link, self._unix_s())
         for at, event in entries:
             if not (self._has_start or cursor.may_go_on_past(event, at)):
                 self._is_behind = True

@@ -119,7 +119,9 @@ class ArchiveWriter:
         frames = self._ready() if self.is_answering else []
         self._in_flight = {frame: self._events_of(frame) for frame in frames}
         self._notices_in_flight = len(self._notices) if self.is_answering else 0
-        records: list[Record] = [(it.at, it.event) for it in self._notices[: self._notices_in_flight]]
+        records: list[Record] = [
+            (now_s if it.then_publish else it.at, it.event) for it in self._notices[: self._notices_in_flight]
+        ]
         records += [(frame.record.emitted_at, event) for frame, events in self._in_flight.items() for event in events]
         return Request(self._term, tuple(records))
 
