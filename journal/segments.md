@@ -66,7 +66,27 @@ It found no loss at any stage, but it did find these:
 After those, none of 40,000 fresh runs failed. `tests/archive/storm.py` holds three real servers to the same rules, while
 they are killed, frozen, rolled back and wiped.
 
+## Cutting the power
+Four virtual machines ran `benchmarks/power_cuts.toml`: two rooms, of 48 and 16 nodes, on LibriSpeech. One machine had the
+nodes, the radio and the proxy. Two had a gateway of each room and an archive server, and the last only a server. A cut
+dropped every write that was not synced. In a silent cut the machine's packets were lost first, so that no connection was reset.
+
+| Run | Cuts | Takeovers | Frames on time again after | Slowest `saved` | Broken, apart from never worse |
+|---|---|--:|---|--:|---|
+| 1, before 49d95b5 | The first gateways' machine, silently and for good | 1 | 2.3 s | 4.2 s | none |
+| 2, 47a8d86 | Each of the three in turn | 2 | 2.0 and 2.2 s | 4.4 s | One `saved` never came; 56 frames came late and unmarked |
+| 3, 9352244 | Each of the three in turn, silently | 3 | 2.0, 2.5 and 2.0 s | 4.7 s, and 21.9 s for one frame | none |
+
+No saved frame was lost, and the archive had every live frame. The one slow frame was its gateway's last, and was saved when
+that machine came back. In run 2 the cursor most likely dropped a recovered `saved` that came out of turn: a test shows
+that bug, and it was mended before run 3. The late frames were two stalls of up to 0.5 s between one gateway and the client,
+before any cut. They were not traced. Never worse was broken by 6, 16 and 9 frames.
+
 ## Wrong guesses
+- *A gateway's clients can wait for a silent server, as an export does.* With one server dead for good and the other two
+  restarted, the audit's clients got nothing more. Now only the stream with a hole waits.
+- *A plan with no missed frame before it may be one that the client has had.* The missed frames were often not saved yet.
+  The cursor now also counts those that a link or a summary shows to exist.
 - *A client can go live first, and get the earlier gateway's events when the archive is back.* Only until it leaves again:
   its last frame then says that it has had everything before. Of 120 random stories of takeovers and outages, 21 missed
   frames, links or plans that way. Now only a client that could still ask for what it lacks goes on without the archive,
@@ -78,6 +98,7 @@ they are killed, frozen, rolled back and wiped.
   a hole from a write in flight, moved from the writer to every reader.
 
 ## Known limits
-- With one server silent and another not sure of a page, a reading can end early. It never has a false `gap`.
+- With one server silent and another not sure of a page, a reading can end early. It has a false `gap` only for a
+  live client, and only once the room has closed.
 - Two servers that each lack a different segment of an old page have equal counts. Only the periodic scrub finds that.
 - A room can have about 40,000 deletions, of any size each, before their names fill the record of state.

@@ -52,6 +52,8 @@ class Servers:
                     socket.create_connection(("127.0.0.1", self._addresses[index].port)).close()
                     break
                 except OSError:
+                    if self.processes[index].poll() is not None:  # some connection had taken its port meanwhile
+                        self.start(index)
                     await asyncio.sleep(0.02)
 
     async def connect(self, url: str, room: str) -> Client:

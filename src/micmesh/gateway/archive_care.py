@@ -42,7 +42,7 @@ def _troubles(archive: RoomArchive, scrubber: Scrubber) -> Iterator[tuple[Alarm,
     elif absent:
         yield Alarm.ARCHIVE_SERVER_DOWN, f"archive server {silence}"
         if archive.writer.is_surveyed and not union.sure_servers(0, union.views):
-            yield Alarm.ARCHIVE_STALE, f"older history cannot be read: two archive servers restarted, and {silence}"
+            yield Alarm.ARCHIVE_STALE, f"older history cannot be exported: two archive servers restarted, and {silence}"
     for server, lacked in scrubber.behind.items():
         if lacked > _BEHIND_SEGMENTS:
             yield Alarm.ARCHIVE_SERVER_BEHIND, f"archive server {archive.replicas[server].name} is being refilled"
