@@ -67,8 +67,8 @@ def test_heads_are_asked_only_while_a_client_watches_and_talkers_share_300_kbps(
         assert wish.dereverberate == (talkers < 8)
 
 
-@pytest.mark.parametrize(("congestion_level", "live_kbps"), [(1, 2000), (0, 3600)])
-def test_the_clear_signal_is_shed_when_air_is_short_and_returns_after_a_pause(
+@pytest.mark.parametrize(("congestion_level", "live_kbps"), [(1, 2000), (0, 3300)])
+def test_the_clear_signal_is_shed_when_air_is_short_and_holds_off_after_congestion(
     congestion_level: int, live_kbps: int
 ) -> None:
     bench = watched()
@@ -76,7 +76,10 @@ def test_the_clear_signal_is_shed_when_air_is_short_and_returns_after_a_pause(
     assert bench.talk(1) == ClearWanted(0, dereverberate=True)
     assert bench.clear.due_at_s(published(1, bench.slot)) == -math.inf
     bench.plans.congestion_level, bench.budget.live_kbps = 0, 2000
-    assert [wish and wish.frame_bytes > 0 for wish in (bench.talk(0), bench.talk(0, 64))] == [False, True]
+    assert [wish and wish.frame_bytes > 0 for wish in (bench.talk(0), bench.talk(0, 64))] == [
+        not congestion_level,
+        True,
+    ]
 
 
 def test_a_frame_takes_its_own_heads_clear_audio_and_otherwise_stands_in_by_its_deadline() -> None:

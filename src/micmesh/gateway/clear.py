@@ -29,7 +29,7 @@ _OVERHEAD_BYTES = 90  # of a datagram, besides its audio
 _FRAME_BYTES = 120, 480  # least and most; below the least, the promised frame sounds better
 _MOST_DEREVERBERATED = 4  # talkers at once, on average
 _ASK_EVERY_S = 0.25
-_HOLD_OFF_S = 5.0  # after any sign of congestion
+_HOLD_OFF_S = 3.0  # after any sign of congestion
 _METERED_SLOTS = 16
 _KEPT_SLOTS = 160  # for a client that joins or resumes
 _BYTES_PER_KBIT = 125
@@ -88,8 +88,10 @@ class ClearFrames:
         others_kbps = self._budget.live_kbps - used_bytes / (_METERED_SLOTS * SLOT_S) / _BYTES_PER_KBIT
         slot_bytes = min(_CEILING_KBPS - others_kbps, _MOST_KBPS) * _BYTES_PER_KBIT * SLOT_S
         frame_bytes = int(slot_bytes / max(at_once.values(), default=1)) - _OVERHEAD_BYTES
-        if self._plans.congestion_level or self._budget.rtt.is_congested or frame_bytes < _FRAME_BYTES[0]:
+        if self._plans.congestion_level or self._budget.rtt.is_congested:
             self._shed_until_s = now_s + _HOLD_OFF_S
+        elif frame_bytes < _FRAME_BYTES[0]:
+            self._shed_until_s = max(self._shed_until_s, now_s + _ASK_EVERY_S / 2)
         frame_bytes = 0 if now_s < self._shed_until_s else min(frame_bytes, _FRAME_BYTES[1])
         return ClearWanted(frame_bytes, at_once.total() <= _MOST_DEREVERBERATED * _METERED_SLOTS)
 

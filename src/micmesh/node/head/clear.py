@@ -8,6 +8,7 @@ import numpy as np
 
 from micmesh.dsp import codec
 from micmesh.dsp.clear.dereverberator import Dereverberator
+from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import BLOCK, Samples
@@ -15,6 +16,7 @@ from micmesh.protocol.link import Link
 from micmesh.protocol.messages import ClearFrame, ClearWanted, FrameRequest, Topic
 from micmesh.protocol.messages.clear import CLEAR_ACTIVE
 from micmesh.protocol.plan import Group
+from micmesh.protocol.timing import CLEAR_DUE_S, RTT_S
 
 _WISH_LASTS_S = 2.0
 _HANGOVER_SLOTS = 4  # after speech; the last of them fades out
@@ -62,7 +64,8 @@ class ClearEmitter:
         slot = filtered.slot
         self._sent = {key: frame for key, frame in self._sent.items() if frame.slot > slot - _KEPT_SLOTS}
         self._spoke_in = {stream: at for stream, at in self._spoke_in.items() if at >= slot - _HANGOVER_SLOTS}
-        owed = _owed(filtered) if can_spare and self._wish.frame_bytes else {}
+        is_in_time = room_s < frame_start_s(slot) + CLEAR_DUE_S - RTT_S / 2
+        owed = _owed(filtered) if can_spare and is_in_time and self._wish.frame_bytes else {}
         self._spoke_in |= {stream: slot for stream, estimate in owed.items() if estimate.active >= CLEAR_ACTIVE}
         sounding = {stream: filtered.tracks[stream] for stream in owed if stream in self._spoke_in}
         self._dereverberator = self._dereverberator or Dereverberator(self._separator)

@@ -81,8 +81,7 @@ class Head:
         self._tune()
         self._shed(room_s)
         self._complain(room_s)
-        has_time = self.overload.can_spare(room_s) and not self._own
-        if self._clear.deliver(room_s, can_spare=has_time and not self._plans.congestion_level):
+        if self._clear.deliver(room_s, can_spare=self.overload.can_spare(room_s) and not self._plans.congestion_level):
             return now_s
         if self._own:
             slot = min(self._own)
