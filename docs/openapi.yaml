@@ -335,6 +335,7 @@ components:
               drift_ppm: { type: integer }
               x: { type: integer }
               y: { type: integer }
+              desk: { type: boolean, description: It is plugged into the mixing desk. }
         air_kbps: *integer_or_null
         delay_p50_ms: &number_or_null { type: [number, "null"] }
         delay_p99_ms: *number_or_null

@@ -1,4 +1,4 @@
-*Current.*
+*Current.* Its weights and its handling of loudspeakers have since been replaced: see [wide-rooms.md](wide-rooms.md) and [loudspeakers.md](loudspeakers.md).
 
 # One tracker in place of 163 conditions
 

@@ -37,7 +37,7 @@ class TableTracker(Tracker):
 
 def detection(place: int, evidence: float, slot: int) -> Track:
     paths = TdoaVector(20.0 * place * np.arange(NODES), np.full(NODES, 0.5))
-    return Track(paths, paths, 1, np.zeros(NODES), np.ones(NODES), np.zeros(NODES), np.ones(1), evidence, 1, slot, slot)
+    return Track(paths, 1, np.zeros(NODES), np.ones(NODES), np.zeros(NODES), np.ones(1), evidence, 1, slot, slot)
 
 
 def place_of(track: Track) -> int:

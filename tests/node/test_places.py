@@ -240,7 +240,7 @@ def test_a_few_nodes_cut_off_from_the_room_start_no_streams(trio: ToyRoom) -> No
 @pytest.mark.parametrize("nodes", [0, 1, 2, 30])
 def test_junk_makes_no_talker_and_no_growth(nodes: int) -> None:
     random, tracker, sizes = np.random.default_rng(nodes), new_tracker(), []
-    tracker.adopt(7, random.bytes(99), 0)
+    tracker.adopt(7, random.bytes(98), 0)
     for slot in range(0, 60 * REFRESH_SLOTS, REFRESH_SLOTS):
         for node in range(nodes):
             tracker.add(node, int(random.integers(2**40)), random.bytes(int(random.choice([0, SKETCH_BYTES, 99]))))
@@ -262,3 +262,19 @@ def test_the_map_keeps_near_nodes_near() -> None:
     places = np.array(list(tracker.layout().values()))
     apart = [np.linalg.norm(each[:, None] - each, axis=2).ravel() for each in (places, room.nodes_m)]
     assert np.corrcoef(apart)[0, 1] > 0.6
+
+
+@pytest.mark.parametrize("desk", [None, 19], ids=["no desk", "a desk"])
+def test_each_holder_of_a_roving_microphone_has_one_track_and_the_desk_is_the_holders_best_node(
+    desk: int | None,
+) -> None:
+    room, tracker = ToyRoom(12), new_tracker()
+    turns = [(0.5, 4, LEFT, 0), (4.3, 8, RIGHT, 1), (8.3, 11.8, LEFT, 0)]
+    for start_s, stop_s, place, voice in turns:
+        room.talk(start_s, stop_s, place, voice=voice)
+        room.amplify(start_s, stop_s, voice, desk)
+    for (start_s, stop_s), holder, tracks in ((0, 4), 1, {1}), ((4, 8), 2, {1, 2}), ((8, 11.8), 1, {1, 2}):
+        assert room.feed(tracker, start_s, stop_s)[-1] == tracks
+        assert max(tracks, key=lambda track: tracker.places[track].last_heard_slot) == holder
+        assert tracker.desk == desk
+        assert [track for track, node in best_nodes(tracker).items() if node == desk] == [holder] * (desk is not None)

@@ -32,6 +32,15 @@ class ToyRoom:
         samples = np.arange(round(start_s * RATE_HZ), round(stop_s * RATE_HZ))
         self.play(_speech(voice).take(samples, mode="wrap") / 100, start_s, place, to)
 
+    def amplify(self, start_s: float, stop_s: float, voice: int = 0, desk: int | None = None) -> None:
+        """What `talk` says, from two loudspeakers 15 ms later, and dry at the node of the mixing desk."""
+        samples = np.arange(round(start_s * RATE_HZ), round(stop_s * RATE_HZ))
+        speech = _speech(voice).take(samples, mode="wrap") / 100
+        for place in (0.0, 6.0), (7.0, 0.0):
+            self.play(3 * speech, start_s + 0.015, place)
+        if desk is not None:
+            self.sound[desk, samples] = self.sound[desk, samples] / 10 + 1.5 * speech
+
     def blow(self, place: Place, level: float) -> None:
         self.play(self._random.normal(0, level, len(self.sound[0])), 0, place)
 

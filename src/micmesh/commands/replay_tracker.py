@@ -4,7 +4,7 @@ Each scenario's first room is sketched once, which takes a minute or two, and ke
 then replayed. Rooms whose names differ only in their numbers share a row, which shows their means.
 
     micmesh replay tracker FOLDER --record scenarios/everyone-moves.toml day/*.toml --speech LibriSpeech
-    micmesh replay tracker FOLDER --weights new.npz --set relinking=0.7
+    micmesh replay tracker FOLDER --weights new.npz --set merging=0.9
 """
 
 import argparse

@@ -1,9 +1,9 @@
 """Trains the tracker's two nets again, on simulated rooms.
 
-Each seed is a room, and takes about a minute of one core. Its examples are kept in FOLDER, so machines can share the
-seeds between them. Fitting takes some ten minutes on eight cores.
+Each seed is a room, and takes about two minutes of one core. It is kept in FOLDER. Machines can share the
+seeds between them, and then fit together, each from its own FOLDER. Fitting takes some 20 minutes on 32 cores.
 
-    micmesh train tracker FOLDER --seeds 30000 32000 --speech voices --noises noises --responses otala.npy
+    micmesh train tracker FOLDER --seeds 40000 41200 --speech voices --noises noises --responses otala.npy
     micmesh train tracker FOLDER --fit
 """
 
@@ -15,27 +15,33 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 import numpy as np
+from torch import distributed
 from tqdm import tqdm
 
 from micmesh.common import InputError
 from micmesh.dsp.tracking.nets import WEIGHTS_FILE, load_weights
+from micmesh.lab.replay.sketched_room import SketchedRoom
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.training.tracking import association, detector
+from micmesh.lab.training.tracking.descent import everyones
 from micmesh.lab.training.tracking.examples import Examples, examples_in
-from micmesh.lab.training.tracking.rooms import is_held_out, record_room, thinned
+from micmesh.lab.training.tracking.rooms import is_held_out, record_room, variants
 
-_ROUNDS = 4
+_ROUNDS = 2
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("folder", type=Path, metavar="FOLDER", help="where examples are kept")
+    parser.add_argument("folder", type=Path, metavar="FOLDER", help="where rooms and examples are kept")
     parser.add_argument("--seeds", type=int, nargs=2, default=(0, 0), metavar=("FROM", "TO"), help="rooms to gather")
     parser.add_argument("--speech", type=Path, metavar="DIR", help="hundreds of readers, in LibriSpeech layout")
     parser.add_argument("--noises", type=Path, metavar="DIR", help="recorded noises, as KIND/*.ogg")
     parser.add_argument("--responses", type=Path, metavar="FILE", help="measured ones, to colour some microphones")
-    parser.add_argument("--fit", action="store_true", help="learn from all the examples in FOLDER")
-    parser.add_argument("--steps", type=int, nargs=2, default=(10_000, 6_000), metavar=("DETECTOR", "ASSOCIATION"))
-    parser.add_argument("--detector", type=Path, metavar="WEIGHTS", help="keep these weights' detection net")
+    parser.add_argument("--fit", action="store_true", help="learn from all that is in FOLDER")
+    parser.add_argument("--steps", type=int, nargs=2, default=(10_000, 5_000), metavar=("DETECTOR", "ASSOCIATION"))
+    parser.add_argument("--resume", type=Path, metavar="WEIGHTS", help="keep their detection net, and train the other")
+    parser.add_argument("--machines", type=int, default=1, metavar="N", help="that fit together")
+    parser.add_argument("--machine", type=int, default=0, metavar="N", help="which of them this is, counted from 0")
+    parser.add_argument("--first", default="127.0.0.1:8790", metavar="HOST:PORT", help="where machine 0 listens")
     parser.add_argument("--commit", help="recorded with the weights (default: ask git)")
     parser.add_argument("--out", type=Path, default=WEIGHTS_FILE, help="the weights to write (default: those in use)")
 
@@ -57,36 +63,37 @@ def run(arguments: argparse.Namespace) -> int:
             except InputError as error:  # a draw can be a room that cannot be built
                 tqdm.write(f"left out seed {rooms[room]}: {error}")
     if arguments.fit:
-        _fit(sorted(folder.glob("*.npz")), arguments)
+        if arguments.machines > 1:
+            place = {"world_size": arguments.machines, "rank": arguments.machine}
+            distributed.init_process_group("gloo", f"tcp://{arguments.first}", **place)
+        _fit(folder, arguments)
     return 0
 
 
 def _gather(folder: Path, seed: int, speech: Path, noises: Path, responses: Path | None) -> None:
+    """The association net plays whole rooms. The detection net needs only their detections."""
     room, random = record_room(seed, speech, noises, responses), np.random.default_rng(seed)
-    examples_in(thinned(room, np.random.default_rng([seed, 1])), np.random.default_rng(seed)).save(
-        folder / f"{seed}-thinned.npz"
-    )
-    examples_in(room, random).save(folder / f"{seed}.npz")
+    if is_held_out(seed):
+        room.save(folder / f"{seed}.npz")
+    else:
+        for suffix, variant in zip(("", "-few"), variants(room, random), strict=True):
+            examples_in(variant, random).save(folder / f"{seed}{suffix}.npz")
 
 
-def _seed_of(file: Path) -> int:
-    return int(file.stem.split("-")[0])
-
-
-def _fit(files: list[Path], arguments: argparse.Namespace) -> None:
-    held_out = [file for file in files if is_held_out(_seed_of(file))]
-    if len(held_out) in (0, len(files)):
-        raise InputError("--fit needs the examples of at least five seeds in a row; gather them with --seeds")
+def _fit(folder: Path, arguments: argparse.Namespace) -> None:
+    seeds = {file: int(file.stem.split("-")[0]) for file in sorted(folder.glob("*.npz"))}
+    rooms = [file for file, seed in seeds.items() if is_held_out(seed)]
+    examples = [file for file in seeds if file not in rooms]
+    if len(rooms) < _ROUNDS or not examples:
+        raise InputError("--fit needs at least five seeds in a row; gather them with --seeds")
+    readers = [*(SketchedRoom.load(it).readers for it in rooms), *(Examples.load(it).reader for it in examples)]
     provenance = {
         "commit": arguments.commit or subprocess.getoutput("git describe --always --dirty"),
         "steps": arguments.steps,
-        "seeds": sorted({*map(_seed_of, files)}),
-        "readers": sorted({str(reader) for file in files for reader in np.unique(Examples.load(file).reader)}),
+        "seeds": sorted(map(int, everyones({*map(str, seeds.values())}))),
+        "readers": everyones({*np.concatenate(readers).tolist()}),
     }
-    if arguments.detector:
-        weights = dict(load_weights(arguments.detector))
-    else:
-        weights = detector.train([file for file in files if file not in held_out], arguments.steps[0])
-    weights |= association.train(held_out, weights, _ROUNDS, arguments.steps[1])
+    weights = dict(load_weights(arguments.resume)) if arguments.resume else detector.train(examples, arguments.steps[0])
+    weights |= association.train(rooms, weights, _ROUNDS, arguments.steps[1])
     halves = {name: each.astype(np.float16) for name, each in weights.items()}
     np.savez_compressed(arguments.out, allow_pickle=False, provenance=json.dumps(provenance), **halves)

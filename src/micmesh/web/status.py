@@ -11,6 +11,7 @@ class NodeStatus(Struct):
     x: int  # from -100 to 100, on a map drawn from coherence alone
     y: int
     name: str = ""
+    desk: bool = False  # it is plugged into the mixing desk
 
 
 class StreamStatus(Struct):

@@ -3,17 +3,20 @@
 Each starts as a guess: a known track's TDOA vector, or the best pair of nodes in what is left. The guess steers a
 beam, every node is correlated with the beam of the others, and their peaks are the next guess. The source is then
 whitened out of the nodes that hear it. So a talker at one table does not hide another who shares the same bins.
+In case the first source is a loudspeaker, its mouth is looked for next.
 
 Phasors are (bin, slot, node). A cell is one slot of one of `CELLS` runs of bins.
 """
 
 from collections.abc import Sequence
+from enum import Enum
 from typing import NamedTuple
 
 import numpy as np
 
 from micmesh.dsp.primitives.units import Floats, Spectra
 from micmesh.dsp.tracking.gcc_phat import LAGS, correlations, pair_peaks, peaks
+from micmesh.dsp.tracking.precursor import CHANCE_HEIGHT, Precursor, find_precursor
 from micmesh.dsp.tracking.sketch import BINS
 from micmesh.dsp.tracking.tdoa import TdoaVector, chance, power, steering, wrapped
 
@@ -21,8 +24,12 @@ CELLS = 8
 _MOST_HINTS, _MOST_SEEDS = 8, 3
 _HINT_ROUNDS, _SEED_ROUNDS = 2, 4
 # In standard deviations. By chance a node's best lag seldom reaches 3.8, and the best of 1,770 pairs about 4.9.
-_CHANCE_PATH, _LEAST_PAIR, _LEAST_HINT, _LEAST_CERTAINTY = 3.8, 5.0, 4.0, 3.5
-_NEAR_BONUS = (5 * np.exp(-((LAGS / 14) ** 2))).astype(np.float32)  # twice the log prior of a path near its last lag
+_CHANCE_PATH, _LEAST_PAIR, _LEAST_HINT, _LEAST_CERTAINTY = 3.8, 5.0, 4.0, 2.0
+_FULL_CERTAINTY = 25.0
+_NEAR_BONUS = (7 * np.exp(-((LAGS / 14) ** 2))).astype(np.float32)  # twice the log prior of a path near its last lag
+
+
+Origin = Enum("Origin", ["HINT", "SEED", "PRECURSOR"])
 
 
 class Detection(NamedTuple):
@@ -30,12 +37,16 @@ class Detection(NamedTuple):
     heights: Floats  # (node): how far each path stands out, in standard deviations
     shares: Floats  # (cell, slot): how much of the beam is this source, from 0 to 1
     beam: Spectra  # (bin, slot), weighted by those shares
-    hinted: bool
-    twin: int = -1  # of the clearer detections, the one whose signal is most like its own
+    origin: Origin
 
     @property
     def certainty(self) -> float:
         return float(np.linalg.norm(np.maximum(self.heights - _CHANCE_PATH, 0)))
+
+    @property
+    def weight(self) -> float:
+        """From 0 to 1: a detection that is less clear counts for less."""
+        return min(self.certainty / _FULL_CERTAINTY, 1)
 
 
 def detect(phasors: Spectra, weights: Floats, hints: Sequence[TdoaVector]) -> list[Detection]:
@@ -47,7 +58,7 @@ def detect(phasors: Spectra, weights: Floats, hints: Sequence[TdoaVector]) -> li
             levels = residual.beam_levels(templates)
             if levels.max() < _LEAST_HINT:
                 break
-            residual.extract(hints[int(levels.argmax())], hinted=True)
+            residual.extract(hints[int(levels.argmax())], Origin.HINT)
             templates[:, :, levels.argmax()] = 0
     heights, lags = pair_peaks(residual.phasors * weights)
     for _ in range(_MOST_SEEDS):
@@ -63,12 +74,8 @@ def detect(phasors: Spectra, weights: Floats, hints: Sequence[TdoaVector]) -> li
             (1, np.sign(heights[node, partner])),
         )
         heights[node, partner] = heights[partner, node] = 0
-        residual.extract(seed, hinted=False)
-    found = sorted(residual.found, key=lambda detection: -detection.certainty)
-    for rank in range(1, len(found)):
-        coherences, _ = likeness(found[rank].beam, np.stack([each.beam for each in found[:rank]], axis=2))
-        found[rank] = found[rank]._replace(twin=int(coherences.argmax()))
-    return found
+        residual.extract(seed, Origin.SEED)
+    return sorted(residual.found, key=lambda detection: -detection.certainty)
 
 
 def _by_cell(values: Floats) -> Floats:
@@ -93,7 +100,7 @@ class _Residual:
         self.phasors = phasors
         self.found: list[Detection] = []
         self._present = (phasors[0] != 0).astype(np.float32)
-        self._weights = _by_cell(weights)
+        self._bin_weights, self._weights = weights, _by_cell(weights)
         self._audible = self._weights.max(axis=2)
 
     def beam_levels(self, templates: Spectra) -> Floats:
@@ -103,9 +110,9 @@ class _Residual:
         levels: Floats = np.tensordot(self._audible, excess) * np.sqrt(BINS / CELLS / (np.sum(self._audible**2) + 1))
         return levels
 
-    def extract(self, guess: TdoaVector, hinted: bool) -> None:
+    def extract(self, guess: TdoaVector, origin: Origin) -> None:
         delays, gains = guess
-        for _ in range(_HINT_ROUNDS if hinted else _SEED_ROUNDS):
+        for _ in range(_HINT_ROUNDS if origin is Origin.HINT else _SEED_ROUNDS):
             cross, full_scale = self._against_the_others(self.phasors * steering(-delays)[:, None], gains)
             deviations, bonus = chance(cross), np.outer(gains != 0, _NEAR_BONUS)
             shifts, signed = peaks(correlations(cross) / deviations[:, None], bonus)
@@ -115,8 +122,14 @@ class _Residual:
             if not most:
                 return
             gains = strengths.clip(-most, most)
-        strengths = strengths * np.sign(np.sign(strengths).sum() + 0.5)  # most microphones are the right way round
-        self._take_out(TdoaVector(delays, strengths), np.abs(signed), hinted)
+        is_first = not self.found
+        self._take_out(TdoaVector(delays, strengths), np.abs(signed), origin)
+        if is_first and self.found:
+            paths, heights, _ = find_precursor(
+                self.phasors * self._bin_weights, self.found[0].beam, self.found[0].paths
+            )
+            if np.count_nonzero(paths.strengths) > 1:
+                self._take_out(paths, heights + (_CHANCE_PATH - CHANCE_HEIGHT), Origin.PRECURSOR)
 
     def _against_the_others(self, aligned: Spectra, gains: Floats) -> tuple[Spectra, Floats]:
         """Each node's cross-spectrum with the beam, and what its bins would add up to if it were wholly coherent.
@@ -132,16 +145,30 @@ class _Residual:
         cross = np.einsum("cbsn,csn->cbn", products.reshape(CELLS, -1, *own.shape), weights.astype(np.complex64))
         return cross.reshape(BINS, -1), BINS / CELLS * (weights * np.sqrt(powers)).sum(axis=(0, 1)) + 1e-6
 
-    def _take_out(self, paths: TdoaVector, heights: Floats, hinted: bool) -> None:
+    def _take_out(self, paths: TdoaVector, heights: Floats, origin: Origin) -> None:
+        most_sign = np.sign(np.sign(paths.strengths).sum() + 0.5)  # most microphones are the right way round
+        paths = TdoaVector(paths.delays, paths.strengths * most_sign)
         beam, levels = steer(self.phasors, paths)
         shares = _share(levels) * self._audible
-        detection = Detection(paths, heights, shares, beam * _by_bin(self._audible), hinted)
+        detection = Detection(paths, heights, shares, beam * _by_bin(self._audible), origin)
         if detection.certainty > _LEAST_CERTAINTY:
             self.found.append(detection)
-            template = steering(paths.delays) * paths.strengths
-            excess = _by_bin((1 - levels**-0.5) / (self._present @ paths.strengths**2 + 1e-6))
-            left = self.phasors - (self.phasors @ template.conj()[:, :, None] * excess[:, :, None]) * template[:, None]
-            self.phasors = left * (self._present / np.sqrt(power(left) + np.float32(1e-9)))
+            self.phasors = _without(self.phasors, paths, levels)
+
+
+def behind(phasors: Spectra, weights: Floats, loudspeakers: TdoaVector, mouths: Sequence[TdoaVector]) -> Precursor:
+    """The mouth whose voice is coming from the loudspeakers, which is likely to be one of `mouths`."""
+    beam, levels = steer(phasors, loudspeakers)
+    beam *= _by_bin(_by_cell(weights).max(axis=2))
+    return find_precursor(_without(phasors, loudspeakers, levels) * weights, beam, loudspeakers, mouths)
+
+
+def _without(phasors: Spectra, paths: TdoaVector, levels: Floats) -> Spectra:
+    """Whitens a source out of the nodes that hear it. `levels` are its beam's, from `steer`."""
+    template, present = steering(paths.delays) * paths.strengths, (phasors[0] != 0).astype(np.float32)
+    excess = _by_bin((1 - levels**-0.5) / (present @ paths.strengths**2 + 1e-6))
+    left = phasors - (phasors @ template.conj()[:, :, None] * excess[:, :, None]) * template[:, None]
+    return np.asarray(left * (present / np.sqrt(power(left) + np.float32(1e-9))))
 
 
 def steer(phasors: Spectra, paths: TdoaVector) -> tuple[Spectra, Floats]:

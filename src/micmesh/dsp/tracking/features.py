@@ -1,46 +1,61 @@
-"""What the detection net is told of one detection. Every level is relative, so that no gain or loudness matters."""
+"""What the detection net is told of each detection. Every level is relative, so that no gain or loudness matters."""
 
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from micmesh.dsp.primitives.units import Floats
-from micmesh.dsp.tracking.detection import CELLS, Detection, likeness
+from micmesh.dsp.tracking.detection import CELLS, Detection, Origin
+from micmesh.dsp.tracking.gcc_phat import correlations, peaks
 from micmesh.dsp.tracking.levels import Window, quantile, total_db
 from micmesh.dsp.tracking.sketch import BAND_EDGES, BANDS, BINS, FIRST_BIN
-from micmesh.dsp.tracking.tdoa import TdoaVector, wrapped
+from micmesh.dsp.tracking.tdoa import TdoaVector, power, wrapped
 
 _LOG_PITCHES = np.linspace(np.log(70), np.log(390), 24, dtype=np.float32)
 _CELL_OF_BAND = np.clip((BAND_EDGES[:-1] - FIRST_BIN) * CELLS // BINS, 0, CELLS - 1)
 _RUMBLE, _LOW, _MIDDLE, _HIGH = slice(0, 2), slice(1, 10), slice(3, 18), slice(18, None)  # bands
 _LATEST_SLOTS = 3
 
-NODE_FEATURES, SLOT_FEATURES, WHOLE_FEATURES = 21, BANDS + len(_LOG_PITCHES) + CELLS + 9, 18
+TWINS = 3
+NODE_FEATURES, SLOT_FEATURES, WHOLE_FEATURES, LINK_FEATURES = 25, BANDS + len(_LOG_PITCHES) + CELLS + 10, 8, 11
 
 
 class Features(NamedTuple):
-    nodes: Floats  # (node, feature). The first is how much of the window the node sketched.
-    slots: Floats  # (slot, feature). The first is how much of the slot is this source's.
-    whole: Floats  # (feature)
+    """Of all of a window's detections, clearest first."""
 
-    @property
-    def twin_coherence(self) -> float:
-        return float(self.whole[5]) / 5
+    nodes: Floats  # (detection, node, feature). The first is how much of the window the node sketched.
+    slots: Floats  # (detection, slot, feature). The first is how much of the slot is this source's.
+    whole: Floats  # (detection, feature)
+    twins: NDArray[np.intp]  # (detection, TWINS): the others whose signals are most like its own
+    links: (
+        Floats  # (detection, TWINS, feature). The first is 1 if there is such a twin, and the second their coherence.
+    )
+
+    def coherences(self, rank: int) -> dict[int, float]:
+        """Of one detection with each of its twins, by their ranks."""
+        links = zip(self.twins[rank].tolist(), self.links[rank].tolist(), strict=True)
+        return {twin: coherence / 5 for twin, (is_there, coherence, *_) in links if is_there}
+
+    def without_fainter_twins(self) -> "Features":
+        return self._replace(links=self.links * (self.twins < np.arange(len(self.twins))[:, None])[..., None])
 
 
-def describe(detections: Sequence[Detection], window: Window) -> list[Features]:
-    """`detections` are one window's, clearest first."""
+def describe(detections: Sequence[Detection], window: Window) -> Features:
+    """`detections` are one window's, and there is at least one."""
     levels_db = window.sketched.levels_db
     lifts_db = levels_db - quantile(levels_db, 0.5, axis=1)[:, None] - window.usual_db
-    of_the_nodes = _of_the_nodes(window, lifts_db)
-    described = []
-    for rank, detection in enumerate(detections):
-        nodes = np.stack([*of_the_nodes, *_at_the_nodes(detection, window, lifts_db)], axis=1)
-        parts = nodes, _by_slot(detection, window), _as_a_whole(detection, rank, detections, of_the_nodes[0].sum())
-        described.append(Features(*(np.nan_to_num(part).clip(-6, 6).astype(np.float32) for part in parts)))
-    return described
+    of_the_nodes = [*_of_the_nodes(window, lifts_db), *_dryness(levels_db)]
+    nodes = [np.stack([*of_the_nodes, *_at_the_nodes(each, window, lifts_db)], axis=1) for each in detections]
+    slots = [_by_slot(each, window) for each in detections]
+    whole = [_as_a_whole(each, rank, of_the_nodes[0].sum()) for rank, each in enumerate(detections)]
+    twins, links = _twins(detections)
+    return Features(_tamed(nodes), _tamed(slots), _tamed(whole), twins, _tamed(links))
+
+
+def _tamed(features: ArrayLike) -> Floats:
+    return np.asarray(np.nan_to_num(features).clip(-6, 6), np.float32)
 
 
 def arrivals(paths: TdoaVector) -> Floats:
@@ -80,6 +95,15 @@ def _of_the_nodes(window: Window, lifts_db: Floats) -> list[Floats]:
     ]
 
 
+def _dryness(levels_db: Floats) -> list[Floats]:
+    """Echoes smooth a node's levels and make them late. A mixing desk's are the most abrupt, and the earliest."""
+    steps_db = np.diff(levels_db[..., _MIDDLE], axis=0)
+    usual_db = quantile(steps_db, 0.5, axis=1)[:, None]
+    rises_db, falls_db = (_mean(np.maximum(sign * steps_db, 0), np.ones(1), (0, 2)) for sign in (1, -1))
+    leads = _mean(steps_db[:-1] * usual_db[1:] - steps_db[1:] * usual_db[:-1], np.ones(1), (0, 2))
+    return [_above_the_median(rises_db), _above_the_median(falls_db), np.arcsinh(leads / 5)]
+
+
 def _at_the_nodes(detection: Detection, window: Window, lifts_db: Floats) -> list[Floats]:
     sketched, strengths = window.sketched, detection.paths.strengths
     weights = (detection.shares[_CELL_OF_BAND].T ** 4)[:, None]
@@ -91,6 +115,7 @@ def _at_the_nodes(detection: Detection, window: Window, lifts_db: Floats) -> lis
         (strengths < 0) * 1.0,
         detection.heights / 8,
         arrivals(detection.paths),
+        np.abs(arrivals(detection.paths)),
         _above_the_median(own_db) / 5,
         (own_db - total_db(window.floors_db[:, 1:])) / 20,
         *(_mean(lifts_db[..., bands], weights[..., bands], (0, 2)) / 3 for bands in (_LOW, _MIDDLE, _HIGH)),
@@ -119,6 +144,7 @@ def _by_slot(detection: Detection, window: Window) -> Floats:
             3 * _mean(voicings, weights, 1),
             *(_mean(np.exp(-glides / scale), weights, 1) for scale in (0.01, 0.1)),
             np.abs(np.diff(levels_db, axis=0, prepend=levels_db[:1])).mean(axis=1) / 5,
+            np.linspace(-1, 1, len(levels_db)),
             detection.shares.T,
             (levels_db - totals_db[:, None]) / 10 + 2,
             3 * _mean(pitches, weights[:, None], 1),
@@ -126,32 +152,33 @@ def _by_slot(detection: Detection, window: Window) -> Floats:
     )
 
 
-def _as_a_whole(detection: Detection, rank: int, detections: Sequence[Detection], nodes: float) -> Floats:
+def _as_a_whole(detection: Detection, rank: int, nodes: float) -> Floats:
     paths = np.count_nonzero(detection.paths.strengths)
     sizes = np.log([detection.certainty / 15, (nodes + 1) / 40, (paths + 1) / 20, rank + 1])
-    twins = *_twin(detection, detections[:rank]), *_twin(detection, detections[rank + 1 :])
-    return np.array([*sizes, *twins, detection.hinted, 3 * detection.shares.mean()])
+    return np.array([*sizes, *(detection.origin is each for each in Origin), 3 * detection.shares.mean()])
 
 
-def _twin(detection: Detection, others: Sequence[Detection]) -> list[float]:
-    """Of the other that is most like it. An echo or a loudspeaker carries the same signal, at the same moments."""
-    if not others:
-        return [0.0] * 6
-    coherences, lags = likeness(detection.beam, np.stack([each.beam for each in others], axis=2))
-    best = int(coherences.argmax())
-    twin, shares, strengths = others[best], detection.shares, np.abs(detection.paths.strengths)
-    overlap = np.sum(twin.shares * shares) / (np.linalg.norm(twin.shares) * np.linalg.norm(shares) + 1e-9)
-    covered = np.minimum(np.abs(twin.paths.strengths), strengths) @ strengths / (strengths @ strengths + 1e-9)
-    later = wrapped(
-        lags[best]
-        + detection.paths.delays[strengths.argmax()]
-        - twin.paths.delays[np.abs(twin.paths.strengths).argmax()]
-    )
-    return [
-        1,
-        5 * coherences[best],
-        math.asinh(later / 30) / 2,
-        overlap,
-        covered,
-        np.log(twin.certainty / detection.certainty),
-    ]
+def _twins(detections: Sequence[Detection]) -> tuple[NDArray[np.intp], Floats]:
+    """An echo or a loudspeaker carries the same signal as a mouth does, and later. Arrays here are (one, other).
+
+    Loudspeakers are about half a block late, so each block is also compared with the other's next.
+    """
+    count, beams = len(detections), np.stack([each.beam for each in detections], axis=1)
+    strengths = np.abs([each.paths.strengths for each in detections])
+    strongest = np.array([each.paths.delays[node] for each, node in zip(detections, strengths.argmax(1), strict=True)])
+    at_once, ahead = beams @ beams.conj().swapaxes(1, 2), beams[..., :-1] @ beams[..., 1:].conj().swapaxes(1, 2)
+    sizes = np.sqrt(power(beams).sum(axis=(0, 2))) + 1e-3
+    crosses = np.stack([at_once, at_once + ahead, at_once + ahead.conj().swapaxes(1, 2)], axis=1)
+    lags, heights = (each.reshape(3, count, count) for each in peaks(correlations(crosses.reshape(BINS, -1))))
+    coherences = np.abs(heights) / np.outer(sizes, sizes)
+    later = wrapped(lags[0] + strongest[:, None] - strongest)
+    shares = np.stack([each.shares.ravel() for each in detections])
+    shares /= np.linalg.norm(shares, axis=1, keepdims=True) + 1e-9
+    covered = (np.minimum(strengths[:, None], strengths) * strengths[:, None]).sum(axis=2)
+    certainties = np.log([each.certainty for each in detections])
+    louder = certainties - certainties[:, None]
+    links = [np.ones((count, count)), *5 * coherences, 10 * (coherences[1] - coherences[2]), np.arcsinh(later / 30) / 2]
+    links += [np.abs(later) / 256, shares @ shares.T, covered / covered.diagonal()[:, None], louder, louder > 0]
+    linked = np.pad(np.stack(links, axis=2) * (1 - np.eye(count))[..., None], ((0, 0), (0, TWINS), (0, 0)))
+    twins = np.argsort(-linked[..., 1:4].sum(axis=2), axis=1)[:, :TWINS]
+    return np.minimum(twins, count - 1), np.take_along_axis(linked, twins[..., None], axis=1)

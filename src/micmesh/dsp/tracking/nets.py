@@ -1,7 +1,6 @@
 """The tracker's two nets. Both treat the nodes as a set (Deep Sets, Zaheer et al. 2017), so any room fits them.
 
 They use only operators that numpy and PyTorch share: `micmesh train tracker` runs these same functions on tensors.
-Leading axes are a batch.
 """
 
 from collections.abc import Mapping
@@ -19,11 +18,14 @@ VOICE_SIZE = 24
 
 
 class Judgement(NamedTuple):
-    # (3): that it is the clearest detection of some speech; that its speech comes straight from the mouth, and not
-    # from an echo or a loudspeaker; and that it is the same speech as its twin's
+    """The first axis is the detection."""
+
+    # (3): that it is the clearest sound of a mouth, or of loudspeakers; that it is a mouth's, and not the
+    # loudspeakers'; and that the loudspeakers carry its voice as the window ends
     log_odds: Array
     scores_db: Array  # (node): its SNR for this talker, give or take a constant
     shortfalls_db: Array  # (node): how far below that it will be for the next second, as when it is being handled
+    desk_odds: Array  # (node): the log odds that it is plugged into the mixing desk, if the voice is amplified
     voice: Array  # (VOICE_SIZE): an embedding, which is longer the more of the voice was heard
 
 
@@ -33,15 +35,20 @@ def load_weights(path: Path = WEIGHTS_FILE) -> Weights:
         return {name: file[name].astype(np.float32) for name in file.files if name != "provenance"}
 
 
-def judge(weights: Weights, nodes: Array, slots: Array, whole: Array) -> Judgement:
-    """Of a detection, from its `Features`."""
+def judge(weights: Weights, nodes: Array, slots: Array, whole: Array, twins: Array, links: Array) -> Judgement:
+    """Of some detections, from their `Features`. Each is looked at alone, and then beside its twins."""
     by_node = _layer(weights, "node2", _layer(weights, "node1", nodes))
-    place = _layer(weights, "place", *_pooled(by_node, nodes[..., :1]), whole)
-    ranks = _linear(weights, "rank2", _layer(weights, "rank1", by_node, nodes, place[..., None, :]))
-    by_slot = _layer(weights, "slot2", _layer(weights, "slot1", slots[..., 1:, :], slots[..., :-1, :]))
-    sound = _layer(weights, "sound", *_pooled(by_slot, slots[..., 1:, :1] ** 2 + 0.01))
-    log_odds = _linear(weights, "speech2", _layer(weights, "speech1", place, sound))
-    return Judgement(log_odds, 5 * ranks[..., 0], 5 * ranks[..., 1], _linear(weights, "voice", sound))
+    outline = _layer(weights, "outline", *_pooled(by_node, nodes[..., :1]), whole)
+    by_node = _layer(weights, "node3", by_node, nodes, outline[:, None])
+    by_slot = _layer(weights, "slot2", _layer(weights, "slot1", slots[:, 1:], slots[:, :-1]))
+    by_slot = by_slot[:, 1:] + _layer(weights, "slot3", by_slot[:, 1:], by_slot[:, :-1])
+    sound = _layer(weights, "sound", *_pooled(by_slot, (slots[:, 2:, :1] + slots[:, 1:-1, :1]) ** 2 / 4 + 0.01))
+    alone = _layer(weights, "alone", outline, *_pooled(by_node, nodes[..., :1]), sound)
+    beside = _layer(weights, "twin2", _layer(weights, "twin1", alone[twins], alone[:, None], links))
+    together = _layer(weights, "speech1", alone, (beside * links[..., :1]).sum(1))
+    ranks = 5 * _linear(weights, "rank", by_node)
+    log_odds, voice = 2 * _linear(weights, "speech2", together), _linear(weights, "voice", sound)
+    return Judgement(log_odds, ranks[..., 0], ranks[..., 1], ranks[..., 2], voice)
 
 
 def same_talker(weights: Weights, nodes: Array, whole: Array) -> Array:

@@ -4,75 +4,80 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from micmesh.dsp.primitives.units import SLOT_S, Floats
 from micmesh.dsp.tracking.features import arrivals
+from micmesh.dsp.tracking.loudspeakers import holder_among
 from micmesh.dsp.tracking.tdoa import TdoaVector, changes, spread
 from micmesh.dsp.tracking.track import Track
 
-PAIR_NODES = 20  # those that hear either track best
-PAIR_NODE_FEATURES, PAIR_FEATURES = 18, 34
+PAIR_NODES = 24  # those that hear either track best
+PAIR_NODE_FEATURES, PAIR_FEATURES = 15, 49
 
 
 def pair_features(heard: Sequence[Track], known: Sequence[Track]) -> tuple[Floats, Floats]:
     """(heard, known, node, feature) and (heard, known, feature). The tracks in `heard` have just been heard."""
     new, old = np.broadcast_arrays(_by_node(heard)[:, :, None], _by_node(known)[:, None])
-    interest = sum(np.abs(each[1]) + 0.3 * np.exp(each[4] / 3) for each in (new, old))
+    interest = sum(np.abs(each[1]) + 0.15 * np.exp(each[2] / 3) for each in (new, old))
     chosen = np.argsort(interest, axis=-1)[None, ..., -PAIR_NODES:]
     new, old = np.take_along_axis(new, chosen, axis=-1), np.take_along_axis(old, chosen, axis=-1)
-    nodes, spreads = [old[-1] * new[-1], (new[4] - old[4]) / 3], []
-    for rows in slice(0, 2), slice(2, 4):  # the mouths, and the clearest sounds
-        before, after = TdoaVector(*old[rows]), TdoaVector(*new[rows])
-        growths, both = changes(before, after), before.strengths * after.strengths != 0
-        nodes += [both * np.log1p(np.abs(growths) + 1) / 3, both * np.exp(-np.abs(growths) / 5)]
-        nodes += [both * np.arcsinh(growths / 10) / 2, 3 * np.abs(before.strengths), 3 * np.abs(after.strengths)]
-        spreads.append(np.log1p(spread(growths, before, after)) / 2)
+    before, after = TdoaVector(*old[:2]), TdoaVector(*new[:2])
+    growths, both = changes(before, after), before.strengths * after.strengths != 0
+    nodes = [old[-1] * new[-1], (new[2] - old[2]) / 3, 3 * np.abs(before.strengths), 3 * np.abs(after.strengths)]
+    nodes += [both * np.exp(-np.abs(growths) / scale) for scale in (1.5, 5, 20)]
+    nodes += [both * np.log(np.abs(growths) + 2) / 3, both * np.arcsinh(growths / 10) / 2]
     for *_, scores_db, later, _ in (old, new):
         nodes += [1 + scores_db / 6, np.exp(scores_db / 2), later]
     slot = heard[0].heard_slot
     room_age_s = SLOT_S * (slot - min(track.born_slot for track in known))
+    together = np.array([[_together(one, other, room_age_s, len(known)) for other in known] for one in heard])
+    nearness, is_other = (
+        -np.log1p(spread(growths, before, after)) / 2,
+        np.array([[a is not b for b in known] for a in heard]),
+    )
     whole = np.concatenate(
         [
-            np.stack(spreads, axis=-1),
-            *np.broadcast_arrays(_alone(heard, slot)[:, None], _alone(known, slot)[None]),
-            np.array([[_together(one, other, room_age_s, len(known)) for other in known] for one in heard]),
+            np.stack([nearness, _lead(nearness, is_other), _lead(together[..., 0], is_other)], axis=-1),
+            *np.broadcast_arrays(_alone(heard, known, slot)[:, None], _alone(known, known, slot)[None]),
+            together,
         ],
         axis=-1,
     )
     return np.stack(nodes, axis=-1).clip(-6, 6).astype(np.float32), whole.astype(np.float32)
 
 
+def _lead(likeness: Floats, is_other: NDArray[np.bool_]) -> Floats:
+    """(heard, known): by how much each known track is more like the heard one than any of its rivals is."""
+    second, best = np.sort(np.pad(np.where(is_other, likeness, -4), ((0, 0), (0, 1)), constant_values=-4)).T[
+        -2:, :, None
+    ]
+    return np.asarray(likeness - np.where(likeness >= best, second, best)).clip(-2, 2)
+
+
 def _by_node(tracks: Sequence[Track]) -> Floats:
-    """(row, track, node). The rows: the mouth's two, the paths' two, score below the best, arrival, and if known."""
-    delays_and_strengths = np.stack([(*track.mouth, *track.paths) for track in tracks], axis=1)
+    """(row, track, node). The rows: delay, strength, score below the best, arrival, and whether the node is known."""
+    paths = TdoaVector(*np.stack([track.paths for track in tracks], axis=1))
     known = np.array([track.score_weights > 0 for track in tracks])
     scores_db = np.where(known, [track.scores_db for track in tracks], -30)
-    rows = scores_db - scores_db.max(axis=1, keepdims=True), arrivals(TdoaVector(*delays_and_strengths[:2])), known
-    return np.stack([*delays_and_strengths, *rows], dtype=np.float32)
+    return np.stack([*paths, scores_db - scores_db.max(axis=1, keepdims=True), arrivals(paths), known], dtype="f4")
 
 
-def _alone(tracks: Sequence[Track], slot: int) -> Floats:
+def _alone(tracks: Sequence[Track], known: Sequence[Track], slot: int) -> Floats:
+    holder, all_held = holder_among(known), sum(track.held_hearings for track in known)
     rows = []
     for track in tracks:
         silence_s, age_s = SLOT_S * (slot - track.heard_slot), SLOT_S * (slot - track.born_slot)
-        sizes = (
-            min(silence_s, 100),
-            min(age_s, 100),
-            min(track.hearings, 200),
-            math.hypot(*track.voice),
-            track.travel,
+        unheld_s = SLOT_S * (slot - track.held_slot) if track.held_hearings else math.inf
+        counts = track.hearings, track.held_hearings, track.mouthless_hearings
+        sizes = *np.clip([silence_s, age_s, unheld_s, *counts], 0, 100), math.hypot(*track.voice), track.travel
+        shares = (
+            track.hearings / (4 * age_s + 10),
+            track.held_hearings / track.hearings,
+            track.held_hearings / (all_held + 4),
         )
-        busy = min(track.hearings / (4 * age_s + 10), 1)
-        rows.append(
-            [
-                *np.log1p(sizes) / 2,
-                np.tanh(track.evidence / 5),
-                track.weight,
-                track.directness,
-                busy,
-                track.serial is not None and track.hearings > 12,
-            ]
-        )
+        chances = np.tanh(track.evidence / 5), track.weight, track.directness, track.amplified
+        rows.append([*np.log1p(sizes) / 2, *np.minimum(shares, 1), *chances, track.serial is not None, track is holder])
     return np.array(rows)
 
 
@@ -85,7 +90,7 @@ def _together(new: Track, old: Track, room_age_s: float, tracks: int) -> list[fl
     gap_s = np.clip(SLOT_S * (new.born_slot - old.heard_slot), -100, 100)
     coherence = max(new.twins.get(old.rank, 0), old.twins.get(new.rank, 0))
     at_once = (1, 5 * coherence) if new.heard_slot == old.heard_slot else (0, 0)
-    context = np.log1p(min(room_age_s, 100)) / 2, np.log(min(tracks, 12)) / 2, new.hearings == 1
+    context = np.log1p(min(room_age_s, 100)) / 2, np.log(min(tracks, 30)) / 2, new.hearings == 1
     return [
         3 * cosine,
         cosine * np.log1p(min(sizes)),

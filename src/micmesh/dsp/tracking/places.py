@@ -1,26 +1,29 @@
 """A room as its sketches show it: where people talk, which nodes hear each place best, and which are broken."""
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.tracking.coherence import CoherenceMatrix, embed
-from micmesh.dsp.tracking.detection import detect
+from micmesh.dsp.tracking.detection import Detection, detect
 from micmesh.dsp.tracking.features import describe
 from micmesh.dsp.tracking.health import Health
-from micmesh.dsp.tracking.levels import LevelHistory
-from micmesh.dsp.tracking.nets import Weights, load_weights
+from micmesh.dsp.tracking.levels import LevelHistory, Window
+from micmesh.dsp.tracking.loudspeakers import Loudspeakers, holder_among
+from micmesh.dsp.tracking.nets import Judgement, Weights, judge, load_weights
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, Sketched, unpack
 from micmesh.dsp.tracking.snapshot import Snapshot, encode
 from micmesh.dsp.tracking.tdoa import SAMPLES_PER_M, wrapped
-from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS, Found, Track
+from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS, Track
 from micmesh.dsp.tracking.tracker import Tracker
 
 _HELD_SLOTS = 8 * WINDOW_SLOTS
 _FEW_NODES = 8
+_UNRIVALLED_SHARE = 0.7  # of what a detection's log odds of speech would gain if it had no fainter twins
 _ONE_SPOT_M, _MOST_NODES = 2.0, 0.85  # the share of the nodes that makes it theirs
+_DESK_DB = 6.0  # enough to outbid any margin by which a node keeps its place in a group
 
 
 class Place(NamedTuple):
@@ -45,6 +48,7 @@ class PlaceFinder:
     def __init__(self, new_serial: Callable[[], int], weights: Weights | None = None) -> None:
         self.places: Mapping[int, Place] = {}  # by the serials of the confirmed tracks
         self.faulty: frozenset[int] = frozenset()
+        self.desk: int | None = None  # the node that is plugged into the mixing desk
         self.news = TrackNews(0)
         self._weights = weights or load_weights()
         self.tracker = Tracker(new_serial, self._weights)
@@ -53,6 +57,7 @@ class PlaceFinder:
         self._slot = 0
         self._waiting: dict[int, dict[int, bytes]] = {}  # by slot, then node
         self._health, self._coherence, self._levels = Health(), CoherenceMatrix(), LevelHistory()
+        self._loudspeakers = Loudspeakers()
         self._surveyed_slot = -WINDOW_SLOTS
 
     def add(self, node: int, slot: int, sketch: bytes) -> None:
@@ -73,10 +78,7 @@ class PlaceFinder:
         is_cut_off = np.isfinite(sketched.peaks_db).any(axis=0).sum() < min(_FEW_NODES, self._width / 2)
         self._set_aside_the_faulty(sketched)
         window = self._levels.window(sketched, REFRESH_SLOTS)
-        detections = detect(sketched.phasors, window.weights(), self.tracker.hints)
-        described = zip(detections, describe(detections, window), strict=True)
-        found = [Found(each.paths, each.certainty, each.twin, features) for each, features in described]
-        self.tracker.update(Track.detected(found, self._weights, until_slot), until_slot, may_confirm=not is_cut_off)
+        self.tracker.update(self._hear(window), until_slot, may_confirm=not is_cut_off)
         self._publish()
         moved, merged = frozenset(self.tracker.moved), self.tracker.merged
         self.news = TrackNews(
@@ -123,11 +125,26 @@ class PlaceFinder:
             shares.append(together / max(self._width - len(self.faulty), 1))
         return bool(shares) and bool(np.median(shares) > _MOST_NODES)
 
+    def _hear(self, window: Window) -> list[Track]:
+        mouths = self.tracker.mouths
+        hints = [*mouths, *filter(None, [self._loudspeakers.paths])]
+        if not (detections := detect(window.sketched.phasors, window.weights(), hints)):
+            return []
+        features = describe(detections, window)
+        judgement = judge(self._weights, *features)
+        _break_ties(judgement, judge(self._weights, *features.without_fainter_twins()))
+        speech = self._speech_among(detections, Track.detected(detections, features, judgement, self._slot))
+        return self._loudspeakers.sift(speech, judgement.desk_odds, window, mouths)
+
+    def _speech_among(self, detections: Sequence[Detection], judged: Sequence[Track]) -> list[Track]:
+        return [each for each in judged if each.evidence > self.tracker.thresholds.detection]
+
     def _widen(self) -> None:
         if len(self._columns) > self._width:
             self._width = len(self._columns)
             self._health.widen(self._width)
             self._coherence.widen(self._width)
+            self._loudspeakers.widen(self._width)
             for track in self.tracker.tracks:
                 track.widen(self._width)
 
@@ -154,13 +171,26 @@ class PlaceFinder:
             numbers[:, faulty] = np.nan
 
     def _publish(self) -> None:
-        self.places = {serial: self._describe(track) for serial, track in self.tracker.confirmed.items()}
+        confirmed, desk = self.tracker.confirmed, self._loudspeakers.desk
+        self.desk = None if desk is None else list(self._columns)[desk]
+        holder = holder_among(confirmed.values())
+        self.places = {serial: self._describe(track, track is holder) for serial, track in confirmed.items()}
 
-    def _describe(self, track: Track) -> Place:
-        by_node = zip(self._columns, track.scores_at(self._slot).tolist(), strict=False)
+    def _describe(self, track: Track, is_holder: bool) -> Place:
+        """The desk is the best node of whoever holds the microphone, and the worst of everyone else."""
+        scores_db = track.scores_at(self._slot)
+        if (desk := self._loudspeakers.desk) is not None:
+            scores_db[desk] = scores_db.max() + _DESK_DB if is_holder else scores_db.min() - _DESK_DB
+        by_node = zip(self._columns, scores_db.tolist(), strict=False)
         scores = {node: score_db for node, score_db in by_node if node not in self.faulty}
         return Place(
             tuple(sorted(scores, key=lambda node: -scores[node])),
             scores,
             track.heard_slot,
         )
+
+
+def _break_ties(judgement: Judgement, unrivalled: Judgement) -> None:
+    """Two equally clear detections of one voice, such as a walker's, may each be taken for the other's copy."""
+    speech = judgement.log_odds[:, 0]
+    speech += _UNRIVALLED_SHARE * np.maximum(unrivalled.log_odds[:, 0] - speech, 0)

@@ -22,9 +22,10 @@ BAND_OF_BIN = np.searchsorted(BAND_EDGES, FIRST_BIN + np.arange(BINS), side="rig
 
 _PHASE_BYTES = BINS // 4
 SKETCH_BYTES = _PHASE_BYTES + BANDS + 3  # then the peak, the pitch period and the voicing
+LEVEL_BYTES = slice(_PHASE_BYTES, -2)  # the bands and the peak
 
 SILENCE_DB = -160.0
-_LEVEL_STEP_DB = 0.75
+LEVEL_STEP_DB = 0.75
 _WINDOW = np.sin(np.pi * (np.arange(BLOCK) + 0.5) / BLOCK).astype(np.float32) / np.float32(BLOCK / 2)
 _SHORTEST_PERIOD, _LONGEST_PERIOD = 40, 240  # in samples: voices from 400 Hz down to 67 Hz
 _PITCH_BINS = slice(4, 96)
@@ -52,8 +53,8 @@ def sketch(blocks: Samples) -> list[bytes]:
     sketches[:, :_PHASE_BYTES] = np.packbits(np.signbit(parts), axis=1)
     powers = np.add.reduceat(sizes * sizes, BAND_EDGES, axis=1)
     powers[:, -1] = np.abs(blocks).max(1) ** 2
-    steps = (10 * np.log10(powers + 1e-30) - SILENCE_DB) / _LEVEL_STEP_DB + 0.5
-    sketches[:, _PHASE_BYTES:-2] = np.fmin(np.fmax(steps, 0), 255)
+    steps = (10 * np.log10(powers + 1e-30) - SILENCE_DB) / LEVEL_STEP_DB + 0.5
+    sketches[:, LEVEL_BYTES] = np.fmin(np.fmax(steps, 0), 255)
     sketches[:, -2], sketches[:, -1] = _pitches(sizes)
     return [each.tobytes() for each in sketches]
 
@@ -74,7 +75,7 @@ def unpack(sketches: NDArray[np.uint8], present: NDArray[np.bool_]) -> Sketched:
     phasors[~present] = 0
     numbers = sketches[..., _PHASE_BYTES:].astype(np.float32)
     numbers[~present] = np.nan
-    levels_db = numbers[..., :-2] * np.float32(_LEVEL_STEP_DB) + np.float32(SILENCE_DB)
+    levels_db = numbers[..., :-2] * np.float32(LEVEL_STEP_DB) + np.float32(SILENCE_DB)
     return Sketched(
         np.ascontiguousarray(phasors.transpose(2, 0, 1)),
         levels_db[..., :-1],

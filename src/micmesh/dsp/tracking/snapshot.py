@@ -13,7 +13,8 @@ from micmesh.dsp.tracking.tdoa import TdoaVector
 from micmesh.dsp.tracking.track import Track
 
 _MOST_NODES = 120
-_TALKER = np.dtype([("voice", "i1", VOICE_SIZE), ("voice_step", "<u2"), ("hearings", "<u4"), ("age_slots", "<u4")])
+_COUNTS = [(name, "<u4") for name in ("hearings", "held_hearings", "age_slots")]
+_TALKER = np.dtype([("voice", "i1", VOICE_SIZE), ("voice_step", "<u2"), ("has_mouth", "?"), *_COUNTS])
 _NODE = np.dtype([("node", "<u2"), ("delay", "<i2"), ("strength", "i1"), ("score", "i1")])
 _STEPS_PER_SAMPLE, _STEPS_PER_DB, _STEPS_PER_VOICE = 16, 4, 256
 _HEARSAY_WEIGHT = 5.0  # how many hearings another coordinator's scores count as
@@ -25,12 +26,13 @@ def encode(track: Track, nodes: Sequence[int]) -> bytes:
     known = np.flatnonzero(track.score_weights)
     columns = known[np.argsort(-track.scores_db[known])[:_MOST_NODES]]
     step = min(int(np.abs(track.voice).max() * _STEPS_PER_VOICE / 127) + 1, 2**16 - 1)
-    age_slots = max(track.heard_slot - track.born_slot, 0) % 2**32
-    talker = np.array((_bytes(track.voice * _STEPS_PER_VOICE / step), step, track.hearings % 2**32, age_slots), _TALKER)
+    counts = (
+        count % 2**32 for count in (track.hearings, track.held_hearings, max(track.heard_slot - track.born_slot, 0))
+    )
+    talker = np.array((_bytes(track.voice * _STEPS_PER_VOICE / step), step, track.has_mouth, *counts), _TALKER)
     paths = np.empty(len(columns), _NODE)
     paths["node"] = np.array(nodes)[columns]
-    # All who use the loudspeakers have the same clearest paths. Only the mouth tells a head which of them is speaking.
-    delays, strengths = track.mouth if track.directness > 0.5 else track.paths
+    delays, strengths = track.paths
     paths["delay"] = np.round(delays[columns] * _STEPS_PER_SAMPLE)
     paths["strength"] = _bytes(strengths[columns] * 127)
     paths["score"] = _bytes(track.scores_db[columns] * _STEPS_PER_DB)
@@ -39,7 +41,9 @@ def encode(track: Track, nodes: Sequence[int]) -> bytes:
 
 class Snapshot(NamedTuple):
     voice: Floats
+    has_mouth: bool
     hearings: int
+    held_hearings: int
     age_slots: int
     paths: NDArray[np.void]
 
@@ -48,9 +52,11 @@ class Snapshot(NamedTuple):
         nodes, left_over = divmod(len(data) - _TALKER.itemsize, _NODE.itemsize)
         if left_over or not 0 < nodes <= _MOST_NODES:
             return None
-        voice, step, hearings, age_slots = np.frombuffer(data, _TALKER, count=1)[0]
+        voice, step, has_mouth, hearings, *counts = np.frombuffer(data, _TALKER, count=1)[0].item()
         paths = np.frombuffer(data, _NODE, offset=_TALKER.itemsize)
-        return cls(voice * np.float32(step / _STEPS_PER_VOICE), max(int(hearings), 1), int(age_slots), paths)
+        return cls(
+            voice * np.float32(step / _STEPS_PER_VOICE), has_mouth, max(hearings, 1), counts[0], counts[1], paths
+        )
 
     @property
     def nodes(self) -> list[int]:
@@ -61,9 +67,10 @@ class Snapshot(NamedTuple):
         delays, strengths, scores_db, weights, shortfalls_db = np.zeros((5, width), np.float32)
         delays[columns], strengths[columns] = self.paths["delay"] / _STEPS_PER_SAMPLE, self.paths["strength"] / 127
         scores_db[columns], weights[columns] = self.paths["score"] / _STEPS_PER_DB, _HEARSAY_WEIGHT
-        paths = TdoaVector(delays, strengths)
-        by_node = paths, paths, 0.5, scores_db, weights, shortfalls_db
-        return Track(*by_node, self.voice, _EVIDENCE, 0.5, slot - self.age_slots, slot, self.hearings, history=0)
+        by_node = TdoaVector(delays, strengths), float(self.has_mouth), scores_db, weights, shortfalls_db
+        track = Track(*by_node, self.voice, _EVIDENCE, 0.5, slot - self.age_slots, slot, self.hearings, history=0)
+        track.held_hearings, track.amplified = self.held_hearings, min(self.held_hearings / self.hearings, 1)
+        return track
 
 
 @lru_cache(32)

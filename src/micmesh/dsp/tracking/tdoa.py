@@ -12,12 +12,16 @@ from micmesh.dsp.tracking.sketch import BINS, FIRST_BIN
 
 SAMPLES_PER_M = RATE_HZ / 343
 RADIANS_PER_SAMPLE = (2 * np.pi / BLOCK * np.arange(FIRST_BIN, FIRST_BIN + BINS)).astype(np.float32)
+STALE_SAMPLES = 10.0  # a move of this much outdates a path
 _AGREEING = 6.0  # samples: changes of delay that are this close count as one
 
 
 class TdoaVector(NamedTuple):
     delays: Floats  # (node); only their differences mean anything
     strengths: Floats  # (node): the path's coherence. 0 where echoes hide it, and negative at an inverted microphone
+
+    def widened(self, nodes: int) -> "TdoaVector":
+        return TdoaVector(*np.pad(self, ((0, 0), (0, nodes - len(self.delays)))))
 
 
 def steering(delays: Floats) -> Spectra:
@@ -50,6 +54,19 @@ def spread(growths: Floats, before: TdoaVector, after: TdoaVector) -> Floats:
     return np.where(
         np.count_nonzero(weights, axis=-1) > 1, np.take_along_axis(sizes, within, axis=-1)[..., 0], BLOCK / 2
     )
+
+
+def followed(before: TdoaVector, after: TdoaVector, weight: float) -> TdoaVector:
+    """A path that was not heard fades, and gives way to another only if that is stronger."""
+    growths, (delays, strengths) = changes(before, after), after
+    move = float(spread(growths, before, after))
+    old = before.strengths * np.float32(np.exp(-((move / STALE_SAMPLES) ** 2)))
+    faded = old * (1 - weight / 4) * (np.abs(old) > 0.03)
+    agrees = (np.abs(growths) < STALE_SAMPLES + move) & (old * strengths != 0)
+    renewed = agrees | (np.abs(strengths) > np.abs(faded))
+    blended = np.maximum(np.abs(faded) + weight / 4 * np.abs(strengths), np.abs(strengths))
+    strengths = np.where(agrees, np.copysign(blended, strengths), strengths)
+    return TdoaVector(np.where(renewed, delays, wrapped(delays - growths)), np.where(renewed, strengths, faded))
 
 
 def power(spectra: Spectra) -> Floats:

@@ -2,41 +2,34 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple, Self
+from typing import Self
 
 import numpy as np
 from scipy.special import expit
 
 from micmesh.dsp.primitives.units import Floats
+from micmesh.dsp.tracking.detection import Detection
 from micmesh.dsp.tracking.features import Features
-from micmesh.dsp.tracking.nets import Judgement, Weights, judge
-from micmesh.dsp.tracking.tdoa import TdoaVector, changes, spread, wrapped
+from micmesh.dsp.tracking.nets import Judgement
+from micmesh.dsp.tracking.tdoa import STALE_SAMPLES, TdoaVector, changes, followed, spread
 
 WINDOW_SLOTS, REFRESH_SLOTS = 8, 4
 
 _REMEMBERED_REFRESHES = 64
-_FULL_CERTAINTY = 25.0  # a detection that is less clear counts for less
 _MOST_EVIDENCE = 6.0  # in log odds, from one hearing: the net can be sure and wrong about a noise that it never met
 _SCORE_MEMORY, _VOICE_MEMORY = 30.0, 0.99  # hearings; and the share kept at each
-_DIRECTNESS_KEPT, _EVIDENCE_KEPT = 0.95, 0.85
+_EVIDENCE_KEPT = 0.85
+_MOUTH_KEPT = 0.985  # at each hearing in which only the loudspeakers were heard
+_MOUTHLESS_WEIGHT = 0.1  # of such a hearing's scores, which know nothing of where the mouth is
+_LET_GO_SLOTS = 16  # a holder who is heard unamplified for this long has put the microphone down
 _SHORTFALL_SLOTS, _UNKNOWN_DB = 16, -30.0
-_STALE_PATHS, _STALE_SCORES = 10.0, 5.0  # samples: a move of this much outdates them
-
-
-class Found(NamedTuple):
-    """What is kept of a `Detection`."""
-
-    paths: TdoaVector
-    certainty: float
-    twin: int
-    features: Features
+_STALE_SCORES = 5.0  # samples: a move of this much outdates them
 
 
 @dataclass(eq=False)
 class Track:
-    paths: TdoaVector  # of its clearest sound, which may come from loudspeakers
-    mouth: TdoaVector  # the very same object, unless the mouth is heard apart from that
-    directness: float  # the chance that `mouth` really is one
+    paths: TdoaVector  # from the mouth, or from the loudspeakers while no mouth is known
+    directness: float  # the chance that they are a mouth's
     scores_db: Floats  # (node): see `Judgement`
     score_weights: Floats  # (node): how many hearings each rests on
     shortfalls_db: Floats  # (node), at the last hearing
@@ -48,31 +41,41 @@ class Track:
     hearings: int = 1
     history: int = 1  # bit n: it was heard n refreshes before `heard_slot`
     travel: float = 0.0  # how far it has moved in its last few hearings, in samples
+    amplified: float = 0.0  # the chance that the loudspeakers carried its last hearing
+    held_hearings: int = 0  # in which it held their microphone
+    held_slot: int = 0  # the last of those
+    mouthless_hearings: int = 0  # since its mouth was last heard
     serial: int | None = None  # once it is confirmed
     rank: int = 0  # among the detections of its last hearing's window
-    twins: dict[int, float] = field(default_factory=dict)  # its twin's rank then, and their coherence
+    twins: dict[int, float] = field(default_factory=dict)  # its twins' ranks then, and its coherence with each
 
     @classmethod
-    def detected(cls, found: Sequence[Found], weights: Weights, slot: int) -> list[Self]:
-        """One for each of a window's detections. A mouth that is heard behind its loudspeakers is given to them."""
-        tracks: list[Self] = []
-        judgements = (
-            judge(weights, *map(np.stack, zip(*(each.features for each in found), strict=True))) if found else ()
-        )
-        for (paths, certainty, twin, features), *judgement in zip(found, *judgements, strict=True):
-            (speech, direct, same), scores_db, shortfalls_db, voice = Judgement(*judgement)
-            present, weight = features.nodes[:, 0], min(certainty / _FULL_CERTAINTY, 1)
-            by_node = (
-                scores_db - np.sort(np.where(present > 0, scores_db, scores_db.min()))[-8:].mean(),
-                weight * present,
-                shortfalls_db.clip(0),
-            )
-            evidence = min(float(speech), _MOST_EVIDENCE)
-            tracks.append(cls(paths, paths, float(expit(direct)), *by_node, voice, evidence, weight, slot, slot))
-            tracks[-1].rank, tracks[-1].twins = len(tracks) - 1, {twin: features.twin_coherence}
-            if twin >= 0 and (directness := float(expit(direct) * expit(same))) > max(tracks[twin].directness, 0.5):
-                tracks[twin].mouth, tracks[twin].directness = paths, directness
+    def detected(
+        cls, detections: Sequence[Detection], features: Features, judgement: Judgement, slot: int
+    ) -> list[Self]:
+        """One for each of a window's detections."""
+        tracks = []
+        for rank, detection in enumerate(detections):
+            paths, weight = detection.paths, detection.weight
+            speech, direct, amplified = judgement.log_odds[rank].tolist()
+            present, scores_db = features.nodes[rank, :, 0], judgement.scores_db[rank]
+            best_db = np.sort(np.where(present > 0, scores_db, scores_db.min()))[-8:].mean()
+            by_node = scores_db - best_db, weight * present, judgement.shortfalls_db[rank].clip(0)
+            evidence = min(speech, _MOST_EVIDENCE)
+            track = cls(paths, float(expit(direct)), *by_node, judgement.voice[rank], evidence, weight, slot, slot)
+            track.amplified, track.rank, track.twins = float(expit(amplified)), rank, features.coherences(rank)
+            track.mouthless_hearings = int(direct < 0)
+            tracks.append(track)
         return tracks
+
+    @property
+    def has_mouth(self) -> bool:
+        return self.directness > 0.5
+
+    @property
+    def is_amplified(self) -> bool:
+        """Whether it had the loudspeakers' microphone when it was last heard."""
+        return self.held_hearings > 0 and self.heard_slot - self.held_slot < _LET_GO_SLOTS
 
     def history_at(self, slot: int) -> int:
         refreshes = min(max(slot - self.heard_slot, 0) // REFRESH_SLOTS, _REMEMBERED_REFRESHES)
@@ -85,44 +88,39 @@ class Track:
 
     def widen(self, nodes: int) -> None:
         more = (0, nodes - len(self.scores_db))
-        self.paths, self.mouth = (TdoaVector(*np.pad(each, ((0, 0), more))) for each in (self.paths, self.mouth))
+        self.paths = self.paths.widened(nodes)
         self.scores_db, self.score_weights = np.pad(self.scores_db, more), np.pad(self.score_weights, more)
         self.shortfalls_db = np.pad(self.shortfalls_db, more)
 
     def move_to(self, later: "Track") -> float:
         """How far another track's mouth is from this one's, in samples. A loudspeaker says nothing of that."""
-        is_apart = self.mouth is not self.paths or later.mouth is not later.paths
-        if later.mouth is self.mouth or later.directness < self.directness / 2 or (is_apart and self.directness < 0.5):
+        if later.paths is self.paths or not (self.has_mouth and later.has_mouth):
             return 0.0
-        return float(spread(changes(self.mouth, later.mouth), self.mouth, later.mouth))
+        return float(spread(changes(self.paths, later.paths), self.paths, later.paths))
 
     def absorb(self, later: "Track") -> None:
         """Goes on from where another track of the same talker is now."""
-        move, paths = self.move_to(later), _followed(self.paths, later.paths, later.weight)
-        if later.directness >= self.directness / 2:
-            self.mouth = paths if later.mouth is later.paths else _followed(self.mouth, later.mouth, later.weight)
-        self.paths, self.directness = paths, max(later.directness, _DIRECTNESS_KEPT * self.directness)
+        move, weights = self.move_to(later), later.score_weights
+        if self.has_mouth and not later.has_mouth:
+            self.paths = TdoaVector(self.paths.delays, _MOUTH_KEPT * self.paths.strengths)
+            self.directness, weights = _MOUTH_KEPT * self.directness, _MOUTHLESS_WEIGHT * weights
+        else:
+            is_first_mouth = later.has_mouth and not self.has_mouth
+            self.paths = later.paths if is_first_mouth else followed(self.paths, later.paths, later.weight)
+            self.directness = max(later.directness, _MOUTH_KEPT * self.directness)
         kept = np.minimum(self.score_weights, _SCORE_MEMORY) * np.exp(-min((move / _STALE_SCORES) ** 2, 6))
-        self.score_weights = kept + later.score_weights
-        self.scores_db = (kept * self.scores_db + later.score_weights * later.scores_db) / (self.score_weights + 1e-20)
+        self.score_weights = kept + weights
+        self.scores_db = (kept * self.scores_db + weights * later.scores_db) / (self.score_weights + 1e-20)
         self.voice = _VOICE_MEMORY * self.voice + later.voice
         self.evidence = _EVIDENCE_KEPT * self.evidence + later.evidence
         self.hearings += later.hearings
-        self.travel = 0.7 * self.travel + min(move, _STALE_PATHS) if later.hearings == 1 else later.travel
+        self.travel = 0.7 * self.travel + min(move, STALE_SAMPLES) if later.hearings == 1 else later.travel
         self.history = self.history_at(later.heard_slot) | later.history
         self.born_slot, self.heard_slot = min(self.born_slot, later.born_slot), later.heard_slot
-        self.shortfalls_db, self.weight = later.shortfalls_db, later.weight
+        self.shortfalls_db, self.weight, self.amplified = later.shortfalls_db, later.weight, later.amplified
+        self.held_hearings, self.held_slot = (
+            self.held_hearings + later.held_hearings,
+            max(self.held_slot, later.held_slot),
+        )
+        self.mouthless_hearings = later.mouthless_hearings + self.mouthless_hearings * (not later.has_mouth)
         self.rank, self.twins = later.rank, later.twins
-
-
-def _followed(before: TdoaVector, after: TdoaVector, weight: float) -> TdoaVector:
-    """A path that was not heard fades, and gives way to another only if that is stronger."""
-    growths, (delays, strengths) = changes(before, after), after
-    move = float(spread(growths, before, after))
-    old = before.strengths * np.float32(np.exp(-((move / _STALE_PATHS) ** 2)))
-    faded = old * (1 - weight / 4) * (np.abs(old) > 0.03)
-    agrees = (np.abs(growths) < _STALE_PATHS + move) & (old * strengths != 0)
-    renewed = agrees | (np.abs(strengths) > np.abs(faded))
-    blended = np.maximum(np.abs(faded) + weight / 4 * np.abs(strengths), np.abs(strengths))
-    strengths = np.where(agrees, np.copysign(blended, strengths), strengths)
-    return TdoaVector(np.where(renewed, delays, wrapped(delays - growths)), np.where(renewed, strengths, faded))

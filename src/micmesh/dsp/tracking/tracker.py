@@ -8,12 +8,12 @@ the odds, and `dsp/identity` weighs them with the voice.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
 from scipy.optimize import linear_sum_assignment
-from scipy.special import log_expit
+from scipy.special import log_expit, softmax
 
 from micmesh.dsp.primitives.units import SLOT_S, Floats
 from micmesh.dsp.tracking.nets import Weights, same_talker
@@ -58,30 +58,29 @@ class Tracker:
         return {track.serial: track for track in self.tracks if track.serial is not None}
 
     @property
-    def hints(self) -> list[TdoaVector]:
+    def mouths(self) -> list[TdoaVector]:
         """Where to listen first."""
-        return [track.paths for track in self.tracks] + [it.mouth for it in self.tracks if it.mouth is not it.paths]
+        return [track.paths for track in self.tracks if track.has_mouth]
 
-    def update(self, detections: Sequence[Track], slot: int, may_confirm: bool = True) -> None:
+    def update(self, hearings: Sequence[Track], slot: int, may_confirm: bool = True) -> None:
+        """`hearings` are a window's detections of speech, one for each talker."""
         self._slot, self.merged = slot, {}
         before = {serial: replace(track) for serial, track in self.confirmed.items()}
-        self._assign([each for each in detections if each.evidence > self.thresholds.detection])
-        heard, known = [track for track in self.tracks if track.heard_slot == slot], list(self.tracks)
-        rows = dict(zip(heard, self._log_odds(heard, known).tolist() if heard else (), strict=True))
+        self._assign(list(hearings))
+        rows = self._compare()
+        while self._join_one(rows):
+            rows = self._compare()
         for track, row in rows.items():
-            odds = {other: math.exp(min(it, 30)) for other, it in zip(known, row, strict=True) if other in self.tracks}
-            if odds.pop(track, None) is not None:
-                self._decide(track, {other: it / (1 + sum(odds.values())) for other, it in odds.items()}, may_confirm)
+            if may_confirm and track.serial is None and self._is_ready(track, row):
+                track.serial = self._new_serial()
         self._prune()
         self.kin = {
-            track.serial: {other.serial: it for other, it in zip(known, row, strict=True) if other.serial is not None}
+            track.serial: {other.serial: it for other, it in row.items() if other.serial is not None}
             for track, row in rows.items()
             if track.serial is not None
         }
         stayed = {serial: track for serial, track in self.confirmed.items() if serial in before}
-        self.moved = {
-            serial for serial, track in stayed.items() if before[serial].move_to(track) > self.thresholds.jump
-        }
+        self.moved = {serial for serial, track in stayed.items() if self._has_jumped(before[serial], track)}
 
     def _log_odds(self, heard: Sequence[Track], known: Sequence[Track]) -> Floats:
         """(heard, known): that the one is the other, against its being none of them."""
@@ -99,23 +98,55 @@ class Tracker:
                     unassigned.remove(detections[row])
         self.tracks += [each for each in unassigned if each.evidence > limits.birth]
 
-    def _decide(self, track: Track, chances: dict[Track, float], may_confirm: bool) -> None:
-        """Joins a track that was just heard to another, or confirms it, or waits."""
-        limits, likeliest = self.thresholds, max(chances, key=chances.__getitem__, default=track)
-        rivals = [other for other, it in chances.items() if it > limits.doubt and not self._is_apart(other, track)]
-        goes_on = track.serial is None and likeliest.heard_slot < self._slot
-        is_settled = track.hearings >= limits.patience or all(other.serial is None for other in rivals)
-        if likeliest in rivals and chances[likeliest] > (limits.going_on if goes_on else limits.merging):
-            self._merge(likeliest, track)
-        elif track.serial is None and track.evidence > limits.confirmation and is_settled and may_confirm:
-            track.serial = self._new_serial()
+    def _compare(self) -> dict[Track, dict[Track, float]]:
+        """For each track that has just been heard: the log odds that it is each of the others."""
+        heard = [track for track in self.tracks if track.heard_slot == self._slot]
+        rows = self._log_odds(heard, self.tracks).tolist() if heard else []
+        return {
+            track: {other: it for other, it in zip(self.tracks, row, strict=True) if other is not track}
+            for track, row in zip(heard, rows, strict=True)
+        }
+
+    def _rivals(self, track: Track, log_odds: Mapping[Track, float]) -> dict[Track, float]:
+        """The tracks that one may yet be joined to, with the chance of each."""
+        chances = zip(log_odds, softmax([*log_odds.values(), 0]).tolist(), strict=False)
+        return {other: it for other, it in chances if it > self.thresholds.doubt and not self._is_apart(other, track)}
+
+    def _join_one(self, rows: Mapping[Track, Mapping[Track, float]]) -> bool:
+        """Returns whether two tracks were found to be one. The odds for that one are then out of date."""
+        limits = self.thresholds
+        for track, row in rows.items():
+            for other, chance in self._rivals(track, row).items():
+                if chance > (limits.going_on if self._may_go_on(other, track) else limits.merging):
+                    self._merge(other, track)
+                    return True
+        return False
+
+    def _may_go_on(self, other: Track, heard: Track) -> bool:
+        """Whether a new track may be joined to a silent one at short odds.
+
+        Not if the loudspeakers' microphone may have changed hands, since a mouth behind them is placed only roughly.
+        """
+        is_first_use = not other.held_hearings and other.hearings > self.thresholds.patience
+        is_elsewhere = other.is_amplified and other.move_to(heard) > self.thresholds.jump
+        is_doubtful = heard.is_amplified and (is_first_use or is_elsewhere)
+        return heard.serial is None and other.heard_slot < self._slot and not is_doubtful
+
+    def _is_ready(self, track: Track, log_odds: Mapping[Track, float]) -> bool:
+        """To be confirmed."""
+        limits, is_in_doubt = self.thresholds, any(it.serial is not None for it in self._rivals(track, log_odds))
+        return track.evidence > limits.confirmation and (track.hearings >= limits.patience or not is_in_doubt)
 
     def _is_apart(self, other: Track, heard: Track) -> bool:
         """Whether, to be one talker's, a confirmed track must have been left in silence for the other."""
         is_silent = (
             other.serial is not None and SLOT_S * (heard.born_slot - other.heard_slot) > self.thresholds.stride_s
         )
-        return is_silent and other.move_to(heard) > self.thresholds.jump
+        return is_silent and self._has_jumped(other, heard)
+
+    def _has_jumped(self, before: Track, after: Track) -> bool:
+        """Most of an amplified voice is the loudspeakers', so what a filter has learned of it is true anywhere."""
+        return not (before.is_amplified and after.is_amplified) and before.move_to(after) > self.thresholds.jump
 
     def _merge(self, kept: Track, heard: Track) -> None:
         """The older serial lasts, since the filters have learned more of it."""

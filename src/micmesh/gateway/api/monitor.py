@@ -138,7 +138,8 @@ class Monitor:
     def _node_status(self, member: Member, now: float) -> NodeStatus:
         node = member.node
         health = self._health.get(node) or NodeHealth(node, False, False, 0, *_on_the_rim(node))
-        return NodeStatus(node, self.hears(node, now), health.faulty, health.drift_ppm, health.x, health.y, member.name)
+        facts = health.faulty, health.drift_ppm, health.x, health.y
+        return NodeStatus(node, self.hears(node, now), *facts, member.name, health.desk)
 
     def _stream_troubles(self, status: RoomStatus, frames: list[Frame], now: float) -> Iterator[tuple[Alarm, str]]:
         if self._recent.opened_at is None and status.nodes:

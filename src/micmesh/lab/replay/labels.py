@@ -41,11 +41,15 @@ class Labeller:
         return distances
 
     def is_at_the_mouth(self, paths: TdoaVector, talker: int, slot: int) -> bool:
+        """Whether most of its paths are direct ones from that talker, or most of those to the nearest nodes."""
         distances_m = self.distances_m(talker, slot)
-        near = distances_m <= np.sort(distances_m)[:_NEAR_NODES][-1]
-        direct = TdoaVector(distances_m * SAMPLES_PER_M + self._room.capture_delays, near * 1.0)
-        agrees = np.abs(changes(direct, paths)) < 10
-        return bool(np.sum(agrees & near & (paths.strengths != 0)) > 0.6 * near.sum())
+        delays, in_room = distances_m * SAMPLES_PER_M + self._room.capture_delays, ~self._room.is_desk
+        near = (distances_m <= np.sort(distances_m)[:_NEAR_NODES][-1]) & in_room
+        for counted, weights in (near, near * 1.0), (in_room, in_room * paths.strengths**2):
+            agrees = (np.abs(changes(TdoaVector(delays, counted * 1.0), paths)) < 10) & (paths.strengths != 0)
+            if weights @ agrees > 0.6 * weights.sum() and np.sum(agrees & counted) > 1:
+                return True
+        return False
 
     def scores_db(self, talker: int, slot: int) -> tuple[Floats, Floats]:
         """Each node's SNR for a talker where they are now, and how far below that a passing noise will soon put it.

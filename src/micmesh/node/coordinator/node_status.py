@@ -15,7 +15,8 @@ def node_status_reports(members: Membership, tracker: PlaceFinder, now_s: float)
     health = []
     for node, report in sorted(members.reports.items()):
         x, y = (round(scale * along) for along in places.get(node, (0, 0)))
-        health.append(NodeHealth(node, node in alive, node in tracker.faulty, report.drift_ppm, x, y))
+        is_faulty, is_desk = node in tracker.faulty, node == tracker.desk
+        health.append(NodeHealth(node, node in alive, is_faulty, report.drift_ppm, x, y, is_desk))
     kbps = sum(report.sent_kbps for node, report in members.reports.items() if node in alive)
     firsts = range(0, len(health), _NODES_A_DATAGRAM)
     return [NodeStatusReport(tuple(health[first : first + _NODES_A_DATAGRAM]), kbps) for first in firsts]

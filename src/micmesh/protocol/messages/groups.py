@@ -74,6 +74,7 @@ class NodeHealth(Struct, array_like=True, frozen=True):
     drift_ppm: Ppm
     x: MapCoordinate  # on a map drawn from coherence alone
     y: MapCoordinate
+    desk: bool = False  # it is plugged into the mixing desk
 
 
 class NodeStatusReport(Wire, frozen=True, tag=16):

@@ -103,6 +103,7 @@ export class RoomView {
       !node.alive ? "not heard" : streams.some(({ head }) => head === node.node) ? "head" : sends ? "member" : "spare",
       node.node === coordinator && "coordinator",
       node.faulty && "faulty microphone",
+      node.desk && "mixing desk",
       `drift ${node.drift_ppm} ppm`,
     ];
     this.#find(".node-facts").textContent = facts?.filter(Boolean).join(" · ") ?? "Click a node to inspect it.";

@@ -18,25 +18,28 @@ import numpy as np
 import torch
 
 from micmesh.dsp.primitives.units import Floats
-from micmesh.dsp.tracking.features import Features
+from micmesh.dsp.tracking.detection import Detection
 from micmesh.dsp.tracking.nets import Weights, same_talker
 from micmesh.dsp.tracking.pairs import PAIR_FEATURES, PAIR_NODE_FEATURES, PAIR_NODES, pair_features
-from micmesh.dsp.tracking.tdoa import TdoaVector
-from micmesh.dsp.tracking.track import REFRESH_SLOTS, Found, Track
+from micmesh.dsp.tracking.places import PlaceFinder
+from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS, Track
 from micmesh.dsp.tracking.tracker import Tracker
+from micmesh.lab.replay.labels import Labeller
+from micmesh.lab.replay.sketched_room import SketchedRoom
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.training.tracking.descent import Tensors, as_arrays, descend, fresh_weights
-from micmesh.lab.training.tracking.examples import Examples
+from micmesh.lab.training.tracking.examples import label_all
+from micmesh.lab.training.tracking.rooms import variants
 
 _LAYERS = {
-    "pair1": ([PAIR_NODE_FEATURES], 32),
-    "pair2": ([32], 24),
-    "pair3": ([24, 24, PAIR_FEATURES], 64),
-    "pair4": ([64, PAIR_FEATURES], 48),
-    "pair5": ([48, PAIR_FEATURES], 1),
+    "pair1": ([PAIR_NODE_FEATURES], 40),
+    "pair2": ([40], 32),
+    "pair3": ([32, 32, PAIR_FEATURES], 128),
+    "pair4": ([128, PAIR_FEATURES], 96),
+    "pair5": ([96, PAIR_FEATURES], 1),
 }
 _RIVALS = 8  # of a case: the tracks that are its talker's, and then those that seem most like it
-_BATCH = 384
+_BATCH = 96
 _EASY_KEPT = 0.12  # of the cases that are decided rightly and surely. Each then counts for more.
 _FAULTS_A_REFRESH = 0.003
 _RESTART_SAMPLES = 8.0  # how far out a restarted node's clock is
@@ -100,59 +103,74 @@ class _Pupil(Tracker):
             self.tracks.append(copy(self.tracks[self._random.integers(len(self.tracks))]))
             self.tracks[-1].serial = self._new_serial()
         for track in self.tracks:
-            track.mouth, track.directness, track.weight, track.travel = track.paths, 0.5, 0.5, 0.0
+            track.directness, track.weight, track.travel = float(track.has_mouth), 0.5, 0.0
+            track.amplified, track.held_slot, track.mouthless_hearings = track.held_hearings / track.hearings, 0, 0
             track.history, track.heard_slot, track.evidence = 0, self._slot - REFRESH_SLOTS, 30.0
 
 
-def train(files: Sequence[Path], detector: Weights, rounds: int, steps: int) -> dict[str, Floats]:
+class _Lesson(PlaceFinder):
+    """Plays a room to a pupil, and tells it whose each detection really is. Nodes crash and restart meanwhile."""
+
+    def __init__(self, room: SketchedRoom, weights: Weights, random: np.random.Generator) -> None:
+        super().__init__(count().__next__, weights)
+        self.tracker = self.pupil = _Pupil(weights, random)
+        self._room, self._labeller, self._random = room, Labeller(room), random
+        self._columns = {node: node for node in range(len(room.nodes_m))}
+
+    def play(self) -> None:
+        room, random, alive = self._room, self._random, np.ones(len(self._columns), bool)
+        for slot, arrived in enumerate(room.arrived):
+            for node in np.flatnonzero(arrived & alive).tolist():
+                self.add(node, slot, room.sketches[slot, node].tobytes())
+            if (slot + 1) % REFRESH_SLOTS or slot + 1 < WINDOW_SLOTS:
+                continue
+            self.refresh(slot + 1)
+            crash, restart, handover = random.random(3) < np.array([1, 4, 1]) * _FAULTS_A_REFRESH
+            if crash and alive.all():
+                alive = (random.random(len(alive)) > random.uniform(0.1, 0.6)) | (np.arange(len(alive)) < 3)
+            elif restart:
+                errors, alive = random.normal(0, _RESTART_SAMPLES, len(alive)) * ~alive, np.ones_like(alive)
+                for track in self.pupil.tracks:
+                    track.paths = track.paths._replace(delays=(track.paths.delays + errors).astype(np.float32))
+            if handover:
+                self.pupil.hand_over(with_a_rival=random.random() < 0.5)
+
+    def _speech_among(self, detections: Sequence[Detection], judged: Sequence[Track]) -> list[Track]:
+        speech, slot = super()._speech_among(detections, judged), self._slot
+        amplified = self._room.amplified[slot - WINDOW_SLOTS : slot]
+        labels = label_all([detections[each.rank] for each in speech], self._labeller, amplified, slot)
+        tracks = [_LabelledTrack(**vars(each)) for each in speech]
+        for track, (talker, *_) in zip(tracks, labels, strict=True):
+            track.talkers = Counter({talker: 1000 if talker >= 0 else 300})
+            track.mouth_m = self._room.mouths_m[slot - WINDOW_SLOTS // 2, talker]
+        return [*tracks]
+
+
+def train(rooms: Sequence[Path], first: Weights, rounds: int, steps: int) -> dict[str, Floats]:
+    """`first` has the detection net. If it has an association net too, that one is trained further."""
     torch.manual_seed(0)
     torch.set_num_threads(job_limit())
-    weights, cases = fresh_weights(_LAYERS), list[Cases]()
+    weights, cases, is_fresh = fresh_weights(_LAYERS), list[Cases](), "pair1.0" not in first
+    weights |= {name: torch.tensor(first[name]) for name in weights if not is_fresh}
     with ProcessPoolExecutor(job_limit(), multiprocessing.get_context("spawn")) as workers:
-        for turn in range(rounds):
-            deciding = {name: it for name, it in detector.items() if name not in weights}
-            deciding |= as_arrays(weights) if turn else {}
-            played = workers.map(partial(_play, deciding, turn), files[turn % 3 :: 3 if turn else 7])
-            cases = cases if turn > 1 else []  # the truth's own tracks give the answers away
+        for turn in range(-is_fresh, rounds):
+            deciding = {**first, **(as_arrays(weights) if turn >= 0 else {})}
+            played = workers.map(partial(_play, deciding, turn), rooms[turn % rounds :: rounds])
+            cases = cases if turn > 0 else []  # the truth's own tracks give the answers away
             cases += filter(None, played)
             data = {name: torch.from_numpy(np.concatenate([each[name] for each in cases])) for name in cases[0]}
-            descend(weights, partial(_loss, weights, data), steps if turn == rounds - 1 else steps // 3, rate=5e-3)
+            descend(weights, partial(_loss, weights, data), steps if turn == rounds - 1 else steps // 3, rate=4e-3)
     return as_arrays(weights)
 
 
 def _play(weights: Weights, turn: int, file: Path) -> Cases:
-    examples, random = Examples.load(file), np.random.default_rng([turn, *file.stem.encode()])
-    pupil, offsets = _Pupil(weights, random), np.zeros(examples.paths.shape[2], np.float32)
-    alive = np.ones(len(offsets), bool)
-    for slot in np.unique(examples.slot).tolist():
-        crash, restart, handover = random.random(3) < np.array([1, 4, 1]) * _FAULTS_A_REFRESH
-        if crash and alive.all():
-            alive = random.random(len(alive)) > random.uniform(0.1, 0.6)
-            alive[:3] = True
-        elif restart:
-            offsets[~alive], alive[:] = random.normal(0, _RESTART_SAMPLES, np.sum(~alive)), True
-        if handover:
-            pupil.hand_over(with_a_rival=random.random() < 0.5)
-        pupil.update(_detected(examples, slot, weights, offsets, alive), slot)
-    columns = map(np.array, zip(*pupil.cases, strict=True))
+    random, cases = np.random.default_rng([turn + 1, *file.stem.encode()]), []
+    for room in variants(SketchedRoom.load(file), random):
+        lesson = _Lesson(room, weights, random)
+        lesson.play()
+        cases += lesson.pupil.cases
+    columns = map(np.array, zip(*cases, strict=True))
     return dict(zip(("nodes", "whole", "is_same", "counts", "weight"), columns, strict=False))
-
-
-def _detected(
-    examples: Examples, slot: int, weights: Weights, offsets: Floats, alive: np.ndarray
-) -> list[_LabelledTrack]:
-    rows, found = np.flatnonzero(examples.slot == slot), []
-    for row in rows:
-        features = Features(
-            *(each[row].astype(np.float32) for each in (examples.nodes, examples.slots, examples.whole))
-        )
-        paths = TdoaVector(examples.paths[row, 0] + offsets, examples.paths[row, 1] * alive)
-        features.nodes[~alive] = 0
-        found.append(Found(paths, examples.certainty[row] * alive.mean() ** 0.5, examples.twin[row], features))
-    tracks = _LabelledTrack.detected(found, weights, slot)
-    for track, talker, mouth_m in zip(tracks, examples.talker[rows].tolist(), examples.mouth_m[rows], strict=True):
-        track.talkers, track.mouth_m = Counter({talker: 1000 if talker >= 0 else 300}), mouth_m
-    return tracks
 
 
 def _loss(weights: Tensors, data: Tensors) -> Tensors:

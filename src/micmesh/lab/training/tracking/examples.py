@@ -5,7 +5,6 @@ The hints come from the truth, with some noises among them, so the examples do n
 
 from collections import deque
 from collections.abc import Iterator
-from itertools import chain
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -19,12 +18,13 @@ from micmesh.dsp.tracking.detection import Detection, detect
 from micmesh.dsp.tracking.features import describe
 from micmesh.dsp.tracking.levels import LevelHistory
 from micmesh.dsp.tracking.sketch import unpack
-from micmesh.dsp.tracking.tdoa import TdoaVector
+from micmesh.dsp.tracking.tdoa import TdoaVector, followed
 from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS
 from micmesh.lab.replay.labels import SURE_COHERENCE, Labeller
 from micmesh.lab.replay.sketched_room import SketchedRoom
 
 _POSSIBLE_COHERENCE = 0.17
+_LOUDSPEAKERS = -1  # in place of a talker
 _HANDOVERS_A_REFRESH = 0.004  # a new coordinator knows nothing of the nodes' usual levels
 
 
@@ -32,17 +32,15 @@ class Examples(NamedTuple):
     """The first axis is the detection."""
 
     slot: NDArray[np.intp]
-    paths: Floats  # (detection, delay or strength, node)
-    certainty: Floats
-    twin: NDArray[np.intp]
-    nodes: Floats  # this and the next two are its `Features`
+    nodes: Floats  # this and the next four are its `Features`
     slots: Floats
     whole: Floats
-    talker: NDArray[np.intp]  # whose voice it carries, or -1
+    twins: NDArray[np.intp]
+    links: Floats
     roles: NDArray[np.bool_]  # (detection, role): the answers to `Judgement.log_odds`
-    is_sure: NDArray[np.bool_]  # of those
+    is_sure: NDArray[np.bool_]  # of each of those
+    is_desk: NDArray[np.bool_]  # (detection, node)
     reader: NDArray[np.str_]
-    mouth_m: Floats
     scores_db: Floats
     shortfalls_db: Floats
 
@@ -61,46 +59,56 @@ def examples_in(room: SketchedRoom, random: Generator) -> Examples:
     return Examples(*map(np.array, zip(*rows, strict=True)))
 
 
-class _Label(NamedTuple):
-    talker: int
+class Label(NamedTuple):
+    talker: int  # whose voice it carries, or -1
     roles: tuple[bool, bool, bool]
-    is_sure: bool
+    is_sure: tuple[bool, bool, bool]
 
 
 def _rows(room: SketchedRoom, random: Generator) -> Iterator[tuple[object, ...]]:
     labeller, levels = Labeller(room), LevelHistory()
-    places, noises = dict[int, list[TdoaVector]](), deque[TdoaVector](maxlen=2)  # the clearest, then any mouth
+    places, noises = dict[int, TdoaVector](), deque[TdoaVector](maxlen=2)
     for slot in range(WINDOW_SLOTS, len(room.sketches), REFRESH_SLOTS):
         levels = LevelHistory() if random.random() < _HANDOVERS_A_REFRESH else levels
         sketched = unpack(room.sketches[slot - WINDOW_SLOTS : slot], room.arrived[slot - WINDOW_SLOTS : slot])
         window = levels.window(sketched, REFRESH_SLOTS)
-        detections = detect(sketched.phasors, window.weights(), [*chain(*places.values()), *noises])
-        labels, placed = _label(detections, labeller, slot), set[int]()
-        for detection, features, label in zip(detections, describe(detections, window), labels, strict=True):
-            talker, (is_clearest, is_direct, _), _ = label
+        if not (detections := detect(sketched.phasors, window.weights(), [*places.values(), *noises])):
+            continue
+        labels = label_all(detections, labeller, room.amplified[slot - WINDOW_SLOTS : slot], slot)
+        for detection, label, *features in zip(detections, labels, *describe(detections, window), strict=True):
+            talker, (is_clearest, is_mouth, _), _ = label
             if is_clearest:
-                places[talker] = [detection.paths] if is_direct else [detection.paths, *places.get(talker, [])[1:]]
-            elif is_direct and talker not in placed:
-                places[talker][1:] = [detection.paths]
+                paths = TdoaVector(detection.paths.delays, detection.paths.strengths * ~room.is_desk)
+                place = talker if is_mouth else _LOUDSPEAKERS
+                places[place] = followed(places.get(place, paths), paths, detection.weight)
             elif random.random() < 0.05:
                 noises.append(detection.paths)
-            placed |= {talker} if is_direct else set()
-            halves = [each.astype(np.float16) for each in (*features, *labeller.scores_db(talker, slot))]
-            found = slot, np.array(detection.paths, np.float32), detection.certainty, detection.twin, *halves[:3]
-            truth = *label, room.readers[talker], room.mouths_m[slot - WINDOW_SLOTS // 2, talker], *halves[3:]
-            yield *found, *truth
+            truth = label.roles, label.is_sure, room.is_desk, room.readers[talker]
+            yield slot, *map(_halved, features), *truth, *map(_halved, labeller.scores_db(talker, slot))
 
 
-def _label(detections: list[Detection], labeller: Labeller, slot: int) -> list[_Label]:
-    labels: list[_Label] = []
+def _halved(values: np.ndarray) -> np.ndarray:
+    return values.astype(np.float16) if values.dtype.kind == "f" else values
+
+
+def label_all(detections: list[Detection], labeller: Labeller, amplified: NDArray[np.bool_], slot: int) -> list[Label]:
+    """`amplified` is the window's (slot, talker). An echo of a voice that is not amplified counts as its mouth."""
+    labels: list[Label] = []
+    holders = amplified[:-1].nonzero()[1]
     for detection in detections:
         talker, coherence = labeller.talker_in(detection.beam, slot)
+        if coherence < SURE_COHERENCE and np.count_nonzero(detection.paths.strengths) > 2:
+            # Under its loudspeakers, a mouth's own beam is too faint to be known by its voice.
+            at_mouths = [it for it in {*holders.tolist()} if labeller.is_at_the_mouth(detection.paths, it, slot)]
+            talker, coherence = (at_mouths[0], SURE_COHERENCE) if at_mouths else (talker, coherence)
         is_direct = labeller.is_at_the_mouth(detection.paths, talker, slot)
         if coherence < (_POSSIBLE_COHERENCE if is_direct else SURE_COHERENCE):
             is_sure = coherence < _POSSIBLE_COHERENCE or any(label.talker == talker for label in labels)
-            labels.append(_Label(-1, (False, False, False), is_sure))
-        else:
-            is_clearest = all(label.talker != talker for label in labels)
-            is_twin = not is_clearest and labels[detection.twin].talker == talker
-            labels.append(_Label(talker, (is_clearest, is_direct, is_twin), True))
+            labels.append(Label(-1, (False, False, False), (is_sure, False, False)))
+            continue
+        is_mouth = is_direct or not amplified[:, talker].any()
+        rivals = [it for it in labels if it.talker >= 0 and it.roles[1] == is_mouth]
+        is_clearest = all(is_mouth and it.talker != talker for it in rivals)
+        holds = len(holders) > 0 and holders[-1] == talker
+        labels.append(Label(talker, (is_clearest, is_mouth, holds), (True, True, True)))
     return labels

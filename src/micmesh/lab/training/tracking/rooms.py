@@ -9,7 +9,9 @@ from tempfile import TemporaryDirectory
 import msgspec
 import numpy as np
 from numpy.random import Generator
+from numpy.typing import NDArray
 
+from micmesh.dsp.tracking.sketch import LEVEL_BYTES, LEVEL_STEP_DB
 from micmesh.lab.replay.sketched_room import SketchedRoom, record
 from micmesh.lab.scenario import random_for
 from micmesh.lab.training.noises import recast
@@ -39,7 +41,13 @@ def record_room(seed: int, speech: Path, noises: Path, responses: Path | None) -
         return record(scenario, voices if random.random() < 0.94 else None, sounds if random.random() < 0.9 else None)
 
 
-def thinned(room: SketchedRoom, random: Generator) -> SketchedRoom:
+def variants(room: SketchedRoom, random: Generator) -> tuple[SketchedRoom, SketchedRoom]:
+    """The room with all of its nodes, and with some."""
+    room = _with_another_desk(room, random)
+    return room, (_thinned if random.random() < 0.5 else _cropped)(room, random)
+
+
+def _thinned(room: SketchedRoom, random: Generator) -> SketchedRoom:
     """The same room with few nodes: strewn about, as the lab's tables never are, or a few phones near the talkers."""
     count = int(random.choice([2, 3, 3, 4, 5, 6, 8, 10, 13, 16, 20, 20, 24, 24]))
     distances_m = np.linalg.norm(room.nodes_m[:, None] - room.mouths_m[0], axis=2)
@@ -48,7 +56,27 @@ def thinned(room: SketchedRoom, random: Generator) -> SketchedRoom:
         ranks = distances_m[:, 0].argsort().argsort()
     elif random.random() < 0.7:
         ranks = np.where(ranks == 0, -99, 0)
-    kept = np.argsort(ranks + random.uniform(0, 6, len(ranks)))[:count]
+    return _with_only(room, np.argsort(ranks + random.uniform(0, 6, len(ranks)))[:count])
+
+
+def _cropped(room: SketchedRoom, random: Generator) -> SketchedRoom:
+    """The same room with nodes in only a patch or a strip of it, so that most talkers are far from them all."""
+    count = min(int(random.choice([8, 12, 18, 18, 24, 30])), max(4, 6 * len(room.nodes_m) // 10))
+    offsets_m = (room.nodes_m - random.choice(room.nodes_m)) * [*random.choice([1, 0.15], 2, p=[0.7, 0.3]), 1]
+    return _with_only(room, np.argsort(np.linalg.norm(offsets_m, axis=1) * ~room.is_desk)[:count])
+
+
+def _with_another_desk(room: SketchedRoom, random: Generator) -> SketchedRoom:
+    """The same room with its desk's signal at any level, and over a hiss of its own."""
+    sketches = room.sketches.copy()
+    steps = sketches[:, room.is_desk, LEVEL_BYTES].astype(np.float32)
+    hiss = np.quantile(steps, 0.05, axis=0) + random.uniform(-15, 22) / LEVEL_STEP_DB + random.normal(0, 2, steps.shape)
+    gain = random.uniform(-12, 15) / LEVEL_STEP_DB
+    sketches[:, room.is_desk, LEVEL_BYTES] = (np.maximum(steps, hiss) + gain).clip(1, 255)
+    return replace(room, sketches=sketches)
+
+
+def _with_only(room: SketchedRoom, kept: NDArray[np.intp]) -> SketchedRoom:
     by_slot = {name: getattr(room, name)[:, kept] for name in ("sketches", "arrived")}
     by_talker = {name: getattr(room, name)[..., kept] for name in ("images", "rests")}
     by_node = {name: getattr(room, name)[kept] for name in ("nodes_m", "capture_delays", "is_desk")}
