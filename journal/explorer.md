@@ -1,4 +1,4 @@
-*Current.*
+*Current, except that no fault is softened any more, and the quorum log is gone: see [audit-0.4.md](audit-0.4.md).*
 
 # The explorer, with faults that last
 
