@@ -1,4 +1,4 @@
-*Current. Commit f312ac6 has its script in `benchmarks/`.*
+*Current, but [attendees now have a process of their own](hostile-clients.md). Commit f312ac6 has its script in `benchmarks/`.*
 
 # Captions for a hall, and outputs for a desk
 

@@ -1,4 +1,4 @@
-*Current.*
+*Current, but for leaving a talker out, which [erasure.md](erasure.md) replaces.*
 
 # Meetings, mute and access
 

@@ -19,6 +19,7 @@ from micmesh.archive.moments import Speech, SpeechFinder
 from micmesh.archive.stores import Servers
 from micmesh.common import MALFORMED, RATE_HZ, InputError, to_pcm16
 from micmesh.events import Frame, plan_id_of
+from micmesh.orphans import PARENT_PID, die_with_parent
 from micmesh.proxy.caption_board import Caption
 from micmesh.proxy.programs import child
 
@@ -122,6 +123,7 @@ async def _cut_clip(job: _Job, frames: AsyncIterator[Frame]) -> None:
 
 
 def _main(job: _Job) -> None:
+    die_with_parent(int(os.environ[PARENT_PID]))
     saved = spans.frames_of(_servers(job), job.room, job.span)
     work = {"speech": _find_speech, "transcript": _transcribe, "clip": _cut_clip}[job.kind]
     try:

@@ -1,6 +1,6 @@
 """The attendees' server: the captions and their page, at a port and in a process of their own.
 
-It holds no secret and reaches no gateway, so all that an attendee can slow or break is this process. The proxy writes
+It is given no token and reaches no gateway, so all that an attendee can slow or break is this process. The proxy writes
 it a line of `Bulletin`s each tick, and it answers with each room's number of readers.
 """
 

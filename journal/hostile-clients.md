@@ -1,0 +1,32 @@
+*Current.*
+
+# A front door that one client cannot block
+
+**The problem.** 0.3 was tried as its users would, and then attacked. One datagram with no key killed every node's lobby thread,
+and with it revocation. One attendee's pings made all rooms' audio 2 s late. A thousand sockets kept anyone from muting. Unsigned
+parts of a roster kept a revocation from the nodes, while the page said "Muted". Each had a patch of a few lines that mended
+that one case. This page is about the classes.
+
+| Class | Lost | Chosen |
+|---|---|---|
+| A background job dies unseen | Catching more exceptions | `vital.py`: its death ends the process, which is restarted whole. |
+| A parser raises what nobody expected | Adding `RecursionError` in three places | One tuple of errors, and a mutation fuzzer for each parser. At f312ac6 deep nesting also broke the client and the meetings' files. The fuzzer then found a `Host` header that gave status 500. |
+| False parts crowd out a roster | Signing parts as they are sent: a node could not pass them on, so a gateway that had lost its roster could still be crowded. | A roster *is* its signed parts. |
+| A client floods | One ping each half second: pongs and endless fragments never reach the application, so they pass. | A token bucket on the bytes, below the WebSocket. |
+| Clients hoard sockets | A limit for each address: a hall behind one address is 1,000 honest readers. | Seats, which the client with the most gives up when they are full. |
+| Attendees share the audio's loop | Passing accepted sockets to a second process: with TLS the request cannot be read before the handshake, which cannot be passed on. | A port of their own. A firewall can then keep guests from the staff's altogether. |
+| "Muted" is the gateway's word | Naming the nodes that are still heard: one that is cut off is not heard. | Every node acknowledges. |
+
+The options that lost were reasoned about, and not built. A reader's close code was sometimes 1006 in place of 4401: aiohttp does not
+wait for the answer to a close while another task is reading, so the connection ended under a slow client's reply.
+
+## The siege
+
+SIEGE
+
+## What is left
+
+- A flood at the staff's port, from a network that can reach it, takes most of a core of the process that copies audio. Requests
+  take turns, but TLS handshakes are only paced: their cost was not measured.
+- A stranger with a valid key is listed among the waiting nodes, and **Approve all** would let it in.
+- Each node verifies every part that claims a newer roster. A flood of those costs it processor time, as jamming would cost air.
