@@ -1,6 +1,7 @@
 """Clients that flood, hoard or send nonsense, against the proxy as a process of its own."""
 
 import asyncio
+import gc
 import json
 import resource
 import socket
@@ -16,13 +17,14 @@ from pathlib import Path
 import aiohttp
 import psutil
 import pytest
+import uvloop
 from yarl import URL
 
 from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.proxy import programs, tokens
-from micmesh.proxy.connections import file_limit
+from micmesh.proxy.connections import Connection, file_limit
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected, venue
 from tests.gateway.test_live_api import UPGRADE
@@ -123,6 +125,31 @@ def test_a_reader_or_a_listener_who_floods_is_cut_off(flood: str, monkeypatch: p
                     assert len(await asyncio.wait_for(reader.read(), 20)) < 2000
 
     asyncio.run(story())
+
+
+def test_a_flood_leaves_no_connection_for_the_garbage_collector_which_would_stall_the_audio() -> None:
+    requests = [
+        b"",
+        b"nonsense\r\n\r\n",
+        *(upgrade(URL(f"/v1/rooms/aspen/{it}?token=a")) for it in ("live", "captions")),
+    ]
+
+    def connections() -> int:
+        return sum(isinstance(it, Connection) for it in gc.get_objects())
+
+    async def story() -> None:
+        async with venue(ScriptedRoom(), SECRET) as access:
+            for request in requests:
+                with ExitStack() as stack:
+                    await asyncio.to_thread(hoard, stack, access.port, request, 20)
+                    await asyncio.sleep(0.1)
+            await until(lambda: not connections())
+
+    gc.disable()
+    try:
+        uvloop.run(story())
+    finally:
+        gc.enable()
 
 
 def test_a_recogniser_that_cannot_be_started_does_not_end_the_proxy(monkeypatch: pytest.MonkeyPatch) -> None:

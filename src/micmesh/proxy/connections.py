@@ -88,7 +88,7 @@ class Acceptor:
     ) -> None:
         """`handle` gives the connection to a protocol, or raises RefusalError."""
         self.handle, self.strangers, self.tls = handle, strangers, tls
-        self.connections: set[Connection] = set()
+        self.connections: dict[Connection, asyncio.Task[None]] = {}
         self._turn = asyncio.Lock()
         self._queues = WeakValueDictionary[str, asyncio.Lock]()
 
@@ -130,8 +130,7 @@ class Connection(asyncio.Protocol):
         self._body_bytes = 0  # that may still come
         self._chatter_bytes, self._heard_at_s = float(_CHATTER_BYTES), time.monotonic()
         self._seat: tuple[Seats, Hashable] | None = None
-        self._task = asyncio.create_task(self._greet())  # a failure ends only this connection
-        acceptor.connections.add(self)
+        acceptor.connections[self] = asyncio.create_task(self._greet())  # a failure ends only this connection
         self.take_seat(acceptor.strangers, address)
 
     def take_seat(self, seats: Seats, client: Hashable) -> None:
@@ -159,8 +158,9 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._end()
-        if self._inner:
-            self._inner.connection_lost(exc)
+        if inner := self._inner:
+            self._inner = None
+            inner.connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
         if self._inner is None:
@@ -224,7 +224,8 @@ class Connection(asyncio.Protocol):
             if not isinstance(request, h11.Request) or raw.count(b"&") > _MOST_HEAD_LINES:
                 raise ValueError
             url = URL(request.target.decode(), encoded=True)
-        except (h11.ProtocolError, ValueError):
+        except (h11.ProtocolError, ValueError) as error:
+            error.__traceback__ = None  # it is in a cycle: see `_end`
             raise RefusalError(400, "the request is malformed") from None
         headers = CIMultiDict((name.decode(), value.decode("latin-1")) for name, value in request.headers)
         if request.method != b"GET":
@@ -251,9 +252,10 @@ class Connection(asyncio.Protocol):
         self.transport.close()
 
     def _end(self) -> None:
-        self._acceptor.connections.discard(self)
+        """It leaves no cycle of references. A flood's would be collected all at once, which takes over 100 ms."""
         self._leave_seat()
-        self._task.cancel()
+        if task := self._acceptor.connections.pop(self, None):
+            task.cancel()
 
     def _leave_seat(self) -> None:
         if seat := self._seat:

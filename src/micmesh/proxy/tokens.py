@@ -4,6 +4,7 @@ import hmac
 import math
 import secrets
 import time
+from functools import cache
 from typing import Literal, TypeAlias, get_args
 
 import jwt
@@ -64,5 +65,6 @@ def id_in(token: str) -> str | None:
         return None
 
 
+@cache
 def _signing_key(secret: str) -> jwt.Key:
     return jwt.Key.load(hmac.digest(secret.encode(), b"tokens", "sha256").hex(), "HS256")

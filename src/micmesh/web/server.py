@@ -86,6 +86,7 @@ async def http_protocol(
         except RefusalError as refusal:
             response = json_response({"error": str(refusal)}, refusal.status)
         except web.HTTPClientError as error:
+            error.__traceback__ = None  # it is in a cycle with the request, and a flood's cycles stall the collector
             response = json_response({"error": f"{error.reason}; docs/api.md lists what is served"}, error.status)
         except (ConnectionError, UnicodeError, web.RequestPayloadError):
             response = json_response({"error": "the request is malformed or cut short"}, 400)
