@@ -22,7 +22,24 @@ wait for the answer to a close while another task is reading, so the connection 
 
 ## The siege
 
-SIEGE
+`benchmarks/siege.py` runs a real room of 12 nodes and 3 talkers on one virtual machine of 8 cores, and times each frame through
+the proxy. A siege is 1,100 readers, an attendee who floods both ports with some 2,000 connections a second, and over 300 false
+datagrams a second in the lobby, all from the operator's own address. Spells of 45 s alternate, with about 2,100 frames in each.
+
+| | Spells | Median delay, ms | 99th percentile, ms | Late |
+|---|--:|--:|--:|--:|
+| 3be4af8, calm | 4 | 130 to 150 | 149 to 208 | none |
+| 3be4af8, siege | 4 | 138 to 149 | 189 to 210 | 0.38 to 0.67% |
+| with no cycles, calm | 3 | 129 to 131 | 178 to 180 | none |
+| **with no cycles, siege** | 3 | 137 to 139 | 185 to 199 | **none** |
+
+In the last run all 1,100 readers got captions. Under siege, 20 mutes of 20 were confirmed by every node, in 0.13 s at most, and
+every node had a revocation within 3 s. The access log grew to 23 kB.
+
+The late frames came from the garbage collector. Each refused connection left a cycle of references, and every 7 s or so a full
+collection of them stopped the proxy for 100 to 140 ms. We had first blamed a shortage of cores, and giving the nodes their own changed
+nothing. **The delay still rises**, by 7 to 10 ms at the median and 5 to 19 at the 99th percentile. In one spell of each attack
+alone, the median rose by 1 to 4 ms, most for the lobby's. The cause of the rest was not traced.
 
 ## What is left
 
