@@ -86,7 +86,8 @@ before any cut. They were not traced. Never worse was broken by 6, 16 and 9 fram
 - *A gateway's clients can wait for a silent server, as an export does.* With one server dead for good and the other two
   restarted, the audit's clients got nothing more. Now only the stream with a hole waits.
 - *A plan with no missed frame before it may be one that the client has had.* The missed frames were often not saved yet.
-  The cursor now also counts those that a link or a summary shows to exist.
+  The cursor now also counts those that a link or a summary shows to exist, but only if history has the client's last
+  frame. Guessing that frame's time from its capture is unsafe: an overloaded gateway publishes late, and an epoch could fall.
 - *A client can go live first, and get the earlier gateway's events when the archive is back.* Only until it leaves again:
   its last frame then says that it has had everything before. Of 120 random stories of takeovers and outages, 21 missed
   frames, links or plans that way. Now only a client that could still ask for what it lacks goes on without the archive,

@@ -334,7 +334,12 @@ def test_a_fresh_client_of_a_gateway_that_has_no_archive_yet_is_told_the_earlier
     asyncio.run(story())
 
 
-def test_a_plan_that_came_after_frames_which_are_still_unsaved_is_not_taken_for_one_that_the_client_had() -> None:
+@pytest.mark.parametrize(("resumes", "epochs"), [(40, [2, 3]), (45, [3])])
+def test_plans_after_unsaved_frames_are_all_sent_only_if_history_shows_when_the_client_left(
+    resumes: int, epochs: list[int]
+) -> None:
+    """A last frame that is not saved may have been published at any time, so the client may have had both plans."""
+
     async def story() -> None:
         room = ScriptedRoom()
         room.begin("1")
@@ -348,9 +353,9 @@ def test_a_plan_that_came_after_frames_which_are_still_unsaved_is_not_taken_for_
         room.regroup()  # the same plan, which its gateway dies before it can store again
         room.restart()
         room.store()
-        async with connected(room, {"from": "1:45"}) as received:
+        async with connected(room, {"from": f"1:{resumes}"}) as received:
             await live(room, 8)
-        assert [event.epoch for event in received if isinstance(event, Groups)] == [2, 3]
+        assert [event.epoch for event in received if isinstance(event, Groups)] == epochs
 
     asyncio.run(story())
 

@@ -18,7 +18,6 @@ from micmesh.archive.summary import FRAME_S, REMEMBERED, Extent, Summary
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api.handovers import Handovers
 from micmesh.gateway.api.recent import KEPT_S, Recent
-from micmesh.protocol.timing import DEADLINE_S
 from micmesh.web.access import RefusalError
 
 YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
@@ -184,14 +183,22 @@ class Cursor:
             self._decide(*shown)
 
     def _next_frame_at(self) -> float:
-        """About when the frame after the client's last was published, if there was one. It may not be saved yet."""
-        known = {stream: self._streams[stream] for stream in self._asked if stream in self._streams}
-        lengths = [(stream, extent.frames) for stream, extent in known.items()]
-        lengths += [(link.earlier, link.from_seq or 0) for link in (self._recent.links if self._recent else ())]
-        if not any(frames > self._asked.get(stream, math.inf) for stream, frames in lengths):
+        """When the frame after the client's last was published, if there surely was one. It may not be saved yet.
+
+        Frames can be published long after their capture, so this is known only if the client's last has been shown.
+        """
+        recent, asked = self._recent, self._asked
+        if recent is None or not self._has_seen_last(recent):
             return math.inf
-        captured_at = max((extent.time_of(self._asked[stream]) for stream, extent in known.items()), default=math.inf)
-        return max(captured_at + DEADLINE_S, self.left_at + FRAME_S)
+        lengths = [(stream, extent.frames) for stream, extent in self._streams.items()]
+        lengths += [(link.earlier, link.from_seq or 0) for link in recent.links]
+        has_next = any(frames > asked.get(stream, math.inf) for stream, frames in lengths)
+        return self.left_at + FRAME_S if has_next else math.inf
+
+    def _has_seen_last(self, recent: Recent) -> bool:
+        """Whether history has the client's last frame of each stream that reaches the moment at which it left."""
+        extents = ((recent.extents.get(stream), asked) for stream, asked in self._asked.items())
+        return all(it and (asked <= it.frames or it.time_of(asked) < self.left_at - _SLACK_S) for it, asked in extents)
 
     def reach_present(self) -> None:
         """Says that all that has happened so far has been shown."""
