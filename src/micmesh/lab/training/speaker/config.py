@@ -15,8 +15,10 @@ class Config(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     favoured_readers: str
     favoured_weight: float
     voices: int
+    synthetic_share: float
     channels: int
     dilations: list[int]
+    processes: int
     steps: int
     voices_per_step: int
     noises_per_step: int

@@ -1,106 +1,116 @@
-"""What a room and a filter do to a sound: echoes, a microphone's response, other talkers, noise, and a Wiener gain.
+"""What a room and a stream do to a sound: echoes, a microphone's response, other talkers, noise, and a filter."""
 
-Sound is (case, sample), in PyTorch, so that a whole batch is made where it is learned from.
-"""
+from pathlib import Path
 
-import math
+import numpy as np
+import soundfile
+import soxr
+from numpy.random import Generator
+from numpy.typing import NDArray
+from scipy import fft
 
-import torch
-from torch import Tensor, fft
-
-from micmesh.common import RATE_HZ
+from micmesh.common import RATE_HZ, InputError, Samples
 
 _ECHO_SAMPLES = RATE_HZ // 4
 _MASK_SAMPLES = 1024
-_BLOCK = 1024
+_MASK_WINDOW = np.sin(np.pi * (np.arange(_MASK_SAMPLES) + 0.5) / _MASK_SAMPLES).astype(np.float32)
 
 
-def uniform(cases: int, least: float, most: float) -> Tensor:
-    return least + (most - least) * torch.rand(cases, 1)
-
-
-def unit(sound: Tensor) -> Tensor:
-    return sound / (sound.std(dim=1, keepdim=True) + 1e-6)
-
-
-def curves(knots: Tensor, bins: int) -> Tensor:
-    """(case, bin), through values at frequencies that lie closer together lower down."""
-    at = torch.linspace(0, 1, bins).sqrt() * (knots.shape[1] - 1.001)
-    return torch.lerp(knots[:, at.long()], knots[:, at.long() + 1], at % 1)
-
-
-def resampled(sound: Tensor, speeds: Tensor, samples: int) -> Tensor:
-    """The first `samples` of each case at its own speed, by linear interpolation at four times the rate."""
-    spectra = fft.rfft(sound)
-    fine = 4 * fft.irfft(spectra * (torch.linspace(0, 1, spectra.shape[1]) * speeds < 1), 4 * sound.shape[1])
-    at = 4 * torch.arange(samples, dtype=torch.float64) * speeds
-    return torch.lerp(fine.gather(1, at.long()), fine.gather(1, at.long() + 1), (at % 1).float())
-
-
-def excerpts(sounds: Tensor, rows: Tensor, samples: int) -> Tensor:
-    starts = torch.randint(sounds.shape[1] - samples + 1, rows.shape)
-    return sounds.unfold(1, samples, 1)[rows, starts].float()
+def read_noises(folder: Path) -> list[list[Samples]]:
+    """`folder` holds KIND/*.ogg. The result has a list for each kind."""
+    kinds = [sorted(kind.glob("*.ogg")) for kind in sorted(folder.iterdir())]
+    if not any(kinds):
+        raise InputError(f"--noises: found no KIND/*.ogg in {folder}")
+    return [[soundfile.read(file, dtype="float32")[0] for file in files] for files in kinds if files]
 
 
 class Degrader:
-    def __init__(self, voices: Tensor, noises: Tensor) -> None:
-        self._voices = voices
+    def __init__(self, talkers: NDArray[np.floating], noises: list[list[Samples]], random: Generator) -> None:
+        """`talkers` is (voice, sample)."""
+        self._talkers = talkers
         self._noises = noises
+        self._random = random
 
-    def batch(self, chosen: Tensor, noises: int, samples: int) -> Tensor:
-        """An excerpt of each chosen voice, and then so many noises, as a head's filter might give them."""
-        cases, drawn = len(chosen) + noises, samples + _ECHO_SAMPLES
-        sounds = torch.cat([excerpts(self._voices, chosen, drawn), _any(self._noises, noises, drawn)])
-        target = _in_room(sounds, uniform(cases, -8, 15))
-        is_speech = torch.arange(cases)[:, None] < len(chosen)
-        rest = _hiss(cases, samples) * _gains(cases, 1, -40, -14)
-        others = _in_room(_any(self._voices, cases, drawn), uniform(cases, -15, 3))
-        leaks = others * _gains(cases, 0.6, -26, -4) + others.roll(1, 0) * _gains(cases, 0.25, -26, -6)
-        rest += leaks * torch.where(is_speech, 1, 0.4)
-        rest += _in_room(_any(self._noises, cases, drawn), uniform(cases, -10, 10)) * _gains(cases, 0.3, -24, -2)
-        sound = torch.where(torch.rand(cases, 1) < 0.6, _masked(target, rest), target + rest)
-        # A head leaves out the frames in which its talker pauses.
-        gap = (torch.arange(samples) >= uniform(cases, 0, 3 * samples)) * torch.randint(1, 4, (cases, 1)) * _BLOCK
-        return sound.gather(1, (torch.arange(samples) + gap) % samples)
+    def speech(self, voice: NDArray[np.floating], samples: int) -> Samples:
+        """A random excerpt of the voice, as a stream might carry it."""
+        random, drawn = self._random, samples + _ECHO_SAMPLES
+        target = self._in_room(self._excerpt(voice, drawn), random.uniform(-7, 15))
+        rest = self._hiss(samples) * self._gain(-40, -14)
+        for share in (0.65, 0.25):
+            if random.random() < share:
+                other = self._excerpt(self._talkers[random.integers(len(self._talkers))], drawn)
+                rest += self._in_room(other, random.uniform(-15, 3)) * self._gain(-22, -3)
+        if random.random() < 0.3:
+            rest += self._in_room(self._noise(drawn), random.uniform(-10, 10)) * self._gain(-22, -2)
+        return self._streamed(target, rest)
+
+    def non_speech(self, samples: int) -> Samples:
+        random, drawn = self._random, samples + _ECHO_SAMPLES
+        target = self._in_room(self._noise(drawn), random.uniform(-10, 15))
+        rest = self._hiss(samples) * self._gain(-40, -8)
+        if random.random() < 0.5:
+            other = self._excerpt(self._talkers[random.integers(len(self._talkers))], drawn)
+            rest += self._in_room(other, random.uniform(-15, 0)) * self._gain(-30, -10)
+        return self._streamed(target, rest)
+
+    def _streamed(self, target: Samples, rest: Samples) -> Samples:
+        random = self._random
+        sound = _masked(target, rest, random) if random.random() < 0.5 else target + rest
+        if random.random() < 0.2:
+            sound[(start := random.integers(len(sound))) : start + 1024 * random.integers(1, 4)] = 0
+        return sound
+
+    def _gain(self, least_db: float, most_db: float) -> float:
+        return float(10 ** (self._random.uniform(least_db, most_db) / 20))
+
+    def _excerpt(self, sound: NDArray[np.floating], samples: int) -> Samples:
+        start = self._random.integers(len(sound) - samples + 1)
+        return np.asarray(sound[start : start + samples], np.float32)
+
+    def _noise(self, samples: int) -> Samples:
+        """A recording at another speed, or now and then bursts of filtered noise such as a simulator makes."""
+        random = self._random
+        if random.random() < 0.15:
+            impulses = random.random(samples) < np.exp(random.uniform(0, 5)) / RATE_HZ
+            impulses[random.integers(_ECHO_SAMPLES, samples)] = True
+            burst = self._hiss(2048) * np.exp(-np.arange(2048) / random.uniform(20, 600))
+            return np.asarray(fft.irfft(fft.rfft(impulses) * fft.rfft(burst, samples), samples), np.float32)
+        kind = self._noises[random.integers(len(self._noises))]
+        clip, speed = kind[random.integers(len(kind))], np.exp(random.uniform(-0.3, 0.3))
+        excerpt = clip.take(random.integers(len(clip)) + np.arange(int(samples * speed) + 8), mode="wrap")
+        return np.asarray(soxr.resample(excerpt, RATE_HZ * speed, RATE_HZ, "QQ")[:samples])
+
+    def _hiss(self, samples: int) -> Samples:
+        spectrum = fft.rfft(self._random.standard_normal(samples, np.float32))
+        spectrum *= (1 + np.linspace(0, 60, len(spectrum), dtype=np.float32)) ** -self._random.uniform(0, 1)
+        return _unit(fft.irfft(spectrum, samples))
+
+    def _in_room(self, sound: Samples, direct_to_reverberant_db: float) -> Samples:
+        """Polack's model of a room's response, with a table's reflection and a ripple. The result is shorter."""
+        random, length = self._random, fft.next_fast_len(len(sound), real=True)
+        decay = np.exp(np.arange(_ECHO_SAMPLES, dtype=np.float32) * (-6.9 / RATE_HZ / random.uniform(0.25, 1)))
+        response = random.standard_normal(_ECHO_SAMPLES, np.float32) * decay
+        response[: random.integers(40, 200)] = 0
+        response *= 10 ** (-direct_to_reverberant_db / 20) / np.linalg.norm(response)
+        response[0] = 1
+        response[random.integers(2, 100)] += random.uniform(0, 0.6) * random.random()
+        spectrum = fft.rfft(sound, length) * fft.rfft(response, length)
+        ripple_db = random.normal(0, random.uniform(0, 3), 10) - random.uniform(0, 3) ** 2 * np.linspace(0, 1, 10) ** 2
+        ripple_db[:2] -= random.exponential(4) * np.array([2, 0.5])
+        gains = np.interp(np.linspace(0, 1, len(spectrum)), np.linspace(0, 1, 10) ** 2, 10 ** (ripple_db / 20))
+        return _unit(fft.irfft(spectrum * gains.astype(np.float32), length)[_ECHO_SAMPLES : len(sound)])
 
 
-def _any(sounds: Tensor, cases: int, samples: int) -> Tensor:
-    return excerpts(sounds, torch.randint(len(sounds), (cases,)), samples)
-
-
-def _gains(cases: int, share: float, least_db: float, most_db: float) -> Tensor:
-    """0 but for that share of the cases."""
-    return 10 ** (uniform(cases, least_db, most_db) / 20) * (torch.rand(cases, 1) < share)
-
-
-def _hiss(cases: int, samples: int) -> Tensor:
-    slopes = (1 + torch.linspace(0, 60, samples // 2 + 1)) ** -uniform(cases, 0, 1)
-    return unit(fft.irfft(fft.rfft(torch.randn(cases, samples)) * slopes, samples))
-
-
-def _in_room(sound: Tensor, direct_to_reverberant_db: Tensor) -> Tensor:
-    """Polack's model of a room's response, with a table's reflection and a ripple. The result is shorter."""
-    (cases, samples), taps = sound.shape, torch.arange(_ECHO_SAMPLES)
-    length = 4096 * math.ceil(samples / 4096)
-    response = torch.randn(cases, _ECHO_SAMPLES) * torch.exp(taps * (-6.9 / RATE_HZ / uniform(cases, 0.25, 1)))
-    response *= taps > uniform(cases, 40, 200)
-    response *= 10 ** (-direct_to_reverberant_db / 20) / response.norm(dim=1, keepdim=True)
-    response += (taps == 0) + (taps == torch.randint(2, 100, (cases, 1))) * uniform(cases, 0, 0.6) * uniform(
-        cases, 0, 1
-    )
-    ripple_db = torch.randn(cases, 14) * uniform(cases, 0, 3.5)
-    ripple_db -= uniform(cases, 0, 3.3) ** 2 * torch.linspace(0, 1, 14) ** 2  # a head that is turned away
-    ripple_db += 4 * uniform(cases, 1e-2, 1).log() * (2 - torch.arange(14)).clamp(min=0)  # a cheap microphone's bass
-    gains = 10 ** (curves(ripple_db, length // 2 + 1) / 20)
-    return unit(fft.irfft(fft.rfft(sound, length) * fft.rfft(response, length) * gains)[:, _ECHO_SAMPLES:samples])
-
-
-def _masked(target: Tensor, rest: Tensor) -> Tensor:
+def _masked(target: Samples, rest: Samples, random: Generator) -> Samples:
     """The sum of the two, through a Wiener gain whose estimates of their powers are wrong by a few decibels."""
-    cases, hop, window = len(target), _MASK_SAMPLES // 2, torch.hann_window(_MASK_SAMPLES).sqrt()
-    both = torch.stft(torch.cat([target, rest]), _MASK_SAMPLES, hop, window=window, return_complex=True)
-    spectra = both.unflatten(0, (2, cases))
-    powers = spectra.abs() ** 2 * torch.exp(uniform(cases, 0.5, 2)[..., None] * torch.randn(spectra.shape))
-    gains = (powers[0] / (powers.sum(dim=0) + 1e-9)) ** uniform(cases, 0.3, 1)[..., None]
-    frames = fft.irfft(spectra.sum(dim=0) * gains, dim=1).mT * window
-    return (frames[:, :-1, hop:] + frames[:, 1:, :hop]).flatten(1)
+    hop = _MASK_SAMPLES // 2
+    halves = np.pad([target, rest], ((0, 0), (hop, hop + -len(target) % hop))).reshape(2, -1, hop)
+    spectra = fft.rfft(np.concatenate([halves[:, :-1], halves[:, 1:]], axis=2) * _MASK_WINDOW)
+    powers = abs(spectra) ** 2 * np.exp(random.uniform(0.5, 2) * random.standard_normal(spectra.shape, np.float32))
+    gains = (powers[0] / (powers.sum(axis=0) + 1e-9)) ** random.uniform(0.3, 1)
+    frames = fft.irfft(spectra.sum(axis=0) * gains) * _MASK_WINDOW
+    return np.asarray((frames[:-1, hop:] + frames[1:, :hop]).ravel()[: len(target)], np.float32)
+
+
+def _unit(sound: Samples) -> Samples:
+    return np.asarray(sound / (sound.std() + 1e-6), np.float32)

@@ -1,27 +1,15 @@
 """The student in PyTorch. `dsp/speaker/embedding.py` describes the net, and runs what `export` returns."""
 
-from functools import cache
-
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
-from micmesh.dsp.speaker.embedding import DIMENSIONS, FRONT_STRIDES
-from micmesh.dsp.speaker.features import BANDS, FILTERS, FLOOR, HOP, WINDOW
+from micmesh.dsp.speaker.embedding import FRONT_STRIDES
+from micmesh.dsp.speaker.features import BANDS
+from micmesh.lab.training.speaker.teacher import DIMENSIONS
 
-_FRONT_CHANNELS = [1, 20, 48, 48]
-
-
-@cache
-def _filters() -> Tensor:
-    return torch.tensor(FILTERS)
-
-
-def log_mel(sounds: Tensor) -> Tensor:
-    """As `dsp.speaker.features.log_mel` does."""
-    power = torch.fft.rfft(sounds.unfold(1, WINDOW, HOP) * torch.hann_window(WINDOW)).abs() ** 2 @ _filters()
-    return torch.log(power / (power.mean(dim=(1, 2), keepdim=True) + 1e-20) + FLOOR).mT / 2 + 1.5
+_FRONT_CHANNELS = [1, 12, 32, 32]
 
 
 def _layer(inputs: int, outputs: int, kernel: tuple[int, int], stride: tuple[int, int], dilation: int = 1) -> nn.Module:

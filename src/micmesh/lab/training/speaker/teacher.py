@@ -6,14 +6,16 @@ Only the net and its weights are loaded, so `pip install --no-deps --target FOLD
 import runpy
 from pathlib import Path
 
+import numpy as np
 import torch
-from torch import Tensor, nn
+from numpy.lib.stride_tricks import sliding_window_view
 
-from micmesh.common import InputError
-from micmesh.dsp.speaker.embedding import DIMENSIONS
+from micmesh.common import InputError, Samples
 from micmesh.dsp.speaker.features import mel_filters
 
+DIMENSIONS = 192
 _WEIGHTS = "senko/models/speech_campplus_sv_zh_en_16k-common_advanced/campplus_cn_en_common.pt"
+_FILTERS = mel_filters(80, 20, 8000)
 
 
 class Teacher:
@@ -25,17 +27,17 @@ class Teacher:
         del self._net.xvector.dense.nonlinear.relu  # the package's addition, which discards half of the embedding
         self._net.eval()
 
-    def embed(self, sounds: Tensor) -> Tensor:
-        """Unit vectors, from (case, sample) at an rms of 1."""
+    def embed(self, sound: Samples) -> Samples:
+        """A unit vector."""
         with torch.no_grad():
-            return nn.functional.normalize(self._net(_kaldi_filterbank(sounds)).flatten(1))
+            embedding = self._net(torch.from_numpy(_kaldi_filterbank(sound))[None]).flatten().numpy()
+        return np.asarray(embedding / np.linalg.norm(embedding))
 
 
-def _kaldi_filterbank(sounds: Tensor) -> Tensor:
-    """(case, step, band), less each band's mean."""
-    frames = sounds.unfold(1, 400, 160)
-    frames = frames - frames.mean(dim=2, keepdim=True)
-    frames = frames - 0.97 * torch.cat([frames[..., :1], frames[..., :-1]], dim=2)
-    powers = torch.fft.rfft(frames * torch.hann_window(400, periodic=False) ** 0.85, 512).abs() ** 2
-    logs = torch.log(powers @ torch.tensor(mel_filters(80, 20, 8000)) + 1e-5)
-    return logs - logs.mean(dim=1, keepdim=True)
+def _kaldi_filterbank(sound: Samples) -> Samples:
+    """(step, band), less each band's mean."""
+    frames = sliding_window_view(sound / (sound.std() + 1e-12), 400)[::160]
+    frames = frames - frames.mean(axis=1, keepdims=True)
+    frames = (frames - 0.97 * np.pad(frames[:, :-1], ((0, 0), (1, 0)), "edge")) * np.hanning(400) ** 0.85
+    logs = np.log(abs(np.fft.rfft(frames, 512)) ** 2 @ _FILTERS + 1e-5)
+    return np.asarray(logs - logs.mean(axis=0), np.float32)

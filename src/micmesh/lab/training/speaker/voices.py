@@ -1,96 +1,117 @@
 """Many voices from few readers, each with the teacher's embedding of it.
 
 A reader who is resampled, and whose spectral envelope is then warped, has another pitch and another vocal tract. The
-teacher says who that sounds like, so the student meets far more of the space of voices than the readers cover. Half of
-the voices are given one long-term spectrum, so that the student cannot lean on each reader's own microphone.
+teacher says who that sounds like, so the student meets far more of the space of voices than the readers cover.
 """
 
 import re
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from functools import cache, partial
+from itertools import islice
+from pathlib import Path
 
+import numpy as np
+import soxr
 import torch
-from torch import Tensor, fft, nn
+from numpy.random import Generator
+from numpy.typing import NDArray
+from scipy import fft, signal
+from scipy.ndimage import maximum_filter1d
 
 from micmesh.common import RATE_HZ, Samples
+from micmesh.lab.rooms.speech import Reader, librispeech_readers
+from micmesh.lab.rooms.synthetic import SyntheticReader
 from micmesh.lab.training.speaker.config import Config
-from micmesh.lab.training.speaker.degrading import curves, resampled, uniform, unit
 from micmesh.lab.training.speaker.teacher import Teacher
 
-_SAMPLES = 8 * RATE_HZ
-_DRAWN_SAMPLES = 12 * RATE_HZ  # enough for the fastest
-_AT_ONCE = 128
-_WINDOW, _HOP = 512, 128
+VOICE_SAMPLES = 9 * RATE_HZ
+_ESPEAK_VARIANTS = [*(f"m{n}" for n in range(1, 8)), *(f"f{n}" for n in range(1, 6)), "linda"]
 _ENVELOPE_QUEFRENCIES = 28  # under the period of a 500 Hz voice
 
 
-class Voices(NamedTuple):
-    sounds: Tensor  # (voice, sample), with an rms of 1
-    embeddings: Tensor  # (voice, dimension): unit vectors, centred on their mean
-    readers: Tensor  # (voice): which reader each was made from
+@dataclass(frozen=True)
+class Voices:
+    sounds: NDArray[np.float16]  # (voice, sample), with an rms of 1
+    embeddings: Samples  # (voice, dimension): unit vectors, centred on their mean
+    readers: NDArray[np.int64]  # (voice,): which reader each was made from
+
+    @staticmethod
+    def load(folder: Path) -> "Voices":
+        embeddings = np.load(folder / "embeddings.npy")
+        embeddings -= embeddings.mean(axis=0)
+        embeddings /= np.linalg.norm(embeddings, axis=1, keepdims=True)
+        return Voices(np.load(folder / "sounds.npy", mmap_mode="r"), embeddings, np.load(folder / "readers.npy"))
 
 
-def make_voices(speech: Mapping[str, Samples], teacher: Teacher, config: Config) -> Voices:
-    weights = [config.favoured_weight if re.fullmatch(config.favoured_readers, name) else 1.0 for name in speech]
-    readers, loops = (
-        torch.multinomial(torch.tensor(weights), config.voices, replacement=True),
-        _Loops([*speech.values()]),
-    )
-    sounds, embeddings = torch.empty(config.voices, _SAMPLES, dtype=torch.float16), []
-    for rows in torch.arange(config.voices).split(_AT_ONCE):
-        pitches = torch.exp(uniform(len(rows), -0.22, 0.22))
-        formants = pitches**0.4 * torch.exp(0.06 * torch.randn(len(rows), 1))
-        sound = _reshaped(resampled(loops.draw(readers[rows]), pitches, _SAMPLES), formants / pitches)
-        sounds[rows] = sound.half()
-        embeddings.append(teacher.embed(sound))
-    centred = torch.cat(embeddings) - torch.cat(embeddings).mean(dim=0)
-    return Voices(sounds, nn.functional.normalize(centred), readers)
+def split_readers(speech: Path, config: Config) -> tuple[dict[str, Reader], dict[str, Reader]]:
+    """Those to train on and those held out, by name."""
+    named: dict[str, Reader] = {reader.folder.name: reader for reader in librispeech_readers(speech)}
+    held_out = {name: reader for name, reader in named.items() if re.fullmatch(config.held_out_readers, name)}
+    return {name: reader for name, reader in named.items() if name not in held_out}, held_out
 
 
-def make_noises(kinds: Sequence[Samples], count: int) -> Tensor:
-    """(noise, sample): recordings at other speeds, and now and then bursts of noise such as a simulator makes."""
-    loops, noises = _Loops(kinds), []
-    for _ in range(0, count, _AT_ONCE):
-        sound = loops.draw(torch.randint(len(kinds), (_AT_ONCE,)))
-        recorded = resampled(sound, torch.exp(uniform(_AT_ONCE, -0.3, 0.3)), _SAMPLES)
-        impulses = torch.rand(_AT_ONCE, _SAMPLES) < torch.exp(uniform(_AT_ONCE, 1, 5)) / RATE_HZ
-        burst = torch.randn(_AT_ONCE, 2048) * torch.exp(-torch.arange(2048) / uniform(_AT_ONCE, 20, 600))
-        slopes = (1 + torch.linspace(0, 60, _SAMPLES // 2 + 1)) ** -uniform(_AT_ONCE, 0, 1)
-        bursts = fft.irfft(fft.rfft(impulses.float()) * fft.rfft(burst, _SAMPLES) * slopes)
-        noises.append(unit(torch.where(torch.rand(_AT_ONCE, 1) < 0.15, bursts, recorded)).half())
-    return torch.cat(noises)
+def make_voices(readers: dict[str, Reader], teacher: Path, config: Config, folder: Path) -> None:
+    random = np.random.default_rng(config.seed)
+    weights = np.array([config.favoured_weight if re.fullmatch(config.favoured_readers, n) else 1 for n in readers])
+    chosen = random.choice(len(readers), config.voices, p=weights / weights.sum())
+    sources = [[*readers.values()][index] for index in chosen]
+    for voice in np.flatnonzero(random.random(config.voices) < config.synthetic_share).tolist():
+        variant = int(random.integers(len(_ESPEAK_VARIANTS)))
+        sources[voice] = SyntheticReader(f"en-us+{_ESPEAK_VARIANTS[variant]}", int(random.integers(25, 70)), 158)
+        chosen[voice] = len(readers) + variant
+
+    sounds = np.lib.format.open_memmap(folder / "sounds.npy", "w+", np.float16, (config.voices, VOICE_SAMPLES))
+    embeddings = []
+    with ProcessPoolExecutor(config.processes) as pool:
+        made = pool.map(partial(_make_voice, teacher), sources, random.spawn(config.voices), chunksize=8)
+        for voice, (sound, embedding) in enumerate(made):
+            sounds[voice] = sound
+            embeddings.append(embedding)
+    sounds.flush()
+    np.save(folder / "readers.npy", chosen)
+    np.save(folder / "embeddings.npy", embeddings)
 
 
-class _Loops:
-    """Sounds of unequal lengths, each of which starts again at its end."""
-
-    def __init__(self, sounds: Sequence[Samples]) -> None:
-        self._samples = torch.cat([torch.tensor(sound) for sound in sounds])
-        self._lengths = torch.tensor([len(sound) for sound in sounds])
-
-    def draw(self, rows: Tensor) -> Tensor:
-        starts, lengths = (self._lengths.cumsum(0) - self._lengths)[rows, None], self._lengths[rows, None]
-        return self._samples[starts + (torch.randint(2**30, lengths.shape) + torch.arange(_DRAWN_SAMPLES)) % lengths]
+def running_speech(reader: Reader, random: Generator, utterances: int) -> Samples:
+    """Some of a reader's utterances end to end, without their long pauses, at an rms of 1."""
+    distinct = {len(each.samples): each.samples for each in islice(reader.utterances(random), utterances)}
+    sound = np.concatenate([*distinct.values()])
+    steps = sound[: len(sound) // 160 * 160].reshape(-1, 160)
+    power = steps.var(axis=1)
+    sound = steps[maximum_filter1d(power, 21) > 0.01 * np.percentile(power, 95)].ravel()
+    return np.asarray(sound / sound.std())
 
 
-def _reshaped(speech: Tensor, ratios: Tensor) -> Tensor:
-    """Moves the formants by about `ratios`, each a little differently, and equalises some. The pitch stays."""
-    window, bins = torch.hann_window(_WINDOW), _WINDOW // 2 + 1
-    spectra = torch.stft(speech, _WINDOW, _HOP, window=window, return_complex=True)
-    envelope = _smoothed(torch.log(spectra.abs() + 1e-3))
-    sources = torch.arange(bins) / ratios * torch.exp(curves(0.03 * torch.randn(len(speech), 7), bins))
-    sources = sources.clamp(max=bins - 1.01)[..., None].expand(envelope.shape)
-    warped = torch.lerp(envelope.gather(1, sources.long()), envelope.gather(1, sources.long() + 1), sources % 1)
-    spectra = spectra * torch.exp((warped - envelope).clamp(-2.5, 2.5))
-    colours = _smoothed(spectra.abs().square().mean(dim=2, keepdim=True).log() / 2)
-    is_equalised = torch.rand(len(speech), 1, 1) < 0.5
-    spectra = spectra * torch.exp((colours.mean(dim=0) - colours).clamp(-2.3, 2.3) * is_equalised)
-    return unit(torch.istft(spectra, _WINDOW, _HOP, window=window, length=speech.shape[1]))
+@cache
+def _teacher(folder: Path) -> Teacher:
+    torch.set_num_threads(1)
+    return Teacher(folder)
 
 
-def _smoothed(log_spectra: Tensor) -> Tensor:
-    """Along axis 1, by liftering."""
-    quefrencies = torch.arange(_WINDOW)[:, None]
-    kept = torch.minimum(quefrencies, _WINDOW - quefrencies) < _ENVELOPE_QUEFRENCIES
-    smooth: Tensor = fft.rfft(fft.irfft(log_spectra, dim=1) * kept, dim=1).real
-    return smooth
+def _make_voice(teacher: Path, reader: Reader, random: Generator) -> tuple[Samples, Samples]:
+    is_synthetic = isinstance(reader, SyntheticReader)
+    speech = running_speech(reader, random, 1 if is_synthetic else 6)
+    speech = np.resize(np.roll(speech, random.integers(len(speech))), VOICE_SAMPLES * 3 // 2)
+    spread = 0.3 if is_synthetic else 1
+    pitch = np.exp(spread * random.uniform(-0.22, 0.22))
+    formants = pitch**0.4 * np.exp(spread * random.normal(0, 0.06))
+    speech = soxr.resample(speech, RATE_HZ * pitch, RATE_HZ)[:VOICE_SAMPLES]
+    speech = _warp_envelope(speech, formants / pitch, random)
+    speech /= speech.std()
+    return speech, _teacher(teacher).embed(speech)
+
+
+def _warp_envelope(speech: Samples, ratio: float, random: Generator) -> Samples:
+    """Moves the formants by about `ratio`, each a little differently, and colours the whole. The pitch stays."""
+    spectra = signal.stft(speech, nperseg=512, noverlap=384)[2]
+    cepstra = fft.dct(np.log(abs(spectra) + 1e-5), norm="ortho", axis=0)
+    envelope = fft.idct(cepstra[:_ENVELOPE_QUEFRENCIES], n=len(spectra), norm="ortho", axis=0)
+    bins = np.arange(len(spectra))
+    knots = [0, 16, 45, 80, 130, 256]
+    sources = np.clip(bins / ratio * np.exp(np.interp(bins, knots, random.normal(0, 0.03, len(knots)))), 0, 255.99)
+    below, fraction = sources.astype(int), sources[:, None] % 1
+    warped = envelope[below] * (1 - fraction) + envelope[below + 1] * fraction
+    colour = np.interp(bins, knots, random.normal(0, 0.35, len(knots)))[:, None]
+    gains = np.exp(np.clip(warped - envelope, -2.5, 2.5) + colour)
+    return np.asarray(signal.istft(spectra * gains, nperseg=512, noverlap=384)[1][: len(speech)], np.float32)
