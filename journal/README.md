@@ -11,7 +11,8 @@ current, or names the page that replaced it.
 |---|---|
 | [time.md](time.md) | Room time comes from radio beacons alone, by a filter that follows the quickest of them. |
 | [tracker.md](tracker.md) | Two small nets and a textbook tracker replace the hand-written rules for finding and following talkers. |
-| [voices.md](voices.md) | The gateway compares its streams' voices with a small distilled net, and corrects the tracker. |
+| [identity.md](identity.md) | A track is a place and a talker is a person. Heads embed the voices that they filter, and one module on the coordinator maps the one to the other. |
+| [voices.md](voices.md) | A small net, distilled from CAM++, tells voices apart. |
 | [wide-rooms.md](wide-rooms.md) | One wide sampler draws every training room, and the association net learns by playing the real tracker. |
 | [loudspeakers.md](loudspeakers.md) | Loudspeakers are one source, and their holder is the mouth that is heard before them. The filter needs no source for them. |
 | [first-words.md](first-words.md) | A stream opens with backfill, fetched before it is published; captions show each phrase once. |

@@ -1,4 +1,4 @@
-*Current.*
+*Current* for the speaker net. The gateway's verdicts are replaced by [identity.md](identity.md), and the rigs named here are in f312ac6.
 
 # Identity by voice
 
@@ -6,7 +6,7 @@
 Speech in another person's stream counts as silence, so one swap took a room from about 12 dB to 3.
 
 **Choice.** The gateway embeds each second of each stream with a small net of our own, and tells the coordinator which
-streams have the wrong talker. [docs/voices.md](../docs/voices.md) says how it works. All figures are on virtual time.
+streams have the wrong talker. All figures are on virtual time.
 
 ## Which embedding
 

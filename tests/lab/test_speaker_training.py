@@ -1,4 +1,4 @@
-"""The numpy net that the gateway runs is the one that PyTorch trained."""
+"""The numpy net that heads run is the one that PyTorch trained."""
 
 import numpy as np
 import pytest

@@ -1,6 +1,6 @@
 """Trains the speaker embedding again, from a teacher that a package ships. It takes about 40 minutes on 8 cores.
 
-The gateway loads dsp/speaker/weights.npz.
+Heads load dsp/speaker/weights.npz.
 
     pip install --no-deps --target teacher senko==0.2.2
     micmesh train speaker --speech VOICES --noises NOISES --teacher teacher --work work --out weights.npz

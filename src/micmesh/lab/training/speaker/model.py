@@ -5,9 +5,8 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 
-from micmesh.dsp.speaker.embedding import FRONT_STRIDES
+from micmesh.dsp.speaker.embedding import DIMENSIONS, FRONT_STRIDES
 from micmesh.dsp.speaker.features import BANDS
-from micmesh.lab.training.speaker.teacher import DIMENSIONS
 
 _FRONT_CHANNELS = [1, 12, 32, 32]
 

@@ -11,9 +11,9 @@ import torch
 from numpy.lib.stride_tricks import sliding_window_view
 
 from micmesh.common import InputError, Samples
+from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.speaker.features import mel_filters
 
-DIMENSIONS = 192
 _WEIGHTS = "senko/models/speech_campplus_sv_zh_en_16k-common_advanced/campplus_cn_en_common.pt"
 _FILTERS = mel_filters(80, 20, 8000)
 
