@@ -177,6 +177,8 @@ def _answer_as_if_rebooted(witness: Witness, request: Takeover, answer: Any = Wi
 def test_a_leader_that_comes_back_from_a_power_cut_as_the_standby_hands_over_its_journal() -> None:
     with StubbedRoom(standby_gateway=True) as room:
         room.run(5)
+        while not room.gateway._journal.is_synced:  # a frame of the very instant of the cut has no copy anywhere
+            room.run(0.001)
         room.strike(do="kill", target="gateway", for_s=6)
         room.strike(do="kill", target="any", count=5, for_s=1)
         assert_all_is_saved(room)

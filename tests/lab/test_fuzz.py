@@ -101,9 +101,9 @@ def test_a_random_schedule_of_brief_faults_breaks_no_promise(seed: int) -> None:
     assert verdict.counts["frames"] > 30
 
 
-@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266])
+@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, 2014, 312454])
 def test_a_random_schedule_of_lasting_faults_breaks_no_promise(seed: int) -> None:
-    """The last three once took a stream over twice, or from a stale summary, or left out a `saved`."""
+    """The later ones once found needless or stale takeovers, a `saved` left out, and a stream that never ended."""
     verdict = play(lasting.draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
 
