@@ -189,7 +189,8 @@ class Coordinator:
             for group in groups
         }
         usable = self._members.alive(now_s) - self._finder.faulty - {self._link.me}
-        if len(usable) < 3 * len(scores_db):  # tracking would delay this node's signal, but it cannot be spared
+        # Tracking delays this node's signal, so it is used only where it cannot be spared.
+        if len(usable) < 3 * len(scores_db) or self._finder.desk == self._link.me:
             usable |= {self._link.me} - self._finder.faulty
         unsteady = {node for node, report in self._members.reports.items() if not report.steady}
         return grouping.Situation(scores_db, usable, self._ready, unsteady, self._load_shedder.limits)
