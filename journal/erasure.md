@@ -8,7 +8,12 @@ words, since a copy that had been hidden as a duplicate came back. Leaving a tal
 it depended on recognising the voice, and the audit heard such talkers again for 48 s.
 
 **The choice.** Erase time, not streams: every stream loses the moments in which the talker spoke. They are found from the
-`active` of the talker's saved frames. Whatever of theirs is not saved yet counts as speech. Leaving out live is removed.
+`active` of the talker's saved frames. Leaving out live is removed.
+
+What is not saved yet counts as speech. At first that meant only holes within a stream, and the meeting's last seconds. The
+audit at 01d5fe5 then found the voice kept in four rooms of 20. In three, the archive had been away and the gateway had died, and the
+moments that were missed lay in that outage. Now a moment also goes if nothing of it is saved, or if it is missing between two of
+the talker's streams. The figures below are from before that change, in rooms where the archive was never away.
 
 ## How wide a moment must be
 

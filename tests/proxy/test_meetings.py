@@ -25,6 +25,7 @@ from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.proxy import reconciler
 from micmesh.proxy.archive_reader import ArchiveReader
+from micmesh.proxy.meetings import Erasure, Meeting
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected, venue
 from tests.proxy.recognisers import script_captions
@@ -49,7 +50,7 @@ class Archive:
     async def speech(self, room: str, span: Span, streams: Sequence[str]) -> Speech:
         """Whoever it is spoke for the meeting's first millisecond."""
         await self.delete(room, ())
-        return Speech([(span.start, span.start + 0.001)], 0, 0)
+        return Speech([], [(span.start, span.start + 0.001)], 0, 0)
 
 
 @pytest.fixture(autouse=True)
@@ -161,6 +162,14 @@ def test_a_mute_is_confirmed_only_by_every_node_and_what_another_gateway_saved_m
                 await asyncio.sleep(0.01)
 
     asyncio.run(story())
+
+
+def test_a_stream_of_an_erased_talker_that_is_listed_only_later_is_erased_too() -> None:
+    meeting = Meeting("m", "aspen", "Board", 1, 30)
+    meeting.erase(meeting.talker_of("7-first"), 50)
+    meeting.erasures.clear()
+    meeting.talker_of("7-second")
+    assert meeting.erasures == [Erasure(1, 50, "7-second")]
 
 
 def test_an_erasure_waits_for_the_archive_even_across_a_restart(archive: Archive, tmp_path: Path) -> None:

@@ -8,7 +8,7 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
-from micmesh.events import RATE_HZ, Frame
+from micmesh.events import RATE_HZ, Frame, plan_id_of
 
 Moment: TypeAlias = tuple[float, float]  # its start and its stop, in Unix time
 
@@ -16,6 +16,7 @@ _MAY_SPEAK = 0.1  # of a frame's `active`; journal/erasure.md has what this and 
 _SPEAKS = 0.5
 _BEFORE_S, _AFTER_S = 0.5, 0.5
 _JOINED_WITHIN_S = 0.5
+_SAME_TIME_S = 0.03  # `captured_at` jitters, so a shorter gap is none
 _SAVING_LAGS_S = 5.0  # one stream may be saved so far behind another
 
 
@@ -36,6 +37,7 @@ class Moments:
 
 
 class Speech(Struct):
+    streams: list[str]
     moments: list[Moment]
     own_s: float  # for how long the talker speaks within them
     others_s: float  # and everyone else, added up
@@ -54,17 +56,29 @@ class SpeechFinder:
         self._frames[frame.stream].append((frame.seq, frame.captured_at, stop, frame.active))
 
     def speech_of(self, streams: Collection[str], start: float, stop: float) -> Speech:
-        """The moments in which these streams' talker may have spoken. What is not saved yet counts too."""
-        saved_until = max((it[2] for frames in self._frames.values() for it in frames), default=start)
-        found = [(saved_until, stop)]
-        for frames in (sorted(self._frames[stream]) for stream in streams if stream in self._frames):
+        """The moments in which these streams' talker may have spoken.
+
+        After a fault, frames reach the archive late and in any order. So a moment also counts if nothing of it is saved
+        yet, or if it is missing from among the talker's own frames.
+        """
+        saved = Moments((it[1:3] for frames in self._frames.values() for it in frames), _SAME_TIME_S).spans
+        unsaved = Moments((one[1], other[0]) for one, other in pairwise([(start, start), *saved, (stop, stop)]))
+        found, tracks = list(unsaved.spans), defaultdict[int, list[Moment]](list)
+        for stream in self._frames.keys() & set(streams):
+            frames = self._frames[stream]
             found += [(first - _BEFORE_S, last + _AFTER_S) for _, first, last, active in frames if active >= _MAY_SPEAK]
-            found += [(one[2], other[1]) for one, other in pairwise(frames) if other[0] > one[0] + 1]
-            found += [(frames[-1][2], stop)] if frames[-1][2] > saved_until - _SAVING_LAGS_S else []
+            seq, first, last, _ = min(frames)
+            found.append((first - seq * (last - first), first))
+            tracks[plan_id_of(stream)] += [it[1:3] for it in frames]
+        for track in (Moments(times, _SAME_TIME_S).spans for times in tracks.values()):
+            found += [(one[1], other[0]) for one, other in pairwise(track)]
+            last = track[-1][1]
+            saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
+            found += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S else []
         moments = Moments(((max(first, start), min(last, stop)) for first, last in found), _JOINED_WITHIN_S)
         speech_s = {
             stream: sum(it[2] - it[1] for it in frames if it[3] >= _SPEAKS and moments.overlap(it[1], it[2]))
             for stream, frames in self._frames.items()
         }
         own_s = sum(seconds for stream, seconds in speech_s.items() if stream in streams)
-        return Speech(moments.spans, round(own_s, 1), round(sum(speech_s.values()) - own_s, 1))
+        return Speech(sorted(streams), moments.spans, round(own_s, 1), round(sum(speech_s.values()) - own_s, 1))

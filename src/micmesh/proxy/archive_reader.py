@@ -25,7 +25,7 @@ from micmesh.proxy.programs import child
 
 _Kind: TypeAlias = Literal["speech", "transcript", "clip"]
 
-_NICENESS = 19
+_NICENESS = {"speech": 0, "clip": 5, "transcript": 19}  # until speech is found, an erased voice can still be heard
 _TOKEN = "MICMESH_ARCHIVE_TOKEN"
 _PEAK, _MOST_GAIN = 0.7, 100
 
@@ -69,7 +69,7 @@ class ArchiveReader:
         try:
             with TemporaryFile() as complaints:
                 async with child(
-                    [sys.executable, "-m", __name__, job], self._secrets, _NICENESS, stderr=complaints
+                    [sys.executable, "-m", __name__, job], self._secrets, _NICENESS[kind], stderr=complaints
                 ) as it:
                     while it.stdout and (piece := await it.stdout.read(2**16)):
                         yield piece

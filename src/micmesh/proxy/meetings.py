@@ -89,6 +89,9 @@ class Meeting(Struct):
         """A stream that is new gets a new talker, unless it goes on from one of theirs under the same plan id."""
         for talker in self.talkers.values():
             if plan_id_of(stream) in map(plan_id_of, talker.streams):
+                if stream not in talker.streams and talker.erased_at:  # it may have begun before the order
+                    is_pending = any(it.is_voice and it.stream in talker.streams for it in self.erasures)
+                    self.erasures.append(Erasure(self.opened_at, talker.erased_at, stream, is_voice=is_pending))
                 talker.streams += [stream] * (stream not in talker.streams)
                 return talker
         return self.talkers.setdefault(max(self.talkers, default=0) + 1, Talker([stream]))

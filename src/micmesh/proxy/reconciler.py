@@ -23,7 +23,7 @@ Delete = Callable[[str, Sequence[Tombstone]], Awaitable[object]]  # raises Input
 
 _TELL_EVERY_S = 1.0
 _TELL_AGAIN_S = 0.25
-_SWEEP_EVERY_S = 5.0
+_SWEEP_EVERY_S = 1.0
 _CONFIRM_WITHIN_S = 0.7  # after that, the answer to a mute names the nodes that have not confirmed it
 _CONFIRM_EVERY_S = 0.04
 
@@ -98,10 +98,12 @@ class Reconciler:
         while first := next((it for it in meeting.erasures if it.is_voice), None):
             voice = [it for it in meeting.erasures if it.is_voice and it.stop == first.stop]
             streams = [str(it.stream) for it in voice]
-            moments = (await self._reader.speech(meeting.room, Span(first.start, first.stop), streams)).moments
+            speech = await self._reader.speech(meeting.room, Span(first.start, first.stop), streams)
+            moments = speech.moments
             meeting.erased = Moments([*meeting.erased, *moments]).spans
             meeting.erasures = [
                 *(Erasure(*moment) for moment in moments),
+                *(Erasure(first.start, first.stop, stream) for stream in speech.streams if stream not in streams),
                 *(replace(it, is_voice=False) if it in voice else it for it in meeting.erasures),
             ]
             await self._save(meeting)
