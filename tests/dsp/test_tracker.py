@@ -21,7 +21,7 @@ class TableTracker(Tracker):
         super().__init__(count(1).__next__, {})
         self.odds: dict[tuple[int, int], float] = {}  # by (place heard, place known)
 
-    def hear(self, *places: int, times: int = 1, evidence: float = 4) -> None:
+    def hear(self, *places: int, times: int = 1, evidence: float = 8) -> None:
         for _ in range(times):
             slot = self._slot + REFRESH_SLOTS
             self.update([detection(place, evidence, slot) for place in places], slot)
@@ -51,11 +51,12 @@ def with_talkers(*places: int) -> TableTracker:
     return tracker
 
 
-def test_doubtful_hearings_confirm_no_track() -> None:
+def test_a_track_takes_more_than_one_hearing_and_more_still_if_they_are_doubtful() -> None:
     tracker = TableTracker()
-    tracker.hear(2, times=2, evidence=1.5)
+    tracker.hear(1, evidence=4)
+    tracker.hear(2, times=5, evidence=1.5)
     assert not tracker.confirmed
-    tracker.hear(1)
+    tracker.hear(1, evidence=4)
     assert tracker.places == {1: 1}
 
 

@@ -33,7 +33,7 @@ class Thresholds(NamedTuple):
     detection: float = 0.0  # the log odds of speech below which a detection is dropped
     birth: float = 1.0  # and below which it starts no track
     assignment: float = 4.0  # the log odds at which a detection joins a track
-    confirmation: float = 3.5  # the evidence at which a track is worth filtering
+    confirmation: float = 7.0  # the evidence at which a track is worth filtering
     doubt: float = 0.1  # the chance from which a new track may be the one beside it
     patience: float = 6  # and for how many hearings that keeps it from being confirmed
     going_on: float = 0.5  # the chance at which it is joined to that one, if that is silent
