@@ -20,6 +20,7 @@ from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS
 _OPEN_SEGMENTS = 16  # how far back a change of talker is looked for
 _HEARINGS_KEPT = 32
 _LEAST_ENROLLED_S = 0.3
+_USUAL_OTHERS = 7  # the odds were chosen in rooms of up to eight people
 
 
 class Odds(NamedTuple):
@@ -34,6 +35,7 @@ class Odds(NamedTuple):
     leak: float = -3.0  # that a seat's sound is only that of another, who is speaking at the time
     unplaced: float = -2.0  # that a new track is a certain talker's who has no place
     least_kin: float = -8.0  # the tracker's odds for any other talker count as no lower than this
+    crowd: float = -6.0  # times the log of how crowded the room is: the more voices, the likelier that one is alike
     kin_weight: float = 1.4  # by which the tracker's log odds are multiplied
     return_trip: float = -3.0  # that a talker was here, and has been heard at their own place since
     at_once: float = -1.5  # for each hearing there while they were speaking here
@@ -113,6 +115,7 @@ def _returns(seat: Seat, others: Sequence[Talker], voices: Voiceprint, heard: Fl
     holder = seat.holder
     kin = np.array([odds.kin_weight * seat.kin.get(it, odds.unplaced) for it in others]).clip(min=odds.least_kin)
     hearings_since = np.sum(heard > holder.born_slot + WINDOW_SLOTS, axis=1)
+    kin += odds.crowd * math.log(max(len(others) / _USUAL_OTHERS, 1))
     log_odds = kin + odds.return_trip * np.minimum(hearings_since / 4, 4) + _ratio(voices, holder.voiceprint, odds)
     return np.where([it.born_slot < holder.born_slot for it in others], log_odds, -np.inf)
 
