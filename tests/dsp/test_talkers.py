@@ -81,8 +81,6 @@ def test_a_stream_follows_a_likely_talker_before_any_voice_is_heard_and_doubts_i
 def test_a_voice_finds_its_stream_against_the_trackers_odds_and_the_old_place_is_forgotten(room: Room) -> None:
     room.kin = {(3, 1): -3}
     room.talk({3: ANN})
-    assert room.talkers.streams == {3: FIRST, 2: SECOND, 1: None}
-    room.talk({3: ANN})
     assert (room.talkers.streams, list(room.talkers.links)) == ({3: FIRST, 2: SECOND}, [])
 
 

@@ -37,14 +37,13 @@ class Thresholds(NamedTuple):
     """The chances at which something is done."""
 
     doubt: float = 0.3  # a stream is opened while another place sounds
-    follow: float = 0.7  # it goes to that place
+    follow: float = 0.5  # it goes to that place
     stay: float = 0.3  # and stays there
     settle: float = 0.99  # a seat is another known talker's for good
     stranger: float = 0.9  # or a stranger's
     settle_s: float = 1.4  # of their speech, at least
     long_s: float = 4.2  # after this much, a candidate waits no longer
     lasting: float = 0.8  # and this chance settles a seat
-    trial_s: float = 10.0  # of speech at a new place, before a talker's old one is forgotten
     newcomer: float = 0.95  # a candidate gets a stream
     wait_s: float = 2.0  # from the start of its turn. Later, backfill would not reach its first words.
     late_newcomer: float = 0.8  # so from then on this is enough
@@ -157,8 +156,6 @@ class Talkers:
             if is_candidate and (is_long or self._is_newcomer(seat, chance)):
                 self._enrol(seat.holder)
             return
-        if is_candidate and likeliest and likeliest.is_live and seconds < limits.trial_s:
-            return  # their stream is here already, and can still go back
         is_sure = chance > (limits.settle if likeliest else limits.stranger) and seconds >= limits.settle_s
         has_lasted = is_long and chance > limits.lasting and (segments or is_candidate)
         is_unserved = is_long and is_candidate and likeliest and not likeliest.is_live
