@@ -354,7 +354,7 @@ def test_plans_after_unsaved_frames_are_all_sent_only_if_history_shows_when_the_
         room.restart()
         room.store()
         async with connected(room, {"from": f"1:{resumes}"}) as received:
-            await live(room, 8)
+            await live(room, 40)  # the second plan waits with the handover
         assert [event.epoch for event in received if isinstance(event, Groups)] == epochs
 
     asyncio.run(story())
@@ -381,6 +381,29 @@ def test_a_client_that_names_only_frames_gets_the_saves_that_were_recovered_behi
         async with connected(room, {"from": "1:400,1-3:200"}) as received:
             await live(room, 8)
         assert set(saves(received, "1")) >= set(range(200, 400))
+
+    asyncio.run(story())
+
+
+def test_two_plans_never_go_out_together_while_the_frames_between_them_wait_for_a_handover() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.advance(5)
+        room.archive_is_up = True
+        room.restart()
+        async with connected(room, {"from": "1:40"}) as before:
+            await live(room, 8)
+            room.regroup()
+            await live(room, 8)
+        assert not seqs(before, "1-2")
+        async with connected(room, {"from": "1:40"}) as after:
+            await live(room, 40)
+        epochs = [event.epoch for event in before + after if isinstance(event, Groups)]
+        assert epochs == sorted(epochs) and set(epochs) == {2, 3}
 
     asyncio.run(story())
 
@@ -672,6 +695,6 @@ async def restless(seed: int, says_all: bool) -> None:
 
 
 @pytest.mark.parametrize("says_all", [False, True])
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", [0, 1, 2, 144])
 def test_nothing_is_missed_or_repeated_across_takeovers_without_the_archive(seed: int, says_all: bool) -> None:
     asyncio.run(restless(seed, says_all))

@@ -107,15 +107,17 @@ class Cursor:
         self.left_at = self._heard_until = recent.predecessors_reach if is_unsaved else -math.inf
         return [Span(self.left_at - _BACKFILL_S, math.inf)]
 
-    def unsaved(self, saved: Mapping[str, Extent]) -> dict[tuple[str, int], Span]:
-        """Of each stream, the first frame whose `saved` the client may lack, with the span from there on.
+    def assume_saved(self, saved: Mapping[str, Extent]) -> None:
+        """For a client that does not say which `saved` it has: how far it must have had those of each stream."""
+        for stream, asked in self._asked.items():
+            self._first_saved[stream] = first = min(saved[stream].frames, asked) if stream in saved else 0
+            self._next_saved[stream] = max(self._next_saved.get(stream, 0), first)
 
-        `saved` is how far streams had been saved when the client left. It matters only if the client does not say.
-        """
-        firsts = self._first_saved if self.names_saves else {stream: it.frames for stream, it in saved.items()}
+    def unsaved(self) -> dict[tuple[str, int], Span]:
+        """Of each stream, the first frame whose `saved` the client may lack, with the span from there on."""
         unsaved = {}
         for stream, asked in self._asked.items():
-            first = firsts.get(stream, asked if self.names_saves else 0)
+            first = self._first_saved.get(stream, asked)
             if (extent := self._streams.get(stream)) and first < min(asked, extent.frames):
                 unsaved[stream, first] = _rest_of(extent, first)
         return unsaved

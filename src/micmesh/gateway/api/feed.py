@@ -125,7 +125,7 @@ class Feed:
         spans = cursor.look_back(recent)
         since, self._left_at = min(span.start for span in spans), spans[0].start
         since = min(since, recent.plans_after(cursor.epoch)) if cursor.names_epoch else since
-        unsaved = cursor.unsaved({}) if cursor.names_saves else {}
+        unsaved = cursor.unsaved()
         # One that left before this gateway had reached the archive may have been live without its start.
         is_placed = cursor.named <= recent.own_streams or since > recent.knows_the_past_since + _OVERLAP_S
         self._has_start = is_placed and since >= recent.begins_at and all(starmap(recent.holds_saved, unsaved))
@@ -139,8 +139,9 @@ class Feed:
         if self._spans is None:
             spans = cursor.look_back(recent)
             self._left_at = spans[0].start
-            saved = {} if cursor.names_saves else await self._surely_told()
-            self._spans = _joined([*spans, *cursor.unsaved(saved).values(), *await self._missed_plans()])
+            if not cursor.names_saves:
+                cursor.assume_saved(await self._surely_told())
+            self._spans = _joined([*spans, *cursor.unsaved().values(), *await self._missed_plans()])
             cursor.rewind()
             cursor.begin()
         while self._spans:
