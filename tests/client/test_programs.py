@@ -78,7 +78,9 @@ def test_one_stream_comes_as_plain_pcm_over_a_websocket() -> None:
     async def story() -> None:
         room = talking_room()
         async with venue(room) as access, aiohttp.ClientSession(access.url) as session:
-            assert "the live ones are 1, 2" in (await (await session.get("/v1/rooms/aspen/streams/9/pcm")).text())
+            for stream in ("9", "537395207-hk2x0a1bc2-1"):
+                refusal = await session.get(f"/v1/rooms/aspen/streams/{stream}/pcm")
+                assert "the live ones are 1, 2" in await refusal.text()
             socket = await session.ws_connect("/v1/rooms/aspen/streams/2/pcm")
             await finish(room)
             assert b"".join([message.data async for message in socket]) == whole("2", 70)[2048:]

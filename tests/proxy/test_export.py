@@ -6,6 +6,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from io import BytesIO
 from pathlib import Path
 from typing import Any
 from zipfile import ZipFile
@@ -16,11 +17,16 @@ import pytest
 from micmesh.archive.servers import ServerAddress, server_command
 from micmesh.archive.spans import Span, Verdict, verify
 from micmesh.archive.stores import Servers
+from micmesh.client import Client
 from micmesh.commands.cli import main
+from micmesh.common import InputError
 from micmesh.events import Frame
+from micmesh.proxy import tokens
+from micmesh.proxy.exporting import Exporter
 from micmesh.proxy.meetings import Meeting, Talker
 from tests.archive.test_archivist import store
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
+from tests.proxy.test_access import SECRET, token
 
 
 def two_meetings(state: Path) -> ScriptedRoom:
@@ -138,3 +144,26 @@ def test_erasing_a_talker_takes_their_moments_from_every_stream_and_says_so_firs
     gaps = {gap.stream: (gap.first, gap.last, gap.why) for gap in verdict.gaps}
     assert gaps["701"] == (0, 175, "deleted") and not verdict.damaged
     assert 28 <= gaps["702"][0] < 40 and 60 <= gaps["702"][1] < 72
+
+
+@pytest.mark.parametrize(("order", "refusal"), [("revoke", "revoked"), ("erase", "erased"), ("delete", "erased")])
+def test_an_export_is_withheld_if_its_token_or_its_sound_goes_while_it_is_made(
+    order: str, refusal: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    archivist, meeting = token("archive"), ("rooms", "aspen", "meetings", "b0a2d")
+    target = {"revoke": ("tokens", str(tokens.id_in(archivist))), "erase": (*meeting, "talkers", "1")}
+
+    async def story(settings: dict[str, Any]) -> None:
+        async with venue(ScriptedRoom(), SECRET, **settings) as access:
+
+            async def make(*_: object) -> Path:
+                (packed := tmp_path / "made.zip").write_bytes(b"what Ada said")
+                await Client(access.url, SECRET).request("DELETE", *target.get(order, meeting))
+                return packed
+
+            monkeypatch.setattr(Exporter, "_make", make)
+            with pytest.raises(InputError, match=refusal):
+                await Client(access.url, archivist).download(BytesIO(), *meeting, "export")
+
+    with archived_meeting(tmp_path) as settings:
+        asyncio.run(story(settings))

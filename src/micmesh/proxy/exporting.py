@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 from asyncio.subprocess import PIPE
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from zipfile import ZipFile
 
@@ -30,23 +30,29 @@ class Exporter:
         self._options = ["--transcript", *(["--recogniser", recogniser] if recogniser else [])]
         self._turn = asyncio.Lock()
 
-    async def send(self, request: web.Request, meeting: Meeting, meeting_file: Path) -> web.StreamResponse:
+    async def send(
+        self, request: web.Request, meeting: Meeting, meeting_file: Path, require_allowed: Callable[[], None]
+    ) -> web.StreamResponse:
+        """Making and sending can take many minutes, so nothing more goes once `require_allowed` raises RefusalError."""
         if (gate := _GATES.get(request.query.get("gate", "on"))) is None:
             raise RefusalError(400, "gate must be on or off")
         async with self._turn:
             self._scratch.mkdir(mode=0o700, exist_ok=True)
             try:
                 packed = await self._make(meeting, meeting_file, gate)
+                require_allowed()
                 response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{packed.name}"'})
                 response.content_type, response.content_length = "application/zip", packed.stat().st_size
                 response.force_close()
                 with packed.open("rb") as file:
                     await response.prepare(request)
-                    while chunk := await asyncio.to_thread(file.read, _CHUNK_BYTES):
-                        await asyncio.wait_for(response.write(chunk), _STUCK_S)
-            except TimeoutError:
-                assert request.transport is not None
-                request.transport.abort()
+                    try:
+                        while chunk := await asyncio.to_thread(file.read, _CHUNK_BYTES):
+                            require_allowed()
+                            await asyncio.wait_for(response.write(chunk), _STUCK_S)
+                    except (TimeoutError, RefusalError):
+                        assert request.transport is not None
+                        request.transport.abort()
             finally:
                 shutil.rmtree(self._scratch, ignore_errors=True)
         return response

@@ -12,7 +12,7 @@ from micmesh.proxy.tokens import Grant
 from micmesh.web.access import HISTORY_FROM, RefusalError
 from micmesh.web.server import HUNG_UP, limit_buffers
 
-_FOR_A_GATEWAY = re.compile(r"/v1/rooms/[^/]+/(?:(?P<plain>live|status)|(?P<source>stream|node)s/\w+/pcm)")
+_FOR_A_GATEWAY = re.compile(r"/v1/rooms/[^/]+/(?:(?P<plain>live|status)|(?P<source>stream|node)s/[\w-]+/pcm)")
 _PASSED_ON = re.compile(r"connection|upgrade|sec-websocket-[a-z]+", re.IGNORECASE)
 _HOLD_S = 3.0  # a client that comes while its gateway restarts is held, and served as soon as the gateway is up
 _CONNECT_WITHIN_S = 0.5

@@ -171,8 +171,15 @@ class _Endpoints:
 
     async def _export(self, request: web.Request) -> web.StreamResponse:
         meeting = self._meeting_api.find(request)
+        erased = meeting.erased_streams
+
+        def require_allowed() -> None:
+            self._admission.require_current(request[ATTEMPT].grant)
+            if meeting.deleted or meeting.erased_streams != erased:
+                raise RefusalError(409, "some of the meeting was erased while it was being exported; ask again")
+
         await self._meeting_api.settle(meeting)
-        return await self._exporter.send(request, meeting, self._meetings.path_of(meeting))
+        return await self._exporter.send(request, meeting, self._meetings.path_of(meeting), require_allowed)
 
     async def _lab(self, request: web.Request) -> web.StreamResponse:
         if self._venue.lab_url is None:
