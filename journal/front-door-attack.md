@@ -1,0 +1,51 @@
+*Current.*
+
+# The front door, attacked by someone who did not write it
+
+The target was `micmesh host` at 877c6a4, on a loopback of its own, with five piped sound cards (`tests/field/piped_cards`)
+and two simulated talkers. Each attack was made once, with throwaway scripts, on a busy machine. `M` is a meeting's address,
+as in [api.md](../docs/api.md#meetings).
+
+## Still open
+
+1. **Erasing is slow, and holds up the room's other orders.** `DELETE M/talkers/1` took 3 s for a meeting of 25 s, 16 s for
+   110 s, and 30 s for about 140 s. In the first two the talker's streams had left history within 4 s, so the rest is the
+   sweep of the disks. But `Reconciler.erase` holds the room's lock throughout. By the code, a second erasure, a clip, a
+   transcript and an export all wait for it. No long meeting was tried.
+2. **The links that `micmesh host` prints are not under People.** Each start makes another owner's token, good for 90 days,
+   and `GET /v1/tokens` lists none of them. Only `micmesh token revoke` ends one, and that needs the link or its id.
+3. **A revoked owner's links live on.** With an owner's token for 15 minutes, `POST /v1/tokens` made one for 366 days, which
+   still worked after the first was revoked. It is listed, but not who made it. access.md now says this, and 2.
+4. **Any link signs a browser out.** Opening `/#token=junk` replaces the stored token unchecked, and any web site can send a
+   browser there. The page should try the new token before it drops the old.
+5. Titles keep U+202E, which reverses the text after it, and a token's `who` keeps control characters.
+
+## Found and mended
+
+| What | How to see it | The test that failed |
+|---|---|---|
+| Plain PCM could not be had for any real stream. The router's pattern allowed no hyphen, and every id has one; the tests' ids had none. | `GET /v1/rooms/main/streams/4296681269-ikpyf455v2/pcm` gave 404. | `test_one_stream_comes_as_plain_pcm_over_a_websocket` |
+| An export outlived its token and an erasure. | Ask for `M/export`. After 3 s revoke its token and erase a talker. Five seconds later the ZIP file came, with that talker's sound, name and words. | `test_an_export_is_withheld_if_its_token_or_its_sound_goes_while_it_is_made` |
+| api.md had the marks of a merge conflict. | | |
+
+## What held
+
+- **Roles.** 39 requests by 9 kinds of caller gave the table in access.md. An owner of one room can make no token.
+  The attendees' port served none of them but captions, and the gateway's own port refused an owner's token for all.
+- **Tokens.** Seven forgeries got 401, and the eleventh guess 429. Revoking ended a live feed, captions and Ogg within 0.2 s.
+  A new `audio` token got no frame from before it was issued. The owner's was in no log, and the access log is 0600.
+- **Codes.** A new code ended a reader in 0.5 s, with 4401. The old code, and a closed meeting's, got 401.
+- **Nonsense.** 31 odd targets on both ports, 7 bad framings and 12 odd bodies gave no 500 and no logged failure.
+- **Floods.** With 1,100 readers, a flood of pings, a flood of requests and 900 bare connections at once, a frame took
+  1.3 ms from the gateway to a client (median; 7.5 ms at the 99th percentile), against 1.1 and 5.4 ms without.
+  All five nodes confirmed a mute in 0.05 s, and no frame of the mute came, live or from history.
+- **The lobby.** The deeply nested datagram raised `enrolment_attacked`, and a later revocation's roster still reached every
+  node. A node with a false key was not listed.
+- **Erasure.** History had no frame of the talker or of their moments, both talkers' clips of such a moment were silent, and
+  a new attendee got none of the earlier lines. Live frames were not delayed meanwhile.
+- **Markup** in a title and a name ran on none of six pages in Chromium. The export escapes it in WebVTT and in file names.
+
+## Not tried
+
+TLS, WHEP, several rooms, a limit of 1,024 files, crowding out a roster's parts, listening with a revoked node's key, a rogue
+gateway, a mute with a node cut off, the talker numbers of `micmesh captions`, and what remains of an erased voice in real rooms.
