@@ -80,3 +80,36 @@ Replays of the clear signals of up to 21 rooms of the whole mesh, at 78b3a4b, wi
 
 Four beams take about 1.4 times the processor time, since they share one batch. The least score does not catch babble:
 the recogniser reads that as a loop, and is sure of it.
+
+## What it comes to
+`python -m benchmarks.clear` at db480c9, before the filter was trained again: real-day rooms on virtual time, with the reporting
+voices, each run once with a client of the clear signal and once without. Of 44 rooms from seeds 3000 to 3046, two receptions
+and one board were stopped unfinished. Figures are medians, and word errors are in percent.
+
+| | keynote | panel | board | workshop | reception |
+|---|--:|--:|--:|--:|--:|
+| Rooms | 10 | 10 | 7 | 8 | 6 |
+| The best microphone | 32 | 47 | 38 | 37 | 70 |
+| The stream | 39 | 42 | 29 | 23 | 35 |
+| The clear signal | 30 | 35 | 22 | 19 | 34 |
+| Captions | 26 | 30 | 21 | 17 | 30 |
+| **Captions over the best microphone** | **0.71** | **0.74** | **0.78** | **0.52** | **0.41** |
+| The aim | 0.7 | 0.7 | 0.65 | 0.55 | 0.35 |
+| The same without the clear signal | 0.95 | 0.86 | 0.71 | 0.59 | 0.43 |
+| The same if the best microphone gets the captions' search too | 0.81 | 0.84 | 0.80 | 0.50 | 0.44 |
+| Stand-ins, in percent | 5 | 7 | 7 | 10 | 84 |
+| Its airtime, kbps | 56 | 64 | 68 | 135 | 46 |
+| Its cores | 0.16 | 0.19 | 0.19 | 0.36 | 0.16 |
+
+- With it, `gain_db` changes by +0.3 ± 0.3, `late_share` by 0.000 ± 0.0004, and captions by -4.3 ± 1.3 points.
+- `kbps_peak` rises by 89 ± 24. It passed 3,800 in four rooms with it, and in three without.
+- Its own busiest second passed 300 kbps in one reception, at 326.
+- `clear_late_share` is 0.003 on average. It passed 0.01 in three rooms, where the stream's `late_share` did too.
+- Two workshops took 0.45 and 0.60 of a core, on machines whose every core was busy. Echoes were then removed for up to four
+  talkers at once. That gained nothing in workshops, so the limit is now 2.5. The cost has not been measured again.
+
+**As real processes it is shed far more often.** In `lively` on 8 cores, about 80% of frames were stand-ins, and in `meeting` 19%
+(one run each). One trace of `lively` showed three causes. Heads skipped it whenever their next block was already waiting,
+which is a third of the time. A brief want of air held it off for 5 s. Those two are mended in 6d09019, after the table above.
+The third is that the room sat at congestion level 1 for long spells, with the clear signal off. That is not understood, and the share
+of stand-ins did not fall.

@@ -64,7 +64,7 @@ def test_heads_are_asked_only_while_a_client_watches_and_talkers_share_300_kbps(
     for talkers in (1, 3, 8):
         assert (wish := watched().talk(talkers))
         assert 0 < talkers * (wish.frame_bytes + 90) * 8 / SLOT_S <= 300_000
-        assert wish.dereverberate == (talkers < 8)
+        assert wish.dereverberate == (talkers == 1)
 
 
 @pytest.mark.parametrize(("congestion_level", "live_kbps"), [(1, 2000), (0, 3300)])
