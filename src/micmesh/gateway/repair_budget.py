@@ -30,6 +30,11 @@ class RepairBudget:
         """When the next repair may go."""
         return self._free_at_s - _BURST_BYTES / self._bytes_per_s
 
+    @property
+    def is_jammed(self) -> bool:
+        """The queue has outlasted every cut, so it is the channel that is narrow, and not a burst of repairs."""
+        return self.rtt.is_congested and self._bearable_kbps <= _CONGESTED_KBPS
+
     def spend(self, size: int, now_s: float) -> None:
         """Counts a repair and its answers. A negative size gives back what was set aside and not needed."""
         self._spent_bytes += size

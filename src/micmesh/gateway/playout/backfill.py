@@ -52,7 +52,7 @@ class Backfill:
     def best_to_be_had(self, slot: int, preferred: Sequence[int], now_s: float) -> int | None:
         """The best node heard for a slot that is late anyway, or None while a better one is worth waiting for."""
         heard = self._received.slots[slot]
-        if self._budget.rtt.is_congested and heard.signals:  # a request for a better one would only add to the queue
+        if self._budget.is_jammed and heard.signals:  # a request for a better one would only add to the queue
             return self.best_heard(slot, preferred)
         channel = self._received.channel  # a node's silence says nothing while the gateway is deaf, or just after
         settling = not channel.has_heard(now_s - _SETTLE_S) or channel.hearing_for_s(now_s) < _SPARE_ANSWERS_S
