@@ -29,10 +29,9 @@ current, or names the page that replaced it.
 | File | What was decided |
 |---|---|
 | [failover.md](failover.md) | Coordinators are not voted for, and a neighbouring head stands in for a dead one. |
-| [gateway-failover.md](gateway-failover.md) | A frame is published only once two keepers have echoed its choice, at a cost of 12 ms; a slate tells a successor what never was. |
+| [one-author.md](one-author.md) | A stream's id is made from its gateway's term, so a successor needs no claim or vote, and opens linked streams at an announced frontier. |
+| [publishing.md](publishing.md) | A frame is published as soon as it is chosen, and saved behind. What is still late is the gateway's own deafness. |
 | [lateness.md](lateness.md) | The gateway asks again only once the queue has drained, and jams and outages end sooner. |
-| [protection.md](protection.md) | The keepers acknowledge a fallback ahead of need, and repairs go only to speech. The gateway's own deafness sets the floor. |
-| [saving.md](saving.md) | Four keepers overhear and sync every frame, ahead of an archive on JetStream. |
 | [segments.md](segments.md) | The archive is a union of immutable segments, filed by the time of capture, so it needs no agreement and no index of its own. |
 | [explorer.md](explorer.md) | Faults that last, a liveness check, and every run of them. |
 | [security.md](security.md) | Every datagram is sealed and bound to room time, which a station takes only from a fresh challenge. |
@@ -87,3 +86,6 @@ These designs are gone. Their pages still say what was tried, and why.
 | [guard-price.md](replaced/guard-price.md) | The guard is told where the removed sound came from; beyond that, only more rooms made it cheaper. |
 | [heads.md](replaced/heads.md) | A head's algebra stays in registers, and between turns a lookout lets it sleep. |
 | [archive.md](replaced/archive.md) | The archive's servers are independent replicas, since Raft let a stale majority throw saved audio away; tombstones and a scrub. |
+| [gateway-failover.md](replaced/gateway-failover.md) | A frame is published only once two keepers have echoed its choice, at a cost of 12 ms; a slate tells a successor what never was. |
+| [protection.md](replaced/protection.md) | The keepers acknowledge a fallback ahead of need, and repairs go only to speech. The gateway's own deafness sets the floor. |
+| [saving.md](replaced/saving.md) | Four keepers overhear and sync every frame, ahead of an archive on JetStream. |

@@ -59,7 +59,7 @@ missed, and sending an old `groups` again would make an epoch go down.
   if a server was frozen. Sending frames ahead of the missed notices was the first cure, and a bad one: it waited for the
   timeout first, and a client that left again was taken to have had those notices. Now a gateway reads the last 48
   batches as part of taking its term, when the archive has just answered, and there is no second path. It does not
-  [wait long for them](gateway-failover.md#why-a-gateway-does-not-start-without-the-archive).
+  [wait long for them](replaced/gateway-failover.md#why-a-gateway-does-not-start-without-the-archive).
 - `from=` can place a client between two plans only if a frame lies between them. The gateway saw to that unless frames
   had stopped for a second, which they do when it cannot be heard. It now does so while any stream is open.
 

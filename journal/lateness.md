@@ -1,4 +1,4 @@
-*Current.*
+*Current, but for the wait for echoes, which [publishing.md](publishing.md) has removed.*
 
 # Late frames: why, and which of them need not be
 

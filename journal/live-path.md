@@ -1,4 +1,4 @@
-*Current. Commit f312ac6 has its scripts in `benchmarks/`.*
+*Current, but for takeover and recovery, which [one-author.md](one-author.md) has replaced. Commit f312ac6 has its scripts in `benchmarks/`.*
 
 # Live audio from nodes and one gateway alone
 
@@ -10,7 +10,7 @@ living microphone, and nodes that rebooted on a thin radio ended up 14 ms apart.
 [docs/protocol-live.md](../docs/protocol-live.md) describes the result; this page has the choices.
 
 ## Choices
-**`late` at the socket, and no watermark.** [gateway-failover.md](gateway-failover.md) shows that no successor can know
+**`late` at the socket, and no watermark.** [gateway-failover.md](replaced/gateway-failover.md) shows that no successor can know
 whether a replicated frame was published. The watermark in shared memory hid that on one machine only. A mark outside the
 digest needs no such knowledge, so the watermark has gone.
 

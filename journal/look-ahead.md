@@ -23,7 +23,7 @@ frame, which counts as silence, has sixty times the error of a good one. On a bu
 | | Slack won | Cost |
 |---|---|---|
 | Pace the air better, and overlap the repair with the echo | 10 to 15 ms | Done as well: [air.md](air.md). It does nothing for a head that is short of processor time. |
-| Publish without waiting for the echo | 12 ms | Built and measured. It breaks "what a client got is what is saved": [saving.md](saving.md). |
+| Publish without waiting for the echo | 12 ms | Built and measured. It breaks "what a client got is what is saved": [saving.md](replaced/saving.md). |
 | A 64 ms window | 64 ms | 3.4 dB in the prototype. Not built. |
 | Send half blocks | about 10 ms | Twice the datagrams and wake-ups. Not built. |
 | **The same 128 ms window, falling in 32 ms and not 64** | 32 ms | Frames no longer line up with signals. |

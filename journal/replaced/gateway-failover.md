@@ -1,4 +1,4 @@
-*Current.*
+*Replaced by [one-author.md](../one-author.md). Commit f312ac6 has this design.*
 
 # When the gateway dies: wait for two echoes, or not?
 
@@ -105,7 +105,7 @@ it now reads the clock again just before publishing.
 Real processes, 16 nodes, 3 talkers, 200 s, with an archive server paused and another killed on the way. Of the stops that
 struck while frames were live, **0 of 34 kills and 2 of 33 pauses** left a late unmarked frame, one each. Those two fell
 between publishing and the write to the socket, which is the same two generals again, over a fraction of a millisecond.
-If the gateway's machine dies, the window is still the 12 ms of the echo, or up to about 75 ms for a fragile frame ([seams.md](seams.md)).
+If the gateway's machine dies, the window is still the 12 ms of the echo, or up to about 75 ms for a fragile frame ([seams.md](../seams.md)).
 
 ## Why a gateway does not start without the archive
 It would spare the live streams 4 to 9 s when a gateway restarts during an election. The keepers do fence terms, but

@@ -1,4 +1,4 @@
-*Current.*
+*Replaced by [publishing.md](../publishing.md). Commit f312ac6 has this design.*
 
 # Protection ahead of loss
 

@@ -1,4 +1,4 @@
-*Current.*
+*Replaced by [one-author.md](../one-author.md). Commit f312ac6 has this design.*
 
 # Saving: keepers, and the archive behind them
 
@@ -38,7 +38,7 @@ gateway's spells of loss, which take all four keepers' answers together, would c
 ## The archive
 One JetStream stream a room, three replicas, `sync_interval: always`. A batch holds the same events that clients get,
 with PCM, so reading it needs no codec. Each also holds a checkpoint, so a new gateway needs one message (for its
-clients it reads [some more](front-door.md#resuming)). The only
+clients it reads [some more](../front-door.md#resuming)). The only
 operation is "append if the log still ends here, and tell me how it ends now". That one call is the fence between
 gateways, the retry after a lost answer, and the way a log that has shrunk is noticed.
 

@@ -1,0 +1,81 @@
+*Current.*
+
+# One author for each stream
+
+## The problem
+Until f312ac6 a new gateway went on under its predecessor's stream ids. So it had to find out what had been published
+before it could choose anything: it claimed a term in the archive, had the keepers vote on each open frame, and adopted the
+winners. When a gateway and its keepers were lost together, nobody could know, and one frame got two contents. And since a
+stream is saved in order, a backlog held up every new frame: with two keepers dead and four restarts, for 103 s.
+
+## The choice
+A stream's id is made from its gateway's term. Nobody else can publish it, so copies of a frame can never disagree, and one
+copy from anywhere, at any time, is enough. A successor opens new streams and links them.
+[docs/protocol-live.md](../docs/protocol-live.md#takeover-gatewayfailover) and
+[docs/protocol-saving.md](../docs/protocol-saving.md) describe the result.
+
+That leaves one question: where does the successor begin, so that there is no gap and at most 1 s is repeated?
+
+| Option | Why, or why not |
+|---|---|
+| After the last frame in the archive | The archive may be minutes behind, or away. |
+| After the last frame that a keeper has | A gateway that no keeper hears goes on publishing, so the repeat has no bound. |
+| **At a frontier that the leader announces, and may pass by only 15 frames** | Every node remembers it. The price: a gateway that no two nodes hear stops within 1 s. |
+
+Claims, votes, adoption, the backlog, reserves and speculation have gone. The price is that ids change at each takeover,
+which `stitching.py` hides from listeners, and that a live frame whose every copy is destroyed is gone. Its sound is then
+fetched again into a linked stream.
+
+## Figures
+With two keepers dead and four restarts, the slowest `saved` takes 1.8 s (stubbed sound, seeds 301 to 306). The fault
+scenarios ran once each on virtual time, with LibriSpeech, at b379a57 or with the mends that followed it. No promise of
+labels, saving or order was broken, but in gateway-gone, as it should be. [audit-0.4.md](audit-0.4.md) has the explorer and the audits.
+
+| Scenario | `recovery_s` | Live frames never saved | Unlinked changes of stream |
+|---|--:|--:|--:|
+| blackout | 8.1 | 0 | 1 |
+| blackout-one-dead | 0 | 0 | 3 |
+| gateway-away-one-dead | 12.4 | 0 | 0 |
+| stall-and-restart | 0.6 | 0 | 0 |
+| gateway-gone, with a standby | 1.3 | 0 | 0 |
+| stale-quorum; archive-rolled-back | 1.5; 2.2 | 0 | 0 |
+| stale-quorum-wiped | 2.4 | 1 | 3 |
+| power-cuts | 1.8 | 2 | 14 |
+| storm; thin-radio | 2.9; 6.1 | 0 | 0 |
+| fallbacks | 2.5 | 0 | 0 |
+
+`fallback_loss_db` is 0.92 in fallbacks, and 0.93, 0.70, 2.00 and 0.57 with seeds 301 to 304. At 650de53 the two
+blackouts took 14.6 and 14.5 s, close to their limit of 15, with no unlinked change. Since then a stream that waits for the
+dead node ends, so that wait no longer counts as recovery, and the checker gives its short rest to another talker.
+
+Failover, replication, playout and the keeper went from 3,167 lines to about 3,000: far less than the prototype promised,
+which had no lease, deletion or bound on what a takeover repeats.
+
+## Wrong guesses
+- *A successor can tell from the time of the last announcement which streams have ended.* It missed streams whose `end`
+  had not reached the archive. An `end` is now a record like a frame, which keepers sync and offer.
+- *Replication can gather frames for 20 ms.* Those were the frames lost at every kill: 14 in one run of `storm`. They now go
+  at once, and only the acknowledgements are rationed.
+- *A lease renewed four times a second costs nothing.* It held catching up to 465 frames a second, against 600 before. A
+  full window is now announced at once, and the keepers sync for it at once.
+- *What the archive holds needs no saving.* A gateway can store a frame and die before it says `saved`. Its successor now
+  saves again whatever is offered past the announced point.
+- *The archive's summary says which streams are open.* Not while a server that alone has a link or an `end` is away. The
+  successor then took a stream over twice, or repeated 28 s. It now waits up to 25 s for that server, and leaves alone any
+  stream whose plan id has gone on under a later term.
+- *One reply a second tells a candidate of a mute.* That was enough while a takeover took seconds. A candidate that lost
+  the one reply led after 0.2 s, and published `lost` frames through the mute.
+- *Behind a queue, any microphone that has been heard will do.* A successor's own catching up makes a queue, so six streams
+  shared one talker's microphone for 4 s, and `fallback_loss_db` was 4.6. The rule now holds only once the queue has
+  outlasted every cut in repairs.
+- *A standby that hears nodes and no leader should take over.* Without room time it cannot read the leader, so one that
+  restarted inside a partition deposed a healthy leader when that healed.
+
+## Known limits
+- A dead node looks like one that is cut off. If no other node recorded a moment, the gateway waits 120 s before it calls
+  that moment `lost`. The stream ends after 10 s, and the rest follows as a linked one. That meets the explorer's limit on
+  catching up only because nobody sees the wait, and the rest is forgotten if the gateway dies meanwhile.
+- When every node reboots at once, the tracks are new, and only their voices can link them to the old ones.
+- A successor that cannot fetch its first frame publishes it as `lost`, though a client may have had that moment live.
+- Brief schedules 301247 and 3481 give degraded frames that do not match their node's recording, after nodes rebooted on a
+  thin radio. The cause has not been traced.
