@@ -1,6 +1,6 @@
 """Tries settings of the peers on rooms of the real day, so that each is compared at its best.
 
-    python -m benchmarks.peer_settings --speech DIR --noises DIR 'gss mu=1' 'gss window=4096 mics=16' 'auxiva mics=8'
+    python -m benchmarks.peer_settings --speech DIR --noises DIR 'gss mu=1' 'gss window=4096 mics=16' 'auxiva rounds=20'
 
 Prints each setting's gain and word errors in each room, their means, and the cores that it takes.
 """

@@ -20,7 +20,7 @@ from micmesh.offline.stages import Heard, Stages
 Advance: TypeAlias = Callable[[float], object]  # is given shares of the work as they are done
 
 _REHEARSAL = 90 * RATE_HZ
-_BACKFILL = 3 * RATE_HZ // 2  # of a talker whom the rehearsal did not meet: what they said before they were found
+_BACKFILL = 2 * RATE_HZ  # of a talker whom the rehearsal did not meet: what they said before they were found
 _SLOTS_A_READ = 64
 
 

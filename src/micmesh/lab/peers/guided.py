@@ -33,10 +33,10 @@ def guided(
     block_s: float = 15,
     context_s: float = 15,
     rounds: int = 6,
-    mu: float | None = 0.3,
+    mu: float = 0.3,
     reach_s: float = 8,
 ) -> Separated:
-    """`mu` weighs noise against distortion in a Wiener filter, and None is Souden's MVDR beamformer."""
+    """A turn's beamformer is a Wiener filter from `reach_s` either side, and `mu` weighs noise against distortion."""
     nodes, stft, length = given.best_nodes(max(mics, given.talkers)), Stft(window, overlaps=4), given.mics.shape[1]
     band, middles = np.flatnonzero((stft.hz > 50) & (stft.hz < 7500)), stft.middles(length)
     spectra = stft.analyse(given.mics[nodes]).swapaxes(0, 1)
@@ -61,7 +61,7 @@ def guided(
             wider = slice(max(frames.start - reach, 0), frames.stop + reach)
             weights = _beamformer(heard[..., wider], masks[:, talker, wider], talker, mu)
             voices[talker, bins, frames] = (weights.conj().mT @ heard[..., frames])[:, 0]
-    return Separated(stft.synthesise(voices, length), nodes[: given.talkers], len(nodes), math.inf, unsorted=mu is None)
+    return Separated(stft.synthesise(voices, length), nodes[: given.talkers], len(nodes), math.inf)
 
 
 def _masks(spectra: Complexes, speaking: NDArray[np.bool_], block: int, context: int, rounds: int) -> Samples:
@@ -96,14 +96,10 @@ def fit_mixture(spectra: Complexes, speaking: NDArray[np.bool_], rounds: int) ->
     return posteriors
 
 
-def _beamformer(spectra: Complexes, mask: Samples, reference: int, mu: float | None) -> Complexes:
+def _beamformer(spectra: Complexes, mask: Samples, reference: int, mu: float) -> Complexes:
     """(bin, microphone, 1): the weights that give the voice that the mask marks, as one microphone hears it."""
     speech, noise = (np.asarray((spectra * share[:, None]) @ spectra.conj().mT, complex) for share in (mask, 1 - mask))
-    if mu is None:
-        ratio = np.linalg.solve(_loaded(noise + _LOADING * speech), speech)
-        weights = ratio[..., [reference]] / (np.trace(ratio, axis1=1, axis2=2)[:, None, None] + 1e-10)
-    else:
-        weights = np.linalg.solve(_loaded(speech + mu * noise), speech[..., [reference]])
+    weights = np.linalg.solve(_loaded(speech + mu * noise), speech[..., [reference]])
     return np.asarray(weights, np.complex64)
 
 
