@@ -48,6 +48,8 @@ current, or names the page that replaced it.
 | [front-door-attack.md](front-door-attack.md) | Roles, codes, floods and mute held under an independent attack. Two holes were mended, and five lesser findings are open. |
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
 | [library.md](library.md) | `micmesh.separate` runs the mesh's stages in a plain loop, with no radio and no lab. |
+| [late-cards.md](late-cards.md) | Uneven sound was taken for a slipping clock and a congested radio. A fixed delay is not yet found from the sound. |
+| [gate.md](gate.md) | One gate mutes a resting stream for captions, outputs and exports, and adds no delay to the mix. |
 | [meetings.md](meetings.md) | The proxy owns the meetings, nodes listen under a lease, and a gateway's secrets open only its own room. |
 | [audience.md](audience.md) | 500 readers and all the outputs cost a room under a millisecond, because the heavy work is in child processes. |
 | [outside-the-lab.md](outside-the-lab.md) | A multicast socket for each topic, and a sample clock fitted to the times at which sound arrives. |
@@ -64,7 +66,7 @@ current, or names the page that replaced it.
 | [stricter-checker.md](stricter-checker.md) | Three more breaches are caught, and where a figure can be read in two ways, both are shown. |
 | [day.md](day.md) | The benchmark is a day of 100 drawn rooms. A real day went from -1.7 dB with 0.2 to 5.6, and a tidy one from 8.7 to 10.6. |
 | [live-path.md](live-path.md) | A gateway leads from the nodes alone, journals its last seconds, and finishes a stream that is far behind in the background. |
-| [peers.md](peers.md) | The peers get perfect clocks, no loss and the truth's help, and each was tuned before it was compared. |
+| [peers.md](peers.md) | Seven other methods on rooms of the real day, each tuned and given the truth's help, and where they win. |
 | [versions.md](versions.md) | The first whole version beside the present one, and the long runs. |
 | [audit.md](audit.md) | A second checker, with rooms and clients of its own, was written from the documents alone. |
 | [audit-0.3.md](audit-0.3.md) | With moving talkers and lasting faults the audit made 23 findings. No saved frame was lost, but no run was clean, and 0.5% of frames miss the 1 dB promise. |
@@ -89,3 +91,4 @@ These designs are gone. Their pages still say what was tried, and why.
 | [gateway-failover.md](replaced/gateway-failover.md) | A frame is published only once two keepers have echoed its choice, at a cost of 12 ms; a slate tells a successor what never was. |
 | [protection.md](replaced/protection.md) | The keepers acknowledge a fallback ahead of need, and repairs go only to speech. The gateway's own deafness sets the floor. |
 | [saving.md](replaced/saving.md) | Four keepers overhear and sync every frame, ahead of an archive on JetStream. |
+| [peers.md](replaced/peers.md) | The peers of version 0.2 got perfect clocks, no loss and the truth's help, and were tuned in tidy rooms. |

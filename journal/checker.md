@@ -102,3 +102,14 @@ a phrase was found 6.4 samples early, by a search that gives weak bins an equal 
 13.1 dB in its proper place, and by 7.6 there. A lone anchor is not believed, but this one was confirmed by the anchors
 2.6 s later, across which any slew is allowed. Now an anchor that is off its neighbour's clock is dropped if its own waveform has
 under half the error on that clock. No limit changed, and a frame that has really moved is still a jump.
+
+## Identity, and where a day's time goes
+`der`, `wrong_talker_share` and `intrusion_s` came from a separate script. In the checker (9902d77) they equal that script's
+to its last digit in two real rooms: 16.9%, 2.9% and 28.4 s in a board, and 13.1%, 0.0% and 10.0 s in a panel. `mixed_streams`
+is now read from the same table, whose quarter seconds lie on true time and not on each stream's own. That moves a stream
+that is near the limit of 2 s: one of the board's seven went from 2.2 s to 1.5, and its count from 5 to 4.
+
+We looked for a cheap way to make a day faster, and found none. Under the profiler a room takes 26 s (a keynote) to 134 s (a
+reception with two microphones a node) to render, and most of that is images, spread evenly over transforms and products. A
+board takes 32 s to check and 29 s for its words. The rest, about two thirds, is the nodes' own code. Keeping freed memory in the
+heap saved 3 s of 26 in a check, which is 1% of a room.
