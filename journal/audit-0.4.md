@@ -13,3 +13,107 @@ were brought up to the new promises from the requirements alone, before that cod
 | For finding bugs, as often as need be | 0 to 9999 | 0 to 9999 | 800001 to 800009 |
 | First | 300000 to 302499 | 310000 to 312499 | 810001 to 810010 |
 | Second, after the last fixes | 320000 to 322499 | 330000 to 332499 | 820001 to 820010 |
+
+## Where it stands
+
+**Neither the explorer nor the audit is clean.** In the second round, at b35bec1, 11 of 5,000 schedules failed, and 29 of
+the audit's 40 rooms had a breach other than of the 1 dB promise. In both rounds no frame had two contents, no node was in two
+groups, and no muted sound was heard. No audit lost a saved frame, but one schedule did. Later commits were not judged,
+and two of them mend breaches below: 877c6a4 for erasure, and 72675de for resuming.
+
+## The explorer
+
+Every fault strikes as it was drawn. The limit for catching up has lost its extra 120 s, no dead server is brought back,
+and each of the 14 sabotages in `tests/lab/test_fuzz.py` takes out one thing.
+
+| Run | Seeds | Failed | What they were |
+|---|---|--:|---|
+| First draft | brief 0-319, lasting 0-73 | 12, 17 | An epoch was shared by two sets of ids; streams got no successor; two candidates took one stream over three times; history told a `saved` that one server had. Of the lasting ones, 14 were a crash of the lab's liar. |
+| Second draft | brief 2000-3499, and most of lasting 2000-2499 | 2, 14 | A `saved` was never told; a stale summary caused a second takeover; a stream waited for a dead node. |
+| **First round**, a draft of 650de53 | 2,500 brief, 2,500 lasting | **8, 43** | 24 had a stream that did not end, and all 13 that were traced were waiting for a node that had gone for good. In 10 a gateway that came back from a partition deposed a healthy leader. Both were mended in b379a57. Nine were the explorer's mistake (below), and were not played again. |
+| **Second round**, b35bec1 | 2,500 brief, 2,500 lasting | **2, 9** | See the next table. |
+
+These are open. `micmesh explore --seed N --schedules 1` plays one, with `--lasting` for those from 330000.
+
+| Seeds | What happens |
+|---|---|
+| 331503 | **Twelve saved frames are lost.** One segment rots on all three servers while the gateway is down. The keepers still hold its frames, and the new gateway never fetches them, probably because the segment's label still reads. |
+| 301247 | **Frames carry another moment's sound**, in the successor of a stream from before every node was wiped. |
+| 331081, 331127 | After a one-way partition of 11 minutes, the room is not live within 30 s. |
+| 330533, 331520, 331925 | After a blackout, with a node gone for good, an old stream gets no end in time. |
+| 331831 | The client is never told `saved` for three frames. |
+| 322012, 330907, 300721, 302303 | A takeover repeats over 1 s, where the nodes that knew the frontier have rebooted. |
+| 332325, 301387, 301961 | Frames are `lost` though a living node recorded them. |
+| 301621, 302055 | The sound of one or two destroyed frames is not fetched again. |
+| 322391 | It does not catch up in time, which was not traced. |
+
+In the second round faults took every copy of 4,398 live frames, of 3.9 million. In 14 schedules they took every copy of
+994 saved ones. **History has a `gap` for only 40 of those.** The explorer asks for one only where the archive has later
+frames of the stream. A stream that makes up the past is announced only once it has a frame, so the explorer cannot see that it
+may wait 120 s for a silent node.
+
+## The audits
+
+Each is four rooms for 180 s, as real processes on an 8-core virtual machine, with LibriSpeech, and was run once. A breach
+counts once for each reader that saw it. A trial on seed 800001 came first: its chair crashed on the new stream ids.
+
+| At 01d5fe5 | Faults | Frames | Unsaved live frames | Missed 1 dB | Other breaches, in 34 rooms |
+|---|--:|--:|--:|---|---|
+| 810001 | 126 | 37,439 | 4 | 57 of 6,705 | `erased_but_served` 22, `order_gap` 1, `resume_incomplete` 14, `saved_out_of_order` 4 |
+| 810002 | 137 | 38,676 | 11 | 226 of 7,855 | `erased_but_kept` 314, `order_emitted_at` 3, `order_gap` 2, `resume_incomplete` 16, `saved_moment_missing` 7 |
+| 810003 | 131 | 39,559 | 0 | 57 of 9,348 | `order_repeat` 9, `order_takeover` 3, `resume_incomplete` 3 |
+| 810004 | 126 | 35,748 | 196 | 85 of 7,546 | `order_lost` 3, `resume_incomplete` 14, `saved_out_of_order` 27 |
+| 810005 | 132 | 38,640 | 42 | 135 of 6,085 | `erased_but_kept` 95, `order_jump` 5, `order_repeat` 56, `order_takeover` 3, `resume_incomplete` 17, `saved_out_of_order` 12 |
+| 810006 | 115 | 33,523 | 26 | 54 of 10,188 | `order_degraded` 1, `order_takeover` 1, `resume_incomplete` 7 |
+| 810007 | 124 | 27,748 | 178 | 92 of 7,419 | `order_lost` 6, `order_takeover` 1, `resume_incomplete` 9, `saved_moment_missing` 26, `saved_out_of_order` 14 |
+| 810008 | 127 | 34,573 | 16 | 164 of 6,545 | `erased_but_served` 325, `resume_incomplete` 4 |
+| 810009 | 126 | 38,858 | 49 | 208 of 7,386 | `erased_but_kept` 146, `order_gap` 1, `resume_incomplete` 93, `saved_out_of_order` 2 |
+| 810010 | 129 | 36,413 | 975 | 48 of 7,126 | `order_lost` 3, `order_repeat` 48, `order_takeover` 4, `resume_incomplete` 2, `saved_live_not_archived` 58, `saved_out_of_order` 4 |
+
+| At b35bec1 | Faults | Frames | Unsaved live frames | Missed 1 dB | Other breaches, in 29 rooms |
+|---|--:|--:|--:|---|---|
+| 820001 | 132 | 33,524 | 74 | 513 of 8,259 | `order_degraded` 1, `order_gap` 4, `order_lost` 4, `order_takeover` 6, `resume_incomplete` 15, `saved_out_of_order` 1 |
+| 820002 | 129 | 32,346 | 290 | 200 of 8,121 | `erased_but_served` 56, `order_unfinished` 1, `resume_incomplete` 2 |
+| 820003 | 118 | 36,829 | 22 | 255 of 6,180 | `erased_but_kept` 320, `order_degraded` 1, `order_takeover` 1, `resume_incomplete` 5, `saved_out_of_order` 5 |
+| 820004 | 128 | 39,319 | 33 | 196 of 6,616 | `erased_but_kept` 25, `resume_incomplete` 13 |
+| 820005 | 119 | 36,150 | 2 | 367 of 5,678 | `labels_same_talker` 7, `order_lost` 3, `order_takeover` 1, `resume_incomplete` 10 |
+| 820006 | 126 | 39,705 | 5 | 211 of 6,718 | `labels_same_talker` 8, `order_takeover` 1, `progress` 1 |
+| 820007 | 114 | 39,318 | 0 | 145 of 6,924 | `labels_same_talker` 10, `order_lost` 10, `order_takeover` 2, `progress` 1, `resume_incomplete` 82, `saved_live_not_archived` 3,594 |
+| 820008 | 138 | 33,820 | 7 | 85 of 4,967 | `order_gap` 4, `order_takeover` 2, `resume_incomplete` 7, `saved_live_not_archived` 6, `saved_moment_missing` 2, `saved_out_of_order` 1 |
+| 820009 | 125 | 36,572 | 3 | 233 of 5,739 | `erased_but_kept` 32, `order_takeover` 3, `resume_incomplete` 4, `saved_out_of_order` 2 |
+| 820010 | 144 | 31,234 | 1 | 60 of 5,800 | `erased_but_kept` 77, `resume_incomplete` 9 |
+
+| Open after the second round | Seeds |
+|---|---|
+| **The gateway fell 15 s behind after a pause of 6 s, and stayed there**, with one server dead. Saving nearly stopped. Clients that resume and read history may be starving it. A second room had no good frame at its end either. | 820007, 820006 |
+| An erased talker's speech stays in the archive, in 4 of the 20 chaired rooms, or is served for too long, in one. | 820002 to 820004, 820009, 820010 |
+| Frames that miss the 1 dB promise rose from 1.5% to 3.5%, and successors that carry another talker from 2 to 12. The seeds differ, and the cause was not traced. | all |
+| A resumed client lacks some `saved`, `groups`, `end` or `same_talker`. | all but 820006 |
+| A successor that only closes a stream has one `lost` frame, though nodes recorded that moment. | 820001, 820005, 820007 |
+| `labels_same_talker`: in the case that was traced, a stream has two plain links, after a mute and by voice. api.md no longer promises only one, so this check needs a decision. | 820005 to 820007 |
+| Not traced: a takeover with no fault, holes in the archive, a stream with no end, and a few live frames that the archive lacks. | 820001, 820002, 820008 |
+
+The audit believes the meeting's own list of erased moments, so it would not notice a proxy that erased too much.
+
+## Checks that were changed after they failed
+
+Their author changed these, and **none has had a second reader**.
+
+| Check | Why it was wrong | What holds it now |
+|---|---|---|
+| A plain frame beside a change of reference; a frame that seems cleaner than its recording; a slewing clock | [order.md](order.md#what-is-left-after-version-03) | Errors planted at 200 Hz and 3 kHz, and another node's signal, are still caught. |
+| The audit's 1 dB promise in a stream's first and last frame | It filtered the cut stream against an uncut truth, so a perfect frame read 3 dB too bad. | The stream is carried on by its microphone. Bad first and last frames are planted. |
+| A hole in the archive between two gateways' streams | Promise 2 lets any linked stream fill it, and the check let only a takeover. | An unlinked stream still fails. |
+| A rival gateway's fault ended before the rival led; a run closed while a journal was still to be offered | Both were the explorer's own timing. | The limits are unchanged. |
+| Old frames counted against recovery | The rewrite had dropped, by mistake, the explorer's exemption for frames over 45 s old. | It is back as it was. |
+| `labels_other_group` | A client's epochs are no longer the plans', and not every one has a `groups`. | Such a frame is held against the plans in force. |
+| A sync logged just after a kill began | A kill of 21 processes takes a moment, and the wipe follows. | A node that kept its disk still counts. |
+| `saved` of erased frames, and frames from `from_seq` on | Neither is owed. | One frame more is planted. |
+
+Two went with the promises themselves: a repeated `saved` may name other nodes, and a stream id is no longer only digits.
+
+## Planted bugs
+
+`python -m tests.planted_bugs` has 56, and each is caught. Of the 28 first written for the new saving and failover, five got past
+their parts' tests. Three needed a new test, and one a test file that the rig did not run. One changed nothing, and was
+replaced by a bug that then needed a test too.
