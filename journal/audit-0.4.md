@@ -30,7 +30,7 @@ and each of the 14 sabotages in `tests/lab/test_fuzz.py` takes out one thing.
 |---|---|--:|---|
 | First draft | brief 0-319, lasting 0-73 | 12, 17 | An epoch was shared by two sets of ids; streams got no successor; two candidates took one stream over three times; history told a `saved` that one server had. Of the lasting ones, 14 were a crash of the lab's liar. |
 | Second draft | brief 2000-3499, and most of lasting 2000-2499 | 2, 14 | A `saved` was never told; a stale summary caused a second takeover; a stream waited for a dead node. |
-| **First round**, a draft of 650de53 | 2,500 brief, 2,500 lasting | **8, 43** | 24 had a stream that did not end, and all 13 that were traced were waiting for a node that had gone for good. In 10 a gateway that came back from a partition deposed a healthy leader. Both were mended in b379a57. Nine were the explorer's mistake (below), and were not played again. |
+| **First round**, a draft of 650de53 | 2,500 brief, 2,500 lasting | **8, 43** | 24 had a stream that did not end, and all 12 that were traced were waiting for a node that had gone for good. In 10 a gateway that came back from a partition deposed a healthy leader. Both were mended in b379a57. Nine were the explorer's mistake (below), and were not played again. |
 | **Second round**, b35bec1 | 2,500 brief, 2,500 lasting | **2, 9** | See the next table. |
 
 These are open. `micmesh explore --seed N --schedules 1` plays one, with `--lasting` for those from 330000.
@@ -45,7 +45,7 @@ These are open. `micmesh explore --seed N --schedules 1` plays one, with `--last
 | 322012, 330907, 300721, 302303 | A takeover repeats over 1 s, where the nodes that knew the frontier have rebooted. |
 | 332325, 301387, 301961 | Frames are `lost` though a living node recorded them. |
 | 301621, 302055 | The sound of one or two destroyed frames is not fetched again. |
-| 322391 | It does not catch up in time, which was not traced. |
+| 322391 | A stream gets no end in time, which was not traced. |
 
 In the second round faults took every copy of 4,398 live frames, of 3.9 million. In 14 schedules they took every copy of
 994 saved ones. **History has a `gap` for only 40 of those.** The explorer asks for one only where the archive has later
@@ -114,6 +114,6 @@ Two went with the promises themselves: a repeated `saved` may name other nodes, 
 
 ## Planted bugs
 
-`python -m tests.planted_bugs` has 56, and each is caught. Of the 28 first written for the new saving and failover, five got past
-their parts' tests. Three needed a new test, and one a test file that the rig did not run. One changed nothing, and was
+`python -m tests.planted_bugs` has 56. At 717d677 all but three of the guard's were caught, and those are since. Of the 28 first written for the new saving and failover, six got past
+their parts' tests. Four needed a new test, and one a test file that the rig did not run. One changed nothing, and was
 replaced by a bug that then needed a test too.
