@@ -67,6 +67,14 @@ def test_a_silent_rest_ends_only_when_its_talker_has_likely_begun(silent_rests: 
     assert guard.decide(estimate_at(0.1, 0)).filtered
 
 
+@pytest.mark.parametrize(("others", "risk", "is_muted"), [(0.9, 1e-3, True), (0.9, 0.05, False), (0.5, 1e-3, False)])
+def test_a_passthrough_that_is_mostly_other_sound_is_muted_if_that_is_safe(
+    others: float, risk: float, is_muted: bool
+) -> None:
+    estimate = replace(estimate_at(0.1, 0), outlook=outlook_of([0.02, 1 - others, others], [0.5, risk]))
+    assert Guard(1).decide(estimate).samples is (None if is_muted else estimate.reference)
+
+
 def test_a_frame_with_no_reference_is_muted_only_between_turns() -> None:
     guard, lost = Guard(1), replace(between_turns(), reference=None, outlook=None)
     guard.decide(estimate_at(0.1, 0))

@@ -30,7 +30,7 @@ def add_caution(parser: argparse.ArgumentParser) -> None:
     meaning = "trades gain for the 1 dB promise: more is safer, 0 is no guard (default: %(default)g)"
     parser.add_argument("--caution", type=float, default=1.0, help=meaning)
     meaning = "between its talker's turns a stream is silent, or open to its microphone when in doubt (%(default)s)"
-    parser.add_argument("--rests", choices=["silent", "open"], default="silent", help=meaning)
+    parser.add_argument("--rests", choices=["silent", "open"], default="open", help=meaning)
 
 
 def settings_from(arguments: argparse.Namespace) -> NodeSettings:

@@ -30,7 +30,7 @@ class GuardDecision:
 
 
 class Guard:
-    def __init__(self, caution: float, silent_rests: bool = True) -> None:
+    def __init__(self, caution: float, silent_rests: bool = False) -> None:
         self._policy = Policy(caution, silent_rests)
         self._floor = NoiseFloor()
         self._blocks = 0

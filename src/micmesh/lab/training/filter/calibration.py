@@ -22,7 +22,7 @@ from micmesh.lab.training.filter.training import Machines
 
 _SPAN_FRAMES, _SETTLING_FRAMES = 48, 12  # the first of a span only fill the head's memory
 _SPANS_A_STEP = 256
-_RESTING_SHARE = 0.15  # how often a frame at rest ends a span, against one in which the talker seems to speak
+_RESTING_SHARE = 0.15  # how often a frame at rest begins a span, against one in which the talker seems to speak
 
 
 def record_rooms(folder: Path, sounds: Sounds, recipe: Calibration, machines: Machines) -> list[list[Recorded]]:
@@ -43,13 +43,14 @@ def calibrate(
     optimiser = torch.optim.AdamW(head.values(), recipe.learning_rate, weight_decay=recipe.weight_decay)
     schedule = torch.optim.lr_scheduler.OneCycleLR(optimiser, recipe.learning_rate, recipe.steps, pct_start=0.1)
     frames = Recorded(-1, 0, *map(np.concatenate, [*zip(*streams, strict=True)][2:]))
-    places = np.concatenate([np.arange(len(stream.slots)) for stream in streams])
+    left = np.concatenate([np.arange(len(stream.slots))[::-1] for stream in streams])
+    # A span is drawn by its first frame. Drawn by a later one, it would teach that every rest is about to end.
     chances = np.cumsum(np.maximum(frames.active, _RESTING_SHARE), dtype=float)
-    back = np.arange(_SPAN_FRAMES)[::-1, None]
+    ahead = np.arange(_SPAN_FRAMES)[:, None]
     for _ in range(recipe.steps):
-        ends = np.searchsorted(chances, random.uniform(0, chances[-1], _SPANS_A_STEP))
-        rows = ends - np.minimum(back, places[ends])  # (frame, span); a young stream's first frame is repeated
-        counts = frames.is_filtered[rows] & (back <= places[ends]) & (back < _SPAN_FRAMES - _SETTLING_FRAMES)
+        firsts = np.searchsorted(chances, random.uniform(0, chances[-1], _SPANS_A_STEP))
+        rows = firsts + np.minimum(ahead, left[firsts])  # (frame, span)
+        counts = frames.is_filtered[rows] & (ahead <= left[firsts]) & (ahead >= _SETTLING_FRAMES)
         network = TrainableNetwork(head)
         network.rearrange([None] * _SPANS_A_STEP)
         evidence = torch.as_tensor(frames.evidence[rows]).float()
