@@ -82,8 +82,14 @@ def test_a_frame_with_no_reference_is_muted_only_between_turns() -> None:
     assert not guard.may_mute(replace(lost, active=0.05))
 
 
+def with_faint_ends(estimate: Estimate) -> Estimate:
+    voice = estimate.voice * np.float32(0.01)
+    voice[100:-100] = estimate.voice[100:-100] * (estimate.active > 0.5)
+    return replace(estimate, voice=voice)
+
+
 def test_a_filtered_frame_fades_in_from_a_passthrough_and_from_silence() -> None:
-    guard, estimate = Guard(1), estimate_at(0.1, 0)
+    guard, estimate = Guard(1), with_faint_ends(estimate_at(0.1, 0))
     assert estimate.reference is not None
     after_silence = guard.decide(estimate).samples
     assert not guard.decide(estimate_at(0.1, 0, risk=0.5)).filtered
@@ -95,11 +101,16 @@ def test_a_filtered_frame_fades_in_from_a_passthrough_and_from_silence() -> None
         assert abs(np.diff(shares)).max() < 0.03
 
 
+def test_a_voice_that_is_already_loud_is_not_faded_in_since_that_would_break_the_promise() -> None:
+    estimate = replace(estimate_at(0.1, 0), outlook=outlook_of([0.002, 0.5, 0.5], [1e-9, 0.99]))
+    assert Guard(1).decide(estimate).samples is estimate.voice
+
+
 def test_the_last_frame_before_a_rest_fades_out() -> None:
-    guard = Guard(1)
+    guard, pause = Guard(1), with_faint_ends(between_turns())
     guard.decide(estimate_at(0.1, 0))
-    *_, last = (each for _ in range(40) if (each := guard.decide(between_turns()).samples) is not None)
-    assert abs(last[-4:]).max() < 0.01 * last.std()
+    *_, last = (each for _ in range(40) if (each := guard.decide(pause).samples) is not None)
+    assert abs(last[-4:]).max() < 0.01 * abs(pause.voice[-4:]).max()
 
 
 def test_with_no_outlook_the_reference_goes_out_as_it_is() -> None:

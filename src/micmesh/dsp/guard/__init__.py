@@ -12,13 +12,14 @@ import numpy as np
 from micmesh.dsp.codec import NoiseFloor
 from micmesh.dsp.guard.policy import Policy
 from micmesh.dsp.mwf.estimate import Estimate
-from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE
+from micmesh.dsp.mwf.network import PASSTHROUGH, SILENCE
 from micmesh.dsp.primitives.units import BLOCK, Samples
 
 _STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
 PLAIN_STEP_PER_FLOOR = 0.6  # of a passthrough: adds 3% to the microphone's own noise
 _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest block so far may be loud
 _FADE = np.sin(np.pi / 2 * np.minimum(np.arange(BLOCK, dtype=np.float32) / 64, 1)) ** 2  # 4 ms
+_FADE_PER_ERROR = 0.25  # the most that fading from or to silence may add to a frame's error
 
 
 @dataclass(frozen=True)
@@ -63,7 +64,11 @@ class Guard:
         if option == PASSTHROUGH:
             plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
             return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)
-        # A frame that names one node must be that node's signal, so only a filtered frame can hold a crossfade.
-        origin = {FILTERED: estimate.voice, SILENCE: np.zeros_like(reference), PASSTHROUGH: reference}[before]
-        samples = origin + _FADE * (estimate.voice - origin)
-        return GuardDecision(samples * _FADE[::-1] if self._policy.is_closing else samples, step, True, noise_power)
+        return GuardDecision(self._faded(estimate.voice, reference, before, errors[option]), step, True, noise_power)
+
+    def _faded(self, voice: Samples, reference: Samples, before: int, error_power: float) -> Samples:
+        """A frame that names one node must be that node's signal, so only a filtered frame can hold a crossfade."""
+        samples = reference + _FADE * (voice - reference) if before == PASSTHROUGH else voice
+        faded = samples * (_FADE if before == SILENCE else 1) * (_FADE[::-1] if self._policy.is_closing else 1)
+        # Fading a voice that is already loud would break the promise. The gateway mends such a fragile end.
+        return faded if np.square(samples - faded).mean() < _FADE_PER_ERROR * error_power else samples
