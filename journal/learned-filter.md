@@ -1,4 +1,4 @@
-*Current. Commit f312ac6 has its script in `benchmarks/`.*
+*Current, but [guard-on-the-mesh.md](guard-on-the-mesh.md) replaces what it says of the guard. Commit f312ac6 has its script in `benchmarks/`.*
 
 # A filter for mouths that move
 

@@ -95,5 +95,5 @@ class Stages:
         )
         self._separator.arrange(channels[: grouping.SENDERS], references, references)
         self._separator.aim({track: paths_in(self._finder.snapshot(track)) for track in references})
-        self._guards = {track: self._guards.get(track) or Guard(self._caution) for track in references}
+        self._guards = {it: self._guards.get(it) or Guard(self._caution, silent_rests=True) for it in references}
         self._segmenters = {track: self._segmenters.get(track) or Segmenter(trained_net()) for track in references}
