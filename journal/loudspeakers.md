@@ -47,6 +47,25 @@ mouths as matched filters, and to keep nothing but the precursor. In the whole m
 | New nets, and paths cut by their delay | -4.0, -5.6, -1.1 | 330 | 34% |
 | **New nets, and the second search** | **-1.3, -3.4, 1.3** | **214** | **28%** |
 
+## Where it stands
+
+The whole mesh, eight fresh rooms of each kind (seeds 7600 to 7627) with the readers that nothing is trained on; means. This is the
+tracker just before 3347f4c, with the filter of f312ac6. The rigs are in e13c97f.
+
+| | Gain, dB | `wer` | Best microphone | Amplified turns in one stream | Misses in a room |
+|---|--:|--:|--:|--:|--:|
+| A presenter | 5.3 | | | 92% | 7 |
+| A roving microphone | 0.8 | 73% | 54% | 68% | 94 |
+| The same, with a desk feed | -2.4 | 62% | 41% | 60% | 105 |
+
+The presenters' rooms were run again in pairs, 3347f4c against its parent. **Their gain changed by -1.9 ± 1.6 dB**, and their
+misses fell from 795 to 81. Two rooms lost 8 dB each, and were not traced.
+
+- **The desk does not yet pay in a roving panel.** It is recognised in every room, and in no room without one. But it changes group
+  0.7 s after the microphone changes hands. Meanwhile the former holder's passthrough is the next person's dry voice.
+- Nine frames in ten are passthroughs in these rooms. Unguarded and without identity, four replayed panels gain 2.5 to 8.9 dB.
+- A roving panel still has about three spare tracks, and 7% of its hearings go to a neighbour's track.
+
 ## Wrong guesses
 
 - **That a learned fingerprint of the loudspeakers would be a better reference than their TDOA vector.** With true mouths as the
