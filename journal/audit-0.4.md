@@ -16,7 +16,7 @@ were brought up to the new promises from the requirements alone, before that cod
 
 ## Where it stands
 
-**Neither the explorer nor the audit is clean.** In the second round, at b35bec1, 11 of 5,000 schedules failed, and 29 of
+**Neither the explorer nor the audit is clean.** In the second round, at b35bec1, 12 of 5,000 schedules failed, and 29 of
 the audit's 40 rooms had a breach other than of the 1 dB promise. In both rounds no frame had two contents, no node was in two
 groups, and no muted sound was heard. No audit lost a saved frame, but one schedule did. Later commits were not judged,
 and two of them mend breaches below: 877c6a4 for erasure, and 72675de for resuming.
@@ -31,7 +31,7 @@ and each of the 14 sabotages in `tests/lab/test_fuzz.py` takes out one thing.
 | First draft | brief 0-319, lasting 0-73 | 12, 17 | An epoch was shared by two sets of ids; streams got no successor; two candidates took one stream over three times; history told a `saved` that one server had. Of the lasting ones, 14 were a crash of the lab's liar. |
 | Second draft | brief 2000-3499, and most of lasting 2000-2499 | 2, 14 | A `saved` was never told; a stale summary caused a second takeover; a stream waited for a dead node. |
 | **First round**, a draft of 650de53 | 2,500 brief, 2,500 lasting | **8, 43** | 24 had a stream that did not end, and all 12 that were traced were waiting for a node that had gone for good. In 10 a gateway that came back from a partition deposed a healthy leader. Both were mended in b379a57. Nine were the explorer's mistake (below), and were not played again. |
-| **Second round**, b35bec1 | 2,500 brief, 2,500 lasting | **2, 9** | See the next table. |
+| **Second round**, b35bec1 | 2,500 brief, 2,500 lasting | **2, 10** | See the next table. |
 
 These are open. `micmesh explore --seed N --schedules 1` plays one, with `--lasting` for those from 330000.
 
@@ -43,7 +43,7 @@ These are open. `micmesh explore --seed N --schedules 1` plays one, with `--last
 | 330533, 331520, 331925 | After a blackout, with a node gone for good, an old stream gets no end in time. |
 | 331831 | The client is never told `saved` for three frames. |
 | 322012, 330907, 300721, 302303 | A takeover repeats over 1 s, where the nodes that knew the frontier have rebooted. |
-| 332325, 301387, 301961 | Frames are `lost` though a living node recorded them. |
+| 330792, 332325, 301387, 301961 | Frames are `lost` though a living node recorded them. |
 | 301621, 302055 | The sound of one or two destroyed frames is not fetched again. |
 | 322391 | A stream gets no end in time, which was not traced. |
 
