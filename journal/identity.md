@@ -31,7 +31,7 @@ stream opens later: `first_word_s` went from 0.9 to 1.8 s, which backfill covers
 About 5 misses a room are muted onsets in rooms whose identity is right.
 
 With the filter and the tracker's nets of 006d957, in 40 of those rooms, the gain was 6.8 dB, `der` 6.0% and the wrong talker 1.5%. But there were 22 misses
-in 2,450 frames, and 19 of them were of identity: five rooms held four fifths. Confirming at 7 again looked better (24 rooms: +0.4 ± 0.4 dB, and 14 misses against 17), so
+in 2,450 frames, and 19 of them were of identity: five rooms held 71% of all. Confirming at 7 again looked better (24 rooms: +0.4 ± 0.4 dB, and 14 misses against 17), so
 it was kept (8eaa6b0). **Proposing places generously did not pay.** Letting a stream go back for 10 s of speech (ca1b9a9) was within the noise: +0.2 ± 0.3 dB.
 
 ## The scenarios
@@ -89,7 +89,8 @@ went on in silence would be muted for the 0.6 s that the tracker needs. That des
 
 Among 15 silent talkers, one often sounds like the newcomer. The weight for that was chosen on replays of five other rooms; here it gains 0.6 ± 1.0 dB.
 With two heads, the 14 references that are not heads send finely and jam the radio, and three rooms gained -0.4 to 4.4 dB (0ca812f).
-Thirty talkers lost 3.8 and 5.3 dB in that same setting.
+Thirty talkers lost 3.8 and 5.3 dB in that same setting. At 4d89837, with four heads, 2 rooms of thirty (from seed 6350, 150 s) gained 0.8 dB,
+and 15% of their frames were degraded, probably by the same jam. They have not been run with a head for each group.
 
 ## When people cannot be told apart
 
