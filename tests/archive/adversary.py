@@ -195,7 +195,8 @@ class Run:
         erased = {
             (it.stream, it.first) for each in self.archive.servers for it in each.events(ROOM) if isinstance(it, Gap)
         }
-        owed = {frame for frame in kept if (frame.stream, frame.seq) not in erased}
+        forgotten = {it for it in kept if len(self.unsound) > 1 and _DELETED.covers(it)}
+        owed = kept - {it for it in forgotten if (it.stream, it.seq) in erased}
         _require(owed == {event for event in events if isinstance(event, Frame)}, "a frame is on a disk, and not read")
         successor = self.archive.connect(ROOM)
         for _ in range(8):

@@ -24,8 +24,10 @@ from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.events import Event, Frame, Gap, Saved
+from micmesh.gateway.archive_care import caring
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.tombstones import Tombstone
+from micmesh.web.alarms import Alarm, Alarms
 from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway.scripted_room import meeting
 
@@ -121,15 +123,16 @@ def test_two_servers_that_lack_saved_audio_take_new_audio_but_do_not_answer_for_
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("frozen", [0, 2])
 def test_two_gateways_that_store_the_same_frames_in_any_order_across_a_frozen_server_leave_one_history(
-    servers: Servers,
+    servers: Servers, frozen: int
 ) -> None:
     async def story() -> None:
         async with opened(servers.urls) as first, opened(servers.urls) as second:
             await write_all(first, REQUESTS[:5])
-            servers.processes[0].send_signal(signal.SIGSTOP)
+            servers.processes[frozen].send_signal(signal.SIGSTOP)
             await asyncio.gather(write_all(first, REQUESTS[5:40]), write_all(second, REQUESTS[:9:-1]))
-            servers.processes[0].send_signal(signal.SIGCONT)
+            servers.processes[frozen].send_signal(signal.SIGCONT)
         assert await stored(servers.urls) == EVENTS
 
     asyncio.run(story())
@@ -300,6 +303,19 @@ def test_a_frozen_server_is_passed_over_within_one_request() -> None:
         urls = [f"nats://127.0.0.1:{server.getsockname()[1]}" for server in (frozen, second)]
         assert asyncio.run(story(urls)) == Answer(stored=False, known=None)
         assert select.select([second], [], [], 0)[0], "it was never dialled"
+
+
+def test_a_gateway_raises_an_alarm_while_two_servers_are_away(servers: Servers) -> None:
+    async def story() -> None:
+        alarms = Alarms()
+        await servers.listening()
+        servers.kill(0)
+        servers.kill(1)
+        async with opened(servers.urls) as archive, caring(archive, alarms), asyncio.timeout(30):
+            while Alarm.ARCHIVE_DOWN not in alarms.current(archive.union.unix_s()):
+                await asyncio.sleep(0.05)
+
+    asyncio.run(story())
 
 
 def test_a_server_off_loopback_needs_a_token(tmp_path: Path) -> None:

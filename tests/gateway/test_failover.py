@@ -69,12 +69,13 @@ def assert_all_is_saved(room: StubbedRoom, within_s: float = 12) -> None:
     assert len(stored) == len(dict(stored)) and live.items() <= dict(stored).items()
 
 
-def test_a_gateway_restarts_while_the_archive_is_stalled_and_every_talker_goes_on() -> None:
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_gateway_restarts_while_the_archive_is_stalled_and_every_talker_goes_on(disk: str) -> None:
     with StubbedRoom() as room:
         room.run(1)
         room.strike(do="pause", target="archive", count=2, for_s=8)
         room.run(3)
-        room.strike(do="kill", target="gateway", for_s=0.5)
+        room.strike(do="kill", target="gateway", for_s=0.5, disk=disk)
         back = room.now + 0.5
         room.run(4.5)
         assert room.recovery_s(back) < 3
@@ -103,13 +104,14 @@ def test_a_standby_takes_over_within_two_seconds_and_the_old_leader_then_stands_
         room.run(3.5)
         successor = room.gateway
         room.run(2.5)
-        assert room.recovery_s(struck + 1) < 1
+        assert room.recovery_s(struck) < 2
         assert room.gateway is successor and leader != room.world.faults.observer.gateway
         assert room.strike(do="kill", target="gateway").victims != (leader,)
         struck = room.now
         room.run(4)
         assert room.recovery_s(struck) < 2 and len(links(room)) == 4
         assert_seamless(room)
+        assert_all_is_saved(room)
 
 
 @pytest.mark.parametrize("fault", STRIKES)
@@ -184,6 +186,22 @@ def test_a_leader_that_comes_back_from_a_power_cut_as_the_standby_hands_over_its
         assert_all_is_saved(room)
 
 
+def test_a_power_cut_that_takes_a_frame_before_any_disk_has_it_leaves_its_moment_in_the_next_stream() -> None:
+    with StubbedRoom(standby_gateway=True) as room:
+        room.run(5)
+        room.strike(do="kill", target="gateway", for_s=6)
+        room.strike(do="kill", target="any", count=5, for_s=1)
+        struck, live = room.now, [frame for frame, _ in room.frames]
+        room.run(12)
+        saved = {it.digest for it, _ in room.notices if isinstance(it, Saved)}
+        stored = [it for it in room.archived() if isinstance(it, Frame) and not it.lost]
+        assert saved <= {it.digest for it in stored}
+        for frame in (frame for frame in live if frame.digest not in saved):
+            (successor,) = (link.stream for link in links(room) if link.earlier == frame.stream)
+            assert frame.emitted_at > struck - SLOT_S
+            assert any(it.stream == successor and abs(it.captured_at - frame.captured_at) < 0.005 for it in stored)
+
+
 def test_a_keeper_that_returns_long_after_the_takeover_still_has_its_frames_saved() -> None:
     with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
         room.run(1)
@@ -213,9 +231,10 @@ def test_the_sound_of_frames_lost_with_a_gateway_and_all_its_keepers_is_fetched_
         assert [link.takeover for link in links(room) if link.earlier == live[0].stream] == [True, False]
 
 
-def test_a_gateway_whose_disk_is_stuck_stays_live_and_says_so() -> None:
+@pytest.mark.parametrize("sync_s", [1, 1000])
+def test_a_gateway_whose_disk_is_stuck_stays_live_and_says_so(sync_s: float) -> None:
     with StubbedRoom() as room:
-        room.world.disks[GATEWAY_ID].mean_sync_s = 1000
+        room.world.disks[GATEWAY_ID].mean_sync_s = sync_s
         room.run(7)
         assert room.recovery_s(room.now - 5) < 0.5
         assert Alarm.GATEWAY_DISK in room.gateway.alarms.current(room.now)
@@ -267,7 +286,21 @@ def test_a_second_gateway_deposes_the_first() -> None:
 
 def test_a_gateway_that_wakes_after_being_replaced_publishes_nothing() -> None:
     played = trial(ScheduledFault(1, "rival while frozen", "replication", for_s=1.5))
-    assert len(frames_of(played)) == len(played.promises.told)
+    assert len(frames_of(played)) == sum(map(len, played.promises.heard.values()))
+
+
+def test_a_gateway_that_learns_of_its_successor_holds_back_even_the_frames_that_it_has_chosen() -> None:
+    with StubbedRoom(loss=0) as room:
+        room.run(1)
+        leader, before = leader_of(room), len(room.frames)
+
+        def publish(now_s: float, honest: Any = leader.publish) -> Any:
+            leader.is_replaced |= any(playout.chosen for playout in leader._streams.playouts)
+            return honest(now_s)
+
+        with patch.object(leader, "publish", publish):
+            room.run(0.2)
+        assert leader.is_replaced and len(room.frames) == before
 
 
 def test_a_gateway_frozen_in_the_middle_of_a_step_does_not_then_publish_a_late_frame() -> None:

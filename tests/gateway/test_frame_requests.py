@@ -96,12 +96,13 @@ def test_after_an_outage_whoever_is_talking_is_live_again_first(talker: Any, mon
     assert min(behind_until, key=behind_until.__getitem__) == talker(streams)
 
 
-def test_a_gateway_that_goes_deaf_before_a_frame_comes_publishes_the_references_signal_on_time() -> None:
+@pytest.mark.parametrize("deaf_s", [0.11, 0.122])
+def test_a_gateway_that_goes_deaf_before_a_frame_comes_publishes_the_references_signal_on_time(deaf_s: float) -> None:
     calm = frames_of(trial(fault_at(2, "pause", "any", 0.01), loss=0), 1)
     speech = {(frame.stream, frame.seq): frame for frame in calm if frame.audio}
     place = next((stream, seq) for stream, seq in speech if (stream, seq - 1) in speech)
     start_s = speech[place].captured_at - STARTED_AT
     played = trial(fault_at(2, "pause", "any", 0.01), loss=0)
-    with gateway_missing(played, lambda _, __, at_s: 0.11 < at_s - start_s < 0.3):
+    with gateway_missing(played, lambda _, __, at_s: deaf_s < at_s - start_s < 0.3):
         (frame,) = [it for it in frames_of(played) if (it.stream, it.seq) == place]
     assert frame.degraded and frame.reference == speech[place].reference and delay_s(frame) < 0.25

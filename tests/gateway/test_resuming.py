@@ -110,7 +110,7 @@ def test_nothing_is_missed_or_repeated_across_absences_and_restarts(seed: int, s
             assert seqs(got, stream) == seqs(room.history, stream)
         assert set(of_kind(got, Saved)) == set(of_kind(room.history, Saved))
         assert sorted(map(repr, of_kind(got, End))) == sorted(map(repr, of_kind(room.history, End)))
-        assert set(of_kind(got, SameTalker)) == set(of_kind(room.history, SameTalker))
+        assert of_kind(got, SameTalker) == of_kind(room.history, SameTalker)
         epochs = [event.epoch for event in got if isinstance(event, Groups)]
         assert sorted(set(epochs)) == [event.epoch for event in room.history if isinstance(event, Groups)]
         assert epochs == sorted(epochs)
@@ -192,6 +192,24 @@ def test_a_client_that_keeps_up_resumes_while_the_archive_is_away_and_misses_not
             saves(room.history, "1-3"),
         )
         assert of_kind(received, Groups) == of_kind(room.history, Groups)[4:]
+
+    asyncio.run(story())
+
+
+def test_so_does_one_while_a_reading_of_the_archive_hangs() -> None:
+    async def frozen(_: float) -> AsyncGenerator[Page, None]:
+        yield await asyncio.Future[Page]()
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(1200)
+        room.store()
+        room.archive_is_up = False
+        with patch.multiple(room, pages_since=frozen, summary_at=lambda _: asyncio.Future()):
+            async with connected(room, {"from": "1:1199", "saved": "1:1190", "epoch": "1"}) as received:
+                await live(room, 10)
+        assert (seqs(received, "1"), saves(received, "1")) == ([*range(1199, 1210)], [*range(1190, 1200)])
 
     asyncio.run(story())
 
@@ -695,6 +713,6 @@ async def restless(seed: int, says_all: bool) -> None:
 
 
 @pytest.mark.parametrize("says_all", [False, True])
-@pytest.mark.parametrize("seed", [0, 1, 2, 144])
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 144])
 def test_nothing_is_missed_or_repeated_across_takeovers_without_the_archive(seed: int, says_all: bool) -> None:
     asyncio.run(restless(seed, says_all))

@@ -1,5 +1,6 @@
 """What someone on a room's network, with no key or with a revoked one, can do to enrolment."""
 
+import pytest
 from msgspec.structs import replace
 
 from micmesh.gateway.registrar import Registrar
@@ -43,17 +44,21 @@ def test_a_revoked_key_is_shut_out_despite_nested_datagrams_and_false_parts_of_r
     assert aspen.forgery_at_s == venue.now_s
 
 
-def test_a_gateway_that_has_lost_its_roster_gets_the_newest_despite_false_parts_and_replayed_ones() -> None:
+@pytest.mark.parametrize(("is_crowded", "within_s"), [(False, 6), (True, 10)])
+def test_a_gateway_that_has_lost_its_roster_gets_the_newest_despite_false_parts_and_replayed_ones(
+    is_crowded: bool, within_s: float
+) -> None:
     aspen, _ = room_of_twelve(venue := Lobby())
     false_parts, replayed = crowd(aspen.signed_roster), []
-    for number in range(2):
+    for number in range(2 if is_crowded else 3):
         replayed.append(lobby.encoded(parts_of(aspen.signed_roster)[0]).datagram)
         aspen.remove(name_of(f"table-{number}"), venue.now_s)
         venue.run(3)
     thief = hello(Identity(b"table-0"), "table-0", gateway=fingerprint(aspen.roster.gateway), serial=2**40)
-    venue.attack = [thief, *replayed, *false_parts]
+    emptied = lobby.encoded(replace(parts_of(aspen.signed_roster)[0], data=b"")).datagram
+    venue.attack = [thief, *replayed, *(false_parts if is_crowded else [emptied])]
     newest, aspen = aspen.roster, venue.gateway("aspen")
-    venue.run(10)
+    venue.run(within_s)
     assert aspen.roster == newest
 
 

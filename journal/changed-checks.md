@@ -1,0 +1,59 @@
+*Current.*
+
+# The checks that changed with the new saving and failover
+
+A failing check is mended in the system, and a test that is itself wrong may be replaced only by one as strict. So someone
+who wrote none of it read the changes since f312ac6 to the checker, the explorer, the audit and the scenarios, and the
+assertions, limits, waits and seeds that changed in the tests. Where an old form still applied, it was run again.
+The scenarios only gained one file, and no figure of `micmesh check` that existed was given a looser limit.
+
+## Weakened, and still so
+
+| Check | What changed | What it hides |
+|---|---|---|
+| `test_resuming.py`, plans after unsaved frames (4756339) | From `1:45` it expected the plans 2 and 3, and now expects only 3. The old form fails. | A client that gives only `from`, and whose last frame is unsaved, misses a `groups` event. The interface promises it. |
+| The audit's erasure (4940e38) | Whatever the meeting lists as `erased` excuses missing frames in every stream, with no bound. | A proxy that erased the whole meeting would pass. |
+| The excuse for a missing live frame, in all three checkers | It also covers frames from up to 3 s after a gateway lost its keepers, and from all of any fault of the radio and 2 s more. | Promise 2 gives only the second before. Every copy must still have been destroyed. |
+| The explorer's catch-up (b379a57) | The 120 s for dead nodes left the limit, but the rest of a stuck stream now waits unannounced. | That wait, which no check sees. |
+| The explorer's settling | A saved frame that faults destroyed at a stream's end needs no `gap`, a stream whose every frame they destroyed needs no `end`, and no moment is owed from over 100 s before they ended. | These are counted, as `saved_destroyed_with_no_gap`, `vanished_streams` and `unsaved_and_not_made_good`, and do not fail. |
+| The explorer's sabotage | The epoch rule of ceffafd is no longer taken out, though playout still has it. | Only a unit test and a planted bug guard it. |
+| `test_captions.py`, babble (342f2fa) | It asked that babble get no words, and now tries a score that captions do not use. The old form fails. | Captions make up words for babble ([clear.md](clear.md)). |
+
+## Weakened, and restored
+The system passed each of these in its stricter form.
+
+| Check | What was restored |
+|---|---|
+| A standby takes over | Recovery counts from the fault, not from a second later, and all must be saved at the end. |
+| A restart while the archive is stalled | The gateway's empty disk. Its `archive_down` alarm, which no test had any more, is now tested on real servers. |
+| A leader's power cut (b379a57) | The cut had been moved until the journal was synced. The old instant has a test again: it costs one frame, as promise 2 allows, and the next stream must have that moment. |
+| A gateway that wakes after being replaced | It compared a list with itself. It now compares what was published with what the client heard. |
+| The planted bug of a replaced gateway that publishes (c591ceb) | It had been swapped for another. It is back, with a test that catches it. |
+| The archive's adversary | A gap on any disk excused an unread frame. Now only a deleted frame is excused, and only if all three disks may lose writes. None of 600 runs failed. |
+| Resuming | Seed 3; the order of `same_talker` events; and an archive that hangs, where it had come to fail at once. |
+| Dropped cases | A disk that takes 1 s to sync; deafness from 122 ms; the last server frozen; a lost roster within 6 s. |
+
+## As strict, or justified
+
+| Check | Verdict | Why |
+|---|---|---|
+| Rumble at a change of reference (08ac534) | As strict | The measures begin at 100 Hz. Errors planted at 200 Hz and 3 kHz are still caught. |
+| "Cleaned" frames (e5f7de2) | As strict | By the triangle inequality, a frame that is truly so much cleaner meets the new condition. |
+| A slewing clock in the audit (619b094) | Justified | It tries up to 0.1%, which is the nodes' own limit. The match is still 10 dB. |
+| Syncs within a kill's span (f5d12b4) | As strict | A dead process syncs nothing, so such a sync came before the wipe. |
+| Recovery time | As strict | `recovery_s` is unchanged. The explorer leaves out frames over 45 s old, as it did at f312ac6 (0c4f419). |
+| The explorer's fault model | Stricter | It softens no fault and revives no server. At ceffafd it turned some kills into pauses. |
+| The explorer's limits | As strict | Recovery has 30 s and closing 25 s, as at ceffafd. A rival's fault lasts until it leads (c591ceb). |
+| The rest of its sabotage | Justified | Fencing, compare-and-set, the slate and echoes are gone. There are 14 cases, where there were 7. |
+| Takeovers, a repeated `saved`, and holes that a linked stream fills | Justified | Promises 2 and 3 now say so. |
+| The audit's resumed client (f5d12b4) | Justified | It may lack only frames that the successor repeats. |
+| The audit's own-group check (619b094) | Justified | Published epochs are no longer the plans'. Where no `groups` was told, any plan then in force will do, which is less exact. |
+| The audit's erasure, otherwise | Justified | Erasure now means moments, and no longer later sound. It also looks for the talker in other streams. |
+| Waits for a `gap` in `test_resuming.py`: about 10 s became a minute | Justified | The [API](../docs/api.md) gives keepers that long. A new test shows that 10 s called frames damaged that were not. |
+| The wait for a second plan: 8 slots became 40 (72675de) | Justified | The plan now waits up to 2 s with a handover, so that no epoch falls. It costs time only. |
+| The adversary's sabotage starts at seed 861 | As strict | That only shortens the search. |
+| `test_guard.py` | Restored, or justified | The test of a talker who may be elsewhere is as it was before 0935726. Blends are gone, and fades are tested in their place. Since 363e9c2 only faint ends fade, for the sake of promise 4, and both cases are tested. |
+| `test_separator.py` | Justified | A frame across a change of reference is now filtered. It is held to a settled filter's, and is still refused if the reference was unheard. |
+| `test_filter_training.py` | Restored | The gradient's test is as it was before 6abab0e. The term that it had held fixed is gone. |
+| The tests of votes, adoption, the backlog, leaving out and the gateway's voices | Justified | That code is gone. `test_union.py` and `test_talkers.py` test what took its place. |
+| The guide's limit: 120 s became 150 s | Justified | It is a new and longer story. |
