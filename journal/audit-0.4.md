@@ -30,7 +30,7 @@ and each of the 14 sabotages in `tests/lab/test_fuzz.py` takes out one thing.
 |---|---|--:|---|
 | First draft | brief 0-319, lasting 0-73 | 12, 17 | An epoch was shared by two sets of ids; streams got no successor; two candidates took one stream over three times; history told a `saved` that one server had. Of the lasting ones, 14 were a crash of the lab's liar. |
 | Second draft | brief 2000-3499, and most of lasting 2000-2499 | 2, 14 | A `saved` was never told; a stale summary caused a second takeover; a stream waited for a dead node. |
-| **First round**, a draft of 650de53 | 2,500 brief, 2,500 lasting | **8, 43** | 24 had a stream that did not end, and all 12 that were traced were waiting for a node that had gone for good. In 10 a gateway that came back from a partition deposed a healthy leader. Both were mended in b379a57. Nine were the explorer's mistake (below), and were not played again. |
+| **First round**, a draft of 650de53 | 2,500 brief, 2,500 lasting | **8, 43** | 24 had a stream that did not end, and all 12 that were traced were waiting for a node that had gone for good. In 10 a gateway that came back from a partition deposed a healthy leader. b379a57 mended the second. It only hid the first, which is [open again](one-author.md#known-limits). Nine were the explorer's mistake (below), and were not played again. |
 | **Second round**, b35bec1 | 2,500 brief, 2,500 lasting | **2, 10** | See the next table. |
 
 These are open. `micmesh explore --seed N --schedules 1` plays one, with `--lasting` for those from 330000.
@@ -50,7 +50,8 @@ These are open. `micmesh explore --seed N --schedules 1` plays one, with `--last
 In the second round faults took every copy of 4,398 live frames, of 3.9 million. In 14 schedules they took every copy of
 994 saved ones. **History has a `gap` for only 40 of those.** The explorer asks for one only where the archive has later
 frames of the stream. A stream that makes up the past is announced only once it has a frame, so the explorer cannot see that it
-may wait 120 s for a silent node.
+may wait 120 s for a silent node. At b35bec1 every stream that waited so became one of those. **That has been removed, so about 1%
+more of the lasting schedules fail than the second round shows** ([one-author.md](one-author.md#known-limits)).
 
 ## The audits
 

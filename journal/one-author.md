@@ -34,7 +34,7 @@ labels, saving or order was broken, but in gateway-gone, as it should be. [audit
 | Scenario | `recovery_s` | Live frames never saved | Unlinked changes of stream |
 |---|--:|--:|--:|
 | blackout | 8.1 | 0 | 1 |
-| blackout-one-dead | 0 | 0 | 3 |
+| blackout-one-dead, at 8bacfd9 without the early end (below) | 12.9 | 0 | 0 |
 | gateway-away-one-dead | 12.4 | 0 | 0 |
 | stall-and-restart | 0.6 | 0 | 0 |
 | gateway-gone, with a standby | 1.3 | 0 | 0 |
@@ -45,8 +45,7 @@ labels, saving or order was broken, but in gateway-gone, as it should be. [audit
 | fallbacks | 2.5 | 0 | 0 |
 
 `fallback_loss_db` is 0.92 in fallbacks, and 0.93, 0.70, 2.00 and 0.57 with seeds 301 to 304. At 650de53 the two
-blackouts took 14.6 and 14.5 s, close to their limit of 15, with no unlinked change. Since then a stream that waits for the
-dead node ends, so that wait no longer counts as recovery, and the checker gives its short rest to another talker.
+blackouts took 14.6 and 14.5 s, close to their limit of 15, with no unlinked change.
 
 Failover, replication, playout and the keeper went from 3,167 lines to about 3,000: far less than the prototype promised,
 which had no lease, deletion or bound on what a takeover repeats.
@@ -70,12 +69,26 @@ which had no lease, deletion or bound on what a takeover repeats.
   outlasted every cut in repairs.
 - *A standby that hears nodes and no leader should take over.* Without room time it cannot read the leader, so one that
   restarted inside a partition deposed a healthy leader when that healed.
+- *A stream that waits for a silent node can end after 10 s, and its rest follow as a linked one* (b379a57). That met the
+  explorer's limit on catching up only because nobody could see the wait, and the rest was forgotten if the gateway died
+  meanwhile. It was removed. One run each of blackout-one-dead at 8bacfd9, on virtual time with LibriSpeech:
+
+  | | `unlinked_stream_changes` | `wrong_same_talker` | `fallback_loss_db` | `recovery_s` | `delay_p99_ms` |
+  |---|--:|--:|--:|--:|--:|
+  | With the early end | 2 | 1 | 3.42 | 0.1, which means nothing | 91,026 |
+  | Without | 0 | 0 | 0.26 | 12.9 | 93,310 |
 
 ## Known limits
 - A dead node looks like one that is cut off. If no other node recorded a moment, the gateway waits 120 s before it calls
-  that moment `lost`. The stream ends after 10 s, and the rest follows as a linked one. That meets the explorer's limit on
-  catching up only because nobody sees the wait, and the rest is forgotten if the gateway dies meanwhile.
-- When every node reboots at once, the tracks are new, and only their voices can link them to the old ones.
+  that moment `lost`. The talker is live meanwhile in a linked stream, but **about 1% of lasting schedules fail the explorer's
+  limit on catching up**. In each, a node has gone for good and the others lack some moment. Seeds 2014, 2023, 310193, 310251,
+  310306, 310335, 310723, 310868, 310891, 310925, 310970, 311136, 311156, 311173, 311174, 311230, 311327, 311443, 311585, 311907,
+  312117, 312263 and 312466 were each traced to that. A shorter wait is no cure. Cut one node off, and reboot the others: if
+  the cut is for good, a wait of 120 s fails `progress`, and if it lasts 60 s, a wait of 20 s fails `order_lost`. Until the
+  cut heals the gateway hears the same in both, so it chooses to be late, and not wrong.
+- When every node reboots at once, the tracks are new, and only their voices can link them to the old ones. If the gateway
+  loses power with them, as in power-cuts, no voiceprint is left either, since none is ever on a disk. The cure is to embed
+  each open stream's last seconds again, from the saved frames, and give those to the coordinator as `TalkerSnapshot`s. It is not built.
 - A successor that cannot fetch its first frame publishes it as `lost`, though a client may have had that moment live.
 - Brief schedules 301247 and 3481 give degraded frames that do not match their node's recording, after nodes rebooted on a
   thin radio. The cause has not been traced.
