@@ -35,6 +35,21 @@ def test_what_one_intact_server_has_is_kept_even_if_every_other_disk_is_wiped() 
     assert len(played.promises.saved_s) > 100 and played.promises.saved_s.keys() <= kept
 
 
+def test_saved_frames_that_rot_on_every_server_while_the_gateway_is_down_are_fetched_from_the_keepers() -> None:
+    played, rotten = trial(fault_at(3, "kill", "gateway", 1, disk="empty")), list[Frame]()
+
+    def rot() -> None:
+        servers = played.archive.memory.servers
+        segment = next(it for it in servers[0].segments(ROOM) if it.label.frames)
+        rotten.extend(it for _, it in segment.contents().records if isinstance(it, Frame))
+        for server in servers:
+            server.rot(ROOM, segment.label.name)
+
+    played.world.at(3.5, rot)
+    frames_of(played)
+    assert rotten and all(it in played.archive.memory.servers[0].events(ROOM) for it in rotten)
+
+
 @pytest.mark.parametrize("restart_at_s", [3.5, 5], ids=["a young gateway", "the gateway too"])
 def test_after_all_three_servers_roll_back_no_epoch_falls_and_no_stream_ends_twice(restart_at_s: float) -> None:
     faults = fault_at(5, "kill", "archive", 0.5, count=3, disk="old"), fault_at(restart_at_s, "kill", "gateway", 0.3)

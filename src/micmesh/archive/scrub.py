@@ -34,6 +34,7 @@ class Scrubber:
         self._union = union
         self._writer = writer
         self._surveyed_for = 0, 0  # the union's `returns` and the writer's term
+        self._read_in: dict[int, int] = {}  # by recent page, the term whose survey has read every copy
         self._sweep: AsyncGenerator[int, None] | None = None
         self._survey: AsyncGenerator[int, None] | None = None
         self._survey_at = math.inf
@@ -72,22 +73,28 @@ class Scrubber:
             await self._scrub_next()
 
     async def _surveying(self) -> AsyncGenerator[int, None]:
-        """Catches up the servers that were away: the recent pages, and all older ones whose counts of copies differ."""
-        union, returns = self._union, self._union.returns
+        """Catches up the servers that were away: the recent pages, and all older ones whose counts of copies differ.
+
+        A term's first survey reads the recent pages whole. A label can outlive its audio, and keepers that are told
+        that the archive has a frame never offer it again.
+        """
+        union, returns, term = self._union, self._union.returns, self._writer.term
         boots, self.behind = {server: view.boot for server, view in union.views.items()}, Counter()
         mended = set(boots)
 
-        async def catch_up(page: int) -> int:
-            diagnosis = await self._mend(page, deep=False)
+        async def catch_up(page: int, *, deep: bool = False) -> int:
+            diagnosis = await self._mend(page, deep=deep)
             mended.intersection_update(diagnosis.servers)
             self.behind += diagnosis.flaws()
             return page
 
         written = {*self._writer.settled, *(spare.label.page for spare in self._writer.spares.values())}
         for page in sorted({page async for page in union.last_pages(RECENT_PAGES)} | written, reverse=True):
-            yield await catch_up(page)
+            await catch_up(page, deep=not self._writer.is_surveyed and self._read_in.get(page) != term)
+            self._read_in[page] = term  # a server that comes and goes restarts the survey, but not the reading
+            yield page
         await self._writer.reread()
-        self._writer.is_surveyed = self._surveyed_for[1] == self._writer.term
+        self._writer.is_surveyed, self._read_in = term == self._writer.term, {}
         for day in reversed(await union.days()):
             counts = await union.counts(day)
             mended.intersection_update(counts)
