@@ -33,19 +33,20 @@ and each of the 14 sabotages in `tests/lab/test_fuzz.py` takes out one thing.
 | **First round**, a draft of 650de53 | 2,500 brief, 2,500 lasting | **8, 43** | 24 had a stream that did not end, and all 12 that were traced were waiting for a node that had gone for good. In 10 a gateway that came back from a partition deposed a healthy leader. b379a57 mended the second. It only hid the first, which is [open again](one-author.md#known-limits). Nine were the explorer's mistake (below), and were not played again. |
 | **Second round**, b35bec1 | 2,500 brief, 2,500 lasting | **2, 10** | See the next table. |
 
-These are open. `micmesh explore --seed N --schedules 1` plays one, with `--lasting` for those from 330000.
+These are open, unless a row says otherwise. `micmesh explore --seed N --schedules 1` plays one, with `--lasting` for those from 330000.
 
 | Seeds | What happens |
 |---|---|
-| 331503 | **Twelve saved frames are lost.** One segment rots on all three servers while the gateway is down. The keepers still hold its frames, and the new gateway never fetches them, probably because the segment's label still reads. |
+| 331503 | **Mended since, and it now passes.** Twelve saved frames were lost: one segment rotted on all three servers while the gateway was down. The new gateway believed its label, and told the keepers that the archive had the frames. Each term's first survey now reads the last five minutes whole. With eight talkers the survey takes 3.1 s where it took 0.8 s (`benchmarks/archive_year.py`, one day, one run each), and rescue waits for that reading. |
 | 301247 | **Frames carry another moment's sound**, in the successor of a stream from before every node was wiped. |
 | 331081, 331127 | After a one-way partition of 11 minutes, the room is not live within 30 s. |
 | 330533, 331520, 331925 | After a blackout, with a node gone for good, an old stream gets no end in time. |
-| 331831 | The client is never told `saved` for three frames. |
+| 331831 | The client is never told `saved` for three frames, which two servers have. The explorer's client reads history only once it is sure, which with one server gone for good and two restarted is never. The live API does not wait (`waits=False`), and read that way the schedule passes. The explorer is unchanged until that has had a second reader. |
 | 322012, 330907, 300721, 302303 | A takeover repeats over 1 s, where the nodes that knew the frontier have rebooted. |
 | 330792, 332325, 301387, 301961 | Frames are `lost` though a living node recorded them. |
 | 301621, 302055 | The sound of one or two destroyed frames is not fetched again. |
 | 322391 | A stream gets no end in time, which was not traced. |
+| 220, with `--lasting` | At 6d8bd8d, outside both rounds: two frames are `lost` though a living node recorded them. |
 
 In the second round faults took every copy of 4,398 live frames, of 3.9 million. In 14 schedules they took every copy of
 994 saved ones. **History has a `gap` for only 40 of those.** The explorer asks for one only where the archive has later
