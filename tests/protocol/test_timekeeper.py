@@ -202,6 +202,49 @@ def test_the_gateway_carries_room_time_over_a_reboot_of_every_node() -> None:
     assert_agreed(room, within_s=2.5e-3)
 
 
+def rebooted_behind_a_queue() -> tuple[ClockRoom, int, float]:
+    """All that the nodes have heard is 50 ms old. Also returns the old time base, and its room time less true time."""
+    room = ClockRoom(10)
+    room.run_to(5)
+    master = room.lives[0]
+    room.impose(Radio(delay_ms=50))
+    for node in NODES[1:]:
+        room.boot(node)
+    room.run_to(6)
+    del room.lives[0]
+    return room, master.keeper.time_base, master.readings[6] - 6
+
+
+def assert_carried_on(room: ClockRoom, time_base: int, ahead_s: float) -> None:
+    room.impose()
+    room.run_to(15)
+    assert_agreed(room, within_s=3e-3)
+    for life in room.lives.values():
+        assert life.keeper.time_base == time_base
+        assert all(room_s - at_s == pytest.approx(ahead_s, abs=0.01) for at_s, room_s in life.readings.items())
+
+
+def test_nodes_that_heard_their_master_only_through_a_queue_take_the_gateways_answers_once_it_is_dead() -> None:
+    assert_carried_on(*rebooted_behind_a_queue())
+
+
+def test_a_node_that_can_vouch_for_its_time_stands_in_before_those_that_cannot() -> None:
+    room, time_base, ahead_s = rebooted_behind_a_queue()
+    room.impose(None, Partition(frozenset(NODES[2:])))
+    room.run_to(7.5)
+    del room.lives[GATEWAY_ID]
+    assert_carried_on(room, time_base, ahead_s)
+
+
+def test_nodes_that_heard_only_through_a_queue_do_not_pass_that_time_on_under_its_old_name() -> None:
+    room, time_base, _ = rebooted_behind_a_queue()
+    del room.lives[GATEWAY_ID]
+    room.impose()
+    room.run_to(16)
+    assert_agreed(room, within_s=3e-3)
+    assert time_base not in {life.keeper.time_base for life in room.lives.values()}
+
+
 @pytest.mark.parametrize("jump_s", [-100, -0.5, 100])
 def test_a_gateway_whose_own_clock_is_set_finds_room_time_again(jump_s: float) -> None:
     room = settled_room(11)

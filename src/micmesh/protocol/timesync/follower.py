@@ -5,7 +5,7 @@ from collections import deque
 from random import Random
 
 from micmesh.protocol.link import Link
-from micmesh.protocol.messages import MOST_CRYSTAL_PPM, Beacon, Echo, inbox_topic
+from micmesh.protocol.messages import MOST_CRYSTAL_PPM, Beacon, Echo, TimeReply, inbox_topic
 from micmesh.protocol.timesync.clock import CountClock
 from micmesh.protocol.timesync.kalman import MinDelayKalman
 from micmesh.protocol.timesync.master import FULL_QUEUE_S, Claim
@@ -22,6 +22,8 @@ _COAST_S = 8.0
 _HANDOVER_STD_S = 100e-6
 _HANDOVER_DRIFT_STD = 0.3e-6
 TOLERANCE_S = 3e-3  # a clock that is further than this from room time is worse than none
+_MOST_DOUBT_S = 0.016  # a stand-in's error moves every later frame's time of capture
+_SILENT_S = 0.8
 _DISAGREE_FOR_S = 9.0  # longer than the master takes to notice that the delay has changed
 
 
@@ -63,22 +65,25 @@ class Follower:
             self._quickest = at_s, offset_s
         self.kalman.add(at_s, offset_s)
 
-    def make_do_with(self, answer: Beacon, at_s: float) -> None:
-        """With no master to hear, answers are all that there is, and the first may have queued."""
-        if self._born_s == math.inf:
-            self.kalman.add(at_s, answer.count_s - at_s)
-
-    def take_answer(self, asked_s: float, arrived_count_s: float) -> None:
-        self._questions.append((asked_s, arrived_count_s))
+    def take_answer(self, answer: TimeReply, claim: Claim, asked_s: float, at_s: float) -> None:
+        """With no master to hear, anyone's answers are all that there is, and the first may have queued."""
+        has_no_master = self._born_s == math.inf or at_s - self.heard_at_s > _SILENT_S
+        if has_no_master:
+            self.kalman.add(at_s, answer.beacon.count_s - at_s)
+        if has_no_master or claim == self.claim:
+            self._questions.append((asked_s, answer.arrived_s))
 
     @property
     def needs_answer(self) -> bool:
         """Beacons alone cannot tell a queue from an offset. Its own round trip must match the master's least delay."""
         if self.delay_s is None:
             return False
-        recent = [question for question in self._questions if question[0] > self.kalman.moved_at_s]
-        trips_s = [arrived_s - asked_s - self.kalman.offset_s(asked_s) for asked_s, arrived_s in recent]
-        return abs(min(trips_s, default=math.inf) / 2 - self.delay_s) > TOLERANCE_S
+        return self._doubt_s(self.kalman.moved_at_s) > 2 * TOLERANCE_S
+
+    @property
+    def is_doubtful(self) -> bool:
+        """Whether all that it has heard may have queued for so long that it must not pass this time on."""
+        return self._doubt_s(-math.inf) > _MOST_DOUBT_S
 
     @property
     def heeds_dense_beacons(self) -> bool:
@@ -128,6 +133,12 @@ class Follower:
             every_s = 0.4 if now_s - self._born_s < _YOUNG_FOR_S else 2
             self._echo_due_s = now_s + every_s * self._random.uniform(0.5, 1.5)
         return self._echo_due_s
+
+    def _doubt_s(self, since_s: float) -> float:
+        """How far out it may be: the part of its quickest round trip that the radio's least delay does not explain."""
+        recent = [question for question in self._questions if question[0] > since_s]
+        trips_s = [arrived_s - asked_s - self.kalman.offset_s(asked_s) for asked_s, arrived_s in recent]
+        return abs(min(trips_s, default=math.inf) - 2 * (self.delay_s or 0.0))
 
     def _switch(self, claim: Claim, at_s: float) -> None:
         """Another master of the same time base. Its clock is nearly the last one's, so what was learned still holds."""

@@ -2,7 +2,7 @@
 
 One station is the time master, and stays so for as long as it is heard, whoever coordinates. When it falls silent, the
 follower surest of its rate carries on from its own clock. Of two masters the surer prevails, and of two time bases
-that were begun apart, the one that is ahead.
+that were begun apart, the one that is ahead. A follower that no round trip has shown to be right begins a new one.
 """
 
 import math
@@ -180,9 +180,8 @@ class Timekeeper:
         elif self._master and delay_s < _TOO_CLOSE_S and claim.time_base < held.claim.time_base:
             self._begin_time_base(self._stepped_s, self._clock.count_s(self._stepped_s) + 2 * _TOO_CLOSE_S)
         if self._follower and not self.locked and self._follower.claim.time_base == claim.time_base:
-            self._follower.make_do_with(answer.beacon, heard.at_s)
+            self._follower.take_answer(answer, claim, asked_s, heard.at_s)
         if self._follower and self._follower.claim == claim:
-            self._follower.take_answer(asked_s, answer.arrived_s)
             self._take_correction(answer.beacon.correction, heard.at_s)
 
     def _take_correction(self, correction: RateCorrection | None, at_s: float) -> None:
@@ -231,9 +230,15 @@ class Timekeeper:
 
     def _follow(self, now_s: float, follower: Follower) -> float:
         patience_s = _STAND_IN_AFTER_S + self._reluctance_s + min(follower.kalman.drift_std / 2e-6, 2)
-        if not self.locked and follower.claim.station != GATEWAY_ID:  # its time is unproven, and a node's may not be
+        is_doubtful = not self.locked and follower.is_doubtful
+        if is_doubtful:  # any node that can vouch for its time goes first
+            patience_s += 2 * _UNPROVEN_WAITS_S
+        elif not self.locked and follower.claim.station != GATEWAY_ID:  # its time is unproven, and a node's may not be
             patience_s += _UNPROVEN_WAITS_S
         standing_in = self._link.me != GATEWAY_ID and now_s - max(follower.heard_at_s, self._awake_since_s) > patience_s
+        if standing_in and is_doubtful:  # under the old name, its slots would be taken for other moments
+            self._begin_time_base(now_s, _FIRST_COUNT_S)
+            return now_s
         if not self.locked:
             clock = CountClock(now_s, follower.count_s(now_s), follower.kalman.drift(now_s))
             self._set(clock, locked=standing_in or follower.confirm(now_s))
