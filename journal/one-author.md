@@ -78,6 +78,18 @@ which had no lease, deletion or bound on what a takeover repeats.
   | With the early end | 2 | 1 | 3.42 | 0.1, which means nothing | 91,026 |
   | Without | 0 | 0 | 0.26 | 12.9 | 93,310 |
 
+## Three faults that rebooted nodes brought out
+- **Sound of another moment** (brief schedules 301247 and 3481). We suspected that a successor fetched slots of a new time
+  base. The trouble was that the time base was *not* new. A node that had heard room time only through a queue never
+  confirmed it, but when the master died it stood in all the same, 63 and 36 ms late, under the old name. The gateway's
+  times of capture still went by the old clock. Now a node whose master is silent takes anyone's answers, and one whose
+  quickest round trip leaves over 16 ms in doubt waits for the others, and then begins a time base of its own. To begin
+  one after every such reboot would be simpler, but would give up the audio that the nodes have spooled.
+- **`lost`, though recorded** (301961). A node that was paused before it had room time threw away, at the gap in its capture,
+  all that was waiting to be cut into slots. It now keeps that by its own sample numbers.
+- **Over 1 s repeated** (300721 and 302303). Every witness had rebooted, so the frontier came from an archive that was 1.3 s
+  behind. The missing frames were rescued before the successor had any sound, and it took no notice. It now moves on.
+
 ## Known limits
 - A dead node looks like one that is cut off. If no other node recorded a moment, the gateway waits 120 s before it calls
   that moment `lost`. The talker is live meanwhile in a linked stream, but **about 1% of lasting schedules fail the explorer's
@@ -90,5 +102,7 @@ which had no lease, deletion or bound on what a takeover repeats.
   loses power with them, as in power-cuts, no voiceprint is left either, since none is ever on a disk. The cure is to embed
   each open stream's last seconds again, from the saved frames, and give those to the coordinator as `TalkerSnapshot`s. It is not built.
 - A successor that cannot fetch its first frame publishes it as `lost`, though a client may have had that moment live.
-- Brief schedules 301247 and 3481 give degraded frames that do not match their node's recording, after nodes rebooted on a
-  thin radio. The cause has not been traced.
+  In brief schedule 301387 the room begins a new time base and then returns to the old one, and the explorer reports that
+  frame as `order_lost`.
+- A stand-in for the time master may be up to 16 ms out, and later times of capture with it.
+- Frames that are rescued only after a successor has been announced cannot move it, so it may still repeat over 1 s.

@@ -10,7 +10,7 @@ from micmesh.events import End, Frame, SameTalker, Saved, plan_id_of
 from micmesh.gateway.core import Gateway, Outbox
 from micmesh.gateway.leader import Leader
 from micmesh.lab.fuzz.promises import ON_TIME_S
-from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault
+from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault, draw
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
@@ -282,6 +282,13 @@ def test_a_successor_does_not_wait_for_keepers_that_are_cut_off() -> None:
 def test_a_second_gateway_deposes_the_first() -> None:
     played = trial(ScheduledFault(1, "rival"))
     assert len({plan_id_of(frame.stream) for frame in frames_of(played)}) == len(played.promises.links) == 2
+
+
+def test_a_successor_that_no_node_can_tell_of_the_frontier_begins_after_the_frames_that_it_has_rescued() -> None:
+    """Every node reboots while the archive lacks 1.4 s. The keepers offer those frames before any sound can be had."""
+    played = Trial(draw(300721))
+    frames_of(played)
+    assert any(link.takeover for link in played.promises.links)
 
 
 def test_a_gateway_that_wakes_after_being_replaced_publishes_nothing() -> None:

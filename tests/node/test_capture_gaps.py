@@ -38,6 +38,19 @@ def test_a_frame_that_was_recorded_whole_before_a_pause_is_not_lost(spare: int) 
         np.testing.assert_allclose(frame, join_halves(*TONE.reshape(-1, BLOCK)[4:6]), atol=0.01)
 
 
+def test_what_was_recorded_before_a_pause_and_before_room_time_was_known_is_kept_until_it_is_erased() -> None:
+    capture = CaptureBuffer(cast(Timekeeper, RoomClock()))
+    for start, stop in ((300, 10 * BLOCK), (30 * BLOCK, 40 * BLOCK)):
+        capture.record(Capture(start, TONE[:, start:stop]))
+    list(capture.cut())
+    frame = capture.replay(4)
+    assert frame is not None
+    np.testing.assert_allclose(frame, join_halves(*TONE.reshape(-1, BLOCK)[4:6]), atol=0.001)
+    assert capture.replay(20) is None
+    capture.erase(4 * SLOT_S, 6 * SLOT_S)
+    assert capture.replay(4) is None
+
+
 def test_a_block_that_the_card_has_not_delivered_is_overdue_and_is_soon_looked_for_again() -> None:
     capture, now_s = CaptureBuffer(cast(Timekeeper, RoomClock())), 5 * SLOT_S + 0.01
     capture.record(Capture(0, TONE[:, : 5 * BLOCK - 100]))

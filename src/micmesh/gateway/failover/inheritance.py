@@ -61,6 +61,7 @@ class Inheritance:
         if predecessor and predecessor.rank > self.rank:
             self.rank, self._progress = predecessor.rank, predecessor.progress
             self._take_announced(summary, closed, now_s)
+        self._streams.move_takeovers_on(lambda it: _brought_up_to_date(it, summary.streams.get(it.stream)), now_s)
         newest = sorted(summary.streams, key=lambda it: summary.streams[it].reached_at)[-_STREAMS_CONSIDERED:]
         others = [stream for stream in (*newest, *self._taken) if not self._names.is_own(stream)]
         last_terms = {plan_id_of(stream): term_of(stream) for stream in sorted(others, key=term_of)}

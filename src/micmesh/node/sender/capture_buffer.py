@@ -54,6 +54,7 @@ class CaptureBuffer:
             self._fresh.append(capture.samples)
         else:
             self._keep_partial_block()
+            self._keep_untimed()
             self._uncut, self._uncut_from, self._next_slot = capture.samples, capture.first_sample, None
             self._fresh = []
         self._uncut_to = capture.first_sample + capture.samples.shape[1]
@@ -146,6 +147,17 @@ class CaptureBuffer:
         if (count := min(int((self._uncut_to - start) / step), BLOCK)) >= FRAME_OFFSET:
             partial = read_at(self._uncut, start - self._uncut_from, step, count)[0]
             self._partial_blocks.append((slot, np.pad(partial, (0, BLOCK - count), "symmetric")))
+
+    def _keep_untimed(self) -> None:
+        """Capture stopped while the node had no room time. What waited for it is kept by its local sample numbers."""
+        if self._kept or not self._uncut.size:
+            return
+        self._join()
+        first = max(self._uncut_from, math.ceil(self._earlier[-1].stop)) if self._earlier else self._uncut_from
+        for start in range(first, self._uncut_to - BLOCK + 1, BLOCK):
+            block = self._uncut[0, start - self._uncut_from :][:BLOCK]
+            self._earlier.append(_Cut(start, start + BLOCK, block.astype(np.float16).tobytes()))
+        del self._earlier[:-KEPT_SLOTS]
 
     def _discard(self, before_sample: int) -> None:
         if (count := min(before_sample, self._uncut_to) - self._uncut_from) > 0:
