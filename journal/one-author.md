@@ -105,4 +105,6 @@ which had no lease, deletion or bound on what a takeover repeats.
   In brief schedule 301387 the room begins a new time base and then returns to the old one, and the explorer reports that
   frame as `order_lost`.
 - A stand-in for the time master may be up to 16 ms out, and later times of capture with it.
+- When every node reboots into a jam that lasts over 5 s, room time may begin anew although the gateway lives, and the
+  streams then end where they were.
 - Frames that are rescued only after a successor has been announced cannot move it, so it may still repeat over 1 s.
