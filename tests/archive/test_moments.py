@@ -1,7 +1,7 @@
 """The moments that go with an erased talker."""
 
 from micmesh.archive.moments import Speech, SpeechFinder
-from micmesh.events import RATE_HZ, Frame
+from micmesh.events import RATE_HZ, Frame, SameTalker
 
 WHOLE = "." * 20
 
@@ -14,7 +14,9 @@ def speech(other: str, *own: str) -> Speech:
             if what != "_":
                 labels = stream, seq, 1, (0,), (), 0, False, False, RATE_HZ, ""
                 finder.receive(Frame("aspen", *labels, at, at, active=float(what == "#")))
-    return finder.speech_of(list(streams)[1:], 0, 20)
+    lengths = [len(seconds.strip()) for seconds in own[:-1]]
+    takeovers = [SameTalker("aspen", f"1-{term + 1}", f"1-{term}", True, it) for term, it in enumerate(lengths)]
+    return finder.speech_of(list(streams)[1:], 0, 20, takeovers)
 
 
 def test_a_talkers_turns_go_with_a_margin_and_the_others_speech_in_them_is_counted() -> None:
@@ -31,3 +33,8 @@ def test_frames_that_wait_on_the_keepers_after_a_takeover_may_be_the_talkers_spe
     assert speech(WHOLE, "....____", "        ............").moments == [(4, 8)]
     assert speech(WHOLE, "  ___...............").moments == [(2, 5)]
     assert speech("......______........", "......______").moments == [(6, 12)]
+
+
+def test_a_talkers_first_streams_may_be_their_speech_though_nothing_of_them_was_saved() -> None:
+    assert speech(WHOLE, "  ___", "     ...............").moments == [(2, 5)]
+    assert speech(WHOLE, "  ___", "     __", "       _............").moments == [(2, 8)]

@@ -2,13 +2,13 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from itertools import pairwise
 from typing import TypeAlias
 
 from msgspec import Struct
 
-from micmesh.events import RATE_HZ, Frame, plan_id_of
+from micmesh.events import RATE_HZ, Frame, SameTalker, plan_id_of
 
 Moment: TypeAlias = tuple[float, float]  # its start and its stop, in Unix time
 
@@ -55,12 +55,16 @@ class SpeechFinder:
         stop = frame.captured_at + frame.samples / RATE_HZ
         self._frames[frame.stream].append((frame.seq, frame.captured_at, stop, frame.active))
 
-    def speech_of(self, streams: Collection[str], start: float, stop: float) -> Speech:
+    def speech_of(
+        self, streams: Collection[str], start: float, stop: float, takeovers: Iterable[SameTalker] = ()
+    ) -> Speech:
         """The moments in which these streams' talker may have spoken.
 
         After a fault, frames reach the archive late and in any order. So a moment also counts if nothing of it is saved
-        yet, or if it is missing from among the talker's own frames.
+        yet, or if it is missing from among the talker's own frames. A takeover shows how long a stream was,
+        even if none of it was saved.
         """
+        links = {link.stream: link for link in takeovers}
         saved = Moments((it[1:3] for frames in self._frames.values() for it in frames), _SAME_TIME_S).spans
         unsaved = Moments((one[1], other[0]) for one, other in pairwise([(start, start), *saved, (stop, stop)]))
         found, tracks = list(unsaved.spans), defaultdict[int, list[Moment]](list)
@@ -68,7 +72,7 @@ class SpeechFinder:
             frames = self._frames[stream]
             found += [(first - _BEFORE_S, last + _AFTER_S) for _, first, last, active in frames if active >= _MAY_SPEAK]
             seq, first, last, _ = min(frames)
-            found.append((first - seq * (last - first), first))
+            found.append((first - (seq + self._unsaved_before(stream, links)) * (last - first), first))
             tracks[plan_id_of(stream)] += [it[1:3] for it in frames]
         for track in (Moments(times, _SAME_TIME_S).spans for times in tracks.values()):
             found += [(one[1], other[0]) for one, other in pairwise(track)]
@@ -82,3 +86,10 @@ class SpeechFinder:
         }
         own_s = sum(seconds for stream, seconds in speech_s.items() if stream in streams)
         return Speech(sorted(streams), moments.spans, round(own_s, 1), round(sum(speech_s.values()) - own_s, 1))
+
+    def _unsaved_before(self, stream: str, links: Mapping[str, SameTalker]) -> int:
+        """The frames of the streams that it took over from, back to one of which something is saved."""
+        frames = 0
+        while (link := links.get(stream)) and (stream := link.earlier) not in self._frames:
+            frames += link.from_seq or 0
+        return frames

@@ -92,7 +92,8 @@ async def _find_speech(job: _Job, frames: AsyncIterator[Frame]) -> None:
     talkers = await spans.talkers_of(_servers(job), job.room, job.span)
     known = {plan_id_of(it) for stream in job.streams for it in (stream, talkers.of(stream))}
     theirs = [it for it in finder.streams if known & {plan_id_of(it), plan_id_of(talkers.of(it))}]
-    sys.stdout.buffer.write(msgspec.json.encode(finder.speech_of(theirs, job.span.start, job.span.stop)))
+    speech = finder.speech_of(theirs, job.span.start, job.span.stop, talkers.takeovers)
+    sys.stdout.buffer.write(msgspec.json.encode(speech))
 
 
 async def _transcribe(job: _Job, frames: AsyncIterator[Frame]) -> None:
