@@ -13,7 +13,7 @@ it depended on recognising the voice, and the audit heard such talkers again for
 What is not saved yet counts as speech. At first that meant only holes within a stream, and the meeting's last seconds. The
 audit at 01d5fe5 then found the voice kept in four rooms of 20. In three, the archive had been away and the gateway had died, and the
 moments that were missed lay in that outage. Now a moment also goes if nothing of it is saved, or if it is missing between two of
-the talker's streams. The figures below are from before that change, in rooms where the archive was never away.
+the talker's streams, or before the first that was saved, as far back as its takeovers show. The figures below are from before that change, in rooms where the archive was never away.
 
 ## How wide a moment must be
 

@@ -91,6 +91,17 @@ def test_after_a_long_outage_talkers_are_live_at_once_and_the_past_follows(monke
         assert not any(frame.lost for frame, _ in room.frames)
 
 
+def test_catching_up_through_a_jam_does_not_stop_repairs_once_the_channel_is_clear() -> None:
+    with StubbedRoom(nodes=16, talkers=8) as room:
+        room.run(3)
+        room.strike(do="pause", target="gateway", for_s=6.3)
+        room.run(6.2)
+        room.strike(do="radio", kbps=1500, for_s=3)
+        room.run(11)
+        reached_at = {frame.stream: frame.captured_at for frame, _ in room.frames}
+        assert len(reached_at) == 8 and room.now - min(reached_at.values()) < 1
+
+
 def test_with_a_whole_group_dead_the_fallback_is_the_next_best_microphone_and_not_the_lowest_number() -> None:
     with StubbedRoom(nodes=8, talkers=4) as room:
         room.run(3)

@@ -10,6 +10,7 @@ _MOST_KBPS = 2400
 _CONGESTED_KBPS = 150
 _REGAINED_KBPS_A_SECOND = 500
 _BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel
+_MOST_DEBT_S = 1.0  # late frames go to the keepers at once, whatever is left, and no queue holds them for longer
 _BYTES_PER_KBIT = 125
 
 
@@ -38,7 +39,7 @@ class RepairBudget:
     def spend(self, size: int, now_s: float) -> None:
         """Counts a repair and its answers. A negative size gives back what was set aside and not needed."""
         self._spent_bytes += size
-        self._free_at_s = max(self._free_at_s, now_s) + size / self._bytes_per_s
+        self._free_at_s = min(max(self._free_at_s, now_s) + size / self._bytes_per_s, now_s + _MOST_DEBT_S)
 
     def measure(self, nodes_kbps: int, sent_bytes: int, now_s: float) -> None:
         """From what the nodes report and all that the gateway has sent, less repairs, which both of them include."""
