@@ -32,6 +32,8 @@ The system passed each of these in its stricter form.
 | The archive's adversary | A gap on any disk excused an unread frame. Now only a deleted frame is excused, and only if all three disks may lose writes. None of 600 runs failed. |
 | Resuming | Seed 3; the order of `same_talker` events; and an archive that hangs, where it had come to fail at once. |
 | Dropped cases | A disk that takes 1 s to sync; deafness from 122 ms; the last server frozen; a lost roster within 6 s. |
+| The test of the host's clock (2bffe07) | The old form was wrong: the sound after a takeover follows where the archive's pages fall. With pages of 15 s, a shift of 12,345,675 s changed nothing, and one of 4 s did. With pages of 37 s, a shift of 37 s changed nothing, and one of 15 s did. But its replacement shifted a takeover by whole pages, and passed a planted keeper that, after a takeover, set its gain by the stamps' seconds modulo 5. The shift is again that of f312ac6, with pages that divide it, and that keeper is caught. Streams and epochs, which the digests had covered, are compared by their order. |
+| The guard's planted bug of fading (9582b47) | It had narrowed to the fade from a passthrough. The fades from and to silence, the fade of a loud voice and an unsafe mute now have a bug each. |
 
 ## As strict, or justified
 
@@ -57,3 +59,4 @@ The system passed each of these in its stricter form.
 | `test_filter_training.py` | Restored | The gradient's test is as it was before 6abab0e. The term that it had held fixed is gone. |
 | The tests of votes, adoption, the backlog, leaving out and the gateway's voices | Justified | That code is gone. `test_union.py` and `test_talkers.py` test what took its place. |
 | The guide's limit: 120 s became 150 s | Justified | It is a new and longer story. |
+| The guard's fades, read a second time (64a8c5b to 363e9c2) | Justified | The fade in keeps its limits, on a voice with faint ends. The fade out must still fall to 1%, now of the unfaded end. `test_guard.py` catches all seven bugs planted in `dsp/guard`. |

@@ -3,12 +3,14 @@
 import ast
 from operator import itemgetter
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 import micmesh
-from micmesh.archive.segment import PAGE_S
+from micmesh.archive import history, mending, segment, union
 from micmesh.commands.cli import main
+from micmesh.gateway.api import cursor, feed
 from tests.lab.tiny_runs import log, write_scenario
 
 PACKAGES = ("node", "protocol", "dsp")
@@ -35,19 +37,22 @@ def test_a_node_imports_nothing_that_reaches_the_host_or_the_lab() -> None:
         assert {name for name in foreign if name.partition(".")[0] not in allowed} == set(), path
 
 
-@pytest.mark.parametrize(
-    ("fault", "later_s"),
-    [
-        ("", 12_345_679),
-        # A successor reads the archive by pages of Unix time. Their number sets when it sends, and so which datagrams
-        # the radio loses. With a takeover, both runs therefore begin equally far into a page.
-        ('fault = [{ at_s = 5, target = "gateway", for_s = 0.5 }]', 12_345_679 // PAGE_S * PAGE_S),
-    ],
-)
+def changes_of(frames: list[dict[str, Any]], label: str) -> list[int]:
+    """Stream ids and epochs are made from the gateway's clock, so only their order can be compared."""
+    ordered = sorted({frame[label] for frame in frames})
+    return [ordered.index(frame[label]) for frame in frames]
+
+
+@pytest.mark.parametrize("fault", ["", 'fault = [{ at_s = 5, target = "gateway", for_s = 0.5 }]'])
 def test_the_sound_is_the_same_whatever_the_hosts_clock_reads(
-    fault: str, later_s: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    fault: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Keepers store the gateway's Unix stamps, so the host's time does pass through nodes. None may act on it."""
+    # A successor reads the archive by pages of Unix time. Their number sets when it sends, and so which datagrams the
+    # radio loses. Pages that divide the shift keep the gateway in step, while no round period is in step for a node.
+    later_s, page_s = 12_345_679, 37
+    for reader in (segment, union, mending, history, cursor, feed):
+        monkeypatch.setattr(reader, "PAGE_S", page_s)
     scenario = write_scenario(tmp_path, f"duration_s = 8\n{fault}")
     frames, sounds = [], []
     for started_at in (1e9, 1e9 + later_s):  # with the same exponent, so that times round alike
@@ -61,5 +66,7 @@ def test_the_sound_is_the_same_whatever_the_hosts_clock_reads(
     assert len(early) > 40
     assert late[0]["captured_at"] - early[0]["captured_at"] == pytest.approx(later_s, abs=1e-3)
     assert sounds[0] == sounds[1] != []
-    labels = itemgetter("seq", "nodes", "reference", "degraded")  # ids and epochs are made from the gateway's clock
+    labels = itemgetter("seq", "nodes", "reference", "degraded")
     assert list(map(labels, early)) == list(map(labels, late))
+    for label in ("stream", "epoch"):
+        assert changes_of(early, label) == changes_of(late, label)
