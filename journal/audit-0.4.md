@@ -18,8 +18,8 @@ were brought up to the new promises from the requirements alone, before that cod
 
 **Neither the explorer nor the audit is clean.** In the second round, at b35bec1, 12 of 5,000 schedules failed, and 29 of
 the audit's 40 rooms had a breach other than of the 1 dB promise. In both rounds no frame had two contents, no node was in two
-groups, and no muted sound was heard. No audit lost a saved frame, but one schedule did. Later commits were not judged,
-and two of them mend breaches below: 877c6a4 for erasure, and 72675de for resuming.
+groups, and no muted sound was heard. No audit lost a saved frame, but one schedule did. Later commits have had only
+[a short third round](#a-third-round-of-audits), which is not clean either.
 
 ## The explorer
 
@@ -87,7 +87,7 @@ counts once for each reader that saw it. A trial on seed 800001 came first: its 
 
 | Open after the second round | Seeds |
 |---|---|
-| **The gateway fell 15 s behind after a pause of 6 s, and stayed there**, with one server dead. Saving nearly stopped. Clients that resume and read history may be starving it. A second room had no good frame at its end either. | 820007, 820006 |
+| **The gateway fell 15 s behind after a pause of 6 s, and stayed there**, with one server dead. Saving nearly stopped. The third round traced it. A second room had no good frame at its end either. | 820007, 820006 |
 | An erased talker's speech stays in the archive, in 4 of the 20 chaired rooms, or is served for too long, in one. | 820002 to 820004, 820009, 820010 |
 | Frames that miss the 1 dB promise rose from 1.5% to 3.5%, and successors that carry another talker from 2 to 12. The seeds differ, and the cause was not traced. | all |
 | A resumed client lacks some `saved`, `groups`, `end` or `same_talker`. | all but 820006 |
@@ -96,6 +96,40 @@ counts once for each reader that saw it. A trial on seed 800001 came first: its 
 | Not traced: a takeover with no fault, holes in the archive, a stream with no end, and a few live frames that the archive lacks. | 820001, 820002, 820008 |
 
 The audit believes the meeting's own list of erased moments, so it would not notice a proxy that erased too much.
+
+## A third round of audits
+
+**These seeds had been run before, and the machine was shared** (a load of 8 to 19 on 32 cores), so this round shows less than
+the others. Every run is listed. "Mended" is 6d8bd8d with the changes of ca90117 and 939a9d8, and nothing else.
+
+| Seed | At | Faults | Frames | Unsaved live frames | Missed 1 dB | Other breaches |
+|---|---|--:|--:|--:|---|---|
+| 820003 | 6d8bd8d | 118 | 37,514 | 5 | 149 of 7,972 | `labels_epoch_down` 2, `order_gap` 6, `order_jump` 9, `order_takeover` 3, `resume_incomplete` 3 |
+| 820007 | 6d8bd8d | 114 | 39,457 | 0 | 141 of 10,612 | `order_degraded` 1, `order_lost` 64, `resume_incomplete` 2 |
+| 820009 | mended | 125 | 29,348 | 0 | 72 of 6,161 | `erased_but_served` 314, `labels_late` 2,967, `muted_but_heard` 225, `muted_but_kept` 45, `order_emitted_at` 2, `order_gap` 9, `order_lost` 59, `order_takeover` 1, `order_unmarked` 54,166, `progress` 4, `resume_incomplete` 1, `saved_live_not_archived` 280, `saved_not_archived` 550 |
+
+**In 820009 two clocks came apart.** In all four rooms at once, the readers' time stepped ahead of the gateways', by 13 s and later
+to 75 s. The lab keeps time by the host's monotonic clock, and the readers and the proxy by its wall clock, so the machine was probably
+suspended twice. Mutes and erasures would then name the wrong moments, which would explain the worst of that row. This was not shown
+breach by breach, and the seed was not run again. If so, a proxy whose clock disagrees with the gateway's can do the same in a venue.
+
+**Erasure.** No run had `erased_but_kept`. In the second round's records, what 820003, 820004 and 820010 kept lay in an outage, in the middle of the
+talker's streams, which 877c6a4 covers. In 820009 the talker's *first* stream was never saved, so no hole showed. Since ca90117 a takeover's
+`from_seq` says how far back to erase. Only a unit test shows that it works. A stream that is lost together with its link still shows nothing.
+`erased_but_served` (820002) is open: a talker's own streams go only once their moments have been read.
+
+**The stall of 820007** came back in part, with no breach to show it: after the pause, two streams of six stopped for 8.7 and 10.5 s.
+We had guessed that resuming clients starved the gateway. But it served history throughout, and each stream stopped at a frame of its own.
+Late frames go to the keepers at once, and were charged to the repair budget without limit, in a jam at 150 kbps. Until that debt had run out,
+nothing was fetched or repeated. The audit does not record the debt, but a stubbed room shows the same stall: eight talkers, a pause of 6.3 s,
+then 1,500 kbps (one run each, on virtual time; `tests/gateway/test_outages.py` has the first row). 939a9d8 bounds the debt at 1 s.
+
+| The jam lasts | Most debt, before | Live again, before | Live again, after |
+|---|--:|---|---|
+| 3 s | 7.5 s | in 17 s | in 9 s |
+| 30 s | 16.8 s | 17 s behind after 22 s | 3.3 s behind after 22 s |
+
+With both changes, brief schedules 0 to 59 and lasting ones 0 to 19 pass. The other breaches above were not traced.
 
 ## Checks that were changed after they failed
 
