@@ -33,8 +33,8 @@ labels, saving or order was broken, but in gateway-gone, as it should be. [audit
 
 | Scenario | `recovery_s` | Live frames never saved | Unlinked changes of stream |
 |---|--:|--:|--:|
-| blackout | 8.1 | 0 | 1 |
-| blackout-one-dead, at 8bacfd9 without the early end (below) | 12.9 | 0 | 0 |
+| blackout, at 8bacfd9 without the early end (below) | 8.1 | 0 | 0 |
+| blackout-one-dead, likewise | 12.9 | 0 | 0 |
 | gateway-away-one-dead | 12.4 | 0 | 0 |
 | stall-and-restart | 0.6 | 0 | 0 |
 | gateway-gone, with a standby | 1.3 | 0 | 0 |
@@ -95,7 +95,8 @@ which had no lease, deletion or bound on what a takeover repeats.
   that moment `lost`. The talker is live meanwhile in a linked stream, but **about 1% of lasting schedules fail the explorer's
   limit on catching up**. In each, a node has gone for good and the others lack some moment. Seeds 2014, 2023, 310193, 310251,
   310306, 310335, 310723, 310868, 310891, 310925, 310970, 311136, 311156, 311173, 311174, 311230, 311327, 311443, 311585, 311907,
-  312117, 312263 and 312466 were each traced to that. A shorter wait is no cure. Cut one node off, and reboot the others: if
+  312117, 312263 and 312466 were each traced to that. At ed94ca9, 2 of 134 fresh ones failed, both so: 342042 and 343014 (of
+  341000 to 341065, 342000 to 342046 and 343000 to 343020). A shorter wait is no cure. Cut one node off, and reboot the others: if
   the cut is for good, a wait of 120 s fails `progress`, and if it lasts 60 s, a wait of 20 s fails `order_lost`. Until the
   cut heals the gateway hears the same in both, so it chooses to be late, and not wrong.
 - When every node reboots at once, the tracks are new, and only their voices can link them to the old ones. If the gateway
