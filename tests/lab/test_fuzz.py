@@ -101,7 +101,10 @@ def test_a_random_schedule_of_brief_faults_breaks_no_promise(seed: int) -> None:
     assert verdict.counts["frames"] > 30
 
 
-@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, 312454])
+OPEN_BUG = pytest.mark.xfail(strict=True, reason="a stream's end waits 120 s for a dead node: journal/one-author.md")
+
+
+@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, pytest.param(2014, marks=OPEN_BUG), 312454])
 def test_a_random_schedule_of_lasting_faults_breaks_no_promise(seed: int) -> None:
     """The later ones once found needless or stale takeovers, and a `saved` left out."""
     verdict = play(lasting.draw(seed))
