@@ -107,6 +107,7 @@ the others. Every run is listed. "Mended" is 6d8bd8d with the changes of ca90117
 | 820003 | 6d8bd8d | 118 | 37,514 | 5 | 149 of 7,972 | `labels_epoch_down` 2, `order_gap` 6, `order_jump` 9, `order_takeover` 3, `resume_incomplete` 3 |
 | 820007 | 6d8bd8d | 114 | 39,457 | 0 | 141 of 10,612 | `order_degraded` 1, `order_lost` 64, `resume_incomplete` 2 |
 | 820009 | mended | 125 | 29,348 | 0 | 72 of 6,161 | `erased_but_served` 314, `labels_late` 2,967, `muted_but_heard` 225, `muted_but_kept` 45, `order_emitted_at` 2, `order_gap` 9, `order_lost` 59, `order_takeover` 1, `order_unmarked` 54,166, `progress` 4, `resume_incomplete` 1, `saved_live_not_archived` 280, `saved_not_archived` 550 |
+| 820007 | mended | 114 | 37,733 | 2 | 46 of 10,020 | `order_degraded` 1, `order_takeover` 1, `resume_incomplete` 11 |
 
 **In 820009 two clocks came apart.** In all four rooms at once, the readers' time stepped ahead of the gateways', by 13 s and later
 to 75 s. The lab keeps time by the host's monotonic clock, and the readers and the proxy by its wall clock, so the machine was probably
@@ -129,6 +130,7 @@ then 1,500 kbps (one run each, on virtual time; `tests/gateway/test_outages.py` 
 | 3 s | 7.5 s | in 17 s | in 9 s |
 | 30 s | 16.8 s | 17 s behind after 22 s | 3.3 s behind after 22 s |
 
+Mended, no stream of that room stopped for over 0.4 s after the pause, in one run that had five streams.
 With both changes, brief schedules 0 to 59 and lasting ones 0 to 19 pass. The other breaches above were not traced.
 
 ## Checks that were changed after they failed
