@@ -1,5 +1,6 @@
 """The proxy's JSON files. Only their owner may read them, and a power cut leaves the old one or the new, whole."""
 
+import asyncio
 import os
 from pathlib import Path
 from typing import TypeVar
@@ -30,3 +31,13 @@ def replace_file(path: Path, content: bytes) -> None:
         os.fsync(folder)
     finally:
         os.close(folder)
+
+
+async def write_through(path: Path, content: bytes) -> None:
+    """Outlasts a cancellation. A thread that wrote on alone could overtake a later write, or outlive the proxy."""
+    writing = asyncio.get_running_loop().run_in_executor(None, replace_file, path, content)
+    try:
+        await asyncio.shield(writing)
+    except asyncio.CancelledError:
+        await asyncio.wait([writing])
+        raise

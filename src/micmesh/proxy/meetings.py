@@ -16,7 +16,7 @@ from micmesh.archive.spans import Span
 from micmesh.events import plan_id_of
 from micmesh.outputs.desk import CHANNELS
 from micmesh.protocol.messages import ListeningState
-from micmesh.proxy.files import read_file, replace_file
+from micmesh.proxy.files import read_file, write_through
 from micmesh.web.access import RefusalError
 
 DAY_S = 86_400
@@ -235,7 +235,7 @@ class Meetings:
                 self._meetings.pop(meeting.id, None)
                 self._saved.pop(meeting.id, None)
             elif (content := msgspec.json.encode(meeting)) != self._saved.get(meeting.id):
-                await asyncio.to_thread(replace_file, self.path_of(meeting), content)
+                await write_through(self.path_of(meeting), content)
                 self._saved[meeting.id] = content
 
     def _revise(self, meeting: Meeting, /, **changes: object) -> None:

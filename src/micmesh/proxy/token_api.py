@@ -10,7 +10,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from micmesh.proxy import tokens
-from micmesh.proxy.files import read_file, replace_file
+from micmesh.proxy.files import read_file, write_through
 from micmesh.proxy.meetings import DAY_S
 from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.proxy.tokens import EVERY_ROOM, Grant, Role
@@ -69,6 +69,6 @@ class TokenApi:
     async def _save(self) -> None:
         async with self._writing:
             try:
-                await asyncio.to_thread(replace_file, self._path, msgspec.json.encode(self._register))
+                await write_through(self._path, msgspec.json.encode(self._register))
             except OSError as error:
                 raise RefusalError(503, f"it is done, but a restart of the proxy would undo it: {error}") from None
