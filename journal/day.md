@@ -59,7 +59,38 @@ the mesh or the checker's timing is at fault. The 100 rooms of seeds 1000 to 104
 
 ## The present mesh
 
-The [README](../README.md) has both days at 6249fa9, by kind. The same seeds were run three times, and all are here.
+The [README](../README.md) has both days at 363e9c2, by kind. The old side is 9902d77 with `--rests open`: f312ac6's sound, with the present figures.
+Seeds 5000 to 5099 were run once on each. Seeds 900100 to 900199 have not been run.
+
+| A real day | Old | 363e9c2 | Change in a room |
+|---|--:|--:|--:|
+| Gain, dB (median) | 7.0 | 8.6 | +0.6 ± 0.3 |
+| In keynotes | 6.3 | **4.6** | -1.5 ± 1.0 |
+| Word errors (median; the best microphone has 42%) | 38% | 30% | -17 ± 5 points |
+| In captions | 30% | 21% | -10 ± 1 |
+| In a talker's first 5 s | 37% | **44%** | +6.5 ± 1.1 |
+| Misses of 1 dB | 783 | **1,367** | +5.8 ± 4.1 |
+| Of those, by identity; muted; by the filter | 653; 66; 64 | 1,165; 138; 64 | |
+| `der`; `wrong_talker_share`; `intrusion_s` | 15.5%; 2.4%; 22.5 | 10.3%; **3.1%**; 15.0 | |
+| Rooms below 0 dB; with a ghost or an unlinked change; with every talker found | 8; 34; 85 | 9; 28; 81 | |
+| Late frames; delay at 99%, ms | 0.13%; 213 | 0.01%; 197 | |
+
+Six rooms hold 829 of the misses: boards 5052 and 5037, panels 5041 and 5061, and workshops 5068 and 5033. No other promise was broken.
+
+| 48 of those rooms, with no reception | Gain, dB | Word errors | `gated_wer` | Leak, dB | Ghosts | Misses |
+|---|--:|--:|--:|--:|--:|--:|
+| Old | 6.1 | 43% | 30% | -20 | 44 | 586 |
+| Open rests, the default | 8.1 | 34% | 27% | -26 | 29 | 922 |
+| `--rests silent` | 8.2 | 26% | 26% | -36 | 15 | 1,640 |
+
+Silence gains 0.8 ± 0.4 dB in a room, and its 12 keynotes have no ghost. So the keynotes' loss is probably a rare talker's open stream, filled with the
+presenter's voice until the checker gives it to nobody. That has not been traced, and no threshold between the two has been run.
+
+`seminar.toml`, as real processes on 8 cores, gained only 1.1 dB in one run, with 1.6% of frames late. That has not been traced either.
+
+## The mesh of 6249fa9
+
+The README at f312ac6 has both days at 6249fa9, by kind. The same seeds were run three times, and all are here.
 
 | Commit, caution | Real day: gain, dB | word errors (best mic 41%) | misses | Tidy day: gain, dB | word errors (29%) | misses |
 |---|---:|---:|---:|---:|---:|---:|
@@ -85,7 +116,7 @@ At 6249fa9 the real day also had one each of `order_degraded`, `order_jump` and 
 
 ## What a day costs
 
-These figures are for the mesh of 0.2. With the present filter, a real day takes about 12 minutes on 112 cores.
+These figures are for the mesh of 0.2. At 363e9c2, a real day takes about 22 minutes on 96 cores.
 
 | CPU seconds a room, with words | render | run | check | 100 rooms took |
 |---|---:|---:|---:|---|
