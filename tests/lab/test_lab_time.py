@@ -1,6 +1,9 @@
 """How a machine sets its clock by machine 0's, over a scripted network."""
 
 import asyncio
+from itertools import accumulate, count
+from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, cast
 
 import pytest
@@ -20,6 +23,9 @@ class Follower(Peers):
 
     def unix_s(self) -> float:
         return self.true_s + self.ahead_s
+
+    def host_ahead_s(self) -> float:
+        return -self.ahead_s
 
     def adjust(self, by_s: float) -> None:
         self.ahead_s += by_s
@@ -56,3 +62,13 @@ def test_a_running_clock_is_slewed_and_says_how_wrong_it_still_is() -> None:
     offset = follower.measure(gently=True)
     assert 0.019 < follower.ahead_s < 0.02
     assert offset.within_s >= follower.ahead_s
+
+
+@pytest.mark.parametrize("stopped_before", range(4))
+def test_a_process_that_is_stopped_between_two_clocks_still_compares_them_rightly(
+    stopped_before: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    readings_s = accumulate(0.05 * (reading == stopped_before) for reading in count())
+    clocks = SimpleNamespace(monotonic=readings_s.__next__, time=lambda: 1000 + next(readings_s))
+    monkeypatch.setattr("micmesh.lab.realtime.labtime.time", clocks)
+    assert LabTime.create(tmp_path / "time").unix_s() == pytest.approx(clocks.time(), abs=1e-6)

@@ -7,6 +7,8 @@ from pathlib import Path
 
 from micmesh.lab.emulation.equipment import ClockModel
 
+_READINGS = 5
+
 
 class LabTime:
     """Unix time as the run's first machine has it: this host's monotonic clock plus an offset kept in shared memory."""
@@ -20,11 +22,16 @@ class LabTime:
     def create(path: Path) -> "LabTime":
         path.write_bytes(bytes(8))
         lab_time = LabTime(path)
-        lab_time.adjust(time.time() - time.monotonic())
+        lab_time.adjust(lab_time.host_ahead_s())
         return lab_time
 
     def unix_s(self) -> float:
         return time.monotonic() + self._offset[0]
+
+    def host_ahead_s(self) -> float:
+        """By the quickest of several readings, since a busy host may stop this process between its two clocks."""
+        readings = [(self.unix_s(), time.time(), self.unix_s()) for _ in range(_READINGS)]
+        return min((after_s - before_s, host_s - after_s) for before_s, host_s, after_s in readings)[1]
 
     def adjust(self, by_s: float) -> None:
         self._offset[0] += by_s

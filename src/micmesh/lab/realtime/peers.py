@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from typing import NamedTuple, TypeVar
 
 import aiohttp
@@ -75,7 +74,7 @@ class Peers:
         if gently:  # never by enough to disturb a slot
             step_s = min(max(step_s, -_LARGEST_SLEW_S), _LARGEST_SLEW_S)
         lab.adjust(step_s)
-        return Offset(time.time() - lab.unix_s(), max(most_behind_s - step_s, step_s - least_behind_s))
+        return Offset(lab.host_ahead_s(), max(most_behind_s - step_s, step_s - least_behind_s))
 
     async def _get(self, machine: int, path: str, kind: type[_Answer]) -> _Answer | None:
         url = f"{self._placement.lab_url(machine)}/v1/lab/{path}"
