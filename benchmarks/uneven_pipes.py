@@ -22,8 +22,9 @@ from micmesh.lab.check.words import _errors, _said, plain
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
-from tests.field.test_venue import approve_all, free_ports
+from tests.field.test_venue import approve_all
 from tests.field.venue import TOKEN, Delivery, Venue
+from tests.ports import reserved_port
 
 _ROOM = {"nodes": 12, "talkers": 3, "at_once": 1.2, "size_m": [8, 6, 3], "rt60_s": 0.45, "layout": "boardroom"}
 _SETTLING_S, _MEETING_S = 45, 150
@@ -58,7 +59,7 @@ def main() -> None:
     scenario, frames = parse({"seed": arguments.seed, "duration_s": _MEETING_S, "room": [room]}), Counter[bool]()
     scene = Scene.load(render(scenario, arguments.speech)["aspen"])
     delivery = Delivery(round(arguments.piece_ms * RATE_HZ / 1000), arguments.jitter_ms / 1000)
-    with tempfile.TemporaryDirectory() as folder, Venue(Path(folder), free_ports(4)) as venue:
+    with tempfile.TemporaryDirectory() as folder, Venue(Path(folder), [reserved_port() for _ in range(4)]) as venue:
         venue.start(scenario, scene, delivery=delivery)
         lines = asyncio.run(meet(venue, frames))
     texts = defaultdict[str, str](str)

@@ -163,8 +163,8 @@ paths:
       summary: One meeting.
       responses: &the_meeting { "200": *one_meeting, default: *refused }
     delete:
-      summary: Erase a closed meeting for good.
-      responses: *the_meeting
+      summary: Erase a closed meeting for good. The status is 202 while the disks are still being swept.
+      responses: &erased { "200": *one_meeting, "202": *one_meeting, default: *refused }
   /v1/rooms/{room}/meetings/{meeting}/mute:
     parameters: *of_a_meeting
     post: { summary: Make the nodes drop all sound., responses: *the_meeting }
@@ -246,7 +246,7 @@ paths:
       responses: *the_meeting
     delete:
       summary: Erase the moments in which a talker has spoken, from every stream.
-      responses: *the_meeting
+      responses: *erased
   /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}/erasure:
     parameters: *of_a_talker
     get:

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import tempfile
 from collections.abc import Iterator
 
 import pytest
@@ -17,9 +18,13 @@ def pytest_xdist_auto_num_workers() -> int | None:
 
 @pytest.fixture(scope="session", autouse=True)
 def _own_environment(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
-    """Rooms are rendered afresh, once for the whole test run, and the user's cache is left alone."""
+    """Rooms are rendered afresh, once for the whole test run, and the user's cache is left alone.
+
+    Programs that tests kill cannot remove their temporary files, so those go in a folder that is removed for them.
+    """
     folder = tmp_path_factory.getbasetemp()
-    with pytest.MonkeyPatch.context() as patch:
+    with pytest.MonkeyPatch.context() as patch, tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+        patch.setenv("TMPDIR", scratch)
         patch.setenv("MICMESH_CACHE", str(folder.parent if "PYTEST_XDIST_WORKER" in os.environ else folder))
         patch.setenv("MICMESH_JOBS", "1")
         patch.delenv("PYTHONUNBUFFERED", raising=False)  # it would hide a program's failure to flush

@@ -7,6 +7,7 @@ import hmac
 import ipaddress
 import json
 import logging
+import unicodedata
 from typing import TypeAlias
 
 import msgspec
@@ -23,6 +24,7 @@ Point: TypeAlias = tuple[float, float, float]  # metres from a corner of the flo
 # All that a decoder may raise on bytes from outside. The last is what deep nesting causes.
 MALFORMED = (ValueError, msgspec.DecodeError, RecursionError)
 
+_REORDERING = frozenset(("LRE", "RLE", "LRO", "RLO", "PDF", "LRI", "RLI", "FSI", "PDI"))  # Unicode's bidi classes
 _BUILT_IN_LOG_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
 
 
@@ -50,6 +52,12 @@ def log_as_json(level: int = logging.INFO) -> None:
 def to_pcm16(samples: Samples) -> NDArray[np.int16]:
     """What a 16-bit converter makes of the samples."""
     return np.rint(samples * 32768).clip(-32768, 32767).astype(np.int16)
+
+
+def printable(text: str) -> str:
+    """With no control characters, which a terminal would obey, and none that reorder the text after them."""
+    kept = (it for it in text if unicodedata.bidirectional(it) not in _REORDERING)
+    return " ".join("".join(" " if unicodedata.category(it) == "Cc" else it for it in kept).split())
 
 
 def room_secret(secret: str, room: str) -> str:

@@ -5,7 +5,6 @@ import shutil
 import socket
 import subprocess
 from collections.abc import Iterable
-from contextlib import ExitStack
 from pathlib import Path
 
 import nats
@@ -14,14 +13,14 @@ from nats.aio.client import Client
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.servers import ServerAddress, login, server_command
+from tests.ports import reserved_port
 
 TOKEN = "let-me-in"
 
 
 class Servers:
     def __init__(self, folder: Path) -> None:
-        with ExitStack() as stack:
-            ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(3)]
+        ports = [reserved_port() for _ in range(3)]
         self._addresses = [ServerAddress("127.0.0.1", port) for port in sorted(ports)]
         self.folder = folder
         self.urls = [address.url for address in self._addresses]

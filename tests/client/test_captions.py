@@ -136,7 +136,7 @@ def test_the_command_captions_a_real_voice_over_the_live_api(
     assert asyncio.run(meeting()) == [2, 0, 2]  # the last would overwrite the file
     lines = [json.loads(line) for line in capsys.readouterr().out.splitlines()]
     assert "best of times" in " ".join(line["text"] for line in lines if line["final"]).lower()
-    assert re.search(r"\n00:00:0\d\.\d{3} --> 00:00:0\d\.\d{3}\n<v 1>It was the best", vtt.read_text())
+    assert re.search(r"\n00:00:0\d\.\d{3} --> 00:00:0\d\.\d{3}\n<v Talker 1>It was the best", vtt.read_text())
 
 
 def test_beam_search_reads_plain_speech_as_the_greedy_search_does_and_gives_no_words_below_its_least_score() -> None:

@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import signal
+import ssl
 import subprocess
 import sys
 from contextlib import ExitStack, suppress
@@ -24,6 +25,7 @@ from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
 from tests.field import hosts
 from tests.field.venue import playing
+from tests.gateway.certificate import self_signed
 
 GUIDE = (Path(__file__).parents[2] / "docs/start.md").read_text()
 (FIRST,), JOIN, *SPREAD = re.findall(r"^\$ (micmesh .*)", GUIDE, re.M), *re.findall(r"^\w+\$ (.*)", GUIDE, re.M)
@@ -119,7 +121,7 @@ def test_one_command_gives_captions_and_more_machines_join_with_no_loss(tmp_path
         stack.enter_context(playing(scenario, scene, alder.cards + birch.cards))
         alder.type(FIRST)
         birch.type(JOIN)
-        owner = signed_in(URL(alder.prints("(http://.*)")))
+        owner = signed_in(URL(link := alder.prints("(http://.*)")))
         asyncio.run(asyncio.wait_for(hold_a_meeting(owner), GIVE_UP_S))
         exported = asyncio.run(export(owner))
 
@@ -128,8 +130,26 @@ def test_one_command_gives_captions_and_more_machines_join_with_no_loss(tmp_path
         for machine, command in zip((birch, cedar), SPREAD[1:], strict=True):
             machine.type(command.replace("PRINTED", token))
         cedar.prints("(needs PortAudio)")
-        alder.prints("(http://.*)")
+        assert alder.prints("(http://.*)") == link
         assert [path.name for path in alder.home.rglob("archive-?")] == ["archive-0"]
         assert asyncio.run(export(owner)) == exported
         on_the_others = asyncio.run(digests(token, "192.0.2.1:1", "192.0.2.2:4222", "192.0.2.3:4222"))
         assert set(re.findall(r'"digest":"(\w+)"', exported.decode())) <= set(on_the_others)
+
+
+def test_with_a_certificate_the_printed_link_has_tls_and_is_revoked_under_people(tmp_path: Path) -> None:
+    if reason := hosts.why_no_namespaces():
+        pytest.skip(reason)
+
+    async def revoke(link: URL) -> int:
+        trusting = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=pem))
+        headers = {"Authorization": link.fragment.replace("token=", "Bearer ")}
+        async with aiohttp.ClientSession(link.origin(), connector=trusting, headers=headers) as browser:
+            (listed,) = (await (await browser.get("/v1/tokens")).json())["tokens"]
+            await browser.delete(f"/v1/tokens/{listed['jti']}")
+            return (await browser.get("/v1/rooms")).status
+
+    with hosts.switch(), ExitStack() as stack:
+        alder = Machine(stack, "alder", tmp_path, cards=0)
+        alder.type(f"{FIRST} --tls-cert {(pem := self_signed(tmp_path / 'venue.pem', ADDRESSES['alder']))}")
+        assert asyncio.run(revoke(URL(alder.prints("(https://.*)")))) == 401

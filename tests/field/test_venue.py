@@ -1,8 +1,6 @@
 """Nodes, a gateway and archive servers, each started by its own command, with no lab process."""
 
 import asyncio
-import os
-import socket
 from collections import defaultdict
 from contextlib import aclosing
 from pathlib import Path
@@ -18,19 +16,9 @@ from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
 from tests.field.venue import TOKEN, Venue
+from tests.ports import reserved_port
 
 ROOM = {"nodes": 5, "talkers": 1, "size_m": [6, 5, 3], "rt60_s": 0.3}
-
-
-def free_ports(count: int) -> list[int]:
-    """Below those that the system hands out."""
-
-    def is_free(port: int) -> bool:
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) != 0
-
-    first = 20_000 + os.getpid() % 150 * 10
-    return [port for port in range(first, first + 10) if is_free(port)][:count]
 
 
 async def approve_all(url: str, count: object) -> None:
@@ -65,7 +53,7 @@ def test_piped_sound_becomes_saved_frames(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:
     scenario = parse({"duration_s": 20, "room": [ROOM]})
-    with Venue(tmp_path, ports=free_ports(4)) as venue:
+    with Venue(tmp_path, ports=[reserved_port() for _ in range(4)]) as venue:
         venue.start(scenario, Scene.load(render(scenario)["aspen"]), "--caution", "0")
         for frames in asyncio.run(listen_until_saved(venue, 10)).values():
             assert [frame.seq for frame in frames] == list(range(len(frames)))

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import socket
 import time
 from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import asynccontextmanager
@@ -38,6 +37,7 @@ from micmesh.tombstones import Tombstone
 from micmesh.web.access import Access
 from micmesh.web.alarms import Alarms
 from micmesh.web.server import http_protocol, listening
+from tests.ports import reserved_port
 
 
 def talker(stream: str) -> int:
@@ -235,8 +235,7 @@ def meeting(name: str = "aspen", now: float = 1_700_000_000.0) -> ScriptedRoom:
 
 
 def free_access(token: str | None = None) -> Access:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return Access(port=probe.getsockname()[1], token=token)
+    return Access(port=reserved_port(), token=token)
 
 
 @asynccontextmanager

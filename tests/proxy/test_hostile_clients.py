@@ -9,6 +9,7 @@ import ssl
 import stat
 import subprocess
 import sys
+import time
 from collections.abc import AsyncIterator, Iterable
 from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import replace
@@ -239,6 +240,22 @@ def test_one_token_is_revoked_alone_at_once_and_for_good(tmp_path: Path, monkeyp
                 await asyncio.wait_for(listening, 30)
         async with venue(room, SECRET, state=tmp_path) as access:
             assert [await status(access.url, "GET rooms", it) for it in (lost, kept)] == [401, 200]
+
+    asyncio.run(story())
+
+
+def test_no_link_outlives_the_token_that_made_it() -> None:
+    async def story() -> None:
+        async with venue(ScriptedRoom(), SECRET) as access:
+            chain = [token("owner", "*", for_s=900)]
+            for who in ("Bob", "Cy"):
+                wish = {"who": who, "role": "owner", "days": 366}
+                chain.append((await Client(access.url, chain[-1]).request("POST", "tokens", body=wish))["token"])
+            ids, owner = [str(tokens.id_in(it)) for it in chain], Client(access.url, SECRET)
+            cy = (await owner.request("GET", "tokens"))["tokens"][-1]
+            assert cy["exp"] <= time.time() + 901 and cy["via"] == [ids[1], ids[0]]
+            assert await owner.request("DELETE", "tokens", ids[0]) == {"tokens": []}
+            assert [await status(access.url, "GET rooms", it) for it in chain] == [401] * 3
 
     asyncio.run(story())
 

@@ -29,6 +29,7 @@ from micmesh.proxy.meetings import Erasure, Meeting
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected, venue
 from tests.proxy.recognisers import script_captions
+from tests.proxy.test_access import SECRET
 
 MEETINGS = "rooms", "aspen", "meetings"
 CURRENT = *MEETINGS, "current"
@@ -37,12 +38,17 @@ CURRENT = *MEETINGS, "current"
 class Archive:
     def __init__(self) -> None:
         self.is_up = True
+        self.is_sweeping = False  # then no sweep ends
         self.tombstones: list[Tombstone] = []
 
     async def delete(self, room: str, tombstones: Sequence[Tombstone]) -> None:
         if not self.is_up:
             raise InputError("the archive does not answer")
         self.tombstones += tombstones
+
+    async def sweep(self, room: str) -> None:
+        await self.delete(room, ())
+        await until(lambda: not self.is_sweeping)
 
     async def deleted(self, room: str) -> tuple[Tombstone, ...]:
         return tuple(self.tombstones)
@@ -55,7 +61,8 @@ class Archive:
 
 @pytest.fixture(autouse=True)
 def archive(monkeypatch: pytest.MonkeyPatch) -> Archive:
-    monkeypatch.setattr(Servers, "delete", (archive := Archive()).delete)
+    monkeypatch.setattr(Servers, "entomb", (archive := Archive()).delete)
+    monkeypatch.setattr(Servers, "sweep", archive.sweep)
     monkeypatch.setattr(Servers, "tombstones", archive.deleted)
     monkeypatch.setattr(ArchiveReader, "speech", archive.speech)
     for name in ("_TELL_EVERY_S", "_TELL_AGAIN_S", "_SWEEP_EVERY_S"):
@@ -193,6 +200,35 @@ def test_an_erasure_waits_for_the_archive_even_across_a_restart(archive: Archive
             replace(whole, stream="703"),
         ]
         assert not any(b"Ada" in path.read_bytes() for path in tmp_path.rglob("*.json*"))
+
+    asyncio.run(story())
+
+
+def test_a_long_sweep_of_the_disks_holds_up_no_other_order(archive: Archive, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(reconciler, "_SWEPT_WITHIN_S", 0.1)
+
+    async def story() -> None:
+        archive.is_sweeping = True
+        async with venue(room := ScriptedRoom(), lab_opens_at=None) as access:
+            await opening(client := Client(access.url))
+            await speak(room, client, "701", "702")
+            for talker, stream in (("1", "701"), ("2", "702")):
+                assert (await client.request("DELETE", *CURRENT, "talkers", talker))["erasing"]
+                assert archive.tombstones[-1].stream == stream
+            archive.is_sweeping = False
+            while (await client.request("GET", *CURRENT))["erasing"]:
+                await asyncio.sleep(0.01)
+
+    asyncio.run(asyncio.wait_for(story(), 25))
+
+
+def test_no_title_or_name_can_reorder_the_text_around_it() -> None:
+    async def story() -> None:
+        async with venue(ScriptedRoom(), SECRET, lab_opens_at=None) as access:
+            owner, text = Client(access.url, SECRET), "Board\u202e\u2066\x1b[2J \u0645\u06cc\u200c\u0631\u0648\u0645"
+            await owner.request("POST", "tokens", body={"who": text, "role": "staff"})
+            (grant,) = (await owner.request("GET", "tokens"))["tokens"]
+            assert grant["sub"] == (await opening(owner, text))["title"] == f"Board [2J {text[-6:]}"
 
     asyncio.run(story())
 

@@ -84,6 +84,9 @@ def test_an_archivist_is_let_in_by_a_link_works_on_a_meeting_and_is_shut_out(
             await page.until("document.querySelector('main ul').textContent === 'Nobody yet.'")
             await page.open(link)
             await page.until("document.querySelector('#notice')?.textContent.includes('revoked')")
+            await page.open(f"{access.url}/meetings#token=junk")
+            await page.until("document.querySelector('#notice')?.textContent.includes('stay signed in')")
+            await page.until("document.body.dataset.roles?.includes('owner')")
             assert page.errors == []
 
     with archived_meeting(tmp_path) as settings:

@@ -160,14 +160,26 @@ async def scrub(union: Union, *, repair: bool) -> Findings:
 
 async def delete(union: Union, tombstones: Iterable[Tombstone]) -> None:
     """Returns once all servers that answer, and so a majority, have erased the audio. Raises as `scrub` does."""
+    await entomb(union, tombstones)
+    await sweep(union)
+
+
+async def entomb(union: Union, tombstones: Iterable[Tombstone]) -> None:
+    """Returns once a majority has the tombstones. No reader gets the audio after that, though the disks have it."""
     deletions = dict(pack(tombstones))
     for name, packed in deletions.items():
         union.deletions.add(name, packed)
     await union.publish(Rules(deletions=frozenset(deletions)))
+
+
+async def sweep(union: Union) -> None:
+    """Erases what the tombstones so far cover, from the disks of all servers that answer."""
+    await union.look()
+    due = _unswept(union)
     async for _ in _sweeping(union):
         pass
     await union.look()
-    if not _unswept(union).isdisjoint(deletions):
+    if not _unswept(union).isdisjoint(due):
         raise ArchiveUnreachableError("an archive server did not finish erasing")
 
 

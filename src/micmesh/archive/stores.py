@@ -96,10 +96,19 @@ class Servers:
         return (await self._ask(room, _looked)).tombstones
 
     async def delete(self, room: str, tombstones: Iterable[Tombstone]) -> None:
-        """Returns when the servers that answer have erased the audio. It never reaches beyond the present."""
+        """Returns when the servers that answer have erased the audio."""
+        await self.entomb(room, tombstones)
+        await self.sweep(room)
+
+    async def entomb(self, room: str, tombstones: Iterable[Tombstone]) -> None:
+        """Returns when nobody can read the audio any more. It never reaches beyond the present."""
         now = time.time()
         past = [replace(it, start=max(it.start, 0.0), stop=min(it.stop, now)) for it in tombstones if it.start < now]
-        await self._ask(room, lambda archive: scrub.delete(archive.union, past))
+        await self._ask(room, lambda archive: scrub.entomb(archive.union, past))
+
+    async def sweep(self, room: str) -> None:
+        """Takes what has been entombed off the disks, which takes about a second for every 5 s of a meeting."""
+        await self._ask(room, lambda archive: scrub.sweep(archive.union))
 
     async def retention_s(self, room: str) -> float:
         return (await self._ask(room, _looked)).rules.retention.seconds

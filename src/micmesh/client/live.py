@@ -29,9 +29,17 @@ class Client:
     """`url` is the proxy's address, or one gateway's.
 
     Once the server has answered, the client keeps reconnecting until the server has been away for `patience_s`.
+    With `pinned`, the SHA-256 of a TLS certificate, it trusts that one alone, under any name.
     """
 
-    def __init__(self, url: str = DEFAULT_URL, token: str | None = None, patience_s: float = math.inf) -> None:
+    def __init__(
+        self,
+        url: str = DEFAULT_URL,
+        token: str | None = None,
+        patience_s: float = math.inf,
+        pinned: bytes | None = None,
+    ) -> None:
+        self._pinned = pinned
         self._url = parse_url(url)
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._patience_s = patience_s
@@ -126,7 +134,8 @@ class Client:
             raise self._unreachable(error) from error
 
     def _session(self) -> aiohttp.ClientSession:
-        return aiohttp.ClientSession(headers=self._headers)
+        connector = aiohttp.TCPConnector(ssl=aiohttp.Fingerprint(self._pinned) if self._pinned else True)
+        return aiohttp.ClientSession(headers=self._headers, connector=connector)
 
     def _unreachable(self, error: Exception) -> InputError:
         why = str(error) or "no answer"

@@ -12,7 +12,7 @@ import asyncio
 import shutil
 import sys
 import time
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -24,6 +24,7 @@ from micmesh.client.asr import load_recogniser
 from micmesh.client.captions import Caption, WebVtt, caption
 from micmesh.commands.connecting import add_clear, add_client_arguments, client_from
 from micmesh.common import InputError
+from micmesh.events import Event, Frame
 
 _NAMES_EVERY_S = 0.5
 
@@ -49,24 +50,43 @@ def run(arguments: argparse.Namespace) -> int:
             raise InputError(f"cannot create {arguments.vtt}: {error.strerror}; give --vtt a new file") from error
         show = _print_json if arguments.json else _Screen(names).show
         events = client.events(arguments.room, clear=arguments.clear)
+        needs_names = subtitles or not arguments.json
 
         async def caption_by_name() -> None:
-            chores = [] if arguments.json and not subtitles else [_follow_names(client, arguments.room, names)]
-            async with vital.alongside(*chores):
-                await caption(events, transcribe, show, subtitles, max(1, arguments.threads))
+            async with vital.alongside(*([_follow_names(client, arguments.room, names)] if needs_names else [])):
+                named = _named_first(events, client, arguments.room, names) if needs_names else events
+                await caption(named, transcribe, show, subtitles, max(1, arguments.threads))
 
         asyncio.run(caption_by_name())
     return 0
 
 
+async def _named_first(
+    events: AsyncIterator[Event], client: Client, room: str, names: dict[str, str]
+) -> AsyncIterator[Event]:
+    """Has the proxy number each new stream's talker, so that no early line goes under the stream's id."""
+    streams = set[str]()
+    async for event in events:
+        if isinstance(event, Frame) and event.stream not in streams:
+            streams.add(event.stream)
+            with suppress(InputError):
+                await client.request("GET", "rooms", room, "outputs")
+            await _fetch_names(client, room, names)
+        yield event
+
+
 async def _follow_names(client: Client, room: str, names: dict[str, str]) -> None:
-    """The meeting's own names and numbers, by stream, so that "Talker 2" is the same person everywhere."""
     while True:
-        with suppress(InputError):  # a gateway knows no meetings
-            meeting = (await client.request("GET", "rooms"))["meetings"].get(room, {"talkers": {}})
-            for number, talker in meeting["talkers"].items():
-                names |= dict.fromkeys(talker["streams"], talker.get("name") or f"Talker {number}")
+        await _fetch_names(client, room, names)
         await asyncio.sleep(_NAMES_EVERY_S)
+
+
+async def _fetch_names(client: Client, room: str, names: dict[str, str]) -> None:
+    """The meeting's own names and numbers, by stream, so that "Talker 2" is the same person everywhere."""
+    with suppress(InputError):  # a gateway knows no meetings
+        meeting = (await client.request("GET", "rooms"))["meetings"].get(room, {"talkers": {}})
+        for number, talker in meeting["talkers"].items():
+            names |= dict.fromkeys(talker["streams"], talker.get("name") or f"Talker {number}")
 
 
 def _print_json(line: Caption) -> None:

@@ -36,6 +36,10 @@ def add_server_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--host", default=default.host, help="where to listen; any but loopback needs a token")
     parser.add_argument("--port", default=default.port, type=int, help="default: %(default)s")
     _add_token(parser)
+    add_tls_arguments(parser)
+
+
+def add_tls_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--tls-cert", type=Path, metavar="PEM", help="speak TLS, with this certificate")
     parser.add_argument("--tls-key", type=Path, metavar="PEM", help="its key, if that is a file of its own")
 

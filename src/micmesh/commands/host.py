@@ -4,6 +4,7 @@ It prints a link that signs you in, and restarts whatever exits. docs/start.md i
 
 examples:
   micmesh host
+  micmesh host --tls-cert venue.pem          (serve the pages with TLS)
   micmesh host --join                        (on another machine: only add its sound inputs to the room)
   micmesh host --hosts alder,birch,cedar     (on each of three machines: spread the archive over them)
 """
@@ -15,29 +16,37 @@ import shutil
 import signal
 import socket
 import sys
+import time
 from collections.abc import Coroutine, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives.hashes import SHA256
+from yarl import URL
 
 from micmesh import vital
 from micmesh.archive.stores import Servers
 from micmesh.client import Client
+from micmesh.commands.connecting import add_tls_arguments
 from micmesh.common import InputError, room_secret
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.multicast import own_address
 from micmesh.devices.sound import sound_inputs
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.proxy import tokens
+from micmesh.proxy.meetings import DAY_S
 from micmesh.proxy.programs import MICMESH, child
+from micmesh.web.access import Access
 
 _PROXY_PORT, _GATEWAY_PORT, _ARCHIVE_PORT = 8700, 8701, 4222
 _LOCAL_SERVERS = [f"127.0.0.1:{_ARCHIVE_PORT + index}" for index in range(3)]
 _RETRY_S = 2.0
 _NODE_RETRY_S = 30.0
 _BAD_INPUT = 2  # a command's exit status
-_SIGNED_IN_S = 90 * 86_400
+_OWNER = "the link from `micmesh host`"
+_SIGNED_IN_DAYS, _RENEWED_DAYS = 366, 90  # no link outlasts the one that made it, so a new one comes well before
 _MOST_LOG_BYTES = 2**24
 _ARCHIVE_TOKEN = "MICMESH_ARCHIVE_TOKEN"
 _CONVERTING = {"PA_ALSA_PLUGHW": "1"}  # lets ALSA convert for a card that has no 16 kHz, or no mono
@@ -51,6 +60,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--microphone", action="append", metavar="DEVICE", help="only this sound card, or - for standard input")
     add("--interface", metavar="NAME", help="of the room's network (default: the one with the default route)")
     add("--disk", type=Path, default=disk, metavar="DIR", help="for keys, sound and logs (default: %(default)s)")
+    add_tls_arguments(parser)
     part = parser.add_mutually_exclusive_group()
     part.add_argument("--join", action="store_true", help="run only nodes, for a room that another machine hosts")
     part.add_argument("--hosts", metavar="HOST,HOST,HOST", help="the archive's machines, starting with the first one")
@@ -107,20 +117,18 @@ class _Host:
         gateway = ["gateway", room, *archive, *self._radio, "--key", key, "--port", _GATEWAY_PORT]
         proxy = ["door", f"{room}=http://127.0.0.1:{_GATEWAY_PORT}", *archive, "--state", disk / "proxy"]
         secrets = {_ARCHIVE_TOKEN: self._archive_token}
+        door = Access(port=_PROXY_PORT, tls_cert=self._arguments.tls_cert, tls_key=self._arguments.tls_key)
+        certificate = _certificate_of(door)
+        proxy += [f"--tls-{part}={path}" for part, path in (("cert", door.tls_cert), ("key", door.tls_key)) if path]
+        owner = Client(door.url, secret, pinned=certificate.fingerprint(SHA256()) if certificate else None)
+        site = URL(door.url).with_host(_name_in(certificate) or self._address or door.host)
         return [
             *(self._archive_server(index, servers) for index in range(1 if self._hosts else 3)),
             self._keep_running("gateway", gateway, secrets | {"MICMESH_TOKEN": room_secret(secret, room)}),
             self._keep_running("proxy", [*proxy, "--host", "0.0.0.0"], secrets | {"MICMESH_TOKEN": secret}),
-            *self._nodes(Client(f"127.0.0.1:{_PROXY_PORT}", secret), fingerprint(read_identity(key).public_key)),
-            self._sign_in(secret),
+            *self._nodes(owner, fingerprint(read_identity(key).public_key)),
+            _sign_in(owner, secret, site),
         ]
-
-    async def _sign_in(self, secret: str) -> None:
-        while not await _succeeds(Client(f"127.0.0.1:{_PROXY_PORT}", secret).rooms()):
-            await asyncio.sleep(0.2)
-        token = tokens.issue(secret, "owner", "owner", tokens.EVERY_ROOM, _SIGNED_IN_S)
-        link = f"http://{self._address or '127.0.0.1'}:{_PROXY_PORT}/#token={token}"
-        _say(f"Open this link to sign in. Keep it to yourself:\n\n{link}\n")
 
     async def _spread_the_archive(self) -> None:
         """Two of this machine's three servers retire, but only when the other machines have all that they held."""
@@ -184,6 +192,35 @@ class _Host:
                 raise InputError(f"the {name} cannot start: {why}")
             _say(f"{name} has stopped, and will be started again: {why if status == _BAD_INPUT else f'see {log}'}")
             await asyncio.sleep(_NODE_RETRY_S if status == _BAD_INPUT else _RETRY_S)
+
+
+async def _sign_in(owner: Client, secret: str, site: URL) -> None:
+    while not await _succeeds(_print_link(owner, secret, site)):
+        await asyncio.sleep(0.2)
+
+
+async def _print_link(owner: Client, secret: str, site: URL) -> None:
+    """Every start prints the same link, until it is revoked under People or grows old."""
+    listed = msgspec.convert((await owner.request("GET", "tokens"))["tokens"], list[tokens.Grant])
+    own = [it for it in listed if it.who == _OWNER and it.role == "owner" and not it.via]
+    if own and own[-1].expires_at > time.time() + _RENEWED_DAYS * DAY_S:
+        token = tokens.signed(secret, own[-1])
+    else:
+        wish = {"who": _OWNER, "role": "owner", "days": _SIGNED_IN_DAYS}
+        token = (await owner.request("POST", "tokens", body=wish))["token"]
+    _say(f"Open this link to sign in. Keep it to yourself:\n\n{site}/#token={token}\n")
+
+
+def _certificate_of(door: Access) -> x509.Certificate | None:
+    """Raises InputError if the proxy could not use it."""
+    return x509.load_pem_x509_certificate(door.tls_cert.read_bytes()) if door.tls() and door.tls_cert else None
+
+
+def _name_in(certificate: x509.Certificate | None) -> str | None:
+    """A name under which a browser would accept it."""
+    extensions = (it.value for it in certificate.extensions) if certificate else ()
+    names = (name.value for it in extensions if isinstance(it, x509.SubjectAlternativeName) for name in it)
+    return next((str(name) for name in names if "*" not in str(name)), None)
 
 
 async def _succeeds(attempt: Coroutine[None, None, object]) -> bool:

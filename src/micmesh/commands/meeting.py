@@ -148,6 +148,8 @@ def _show(meeting: dict[str, Any]) -> None:
     for number, talker in meeting["talkers"].items():
         fate = time.strftime("erased up to %H:%M:%S", time.localtime(at)) if (at := talker.get("erased_at")) else ""
         print(f"  talker {number}\tchannel {talker.get('channel', '-')}\t{talker.get('name', '')}\t{fate}".rstrip())
+    if meeting["erasing"]:
+        print("An erasure is under way. `micmesh meeting show` says so until the disks are swept.", file=sys.stderr)
     if meeting["state"] == "open" and meeting["nodes"] == 0:
         print("The room has no nodes, so nothing will be heard. Approve some on the page Nodes.", file=sys.stderr)
     if unmuted := meeting["unmuted_nodes"]:

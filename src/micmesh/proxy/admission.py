@@ -174,7 +174,7 @@ class Admission:
             return
         if time.time() >= grant.expires_at:
             raise RefusalError(401, f"your token expired at {stamp(grant.expires_at)}; ask for a new one")
-        if grant.id in self._revoked:
+        if grant.is_among(self._revoked):
             raise RefusalError(401, "your token has been revoked")
 
     def require_listening(self, room: str) -> None:

@@ -3,14 +3,13 @@
 import math
 import textwrap
 import time
-import unicodedata
 from datetime import datetime
 from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from micmesh.common import InputError
+from micmesh.common import InputError, printable
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.admission import ATTEMPT
 from micmesh.proxy.gateways import Gateways
@@ -77,10 +76,10 @@ class MeetingApi:
         return self._meetings.find(room, request.match_info["meeting"])
 
     async def settle(self, meeting: Meeting) -> None:
-        """Saves it, and carries out its erasures."""
+        """Saves it, and puts what its erasures cover out of reach."""
         await self._save(meeting)
         try:
-            await self._reconciler.erase(meeting)
+            await self._reconciler.entomb(meeting)
         except InputError as error:
             raise RefusalError(503, f"an erasure is noted, and waits for the archive: {error}") from None
         await self._save(meeting)
@@ -98,7 +97,7 @@ class MeetingApi:
         self._gateways.url(room := request.match_info["room"])
         asked, now = await read_json(request, _Opening), time.time()
         meeting = self._meetings.open(
-            room, _printable(asked.title), now, asked.retention_days, now + asked.hours * _HOUR_S
+            room, printable(asked.title), now, asked.retention_days, now + asked.hours * _HOUR_S
         )
         request[ATTEMPT].meeting = meeting.id
         return await self._apply(meeting, 201)
@@ -123,7 +122,7 @@ class MeetingApi:
             meeting.link(talker.streams[0], other.streams[0])
             talker = other
         if change.name is not None:
-            talker.name = _printable(change.name)
+            talker.name = printable(change.name)
         if change.channel is not None:
             meeting.put_on_channel(talker, change.channel)
         await self._save(meeting)
@@ -132,15 +131,19 @@ class MeetingApi:
     async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
         meeting = self.find(request)
         meeting.erase(talker_in(meeting, request), meeting.span.stop)
-        await self.settle(meeting)
-        return json_response(self.describe(meeting) | {"erased": meeting.erased})
+        return await self._erase(meeting)
 
     async def _delete(self, request: web.Request) -> web.StreamResponse:
         if (meeting := self.find(request)).state != "closed":
             raise RefusalError(409, f"the meeting {meeting.title!r} is open; close it first")
         self._meetings.delete(meeting)
+        return await self._erase(meeting)
+
+    async def _erase(self, meeting: Meeting) -> web.Response:
         await self.settle(meeting)
-        return json_response(self.describe(meeting))
+        await self._reconciler.await_sweep(meeting)
+        await self._save(meeting)
+        return json_response(self.describe(meeting) | {"erased": meeting.erased}, 202 if meeting.erasures else 200)
 
     async def _invitation(self, request: web.Request) -> web.StreamResponse:
         if (meeting := self.find(request)).state == "closed":
@@ -184,11 +187,6 @@ def _talker(meeting: Meeting, key: str) -> Talker:
         return meeting.talker_of(key)
     numbers = ", ".join(map(str, meeting.talkers)) or "none"
     raise RefusalError(404, f"the meeting has no talker {key!r}; its talkers are {numbers}")
-
-
-def _printable(text: str) -> str:
-    """With no control characters, which a terminal would obey."""
-    return " ".join("".join(" " if unicodedata.category(it) == "Cc" else it for it in text).split())
 
 
 def _matches(meeting: Meeting, words: list[str]) -> bool:

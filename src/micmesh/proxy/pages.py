@@ -25,7 +25,7 @@ def page_routes(pages: Mapping[str, str], parts: Iterable[str] = ("*.css", "*.js
     """`pages` has each path's file. The files that match `parts` are under /page/."""
     files = {path: _FOLDER / name for path, name in pages.items()}
     files |= {f"/page/{file.name}": file for pattern in parts for file in _FOLDER.glob(pattern)}
-    bodies = {path: file.read_bytes() for path, file in files.items()}
+    bodies = {path: _read(file) for path, file in files.items()}
 
     async def get(request: web.Request) -> web.StreamResponse:
         path = request.path
@@ -34,6 +34,14 @@ def page_routes(pages: Mapping[str, str], parts: Iterable[str] = ("*.css", "*.js
         )
 
     return [web.get(path, get) for path in files]
+
+
+def _read(file: Path) -> bytes:
+    """A page that is no whole document goes in the frame that the staff's pages share."""
+    body = file.read_bytes()
+    if file.suffix != ".html" or body.startswith(b"<!doctype"):
+        return body
+    return (_FOLDER / "frame.html").read_bytes().replace(b"<!-- the page -->", body)
 
 
 def origin_of(request: web.Request) -> URL:

@@ -4,13 +4,14 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import Literal
 
 from msgspec.structs import replace
 
 from micmesh.archive.moments import Moments
 from micmesh.archive.spans import Span
+from micmesh.archive.stores import Servers
 from micmesh.common import InputError
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.archive_reader import ArchiveReader
@@ -19,11 +20,10 @@ from micmesh.proxy.meetings import Erasure, Meeting, Meetings
 from micmesh.tombstones import Tombstone
 from micmesh.web.status import ListeningReport
 
-Delete = Callable[[str, Sequence[Tombstone]], Awaitable[object]]  # raises InputError if the archive is away
-
 _TELL_EVERY_S = 1.0
 _TELL_AGAIN_S = 0.25
 _SWEEP_EVERY_S = 1.0
+_SWEPT_WITHIN_S = 5.0  # after that, the answer to an erasure says that it is still under way
 _CONFIRM_WITHIN_S = 0.7  # after that, the answer to a mute names the nodes that have not confirmed it
 _CONFIRM_EVERY_S = 0.04
 
@@ -32,18 +32,20 @@ _log = logging.getLogger(__name__)
 
 class Reconciler:
     def __init__(
-        self, meetings: Meetings, gateways: Gateways, delete: Delete, reader: ArchiveReader, access_log: AccessLog
+        self, meetings: Meetings, gateways: Gateways, archive: Servers, reader: ArchiveReader, access_log: AccessLog
     ) -> None:
         self.reports: dict[str, ListeningReport] = {}  # each room's latest
         self._meetings = meetings
         self._gateways = gateways
-        self._delete = delete
+        self._archive = archive
         self._access_log = access_log
         self._reader = reader
-        self._erasing = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by room
+        self._entombing = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by meeting
+        self._entombed = defaultdict[str, set[Erasure]](set)  # by meeting: those that only await a sweep
 
     async def run(self) -> None:
-        await asyncio.gather(self._keep_sweeping(), *map(self._keep_telling, self._gateways))
+        rooms = {*self._gateways, *(meeting.room for meeting in self._meetings.all())}
+        await asyncio.gather(*map(self._keep_sweeping, rooms), *map(self._keep_telling, self._gateways))
 
     async def tell(self, room: str) -> bool:
         """Whether the room's gateway now holds what the meetings say."""
@@ -80,18 +82,25 @@ class Reconciler:
             await asyncio.sleep(_CONFIRM_EVERY_S)
         return False
 
-    async def erase(self, meeting: Meeting) -> None:
-        """Carries out its erasures. Raises InputError."""
-        async with self._erasing[meeting.room]:
+    async def entomb(self, meeting: Meeting) -> None:
+        """Puts what its erasures cover out of every reader's reach. The disks are swept later. Raises InputError."""
+        async with self._entombing[meeting.id]:
             try:
                 await self._find_moments(meeting)
             finally:  # the others need not wait for a voice that cannot be looked for
-                if erasures := [it for it in meeting.erasures if not it.is_voice]:
+                if due := [it for it in meeting.erasures if not it.is_voice and it not in self._entombed[meeting.id]]:
                     why: Literal["deleted", "expired"] = "expired" if meeting.expires_at < time.time() else "deleted"
-                    tombstones = [Tombstone(it.start, it.stop, it.stream, why) for it in erasures]
-                    await self._delete(meeting.room, tombstones)
-                    done = set(erasures)
-                    meeting.erasures = [it for it in meeting.erasures if it not in done]
+                    await self._archive.entomb(
+                        meeting.room, [Tombstone(it.start, it.stop, it.stream, why) for it in due]
+                    )
+                    self._entombed[meeting.id].update(due)
+
+    async def await_sweep(self, meeting: Meeting) -> None:
+        """Gives the sweep of a short meeting the time to finish."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_SWEPT_WITHIN_S):
+                while meeting.erasures:
+                    await asyncio.sleep(_CONFIRM_EVERY_S)
 
     async def _find_moments(self, meeting: Meeting) -> None:
         """They are noted on disk before a voice's own streams go, since only those streams can show them."""
@@ -118,19 +127,26 @@ class Reconciler:
                 await self._save(meeting)
             await asyncio.sleep(_TELL_EVERY_S if is_told else _TELL_AGAIN_S)
 
-    async def _keep_sweeping(self) -> None:
+    async def _keep_sweeping(self, room: str) -> None:
         while True:
-            for meeting in self._meetings.all():
+            for meeting in [it for it in self._meetings.all() if it.room == room]:
                 if not meeting.deleted and time.time() > meeting.expires_at:
                     self._meetings.delete(meeting)
-                    self._access_log.write("proxy", "expire", room=meeting.room, meeting=meeting.id)
+                    self._access_log.write("proxy", "expire", room=room, meeting=meeting.id)
                 if meeting.erasures or meeting.deleted:
-                    try:
-                        await self.erase(meeting)
-                    except InputError as error:
-                        _log.warning("an erasure must wait", extra={"meeting": meeting.id, "problem": str(error)})
+                    for step in (self.entomb, self._sweep):
+                        try:
+                            await step(meeting)
+                        except InputError as error:
+                            _log.warning("an erasure must wait", extra={"meeting": meeting.id, "problem": str(error)})
                     await self._save(meeting)
             await asyncio.sleep(_SWEEP_EVERY_S)
+
+    async def _sweep(self, meeting: Meeting) -> None:
+        if entombed := set(self._entombed[meeting.id]):
+            await self._archive.sweep(meeting.room)
+            meeting.erasures = [it for it in meeting.erasures if it not in entombed]
+            self._entombed[meeting.id] -= entombed
 
     async def _save(self, meeting: Meeting) -> None:
         try:

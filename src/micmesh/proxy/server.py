@@ -78,7 +78,7 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
         gateways, clients = Gateways(venue.gateways, access.token, session), ChildClients(access.token, for_children)
         archive = Servers(venue.archive_urls, venue.archive_token)
         reader = ArchiveReader(venue.archive_urls, venue.archive_token, venue.recogniser)
-        reconciler = Reconciler(meetings, gateways, archive.delete, reader, access_log)
+        reconciler = Reconciler(meetings, gateways, archive, reader, access_log)
         options = ["--json", *(["--recogniser", venue.recogniser] if venue.recogniser else [])]
         recogniser = partial(clients.start, "captions", options=options, niceness=_RECOGNISER_NICENESS)
         attendees = AttendeeProcess(for_attendees, access)

@@ -10,6 +10,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from micmesh.proxy import tokens
+from micmesh.proxy.admission import ATTEMPT
 from micmesh.proxy.files import read_file, write_through
 from micmesh.proxy.meetings import DAY_S
 from micmesh.proxy.pages import link_and_qr, origin_of
@@ -49,7 +50,7 @@ class TokenApi:
         if not self._secret:
             raise RefusalError(409, "this proxy has no secret, so it lets in everyone on its machine and nobody else")
         wish = await read_json(request, _Wish)
-        grant = tokens.new_grant(wish.who.strip(), wish.role, wish.room, wish.days * DAY_S)
+        grant = tokens.new_grant(wish.who, wish.role, wish.room, wish.days * DAY_S, request[ATTEMPT].grant)
         self._register.issued = [*self._current(), grant]
         await self._save()
         token = tokens.signed(self._secret, grant)
@@ -64,7 +65,7 @@ class TokenApi:
         return await self._list(request)
 
     def _current(self) -> list[Grant]:
-        return [it for it in self._register.issued if it.expires_at > time.time() and it.id not in self.revoked]
+        return [it for it in self._register.issued if it.expires_at > time.time() and not it.is_among(self.revoked)]
 
     async def _save(self) -> None:
         async with self._writing:

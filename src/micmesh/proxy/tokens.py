@@ -4,6 +4,7 @@ import hmac
 import math
 import secrets
 import time
+from collections.abc import Container
 from functools import cache
 from typing import Literal, TypeAlias, get_args
 
@@ -11,7 +12,7 @@ import jwt
 import msgspec
 from msgspec import Struct, field
 
-from micmesh.common import MALFORMED
+from micmesh.common import MALFORMED, printable
 
 Role: TypeAlias = Literal["captions", "audio", "archive", "operate", "staff", "owner"]
 
@@ -19,13 +20,14 @@ EVERY_ROOM = "*"
 _INCLUDED: dict[Role, tuple[Role, ...]] = {"staff": ("archive", "operate"), "owner": get_args(Role)}
 
 
-class Grant(Struct, frozen=True):
+class Grant(Struct, frozen=True, omit_defaults=True):
     who: str = field(name="sub")
     role: Role
     room: str
     issued_at: float = field(name="iat")
     expires_at: int = field(name="exp")
     id: str = field(name="jti")  # by which it is logged and revoked
+    via: tuple[str, ...] = ()  # the ids of the token that made it, of the one that made that, and so on
 
     @property
     def roles(self) -> set[Role]:
@@ -34,10 +36,16 @@ class Grant(Struct, frozen=True):
     def covers(self, room: str) -> bool:
         return self.room in (EVERY_ROOM, room)
 
+    def is_among(self, revoked: Container[str]) -> bool:
+        """Revoking a token also revokes all that were made with it."""
+        return any(id in revoked for id in (self.id, *self.via))
 
-def new_grant(who: str, role: Role, room: str, for_s: float) -> Grant:
-    now = time.time()
-    return Grant(who, role, room, math.ceil(1000 * now) / 1000, round(now + for_s), secrets.token_hex(6))
+
+def new_grant(who: str, role: Role, room: str, for_s: float, maker: Grant | None = None) -> Grant:
+    """It never outlasts its maker. One that is made with the venue's secret has none."""
+    now, via = time.time(), (maker.id, *maker.via) if maker else ()
+    expires_at = round(min(now + for_s, maker.expires_at if maker else math.inf))
+    return Grant(printable(who), role, room, math.ceil(1000 * now) / 1000, expires_at, secrets.token_hex(6), via)
 
 
 def issue(secret: str, who: str, role: Role, room: str, for_s: float) -> str:

@@ -1,5 +1,7 @@
 // The proxy's API, as docs/api.md describes it.
 
+import { notify } from "./parts.js";
+
 const RECONNECT_MS = 1000;
 
 export class Refused extends Error {
@@ -9,22 +11,29 @@ export class Refused extends Error {
   }
 }
 
-// A link signs this browser in: its token is kept, and taken out of sight.
-function signIn() {
+// A link signs this browser in: its token is kept, and taken out of sight. Any web site can send a browser to a
+// link, so a token that the proxy refuses never replaces another.
+async function signIn() {
   const inHash = new URLSearchParams(location.hash.slice(1)).get("token");
   const given = inHash ?? new URLSearchParams(location.search).get("token");
   if (!given) return false;
-  localStorage.token = given;
   history.replaceState(null, "", location.pathname + (inHash ? "" : location.hash));
+  try {
+    if (localStorage.token) await request("rooms", "GET", undefined, given);
+  } catch (error) {
+    notify(`That link does not work, so you stay signed in as before: ${error.message}`);
+    return false;
+  }
+  localStorage.token = given;
   return true;
 }
-signIn();
-addEventListener("hashchange", () => signIn() && location.reload());
+await signIn();
+addEventListener("hashchange", async () => (await signIn()) && location.reload());
 
 export const ask = async (...words) => (await request(...words)).json();
 
-export async function request(path, method = "GET", body = undefined) {
-  const headers = localStorage.token ? { Authorization: `Bearer ${localStorage.token}` } : {};
+export async function request(path, method = "GET", body = undefined, token = localStorage.token) {
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const response = await fetch(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body) });
   if (!response.ok) throw new Refused(response.status, (await response.json()).error);
   return response;

@@ -7,12 +7,16 @@ import { element, fromTemplate, notify, when } from "./parts.js";
 const [form, made, list] = ["form", "#made", "ul"].map((selector) => document.querySelector(selector));
 const complain = (error) => notify(error.message);
 
-function row({ sub: who, role, room, exp: expiresAt, jti: id }) {
+function row({ sub: who, role, room, exp: expiresAt, jti: id, via: [makerId] = [] }, _, tokens) {
   const item = fromTemplate("person").firstElementChild;
+  const maker = makerId && `let in by ${tokens.find(({ jti }) => jti === makerId)?.sub ?? `token ${makerId}`}`;
+  const facts = [role, room === "*" ? "every room" : room, `until ${when(expiresAt)}`, maker];
+  const others = tokens.filter(({ via }) => via?.includes(id)).map(({ sub }) => sub);
+  const question = `Shut ${who} out?${others.length ? ` Those whom they let in go too: ${others.join(", ")}.` : ""}`;
   item.querySelector("b").textContent = who;
-  item.querySelector("span").textContent = [role, room === "*" ? "every room" : room, `until ${when(expiresAt)}`].join(" · ");
+  item.querySelector("span").textContent = facts.filter(Boolean).join(" · ");
   item.querySelector("button").ariaLabel = `Revoke ${who}`;
-  item.querySelector("button").onclick = () => confirm(`Shut ${who} out?`) && ask(`tokens/${id}`, "DELETE").then(show, complain);
+  item.querySelector("button").onclick = () => confirm(question) && ask(`tokens/${id}`, "DELETE").then(show, complain);
   return item;
 }
 
