@@ -4,11 +4,13 @@ A node with several microphones y sends one fused signal, z = w^H y. It solves t
 talker on its own microphones and the other nodes' signals, and keeps as w the part that applies to its own. All nodes
 update at once, so each moves only a fraction of the way: w <- w + relaxation * (w_best - w).
 
+The same runs one level up, between groups: there a group is DANSE's node, and its members are the microphones.
+
 Weights are (bin, mic). Covariances are (bin, channel, channel).
 """
 
 from collections.abc import Mapping
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,9 +22,19 @@ from micmesh.dsp.primitives.units import Samples
 
 Complexes: TypeAlias = NDArray[np.complexfloating]
 
-_REACH = 24  # taps on either side of the present
-_TAPER = np.hanning(2 * _REACH + 3)[1:-1]
-_SMOOTHED_BINS = 17  # finer detail changes whenever the talker sways
+
+class Aperture(NamedTuple):
+    """How long a filter the microphones need, which depends on how far apart they are."""
+
+    reach: int  # taps on either side of the present
+    delay: int  # of the fused signal, in samples; taps that reach further into the future read zeros at a block's end
+    smoothed_bins: int  # finer detail changes whenever the talker sways
+
+
+NODE_APERTURE = Aperture(reach=24, delay=0, smoothed_bins=17)
+GROUP_APERTURE = Aperture(reach=96, delay=96, smoothed_bins=9)
+FUSED_MEMBERS = 3  # of a group: all that it has in a room of eight talkers
+
 _FRAMES_PER_UPDATE = 24
 _FORGETTING_FACTOR = 0.9
 _RELAXATION = 0.2
@@ -61,27 +73,28 @@ def _loaded(matrices: Complexes, share: float) -> Complexes:
 
 
 class DanseFusion:
-    """A short zero-delay FIR filter for each microphone. It starts as the first microphone alone, and adapts slowly.
+    """A short FIR filter for each microphone. It starts as the first microphone alone, and adapts slowly.
 
-    A head can therefore keep its statistics when a node switches between its fused signal and its first microphone.
+    A head can therefore keep its statistics when the signal switches between the fusion and the first microphone.
     """
 
-    def __init__(self, mics: int) -> None:
+    def __init__(self, mics: int, aperture: Aperture = NODE_APERTURE) -> None:
+        self._aperture = aperture
         self._weights: Complexes = np.tile(np.eye(1, mics, dtype=complex), (BINS, 1))
-        self._taps = _taps(self._weights)
-        self._past = np.zeros((mics, _REACH), np.float32)
-        self.has_adapted = False
+        self._taps = self._first_taps = _taps(self._weights, aperture.reach)
+        self._past = np.zeros((mics, aperture.reach + aperture.delay), np.float32)
+        self.updates = 0
+        self.residual = 1.0  # how far the last update found the taps from DANSE's solution, over their own size
         self._others: list[int] = []
         self._covariance = np.zeros((BINS, mics + 1, mics + 1), complex)
         self._frames: list[Complexes] = []
 
-    def fuse(self, block: Samples) -> Samples:
-        """(mic, sample) to (sample,), for consecutive blocks. The non-causal taps read zeros past the block's end."""
-        padded = np.concatenate([self._past, block, np.zeros_like(self._past)], axis=1)
-        self._past = block[:, -_REACH:]
-        return np.asarray(
-            np.sum([np.convolve(*pair, "valid") for pair in zip(padded, self._taps, strict=True)], axis=0)
-        )
+    def fuse(self, block: Samples, is_whole: bool = True) -> Samples:
+        """(mic, sample) to (sample,), for consecutive blocks. Unless it `is_whole`, only its first row is used."""
+        reach, delay, _ = self._aperture
+        padded = np.pad(np.hstack([self._past, block]), ((0, 0), (0, reach - delay)))
+        self._past, taps = block[:, -(reach + delay) :], self._taps if is_whole else self._first_taps
+        return np.asarray(np.sum([np.convolve(*pair, "valid") for pair in zip(padded, taps, strict=True)], axis=0))
 
     def learn(self, own: Samples, others: Mapping[int, Samples], target: Samples) -> None:
         """Adapts to one window of the node's microphones, other nodes' signals (zeros where lost) and the target."""
@@ -93,8 +106,11 @@ class DanseFusion:
         self._frames.append(frame / np.sqrt(np.maximum(level, 1e-6 * level.mean() + 1e-20)))
         if len(self._frames) == _FRAMES_PER_UPDATE:
             self._accumulate()
-            self._weights = danse_step(self._covariance, self._weights, _RELAXATION, _SMOOTHED_BINS, _LOADING)
-            self._taps, self.has_adapted = _taps(self._weights), True
+            reach, _, smoothed_bins = self._aperture
+            self._weights = danse_step(self._covariance, self._weights, _RELAXATION, smoothed_bins, _LOADING)
+            before, self._taps = self._taps, _taps(self._weights, reach)
+            self.residual = float(np.linalg.norm(self._taps - before) / np.linalg.norm(before)) / _RELAXATION
+            self.updates += 1
             self._covariance *= _FORGETTING_FACTOR
 
     def _accumulate(self) -> None:
@@ -113,7 +129,7 @@ class DanseFusion:
         self._others = others
 
 
-def _taps(weights: Complexes) -> Samples:
+def _taps(weights: Complexes, reach: int) -> Samples:
     beyond = np.tile(np.eye(1, weights.shape[1]), (WINDOW // 2 + 1 - BINS, 1))
-    responses = np.roll(irfft(np.vstack([weights.conj(), beyond]).T), _REACH, axis=1)
-    return np.asarray(responses[:, : len(_TAPER)] * _TAPER, np.float32)
+    responses = np.roll(irfft(np.vstack([weights.conj(), beyond]).T), reach, axis=1)
+    return np.asarray(responses[:, : 2 * reach + 1] * np.hanning(2 * reach + 3)[1:-1], np.float32)

@@ -7,6 +7,7 @@ from micmesh.dsp.mwf.network import MARGINS_DB, PASSTHROUGH, Tensor
 from micmesh.dsp.primitives.units import Samples
 
 Channel: TypeAlias = tuple[int, int]  # (node, microphone); another node's signal is (node, 0)
+GROUP_MIC = -1  # in a channel, it stands for the fused signal of the group whose reference that node is
 
 
 class Outlook(NamedTuple):

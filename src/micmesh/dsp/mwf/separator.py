@@ -8,8 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.codec.framing import passthrough_frame
+from micmesh.dsp.danse import GROUP_APERTURE
 from micmesh.dsp.mwf.covariances import power_of
-from micmesh.dsp.mwf.estimate import Channel, Estimate, Outlook
+from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel, Estimate, Outlook
 from micmesh.dsp.mwf.filter import Separation, WienerFilter
 from micmesh.dsp.mwf.grid import analyse, synthesise
 from micmesh.dsp.mwf.network import Network
@@ -169,7 +170,8 @@ class Separator:
         paths = np.zeros((len(self._talkers), len(self._channels), 2), np.float32)
         for path, stream in zip(paths, self._talkers, strict=True):
             known = self._paths.get(stream, {})
-            path[:] = [known.get(node, (0, 0)) if microphone == 0 else (0, 0) for node, microphone in self._channels]
+            path[:] = [known.get(node, (0, 0)) if microphone <= 0 else (0, 0) for node, microphone in self._channels]
+            path[[microphone == GROUP_MIC for _, microphone in self._channels], 0] += GROUP_APERTURE.delay
         if paths.size:
             self.filter.steer(paths, renewed)
 

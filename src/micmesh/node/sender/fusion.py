@@ -54,7 +54,7 @@ class Fuser:
                 del kept[old]
         talker_active = slot < self._voiced_slot + _HANGOVER_SLOTS
         self._link.listen(Fuser, lazy=[Topic.FRAMES, *map(signal_topic, self._others if talker_active else ())])
-        return self._fusion.fuse(block) if self._fusion.has_adapted else None
+        return self._fusion.fuse(block) if self._fusion.updates else None
 
     def receive(self, heard: Heard) -> None:
         message = heard.message

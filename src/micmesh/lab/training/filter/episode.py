@@ -1,6 +1,7 @@
 """A stretch of one head's life: it starts cold, tracks and channels come and go, blocks are coded and lost.
 
 A real head outputs only its own streams. This one outputs them all, since one solve then teaches them all.
+With DANSE between groups, only its own stream has a microphone for its reference, so only that one is scored.
 """
 
 from collections.abc import Iterator
@@ -12,10 +13,11 @@ from numpy.random import Generator
 from numpy.typing import NDArray
 
 from micmesh.dsp import codec
-from micmesh.dsp.mwf.estimate import Channel, Estimate
+from micmesh.dsp.danse import FUSED_MEMBERS, GROUP_APERTURE, DanseFusion
+from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel, Estimate
 from micmesh.dsp.mwf.grid import analyse
 from micmesh.dsp.mwf.separator import Separator
-from micmesh.dsp.primitives.units import SLOT_S, Floats, Samples, Spectra
+from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples, Spectra
 from micmesh.lab.training.filter.example import Example, Track
 
 WARM_UP_FRAMES = 5 / SLOT_S  # of a talker's turns, which `gain_db` leaves out
@@ -28,6 +30,7 @@ class Conditions(NamedTuple):
     loss: float = 0.002  # of blocks, after all repair
     outages_per_s: float = 0.0  # in which several nodes are not heard for a while
     raw_share: float = 1.0  # of references that are as if the head's own, and so never coded or lost
+    danse: bool = False
 
     @classmethod
     def draw(cls, random: Generator) -> "Conditions":
@@ -44,6 +47,7 @@ class Labels(NamedTuple):
     """The truth about one frame. Each array has a row for each stream."""
 
     tracks: list[Track]
+    is_own: NDArray[np.bool_]  # the head could emit it
     images: Spectra  # of the window, at the references
     energy: Floats  # of the image in the frame
     usual: Floats  # its mean over the talker's turns
@@ -60,7 +64,8 @@ def play(
     radio, tracks = _Radio(example, conditions, random), list[Track]()
     spoken = np.cumsum(example.energies.in_turn, 1, dtype=float)
     usual = (example.energies.image * example.energies.in_turn[:, None]).sum(2) / (spoken[:, -1:] + 1e-3) + 1e-9
-    home = int(random.integers(1 << 30))
+    turns = spoken[:, slots[-1] - 1] - spoken[:, slots[0] - 1] + 1e-3
+    home, groups = int(random.choice(len(turns), p=turns / turns.sum())), _GroupSignals(example, conditions, random)
     channels: list[Channel] = []
     for slot in slots:
         since = max((at for at in example.tracks if at <= slot), default=None) if slot == slots.start else slot
@@ -69,20 +74,28 @@ def play(
             for track in tracks:
                 if moves.get(track.stream, track.moves) != track.moves:
                     separator.forget(track.stream)
-            channels = _channels(tracks, home, conditions.senders, example.microphones)
+            if not tracks:
+                separator.arrange([], {}, ())
+                continue
+            own = min(tracks, key=lambda track: (track.talker != home, track.is_spare, (track.stream + home) % 7))
+            channels = _channels(tracks, own.nodes, conditions.senders, example.microphones)
             references = {track.stream: (track.nodes[0], 0) for track in tracks}
-            separator.arrange(channels, references, references)
+            if conditions.danse:
+                references |= {track.stream: (track.nodes[0], GROUP_MIC) for track in tracks if track is not own}
+            used = [channel for channel in channels if channel[0] in own.nodes or not conditions.danse]
+            separator.arrange(used, references, references)
             separator.aim({track.stream: track.paths for track in tracks})
         if tracks:
-            estimates = separator.push(radio.blocks(channels, tracks, slot), {})
-            yield estimates, _labels(example, tracks, estimates, slot, usual, spoken)
+            blocks = radio.blocks(channels, tracks, slot)
+            fused = groups.blocks(tracks, blocks, slot) if conditions.danse else {}
+            estimates = separator.push(blocks | fused, {})
+            is_own = np.array([track is own or not conditions.danse for track in tracks])
+            named = {node for each in estimates.values() for channel in each.channels for node in groups.nodes(channel)}
+            yield estimates, _labels(example, tracks, is_own, sorted(named), slot, usual, spoken)
 
 
-def _channels(tracks: list[Track], home: int, senders: int, microphones: int) -> list[Channel]:
-    """As the head of one of the groups would order them."""
-    if not tracks:
-        return []
-    own = min(tracks, key=lambda track: (track.stream * 7919 + home) % 101).nodes
+def _channels(tracks: list[Track], own: tuple[int, ...], senders: int, microphones: int) -> list[Channel]:
+    """As the head of the group `own` would order them."""
     by_rank = [node for rank in zip_longest(*(track.nodes for track in tracks)) for node in rank if node is not None]
     sending = by_rank[: max(senders, len(tracks))]
     nodes = [*by_rank[: len(tracks)], *(node for node in own[:4] if node in sending), *sending]
@@ -116,19 +129,60 @@ class _Radio:
         return blocks | codec.decode_each(coded)
 
 
+class _GroupSignals:
+    """Every group's fused signal. Each adapts to its talker's true image, where a real head has only its estimate."""
+
+    def __init__(self, example: Example, conditions: Conditions, random: Generator) -> None:
+        self._example, self._conditions, self._random = example, conditions, random
+        self._fusions: dict[tuple[int, ...], DanseFusion] = {}  # by the nodes that are fused, the reference first
+        self._floors = [codec.NoiseFloor() for _ in range(example.nodes)]
+        self._before: dict[Channel, Samples] = {}
+
+    def nodes(self, channel: Channel) -> tuple[int, ...]:
+        fused = (nodes for nodes in self._fusions if (nodes[0], GROUP_MIC) == channel)
+        return next(fused, channel[:1])
+
+    def blocks(self, tracks: list[Track], heard: dict[Channel, Samples], slot: int) -> dict[Channel, Samples]:
+        groups = [(track.nodes[0], *sorted(track.nodes[1:FUSED_MEMBERS])) for track in tracks]
+        self._fusions = {it: self._fusions.get(it) or DanseFusion(len(it), GROUP_APERTURE) for it in groups}
+        coded, silence = {}, np.zeros(BLOCK, np.float32)
+        for nodes, fusion in self._fusions.items():
+            own = np.array([heard.get((node, 0), silence) for node in nodes])
+            fused, floor = fusion.fuse(own, all((node, 0) in heard for node in nodes)), self._floors[nodes[0]]
+            if (nodes[0], 0) in heard and self._random.random() >= self._conditions.loss:
+                floor.update(fused)
+                coded[nodes[0], GROUP_MIC] = codec.encode(fused, 0.7 * floor.rms, self._conditions.signal_bytes)
+        blocks = codec.decode_each(coded)
+        before, self._before = self._before, heard | blocks
+        windows = {it: np.append(before[it], block) for it, block in self._before.items() if it in before}
+        for track, (nodes, fusion) in zip(tracks, self._fusions.items(), strict=True):
+            speaks = track.talker is not None and self._example.energies.in_turn[track.talker, slot - 1]
+            if speaks and all((node, 0) in windows for node in nodes):
+                others = {it[0]: windows.get((it[0], GROUP_MIC), np.tile(silence, 2)) for it in groups if it != nodes}
+                target = self._example.image_window(track.talker, nodes[0], slot)
+                fusion.learn(np.array([windows[node, 0] for node in nodes]), others, target)
+        return blocks
+
+
 def _labels(
-    example: Example, tracks: list[Track], estimates: dict[int, Estimate], slot: int, usual: Floats, spoken: Floats
+    example: Example,
+    tracks: list[Track],
+    is_own: NDArray[np.bool_],
+    used: list[int],
+    slot: int,
+    usual: Floats,
+    spoken: Floats,
 ) -> Labels:
     energies, frame, rows = example.energies, slot - 1, np.arange(len(tracks))
     is_real = np.array([track.talker is not None for track in tracks])
     talkers, references = [track.talker or 0 for track in tracks], [track.nodes[0] for track in tracks]
     image = energies.image[talkers, :, frame] * is_real[:, None]
     snr = image / (energies.noise[talkers, :, frame] + 1e-14)
-    used = sorted({node for estimate in estimates.values() for node, _ in estimate.channels})
-    in_turn = energies.in_turn[talkers, frame] & is_real
+    in_turn = energies.in_turn[talkers, frame] & is_real & is_own
     typical = np.median(usual.max(1))
     return Labels(
         tracks,
+        is_own,
         analyse(np.array([example.image_window(track.talker, track.nodes[0], slot) for track in tracks])),
         image[rows, references],
         np.where(is_real, np.maximum(usual[talkers, references], 0.02 * typical), typical),

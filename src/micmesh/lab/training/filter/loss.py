@@ -71,6 +71,7 @@ class EpisodeLoss:
         outcome = self._outcome(voices, seen.frame[wiener.references[:-1]] * scale, labels)
 
         usable = np.array([each.outlook is not None and each.reference is not None for each in estimates.values()])
+        usable &= labels.is_own
         serving = usable & ~np.array([track.is_spare for track in labels.tracks])  # a spare teaches only risk
         loudness = labels.energy / labels.usual
         checked = torch.as_tensor(usable & labels.in_turn & (loudness > CHECKED))

@@ -34,6 +34,7 @@ class Stage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     learning_rate: float
     loss: LossWeights
     stop_after: int | None = None  # so many of the steps, and leave the next stage to finish lowering the rate
+    danse: bool = False  # a head has its own group's signals, and one fused signal from each other group
 
 
 class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -52,7 +53,7 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     seed: int
     stage: list[Stage]
-    calibration: Calibration
+    calibration: Calibration | None = None
 
 
 def load_recipe(path: Path) -> Recipe:

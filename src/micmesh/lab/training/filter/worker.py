@@ -28,7 +28,8 @@ def steps(
         separator = Separator(network)
         loss, first = EpisodeLoss(separator, network, stage.loss, tally), random.integers(-200, example.slots // 2)
         slots = range(max(first, 2), min(first + random.integers(2 * _SHORTEST_SLOTS, 2000), example.slots - 1))
-        for estimates, labels in play(example, separator, Conditions.draw(random), slots, random):
+        conditions = Conditions.draw(random)._replace(danse=stage.danse)
+        for estimates, labels in play(example, separator, conditions, slots, random):
             if not (found := loss.of(estimates, labels)) or not found[0].isfinite():
                 continue
             assert separator.filter.trace
