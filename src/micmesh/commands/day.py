@@ -18,7 +18,7 @@ from pathlib import Path
 import psutil
 
 from micmesh.commands import day_report
-from micmesh.commands.stations import add_caution, settings_from
+from micmesh.commands.stations import add_settings, settings_from
 from micmesh.common import InputError
 from micmesh.lab.day import draw, results
 from micmesh.lab.day.running import Day, DrawnRoom, run_day
@@ -39,7 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
     add("--noises", type=Path, metavar="DIR", help="recorded noises (default: made-up ones)")
     add("--words", action=argparse.BooleanOptionalAction, default=True, help="measure word errors")
-    add_caution(parser)
+    add_settings(parser)
     add("--jobs", type=int, metavar="N", help="rooms at once (default: one for each core, if memory allows)")
     add("--kinds", default=",".join(draw.KINDS), metavar="KIND,...", help="only these (default: %(default)s)")
     add("--method", default=results.MESH, metavar="NAME,...", help=f"of {', '.join(_METHODS)}; or all (default: mesh)")

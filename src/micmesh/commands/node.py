@@ -61,7 +61,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--trust", metavar="FINGERPRINT", help="while new, let only this gateway enrol it (default: the first to)")
     add("--identify", default=_BEEP, metavar="COMMAND", help="what makes it blink or beep (default: %(default)s)")
     stations.add_radio_arguments(parser)
-    stations.add_caution(parser)
+    stations.add_settings(parser)
     add("--channels", type=int, default=1, metavar="N", help="how many microphones it has (default: 1)")
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--device", help="a sound card's number, or part of its name (default: the system's)")

@@ -12,7 +12,7 @@ import sys
 from pathlib import Path
 
 from micmesh.commands.folders import require_unused
-from micmesh.commands.stations import add_caution, settings_from
+from micmesh.commands.stations import add_settings, settings_from
 from micmesh.common import InputError
 from micmesh.lab import scenario as scenarios
 from micmesh.lab.realtime.launcher import earlier_part, run_real
@@ -34,7 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--port", type=int, help="of the live API and the page (default: any that is free)")
     add("--virtual", action="store_true", help="run on virtual time: the same bytes for the same seed")
     add("--clear", action="store_true", help="also ask for the clear signal, and record it in RUN/clear")
-    add_caution(parser)
+    add_settings(parser)
     add("--disks", type=Path, metavar="DIR", help="where nodes and the archive keep their data (default: RUN/disks)")
     add = parser.add_argument_group("several machines, numbered from 0").add_argument
     add("--machines", metavar="HOST[:PORT],...", help="all of them, in the same order on each")

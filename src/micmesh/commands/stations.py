@@ -26,17 +26,19 @@ def open_radio(arguments: argparse.Namespace, name: bytes, local_s: Callable[[in
     return MulticastRadio(name, local_s, arguments.interface, arguments.radio_port)
 
 
-def add_caution(parser: argparse.ArgumentParser) -> None:
+def add_settings(parser: argparse.ArgumentParser) -> None:
     meaning = "trades gain for the 1 dB promise: more is safer, 0 is no guard (default: %(default)g)"
     parser.add_argument("--caution", type=float, default=1.0, help=meaning)
     meaning = "between its talker's turns a stream is silent, or open to its microphone when in doubt (%(default)s)"
     parser.add_argument("--rests", choices=["silent", "open"], default="open", help=meaning)
+    meaning = "each head uses its own group, and one fused signal from each other group; set it on all nodes or none"
+    parser.add_argument("--danse", action="store_true", help=meaning)
 
 
 def settings_from(arguments: argparse.Namespace) -> NodeSettings:
     if not 0 <= arguments.caution < 1000:
         raise InputError("--caution must be 0 or more; 1 keeps the promise")
-    return NodeSettings(caution=arguments.caution, silent_rests=arguments.rests == "silent")
+    return NodeSettings(arguments.caution, silent_rests=arguments.rests == "silent", danse=arguments.danse)
 
 
 def log_level(arguments: argparse.Namespace) -> int:
@@ -44,4 +46,4 @@ def log_level(arguments: argparse.Namespace) -> int:
 
 
 def log_note(note: Note) -> None:
-    _log.log(logging.DEBUG if note.kind == "clock" else logging.INFO, note.kind, extra=note.fields)
+    _log.log(logging.DEBUG if note.kind in ("clock", "danse") else logging.INFO, note.kind, extra=note.fields)

@@ -78,11 +78,13 @@ class DanseFusion:
     A head can therefore keep its statistics when the signal switches between the fusion and the first microphone.
     """
 
-    def __init__(self, mics: int, aperture: Aperture = NODE_APERTURE) -> None:
+    def __init__(self, mics: int, aperture: Aperture = NODE_APERTURE, before: "DanseFusion | None" = None) -> None:
+        """`before` had the same first microphone, whose signal then goes on without a break."""
         self._aperture = aperture
         self._weights: Complexes = np.tile(np.eye(1, mics, dtype=complex), (BINS, 1))
         self._taps = self._first_taps = _taps(self._weights, aperture.reach)
         self._past = np.zeros((mics, aperture.reach + aperture.delay), np.float32)
+        self._past[0] = before._past[0] if before else 0
         self.updates = 0
         self.residual = 1.0  # how far the last update found the taps from DANSE's solution, over their own size
         self._others: list[int] = []
@@ -96,8 +98,11 @@ class DanseFusion:
         self._past, taps = block[:, -(reach + delay) :], self._taps if is_whole else self._first_taps
         return np.asarray(np.sum([np.convolve(*pair, "valid") for pair in zip(padded, taps, strict=True)], axis=0))
 
-    def learn(self, own: Samples, others: Mapping[int, Samples], target: Samples) -> None:
-        """Adapts to one window of the node's microphones, other nodes' signals (zeros where lost) and the target."""
+    def learn(self, own: Samples, others: Mapping[int, Samples], target: Samples) -> bool:
+        """Takes one window of its microphones, the others' signals (zeros where lost) and the target.
+
+        Returns whether that completed an update.
+        """
         if list(others) != self._others:
             self._rearrange(list(others))
         frame = analyse(np.vstack([own, *others.values(), target]))
@@ -112,6 +117,7 @@ class DanseFusion:
             self.residual = float(np.linalg.norm(self._taps - before) / np.linalg.norm(before)) / _RELAXATION
             self.updates += 1
             self._covariance *= _FORGETTING_FACTOR
+        return not self._frames
 
     def _accumulate(self) -> None:
         if self._frames:

@@ -7,4 +7,5 @@ from dataclasses import dataclass
 class NodeSettings:
     caution: float = 1.0  # trades gain for the 1 dB promise: more is safer, 0 turns the guard off
     silent_rests: bool = False  # keeps other voices out of a resting stream, and misses the promise more often
+    danse: bool = False  # a head uses one fused signal from each other group, and not its members' own
     listens_from_boot: bool = True  # as in the lab, whose meeting is always open; `micmesh node` waits for one

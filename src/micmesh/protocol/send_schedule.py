@@ -11,6 +11,7 @@ from functools import lru_cache
 from itertools import accumulate, zip_longest
 
 from micmesh.protocol.plan import Plan
+from micmesh.protocol.timing import RTT_S
 
 BATCH_SLOTS = 4  # a node sends its sketches once in this many slots
 _BYTES_A_SECOND = 500_000
@@ -40,6 +41,18 @@ def signal_offsets_s(plan: Plan) -> Mapping[int, float]:
     macs_bytes = _MAC_BYTES * len(plan.filterers)
     turns_s = [((_FINE_BYTES if it in fine else _SIGNAL_BYTES) + macs_bytes) / _BYTES_A_SECOND for it in by_rank(plan)]
     return dict(zip(by_rank(plan), accumulate(turns_s, initial=0.0), strict=False))
+
+
+@lru_cache(maxsize=8)
+def group_offsets_s(plan: Plan) -> Mapping[int, float]:
+    """With DANSE between groups: when each reference sends its group's fused signal, once its members' have come.
+
+    A reference that filters nothing has no estimate to adapt to, so other heads use its own signal.
+    """
+    fusing = [it.reference for it in plan.groups if it.nodes and it.reference in (it.head, it.standby)]
+    first_s = max(signal_offsets_s(plan).values(), default=0) + RTT_S / 2
+    turn_s = (_SIGNAL_BYTES + _MAC_BYTES * len(plan.filterers)) / _BYTES_A_SECOND
+    return {node: first_s + turn * turn_s for turn, node in enumerate(fusing) if len(plan.filterers) > 1}
 
 
 def sketch_offset(node: int) -> tuple[int, float]:

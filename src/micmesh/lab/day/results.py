@@ -26,12 +26,13 @@ class Conditions(msgspec.Struct, frozen=True):
     words: bool
     caution: float
     room_keys: tuple[str, ...] = ()  # lines of TOML that every room has, in place of what was drawn
+    danse: bool = False
 
     def __str__(self) -> str:
         parts = ["real" if self.real else "tidy", f"speech from {self.speech or 'eSpeak'}"]
         parts += [f"noises from {self.noises}"] if self.noises else []
         parts += [] if self.caution == 1 else [f"caution {self.caution:g}"]
-        parts += self.room_keys
+        parts += [*self.room_keys, *["DANSE between groups"] * self.danse]
         return ", ".join(parts + ([] if self.words else ["no words"]))
 
 

@@ -66,7 +66,8 @@ class Day:
     @property
     def conditions(self) -> Conditions:
         speech, noises = (folder.resolve().name if folder else None for folder in (self.speech, self.noises))
-        return Conditions(self.real, speech, noises, self.words, self.settings.caution, self.room_keys)
+        settings = self.settings
+        return Conditions(self.real, speech, noises, self.words, settings.caution, self.room_keys, settings.danse)
 
 
 def run_day(day: Day, rooms: Sequence[DrawnRoom], jobs: int) -> dict[str, str]:

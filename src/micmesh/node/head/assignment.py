@@ -2,8 +2,9 @@
 
 from dataclasses import dataclass
 
+from micmesh.protocol.messages import group_source
 from micmesh.protocol.plan import Group, Plan
-from micmesh.protocol.send_schedule import by_rank
+from micmesh.protocol.send_schedule import by_rank, group_offsets_s
 
 _NODES = 24  # 16 would cost the filter a sixth less time, and 0.7 dB
 _LIGHT_NODES = 10  # about half the cost
@@ -13,14 +14,14 @@ _LIGHT_NODES = 10  # about half the cost
 class Assignment:
     emits: tuple[Group, ...] = ()
     standby_for: tuple[Group, ...] = ()
-    nodes: tuple[int, ...] = ()  # whose signals it needs, most needed first
+    nodes: tuple[int, ...] = ()  # whose signals it needs, most needed first; `group_source` for a fused one
 
     @property
     def groups(self) -> tuple[Group, ...]:
         return self.emits + self.standby_for
 
 
-def assignment_of(me: int, plan: Plan, light: bool = False) -> Assignment:
+def assignment_of(me: int, plan: Plan, light: bool = False, danse: bool = False) -> Assignment:
     staffed = [group for group in plan.groups if group.nodes]
     emits = tuple(group for group in staffed if group.head == me)
     standby_for = tuple(group for group in staffed if group.standby == me)
@@ -31,4 +32,8 @@ def assignment_of(me: int, plan: Plan, light: bool = False) -> Assignment:
     own = [node for group in staffed if me in group.nodes for node in group.nodes]
     own += [node for group in emits for node in group.nodes[1:2]]
     wanted = list(dict.fromkeys([me, *references, *own, *by_rank(plan)]))
+    if danse:
+        members = {me, *(node for group in (*emits, *standby_for) for node in group.nodes)}
+        wanted = [node for node in wanted if node in members or node in references]
+        wanted = [group_source(it) if it in group_offsets_s(plan).keys() - members else it for it in wanted]
     return Assignment(emits, standby_for, tuple(wanted[1 : max(_LIGHT_NODES if light else _NODES, 1 + len(staffed))]))

@@ -81,7 +81,8 @@ class Emitter:
 
     def move_on(self, slot: int) -> None:
         self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - _KEPT_SLOTS}
-        self._jitter_buffer.note_speech(any(frame.has_speech for frame in self._emitted.values()))
+        # With DANSE, other heads depend on this one's members even while its own talker is silent.
+        self._jitter_buffer.note_speech(self._settings.danse or any(it.has_speech for it in self._emitted.values()))
 
     def _decide(self, group: Group, estimate: Estimate) -> GuardDecision | None:
         guard = self._guards[group.track]

@@ -2,26 +2,38 @@
 
 import math
 from collections.abc import Mapping
+from dataclasses import replace
 from random import Random
 
 from micmesh.dsp.codec import NoiseFloor
-from micmesh.dsp.mwf.estimate import Channel
+from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel, Estimate
+from micmesh.dsp.mwf.network import Network, trained_weights
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.dsp.tracking.snapshot import paths_in
 from micmesh.node.head.assignment import Assignment, assignment_of
 from micmesh.node.head.clear import ClearEmitter
 from micmesh.node.head.emitter import Emitter
-from micmesh.node.head.jitter_buffer import JitterBuffer
+from micmesh.node.head.group_fusion import GroupFuser
+from micmesh.node.head.jitter_buffer import JitterBuffer, channel_of
 from micmesh.node.head.overload import OverloadDetector
 from micmesh.node.head.voice_reporter import VoiceReporter
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import ClearWanted, FrameRequest, Overloaded, Topic, VoiceReport, inbox_topic
+from micmesh.protocol.messages import (
+    ClearWanted,
+    FrameRequest,
+    GroupSignalsRequest,
+    Overloaded,
+    Topic,
+    VoiceReport,
+    group_source,
+    inbox_topic,
+)
 from micmesh.protocol.plan import Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
-from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
+from micmesh.protocol.send_schedule import by_rank, group_offsets_s, signal_offsets_s
 from micmesh.protocol.station import Note
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.protocol.timing import HEAD_DUE_S, HEAD_STALE_S
@@ -47,7 +59,9 @@ class Head:
         self._time = time
         self._snapshots = snapshots
         self._jitter_buffer = JitterBuffer(link)
-        self._separator = Separator()
+        self._danse = settings.danse
+        self._separator = Separator(Network(trained_weights(self._danse)))
+        self._fuser = GroupFuser(link, plans, self._jitter_buffer, self._separator)
         self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator, floor)
         self._clear = ClearEmitter(link, self._separator)
         self._voices = VoiceReporter()
@@ -71,6 +85,8 @@ class Head:
             if not crossed:
                 self._emitter.send_again(wanted)
                 self._clear.send_again(wanted)
+        elif isinstance(wanted, GroupSignalsRequest):
+            self._fuser.send_again(wanted.slots, self._time.room_s(heard.at_s))
         elif isinstance(wanted, ClearWanted):
             self._clear.hear_wish(wanted, self._time.room_s(heard.at_s))
         else:
@@ -85,14 +101,18 @@ class Head:
             return now_s
         if self._own:
             slot = min(self._own)
+            sent_bytes = self._link.sent_bytes
             if (look_at_s := self._wait(slot, room_s)) is not None:
                 return self._time.local_s(look_at_s)
+            if self._danse and self._link.sent_bytes > sent_bytes:
+                return now_s  # other heads are waiting for the fused signal
             self._filter(slot, self._own.pop(slot))
             self._began_s, self._due_s = room_s, (slot + 1) * SLOT_S + HEAD_DUE_S
             return now_s  # the frames go out before the filter learns from them
         if not self.overload.is_resting(room_s):
             self._separator.learn()
             self._clear.learn()
+            self._fuser.learn()
             self._aim()
         return math.inf
 
@@ -136,15 +156,19 @@ class Head:
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
             self.overload.set_competitors(len(newest.filterers) + len(newest.senders))
-            nodes = {*self._assignment.nodes, *assignment_of(self._link.me, newest, self._light).nodes}
-            turns_s = signal_offsets_s(newest)
+            nodes = {*self._assignment.nodes, *assignment_of(self._link.me, newest, self._light, self._danse).nodes}
+            turns_s = {group_source(it): at_s for it, at_s in group_offsets_s(newest).items()}
+            turns_s |= signal_offsets_s(newest)
             self._jitter_buffer.tune({node: turns_s.get(node, 0.0) for node in nodes})
             self._tuned_epoch = newest.epoch
 
     def _wait(self, slot: int, room_s: float) -> float | None:
         sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.congestion_level].depth) if self._plan else []
-        nodes = [node for node in self._assignment.nodes if node in sending]
-        return self._jitter_buffer.wait(slot, nodes, [group.reference for group in self._assignment.emits], room_s)
+        nodes = [source for source in self._assignment.nodes if channel_of(source)[0] in sending]
+        look_at_s = self._jitter_buffer.wait(slot, nodes, [group.reference for group in self._assignment.emits], room_s)
+        if self._danse and (due_s := self._fuser.send(slot, self._own[slot][0], room_s)):
+            return min(due_s, look_at_s or due_s)
+        return look_at_s
 
     def _filter(self, slot: int, own: Samples) -> None:
         """The block of one slot completes the frame of the slot before."""
@@ -164,6 +188,9 @@ class Head:
         estimates = self._separator.push(blocks, self._blocks(slot - 1))
         self._jitter_buffer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
         self._emitter.move_on(slot)
+        if self._danse:
+            self._fuser.take(slot, estimates)
+            estimates = {track: self._naming_members(estimate) for track, estimate in estimates.items()}
         self._voices.push(slot - 1, self._assignment, estimates)
         if plan.from_slot < slot:
             self._emitter.deliver(plan, slot - 1, estimates, self.overload.on_probation)
@@ -171,17 +198,22 @@ class Head:
 
     def _blocks(self, slot: int) -> dict[Channel, Samples]:
         blocks = self._jitter_buffer.take(slot, [group.reference for group in self._assignment.groups])
-        return {channel: block for channel, block in blocks.items() if channel[0] in self._assignment.nodes}
+        return {channel: blocks[channel] for channel in map(channel_of, self._assignment.nodes) if channel in blocks}
+
+    def _naming_members(self, estimate: Estimate) -> Estimate:
+        """A frame names every node that shaped it, through another group's fused signal too."""
+        fused = (self._jitter_buffer.members(node) for node, microphone in estimate.channels if microphone == GROUP_MIC)
+        members = {(node, 0) for nodes in fused for node in nodes if node in self._link.keys.public_keys}
+        return replace(estimate, channels=tuple(sorted({*estimate.channels, *members})))
 
     def _arrange(self, plan: Plan, microphones: int) -> None:
         me = self._link.me
-        self._plan, self._assignment, self._tuned_epoch = plan, assignment_of(me, plan, self._light), -1
+        self._plan, self._assignment, self._tuned_epoch = plan, assignment_of(me, plan, self._light, self._danse), -1
         self._emitter.arrange(plan, self._assignment)
         if wanted := [group.track for group in self._assignment.groups]:
-            channels = [(me, microphone) for microphone in range(microphones)] + [
-                (n, 0) for n in self._assignment.nodes
-            ]
-            talkers = {group.track: (group.reference, 0) for group in plan.groups if group.nodes}
+            channels = [*((me, mic) for mic in range(microphones)), *map(channel_of, self._assignment.nodes)]
+            fused = {node for node, microphone in channels if microphone == GROUP_MIC}
+            talkers = {it.track: (it.reference, GROUP_MIC * (it.reference in fused)) for it in plan.groups if it.nodes}
             self._separator.arrange(channels, talkers, wanted)
             self._aim()
 

@@ -1,16 +1,25 @@
 """A head's adaptive jitter buffer. It collects each slot's signals, waits as briefly as it can, and NACKs the lost.
 
 Times are counted from the end of the slot, except for `room_s` and those named `at_s`.
+Another group's fused signal is treated as a node's, under the number `group_source`.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence, Set
 
 from micmesh.dsp import codec
-from micmesh.dsp.mwf.estimate import Channel
+from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Signal, SignalsRequest, signal_topic
+from micmesh.protocol.messages import (
+    GROUP_SOURCES,
+    GroupSignal,
+    GroupSignalsRequest,
+    Signal,
+    SignalsRequest,
+    group_source,
+    signal_topic,
+)
 from micmesh.protocol.retransmit import ChannelSensor, NackScheduler
 from micmesh.protocol.timing import FILTER_S, HEAD_BUDGET_S, HEAD_DUE_S
 
@@ -26,6 +35,10 @@ _LEAST_S = 0.003
 _OVERDUE_SPREADS = 6.0
 
 
+def channel_of(source: int) -> Channel:
+    return source % GROUP_SOURCES, GROUP_MIC if source >= GROUP_SOURCES else 0
+
+
 class ArrivalEstimator:
     """Learns when each node's signal usually arrives, so that "overdue" fits the radio's rate, delay and jitter."""
 
@@ -38,7 +51,8 @@ class ArrivalEstimator:
     @property
     def transit_s(self) -> float:
         """One hop over an empty channel."""
-        return max(min(self.usual_s.values()), _LEAST_S)
+        first = min(self.usual_s, key=self.usual_s.__getitem__)
+        return max(self.usual_s[first] - self.turns_s[first], _LEAST_S)
 
     @property
     def round_trip_s(self) -> float:
@@ -73,6 +87,7 @@ class JitterBuffer:
         self._arrivals = ArrivalEstimator()
         self._work_s = 0.0
         self._signals: defaultdict[int, dict[int, Signal]] = defaultdict(dict)  # by slot, then node
+        self._members: defaultdict[int, dict[int, tuple[int, ...]]] = defaultdict(dict)  # by slot, then reference
         self._taken: defaultdict[int, set[int]] = defaultdict(set)
         self._newest: dict[int, Signal] = {}
         self._lacking: set[tuple[int, int]] = set()  # (node, slot) that the last window went without
@@ -91,7 +106,12 @@ class JitterBuffer:
     def receive(self, heard: Heard, room_s: float) -> None:
         node, signal = heard.sender, heard.message
         self._channel.observe(room_s)
-        if isinstance(signal, Signal) and node in self._arrivals.turns_s and 0 < room_s / SLOT_S - signal.slot < 4:
+        if not (isinstance(signal, Signal | GroupSignal) and 0 < room_s / SLOT_S - signal.slot < 4):
+            return
+        if isinstance(signal, GroupSignal):
+            self._members[signal.slot][node] = signal.members
+            node, signal = group_source(node), Signal(signal.slot, signal.coded, repeated=signal.repeated)
+        if node in self._arrivals.turns_s:
             self._signals[signal.slot][node] = signal
             if signal.slot >= self._newest.get(node, signal).slot:
                 self._newest[node] = signal
@@ -152,13 +172,20 @@ class JitterBuffer:
         fresh = {node: signal for node, signal in self._signals[slot].items() if node not in self._taken[slot]}
         self._taken[slot].update(fresh)
         return codec.decode_each(
-            {(node, 0): signal.coded for node, signal in fresh.items() if not (signal.fused and node in references)}
+            {channel_of(it): signal.coded for it, signal in fresh.items() if not (signal.fused and it in references)}
         )
+
+    def peek(self, slot: int, nodes: Collection[int]) -> dict[int, Samples]:
+        return codec.decode_each({node: signal.coded for node, signal in self._signals[slot].items() if node in nodes})
+
+    def members(self, reference: int) -> set[int]:
+        """The other nodes whose sound is in the blocks that it holds of that group's fused signal."""
+        return {node for by_reference in self._members.values() for node in by_reference.get(reference, ())}
 
     def move_on(self, slot: int, repairs: float) -> None:
         """Forgets all that a frame made with this slot does not need, and earns some repairs."""
-        for by_slot in (self._signals, self._taken):
-            for old in [old for old in by_slot if old < slot - 1]:
+        for by_slot, slots in (self._signals, 1), (self._taken, 1), (self._members, 2):
+            for old in [old for old in by_slot if old < slot - slots]:
                 del by_slot[old]
         self._has_lost, self._loss_share = False, self._loss_share + (self._has_lost - self._loss_share) / 64
         self._repairs = min(self._repairs + repairs, _REPAIRS_SAVED)
@@ -202,5 +229,6 @@ class JitterBuffer:
         for place, node in enumerate(list(overdue)[: 1 if deaf else None]):
             again_s = round_trip_s * (1 if place == 0 or node in vital else 2)  # the rest queue behind the first
             if room_s >= self._nacks.due_at_s(node, again_s) and self._can_afford(node, vital):
-                self._nacks.send(node, SignalsRequest(overdue[node]), [node], room_s)
+                request = GroupSignalsRequest if node >= GROUP_SOURCES else SignalsRequest
+                self._nacks.send(node % GROUP_SOURCES, request(overdue[node]), [node], room_s)
                 self._repairs -= len(overdue[node])

@@ -25,6 +25,21 @@ class Signal(Wire, frozen=True, tag=20):
     held_ms: Annotated[int, Meta(ge=0, le=255)] = 0  # by which a late sound card made it miss its turn
 
 
+class GroupSignal(Wire, frozen=True, tag=26):
+    """With DANSE between groups: a block that a reference has fused from its own signal and some of its members'."""
+
+    slot: Slot
+    coded: bytes
+    members: Annotated[tuple[NodeId, ...], Meta(max_length=4)]
+    repeated: bool = False
+
+
+class GroupSignalsRequest(Wire, frozen=True, tag=27):
+    """Asks a reference to send each `GroupSignal` again."""
+
+    slots: tuple[Slot, ...]
+
+
 class BackfillFrame(Wire, frozen=True, tag=25):
     """What a node's first microphone recorded during the frame of a slot, for a gateway that missed it."""
 

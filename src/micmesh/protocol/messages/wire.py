@@ -25,8 +25,16 @@ class Topic(IntEnum):
     CLEAR_WANTED = 21  # for heads
 
 
-def signal_topic(node: int) -> int:
-    return 1024 + node
+GROUP_SOURCES = 2048  # and up
+
+
+def group_source(reference: int) -> int:
+    """A signal's *source* is a node, or this number for the fused signal of that node's group."""
+    return GROUP_SOURCES + reference
+
+
+def signal_topic(source: int) -> int:
+    return 1024 + source
 
 
 def inbox_topic(station: int) -> int:

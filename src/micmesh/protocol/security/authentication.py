@@ -109,7 +109,7 @@ class Authenticator:
 
     def _listeners(self, topic: int) -> list[int] | None:
         """None if that may be anyone."""
-        if topic >= inbox_topic(0):
+        if inbox_topic(0) <= topic <= inbox_topic(GATEWAY_ID):
             return [topic - inbox_topic(0)]
         if topic >= signal_topic(0):
             return self._others_in(self._heads)
