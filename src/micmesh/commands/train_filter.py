@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 import torch
 
-from micmesh.common import log_as_json
+from micmesh.common import InputError, log_as_json
 from micmesh.dsp.mwf.network import WEIGHTS_FILE, load_weights
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.scenario import random_for
@@ -57,6 +57,8 @@ def run(arguments: argparse.Namespace) -> int:
     if resumed := WEIGHTS_FILE if arguments.calibrate else arguments.resume:
         history = load_history(resumed)
         weights = {name: torch.tensor(array) for name, array in load_weights(resumed).items()}
+    # Read now: the file may be missing, or be the one that `save` overwrites.
+    earlier = arguments.average_with and (load_weights(arguments.average_with), load_history(arguments.average_with))
     machines = Machines(arguments.first, arguments.machines, arguments.machine, arguments.jobs)
     machines.join()
     sounds = Sounds(arguments.speech, arguments.noises, arguments.responses)
@@ -67,6 +69,8 @@ def run(arguments: argparse.Namespace) -> int:
 
     readers = sorted(path.name for path in sounds.speech.iterdir() if path.is_dir()) if sounds.speech else []
     if arguments.calibrate:
+        if not recipe.calibration:
+            raise InputError(f"{arguments.recipe} has no calibration")
         if rooms := record_rooms(arguments.examples, sounds, recipe.calibration, machines):
             calibrate(weights, [each for room in rooms for each in room], recipe.calibration, random_for(recipe.seed))
             history.append({"commit": arguments.commit, "seed": recipe.seed} | msgspec.to_builtins(recipe.calibration))
@@ -77,10 +81,9 @@ def run(arguments: argparse.Namespace) -> int:
         history.append({"commit": arguments.commit, "seed": recipe.seed, "readers": readers, **workers})
         history[-1] |= msgspec.to_builtins(stage)
         train(weights, stage, Dataset(arguments.examples, sounds, stage), machines, recipe.seed, save)
-    if arguments.average_with and machines.number == 0:
-        for name, earlier in load_weights(arguments.average_with).items():
-            weights[name] = (weights[name] + torch.tensor(earlier)) / 2
-        history.append({"averaged_with_stages": len(load_history(arguments.average_with))})
+    if earlier and machines.number == 0:
+        weights |= {name: (weights[name] + torch.tensor(array)) / 2 for name, array in earlier[0].items()}
+        history.append({"averaged_with_stages": len(earlier[1])})
         save()
     return 0
 

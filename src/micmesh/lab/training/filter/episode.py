@@ -46,6 +46,7 @@ class Conditions(NamedTuple):
 class Labels(NamedTuple):
     """The truth about one frame. Each array has a row for each stream."""
 
+    frame: int
     tracks: list[Track]
     is_own: NDArray[np.bool_]  # the head could emit it
     images: Spectra  # of the window, at the references
@@ -181,6 +182,7 @@ def _labels(
     in_turn = energies.in_turn[talkers, frame] & is_real & is_own
     typical = np.median(usual.max(1))
     return Labels(
+        frame,
         tracks,
         is_own,
         analyse(np.array([example.image_window(track.talker, track.nodes[0], slot) for track in tracks])),
