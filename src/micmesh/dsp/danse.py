@@ -31,6 +31,11 @@ class Aperture(NamedTuple):
     smoothed_bins: int  # finer detail changes whenever the talker sways
 
 
+class Update(NamedTuple):
+    update: int  # counted from 1
+    residual: float  # how far it found the taps from DANSE's solution, over their own size
+
+
 NODE_APERTURE = Aperture(reach=24, delay=0, smoothed_bins=17)
 GROUP_APERTURE = Aperture(reach=96, delay=96, smoothed_bins=9)
 FUSED_MEMBERS = 3  # of a group: all that it has in a room of eight talkers
@@ -86,7 +91,6 @@ class DanseFusion:
         self._past = np.zeros((mics, aperture.reach + aperture.delay), np.float32)
         self._past[0] = before._past[0] if before else 0
         self.updates = 0
-        self.residual = 1.0  # how far the last update found the taps from DANSE's solution, over their own size
         self._others: list[int] = []
         self._covariance = np.zeros((BINS, mics + 1, mics + 1), complex)
         self._frames: list[Complexes] = []
@@ -98,26 +102,24 @@ class DanseFusion:
         self._past, taps = block[:, -(reach + delay) :], self._taps if is_whole else self._first_taps
         return np.asarray(np.sum([np.convolve(*pair, "valid") for pair in zip(padded, taps, strict=True)], axis=0))
 
-    def learn(self, own: Samples, others: Mapping[int, Samples], target: Samples) -> bool:
-        """Takes one window of its microphones, the others' signals (zeros where lost) and the target.
-
-        Returns whether that completed an update.
-        """
+    def learn(self, own: Samples, others: Mapping[int, Samples], target: Samples) -> Update | None:
+        """Takes a window of its microphones, of the others' signals (zeros where lost) and of the target."""
         if list(others) != self._others:
             self._rearrange(list(others))
         frame = analyse(np.vstack([own, *others.values(), target]))
         # Heads normalise each bin's level, so a quiet frame matters to them as much as a loud one.
         level = uniform_filter1d(np.square(abs(frame[: len(own)])).mean(0, dtype=float), 9, mode="nearest")
         self._frames.append(frame / np.sqrt(np.maximum(level, 1e-6 * level.mean() + 1e-20)))
-        if len(self._frames) == _FRAMES_PER_UPDATE:
-            self._accumulate()
-            reach, _, smoothed_bins = self._aperture
-            self._weights = danse_step(self._covariance, self._weights, _RELAXATION, smoothed_bins, _LOADING)
-            before, self._taps = self._taps, _taps(self._weights, reach)
-            self.residual = float(np.linalg.norm(self._taps - before) / np.linalg.norm(before)) / _RELAXATION
-            self.updates += 1
-            self._covariance *= _FORGETTING_FACTOR
-        return not self._frames
+        return self._update() if len(self._frames) == _FRAMES_PER_UPDATE else None
+
+    def _update(self) -> Update:
+        self._accumulate()
+        reach, _, smoothed_bins = self._aperture
+        self._weights = danse_step(self._covariance, self._weights, _RELAXATION, smoothed_bins, _LOADING)
+        before, self._taps = self._taps, _taps(self._weights, reach)
+        self._covariance *= _FORGETTING_FACTOR
+        self.updates += 1
+        return Update(self.updates, float(np.linalg.norm(self._taps - before) / np.linalg.norm(before)) / _RELAXATION)
 
     def _accumulate(self) -> None:
         if self._frames:

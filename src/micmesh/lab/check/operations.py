@@ -34,6 +34,14 @@ class _Clock(msgspec.Struct):
     true_s: float | None = None  # the same as `at`, from the room's sample 0 and so with more digits
 
 
+class _Note(msgspec.Struct):
+    room: str
+    kind: str
+    within: str = ""
+    update: int = 0
+    residual: float = 0.0
+
+
 class Airtime(NamedTuple):
     kbps: Floats  # for each step of the run
     datagrams_per_s: float | None
@@ -129,6 +137,15 @@ def _rates_ppm(notes: np.ndarray, seconds: Floats) -> Floats:
     rates = np.diff(notes["room_s"] - notes["true_s"]) / np.maximum(gaps_s, 1e-3) * 1e6
     padded = np.concatenate([[np.nan], np.where(gaps_s < _LONGEST_CLOCK_GAP_S, rates, np.nan), [np.nan]])
     return np.asarray(padded[np.searchsorted(notes["true_s"], seconds)])
+
+
+def fusion_residuals(run: Run, room: str) -> dict[str, dict[int, list[float]]]:
+    """What nodes noted at each update of DANSE: by what they fuse (a node or a group), then by the update's number."""
+    residuals = defaultdict[str, dict[int, list[float]]](dict)
+    for note in run.log("notes.jsonl", _Note, room):
+        if note.kind == "danse":
+            residuals[note.within].setdefault(note.update, []).append(note.residual)
+    return residuals
 
 
 def epochs_after_settling(history: History, duration_s: float) -> int:

@@ -27,6 +27,7 @@ _PROMISES = {
 class Exhibits:
     timeline: bytes
     map: bytes | None
+    convergence: bytes | None
     clips: list[Clip | None]  # by talker
     cases: list[dict[str, object]]
 
@@ -36,6 +37,7 @@ def exhibits(evidence: Evidence, outcome: Outcome) -> Exhibits:
     return Exhibits(
         timeline=plots.timeline(evidence, outcome),
         map=None if scene is None else plots.room_map(evidence, scene),
+        convergence=None if scene is None else plots.convergence(evidence),
         clips=[clip(evidence, talker.number) for talker in outcome.talkers],
         cases=outcome.findings.cases[:_CASES_SHOWN],
     )
@@ -110,6 +112,12 @@ def _room(name: str, room: Figures, shows: Exhibits, players: str, is_open: bool
             f"<div>{_talkers(room['talkers'])}</div></div>{players}"
         )
     parts.append(f'<img alt="Frames, epochs, delay and air over time" src="{inline("image/webp", shows.timeline)}">')
+    if shows.convergence is not None:
+        parts.append(
+            f'<figure><img alt="Convergence" src="{inline("image/webp", shows.convergence)}"><figcaption>Convergence, '
+            "as medians and quartiles. The gain is measured against the truth. Where nodes fuse signals by DANSE, each "
+            "reports how far its taps are from the solution, as a share of their size.</figcaption></figure>"
+        )
     if faults := room["recoveries"]:
         rows = [(f"{f['do']} {f['target']}", f"{f['at_s']:.1f}", shown("", f["recovery_s"])) for f in faults[:200]]
         each = table(rows, ("fault", "at, s", "recovery, s"))

@@ -1,6 +1,7 @@
-"""The report's pictures of a room: a map, and a timeline with delay and air. Their size does not grow with the run."""
+"""The report's pictures of a room: a map, a timeline, and convergence. Their size does not grow with the run."""
 
 import io
+from collections.abc import Sequence
 
 import numpy as np
 from matplotlib import colormaps
@@ -10,12 +11,14 @@ from matplotlib.figure import Figure
 from matplotlib.patches import Ellipse, Patch, Rectangle
 
 from micmesh.common import RATE_HZ, Floats
-from micmesh.lab.check.operations import AIR_STEP_S
+from micmesh.lab.check.operations import AIR_STEP_S, fusion_residuals
 from micmesh.lab.check.room import Evidence, Outcome, speech_frames
 from micmesh.lab.check.sound import DEADLINE_S, Sound
+from micmesh.lab.check.talkers import learning_curve_db
 from micmesh.lab.scene import Scene
 
 _COLUMNS = 900
+_LEARNING_STEP_S, _LEARNING_STEPS, _UPDATES = 2.0, 20, 40
 _INK, _GREY, _FAULT = "#1f2933", "#9aa5b1", "#7b1fa2"
 # A column of a lane shows the last of these that any of its frames was.
 _STATES = {
@@ -88,14 +91,52 @@ def timeline(evidence: Evidence, outcome: Outcome) -> bytes:
         for fault in evidence.run.faults_in(outcome.name):
             axes.axvspan(fault.at_s, min(fault.until_s, duration_s), color=_FAULT, alpha=0.06, linewidth=0)
             axes.axvline(fault.at_s, color=_FAULT, linewidth=0.6)
-        axes.tick_params(labelsize=8, color=_GREY)
-        axes.spines[["top", "right"]].set_visible(False)
-        axes.spines[["left", "bottom"]].set_color(_GREY)
+        _tidy(axes)
     air.set_xlim(0, duration_s)
     air.set_xlabel("seconds", size=8)
     keys = [Patch(color=colour, label=name) for name, colour in {"turn": _INK, **_STATES, "fault": _FAULT}.items()]
     figure.legend(handles=keys, loc="outside upper center", ncols=len(keys), frameon=False, fontsize=8)
     return _webp(figure)
+
+
+def convergence(evidence: Evidence) -> bytes:
+    """How the streams' true gain grows as their talkers are heard, and how DANSE's fusions settle, if any ran."""
+    residuals = fusion_residuals(evidence.run, evidence.truth.room.name)
+    figure = Figure((11, 2.3), layout="constrained")
+    gain, *fusion = every = figure.subplots(1, 1 + bool(residuals), squeeze=False)[0]
+    gains_db: dict[float, list[float]] = {}
+    for talker, best_mic in enumerate(evidence.best_mics):
+        its = [sound for sound in evidence.sounds if sound.talker == talker]
+        curve_db = learning_curve_db(its, best_mic, evidence.truth, talker, _LEARNING_STEP_S)[:_LEARNING_STEPS]
+        for step, gain_db in enumerate(curve_db.tolist()):
+            gains_db.setdefault((step + 0.5) * _LEARNING_STEP_S, []).append(gain_db)
+    _draw_quartiles(gain, sorted(gains_db.items()), "over the talkers")
+    gain.axhline(0, color=_GREY, linewidth=0.8)
+    gain.set(xlabel="seconds that the talker has spoken", ylabel="gain, dB")
+    for axes in fusion:
+        for within, by_update in sorted(residuals.items()):
+            _draw_quartiles(axes, sorted(by_update.items())[:_UPDATES], f"fusing a {within}'s microphones")
+        axes.set(xlabel="updates of DANSE", ylabel="distance from its solution", ylim=(0, None))
+        axes.locator_params("x", integer=True)
+    for axes in every:
+        axes.legend(frameon=False, fontsize=8)
+        axes.xaxis.label.set_size(8)
+        axes.yaxis.label.set_size(8)
+        _tidy(axes)
+    return _webp(figure)
+
+
+def _draw_quartiles(axes: Axes, points: Sequence[tuple[float, list[float]]], label: str) -> None:
+    places = [place for place, _ in points]
+    low, middle, high = np.array([np.percentile(values, [25, 50, 75]) for _, values in points]).reshape(-1, 3).T
+    (line,) = axes.plot(places, middle, ".-", label=label)
+    axes.fill_between(places, low, high, color=line.get_color(), alpha=0.15, linewidth=0)
+
+
+def _tidy(axes: Axes) -> None:
+    axes.tick_params(labelsize=8, color=_GREY)
+    axes.spines[["top", "right"]].set_visible(False)
+    axes.spines[["left", "bottom"]].set_color(_GREY)
 
 
 def _columns(times_s: Floats, duration_s: float) -> np.ndarray:

@@ -167,6 +167,14 @@ def counted_streams(sounds: list[Sound], truth: Truth, talker: int) -> Indices:
     return _merge(sounds, _turn_cells(truth, talker)[0])[0]
 
 
+def learning_curve_db(sounds: list[Sound], best_mic: Microphone, truth: Truth, talker: int, step_s: float) -> Floats:
+    """The gain in each `step_s` of the talker's turns, from their first word on."""
+    in_turn, _ = _turn_cells(truth, talker)
+    both = _merge(sounds, in_turn)[1][in_turn], best_mic.cells[in_turn]
+    ours, theirs = (np.maximum(_sliding_snr_db(each, step_s)[:: round(step_s / CELL_S)], _FLOOR_DB) for each in both)
+    return np.asarray(ours - theirs)
+
+
 def _cell_middles(truth: Truth) -> Floats:
     return (np.arange(cell_count(truth)) + 0.5) * CELL
 

@@ -15,13 +15,13 @@ from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, SLOT_S, Samples
 from micmesh.node.head.jitter_buffer import JitterBuffer
-from micmesh.node.sender.fusion import note_update
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import GroupSignal, group_source, signal_topic
 from micmesh.protocol.plan import Group
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.send_schedule import by_rank, group_offsets_s
+from micmesh.protocol.station import Note
 from micmesh.protocol.timing import RTT_S
 
 _REPAIR_S = 1.5 * RTT_S  # past its turn, it waits this long for a member's lost block
@@ -42,13 +42,11 @@ class GroupFuser:
         self._plans = plans
         self._jitter_buffer = jitter_buffer
         self._separator = separator
-        self._topic = signal_topic(group_source(link.me))
         self._track: int | None = None  # of the group that it fused last
         self._members: list[int] = []
         self._fusion = DanseFusion(1, GROUP_APERTURE)
         self._floor = codec.NoiseFloor()
-        self._sent: dict[int, GroupSignal] = {}
-        self._repeated_at_s: dict[int, float] = {}  # by slot
+        self._sent: dict[int, tuple[GroupSignal, float]] = {}  # by slot, with the time at which it last went out
         self._filtered = deque[_Filtered](maxlen=3)  # the frames that cover one window
 
     def send(self, slot: int, own: Samples, room_s: float) -> float | None:
@@ -62,24 +60,22 @@ class GroupFuser:
         turn_s = (slot + 1) * SLOT_S + group_offsets_s(plan)[me]
         if room_s < turn_s:
             return turn_s + 1e-4
+        if room_s < turn_s + _REPAIR_S and any(slot in self._jitter_buffer.missing(it, slot) for it in self._members):
+            return room_s + _LOOK_EVERY_S
         blocks = self._jitter_buffer.peek(slot, self._members)
         is_whole = len(blocks) == len(self._members)
-        if not is_whole and room_s < turn_s + _REPAIR_S:
-            return room_s + _LOOK_EVERY_S
         fused = self._fusion.fuse(np.array([own, *(blocks.get(node, 0 * own) for node in self._members)]), is_whole)
         self._floor.update(fused)
         coded = codec.encode(fused, _STEP_PER_FLOOR * self._floor.rms, profile.signal_bytes)
-        self._sent = {at: signal for at, signal in self._sent.items() if at > slot - _KEPT_SLOTS}
-        self._sent[slot] = GroupSignal(slot, coded, tuple(self._members) if is_whole else ())
-        self._link.send(self._topic, self._sent[slot])
+        self._sent = {at: each for at, each in self._sent.items() if at > slot - _KEPT_SLOTS}
+        self._send(GroupSignal(slot, coded, tuple(self._members) if is_whole else ()), room_s)
         return None
 
     def send_again(self, slots: tuple[int, ...], room_s: float) -> None:
         """One retransmission serves every head that asked."""
-        self._repeated_at_s = {slot: at_s for slot, at_s in self._repeated_at_s.items() if room_s < at_s + RTT_S / 2}
-        for slot in self._sent.keys() & slots - self._repeated_at_s.keys():
-            self._repeated_at_s[slot] = room_s
-            self._link.send(self._topic, replace(self._sent[slot], repeated=True))
+        for signal, sent_at_s in [self._sent[slot] for slot in self._sent.keys() & slots]:
+            if room_s > sent_at_s + RTT_S / 2:
+                self._send(replace(signal, repeated=True), room_s)
 
     def take(self, slot: int, estimates: dict[int, Estimate]) -> None:
         """Notes what the separator has just made of that slot, for `learn`."""
@@ -98,8 +94,12 @@ class GroupFuser:
         is_whole = last.slot == first.slot + 2 and own.reshape(-1, BLOCK).any(1).all()
         if is_whole and estimate.outlook and estimate.active > 0.5:
             others = {node: window for (node, microphone), window in windows.items() if microphone == GROUP_MIC}
-            if self._fusion.learn(own, others, target):
-                note_update(self._link, "group", self._fusion)
+            if update := self._fusion.learn(own, others, target):
+                self._link.emit(Note("danse", {"within": "group", **update._asdict()}))
+
+    def _send(self, signal: GroupSignal, room_s: float) -> None:
+        self._sent[signal.slot] = signal, room_s
+        self._link.send(signal_topic(group_source(self._link.me)), signal)
 
     def _join(self, group: Group, members: list[int]) -> None:
         """With other members, the fusion starts again from the reference alone."""

@@ -125,7 +125,7 @@ class JitterBuffer:
 
         `nodes` come most needed first. There is no frame at all without the `vital` ones.
         """
-        missing = {node: slots for node in nodes if (slots := self._missing(node, slot))}
+        missing = {node: slots for node in nodes if (slots := self.missing(node, slot))}
         if not missing:
             return None
         arrivals, end_s, is_talking = self._arrivals, (slot + 1) * SLOT_S, self._silent_slots < _HANGOVER_SLOTS
@@ -210,7 +210,7 @@ class JitterBuffer:
     def _is_loss_routine(self) -> bool:
         return self._loss_share > _ROUTINE_LOSS_SHARE
 
-    def _missing(self, node: int, slot: int) -> tuple[int, ...]:
+    def missing(self, node: int, slot: int) -> tuple[int, ...]:
         """A window spans two slots, so a block that came too late for the last is still worth having."""
         if node not in self._arrivals.usual_s or self._newest[node].slot < slot - _ABSENT_SLOTS:
             return ()

@@ -76,8 +76,8 @@ class Fuser:
             reference = self._signals[self._reference]
             if reference.keys() >= {*window} and target.var() < _MOST_TARGET_SHARE * _joined(reference, window).var():
                 others = {node: _joined(self._signals[node], window) for node in self._others}
-                if self._fusion.learn(np.hstack([self._own[at] for at in window]), others, target):
-                    note_update(self._link, "node", self._fusion)
+                if update := self._fusion.learn(np.hstack([self._own[at] for at in window]), others, target):
+                    self._link.emit(Note("danse", {"within": "node", **update._asdict()}))
         return math.inf
 
     def rest(self) -> None:
@@ -89,10 +89,6 @@ class Fuser:
         references = [other.reference for other in plan.groups if other.nodes]
         self._others = sorted({*references, *group.nodes} - {self._link.me})
         self._stream, self._reference = group.stream, group.reference
-
-
-def note_update(link: Link, within: str, fusion: DanseFusion) -> None:
-    link.emit(Note("danse", {"within": within, "update": fusion.updates, "residual": round(fusion.residual, 4)}))
 
 
 def _joined(coded: Mapping[int, bytes], slots: Sequence[int]) -> Samples:

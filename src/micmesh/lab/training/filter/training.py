@@ -9,6 +9,7 @@ import logging
 import math
 import multiprocessing
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from datetime import timedelta
 from functools import partial
 from multiprocessing.synchronize import Barrier
@@ -49,9 +50,10 @@ def train(
     """Changes `weights` in place. `save` is called now and then on machine 0."""
     share = stage.rooms // machines.total
     context = multiprocessing.get_context("fork")
-    with context.Pool(machines.workers) as pool:
+    # A process for each room, since rendering keeps gigabytes. Unlike a `Pool`, this fails if one of them is killed.
+    with ProcessPoolExecutor(machines.workers, multiprocessing.get_context("spawn"), max_tasks_per_child=1) as pool:
         seeds = range(stage.first_seed + machines.number * share, stage.first_seed + (machines.number + 1) * share)
-        built = [each for each, is_built in zip(seeds, pool.map(dataset.build, seeds, 1), strict=True) if is_built]
+        built = [each for each, is_built in zip(seeds, pool.map(dataset.build, seeds), strict=True) if is_built]
     if not built:
         raise InputError("no training room could be built: check --speech, --noises and the recipe's rooms")
     shared = _flat(weights).share_memory_()
