@@ -11,8 +11,13 @@ from msgspec.structs import asdict, replace
 
 from micmesh.common import RATE_HZ
 from micmesh.events import Clear, Groups
-from micmesh.lab.check import sound
+from micmesh.lab.check import plots, sound
+from micmesh.lab.check.findings import Findings
+from micmesh.lab.check.operations import fusion_residuals
 from micmesh.lab.check.report import check_run
+from micmesh.lab.check.room import gather
+from micmesh.lab.check.run import Run
+from micmesh.lab.check.talkers import learning_curve_db
 from micmesh.lab.runs.run_writer import RunWriter
 from micmesh.lab.scene import Scene
 from tests.check.made_up import STARTED_AT, Draft, MadeUpRun, drafts, drifting, fault, small_room
@@ -284,6 +289,18 @@ def test_air_clocks_epochs_and_cpu_come_from_the_labs_logs(tmp_path: Path) -> No
     expected |= {"datagrams_per_s": 300, "cores_per_room": 1, "node_mb": 20}
     assert {key: report[key] for key in expected} == pytest.approx(expected)
     assert report["busiest_node_cpu"] == 0.25
+
+
+def test_convergence_follows_a_stream_that_gets_cleaner_and_what_the_nodes_noted(tmp_path: Path) -> None:
+    frames = cleaned(0, quieter_db=3)[:300] + cleaned(0, quieter_db=10)[300:]
+    run = Run.load(MadeUpRun(room(), frames).write(tmp_path))
+    note = '{"room": "aspen", "kind": "danse", "within": "group", "update": %d, "residual": %g}\n'
+    (tmp_path / "notes.jsonl").write_text(note % (1, 0.4) + note % (2, 0.2) + note % (1, 0.3))
+    evidence = gather(run, run.scenario.rooms[0], Findings())
+    curve_db = learning_curve_db(evidence.sounds, evidence.best_mics[0], evidence.truth, 0, step_s=2)
+    assert curve_db[[0, -1]] == pytest.approx([3, 10], abs=0.3)
+    assert fusion_residuals(run, "aspen") == {"group": {1: [0.4, 0.3], 2: [0.2]}}
+    assert plots.convergence(evidence).startswith(b"RIFF")
 
 
 def test_a_run_with_no_streams_is_reported(tmp_path: Path) -> None:

@@ -52,9 +52,9 @@ class GroupFuser:
     def send(self, slot: int, own: Samples, room_s: float) -> float | None:
         """Sends that slot's fused signal if it is due. Returns the room time at which to look again, if any."""
         plan, me = self._plans.at(slot - 1) or self._plans.newest, self._link.me
-        if not plan or slot in self._sent or me not in group_offsets_s(plan):
-            return None
         profile = BITRATE_PROFILES[self._plans.congestion_level]
+        if not (plan and profile.frames) or slot in self._sent or me not in group_offsets_s(plan):
+            return None
         group = next(group for group in plan.groups if group.nodes[:1] == (me,))
         self._join(group, sorted({*group.nodes[1:FUSED_MEMBERS]} & {*by_rank(plan, profile.depth)}))
         turn_s = (slot + 1) * SLOT_S + group_offsets_s(plan)[me]
