@@ -42,7 +42,7 @@ from micmesh.web.access import Access
 
 _GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
 _NODE_NICENESS = 4  # on a full machine a late head costs a degraded frame, but a late relay or gateway a late one
-_WEIGHTS = trained_weights(danse=True)  # loads both files before the fork, so that all heads share one copy
+_WEIGHTS = trained_weights()  # loaded before the fork, so that all heads share one copy
 
 
 @dataclass(frozen=True)
