@@ -67,6 +67,15 @@ def test_a_silent_rest_ends_only_when_its_talker_has_likely_begun(silent_rests: 
     assert guard.decide(estimate_at(0.1, 0)).filtered
 
 
+@pytest.mark.parametrize(("level", "opens"), [(0.01, True), (0.1, False)])
+def test_a_small_risk_opens_a_resting_stream_only_if_little_sound_would_leak_in(level: float, opens: bool) -> None:
+    guard = Guard(1)
+    for _ in range(20):
+        guard.decide(between_turns())
+    doubtful = replace(estimate_at(level, 0), active=0.1, outlook=outlook_of([1, 1, 1], [0.03] * 2))
+    assert (guard.decide(replace(doubtful, usual_energy=BLOCK * 0.1**2)).samples is not None) == opens
+
+
 @pytest.mark.parametrize(("others", "risk", "is_muted"), [(0.9, 1e-3, True), (0.9, 0.05, False), (0.5, 1e-3, False)])
 def test_a_passthrough_that_is_mostly_other_sound_is_muted_if_that_is_safe(
     others: float, risk: float, is_muted: bool
