@@ -119,18 +119,21 @@ def running(*jobs: Callable[[], None], cores: list[int]) -> Iterator[None]:
 
 
 async def time_frames(owner: Client, for_s: float) -> dict[str, Any]:
-    delays_ms, late, began_at = [], 0, time.time()
+    delays_ms, door_ms, late, began_at = [], [], 0, time.time()
     with suppress(TimeoutError):
         async with asyncio.timeout(for_s):
             async for frame in owner.frames("aspen"):
                 if frame.captured_at > began_at and frame.seq > 48:  # a stream may open with backfill
                     delays_ms.append(1000 * (time.time() - frame.captured_at))
+                    door_ms.append(1000 * (time.time() - frame.emitted_at))
                     late += frame.late or delays_ms[-1] > 250
     p50, p99 = np.percentile(delays_ms, [50, 99]).round(1)
     return {
         "frames": len(delays_ms),
         "delay_p50_ms": p50,
         "delay_p99_ms": p99,
+        "mesh_p50_p99_ms": np.percentile(np.subtract(delays_ms, door_ms), [50, 99]).round(1).tolist(),
+        "door_p50_p99_ms": np.percentile(door_ms, [50, 99]).round(1).tolist(),
         "late_share": round(late / len(delays_ms), 4),
     }
 

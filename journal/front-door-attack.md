@@ -6,26 +6,17 @@ The target was `micmesh host` at 877c6a4, on a loopback of its own, with five pi
 and two simulated talkers. Each attack was made once, with throwaway scripts, on a busy machine. `M` is a meeting's address,
 as in [api.md](../docs/api.md#meetings).
 
-## Still open
-
-1. **Erasing is slow, and holds up the room's other orders.** `DELETE M/talkers/1` took 3 s for a meeting of 25 s, 16 s for
-   110 s, and 30 s for about 140 s. In the first two the talker's streams had left history within 4 s, so the rest is the
-   sweep of the disks. But `Reconciler.erase` holds the room's lock throughout. By the code, a second erasure, a clip, a
-   transcript and an export all wait for it. No long meeting was tried.
-2. **The links that `micmesh host` prints are not under People.** Each start makes another owner's token, good for 90 days,
-   and `GET /v1/tokens` lists none of them. Only `micmesh token revoke` ends one, and that needs the link or its id.
-3. **A revoked owner's links live on.** With an owner's token for 15 minutes, `POST /v1/tokens` made one for 366 days, which
-   still worked after the first was revoked. It is listed, but not who made it. access.md now says this, and 2.
-4. **Any link signs a browser out.** Opening `/#token=junk` replaces the stored token unchecked, and any web site can send a
-   browser there. The page should try the new token before it drops the old.
-5. Titles keep U+202E, which reverses the text after it, and a token's `who` keeps control characters.
-
 ## Found and mended
 
 | What | How to see it | The test that failed |
 |---|---|---|
 | Plain PCM could not be had for any real stream. The router's pattern allowed no hyphen, and every id has one; the tests' ids had none. | `GET /v1/rooms/main/streams/4296681269-ikpyf455v2/pcm` gave 404. | `test_one_stream_comes_as_plain_pcm_over_a_websocket` |
 | An export outlived its token and an erasure. | Ask for `M/export`. After 3 s revoke its token and erase a talker. Five seconds later the ZIP file came, with that talker's sound, name and words. | `test_an_export_is_withheld_if_its_token_or_its_sound_goes_while_it_is_made` |
+| Erasing held up the room's other orders, for as long as the disks took to sweep. Now only the tombstones are waited for. | `DELETE M/talkers/1` took 30 s for a meeting of 140 s. | `test_a_long_sweep_of_the_disks_holds_up_no_other_order` |
+| Each start of `micmesh host` made another owner's token, and People listed none. It had no TLS. | `GET /v1/tokens` | `test_with_a_certificate_the_printed_link_has_tls_and_is_revoked_under_people` |
+| A revoked owner's links lived on. Now a token names its makers, so that a request that is in flight at the revocation gains nothing. | An owner's token for 15 minutes made one for 366 days. | `test_no_link_outlives_the_token_that_made_it` |
+| Any link signed a browser out. | Open `/#token=junk`. | `test_an_archivist_is_let_in_by_a_link_works_on_a_meeting_and_is_shut_out` |
+| Titles kept U+202E, which reverses the text after it, and a token's `who` kept control characters. | | `test_no_title_or_name_can_reorder_the_text_around_it` |
 | api.md had the marks of a merge conflict. | | |
 
 ## What held

@@ -45,6 +45,12 @@ def test_a_room_that_stalls_says_so_and_an_alarm_lapses_with_its_fault() -> None
         assert room.status.alarms == ["mesh_silent", "frames_late", "nodes_missing"]
 
 
+def test_a_room_with_too_few_microphones_says_so() -> None:
+    with WatchedRoom(nodes=4) as room:
+        room.run(2)
+        assert room.status.alarms == ["microphones_few"]
+
+
 def heard_of(receiver: Link, sender: Link, at_s: float) -> bool:
     sender.send(Topic.SKETCHES, Sketches(0, (), None, 0, 0))
     (send,) = sender.flush()

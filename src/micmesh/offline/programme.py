@@ -18,6 +18,7 @@ from micmesh.offline.slips import find_slips
 from micmesh.offline.stages import Heard, Stages
 
 Advance: TypeAlias = Callable[[float], object]  # is given shares of the work as they are done
+_Push: TypeAlias = Callable[[Sequence[Samples]], dict[int, Heard]]
 
 _REHEARSAL = 90 * RATE_HZ
 _BACKFILL = 2 * RATE_HZ  # of a talker whom the rehearsal did not meet: what they said before they were found
@@ -65,13 +66,13 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
     first_end = min(programme.alignment.common(index, len(it)) for index, it in enumerate(programme.recordings))
     rehearsal = range(0, min(_REHEARSAL, round(first_end)), BLOCK)  # common time starts when all devices have
     performance = range(span.start - BLOCK, span.stop + BLOCK, BLOCK)
-    share = 1 / (len(rehearsal) + len(performance))
+    share = 1 / (len(rehearsal) + 2 * len(performance))
     with threadpool_limits(1):
         rehearsed = set[int]()
-        for _, frames in _frames(programme, stages, rehearsal):
+        for _, frames in _frames(programme, rehearsal, {0: stages.push}):
             rehearsed |= frames.keys()
             advance(share)
-        for start, frames in _frames(programme, stages, performance):
+        for start, frames in _frames(programme, performance, {0: stages.push, BLOCK // 2: stages.push_between}):
             for stream, (samples, reference) in frames.items():
                 gain = programme.recordings[reference].gain
                 if stream not in voices:
@@ -79,22 +80,25 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
                     if stream not in rehearsed:
                         backfill = programme.read(reference, start - _BACKFILL, _BACKFILL)[0]
                         _place(backfill / gain, voices[stream].samples, start - _BACKFILL - span.start)
-                _place(samples / gain, voices[stream].samples, start - span.start)
+                _place(samples / gain / 2, voices[stream].samples, start - span.start)
                 voices[stream].references[reference] += 1
             advance(share)
     return list(voices.values())
 
 
-def _frames(programme: Programme, stages: Stages, slots: range) -> Iterator[tuple[int, dict[int, Heard]]]:
-    """For the slots that start at those samples: where the frame that each completes starts, and that frame."""
+def _frames(programme: Programme, slots: range, pushes: Mapping[int, _Push]) -> Iterator[tuple[int, dict[int, Heard]]]:
+    """For the slots that start at those samples: frames, and where they start. Each push is given for an offset."""
     for first in range(0, len(slots), _SLOTS_A_READ):
         starts = slots[first : first + _SLOTS_A_READ]
-        sounds = [programme.read(index, starts[0], len(starts) * BLOCK) for index in range(len(programme.recordings))]
-        for slot, start in enumerate(starts):
-            yield start - BLOCK + FRAME_OFFSET, stages.push([it[:, slot * BLOCK : (slot + 1) * BLOCK] for it in sounds])
+        count = (len(starts) + 1) * BLOCK
+        sounds = [programme.read(index, starts[0], count) for index in range(len(programme.recordings))]
+        for start in starts:
+            for offset, push in pushes.items():
+                at = start + offset
+                yield at - BLOCK + FRAME_OFFSET, push([it[:, at - starts[0] :][:, :BLOCK] for it in sounds])
 
 
 def _place(piece: Samples, samples: Samples, start: int) -> None:
     first, stop = max(start, 0), min(start + len(piece), len(samples))
     if first < stop:
-        samples[first:stop] = piece[first - start : stop - start]
+        samples[first:stop] += piece[first - start : stop - start]

@@ -16,8 +16,8 @@ from micmesh.offline.resampler import resampled
 
 _LEAST_S = 1
 # Recordings of one length whose clocks seem to differ by less than both of these came from one sound card.
-_IN_STEP_START = 0.02 * RATE_HZ
-_IN_STEP_DRIFT = 4  # samples in all; a talker who sways looks like this much
+_IN_STEP_START = 0.025 * RATE_HZ
+_IN_STEP_DRIFT = 3.5  # samples in all. Restless talkers can look like more, but aligning needlessly costs little.
 _PIECE = 2**16
 
 

@@ -1,6 +1,7 @@
 """What a whole mesh does to a slot of sound, in one place: find places, choose microphones, filter, guard and name."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from copy import deepcopy
 from itertools import count
 from typing import NamedTuple
 
@@ -9,6 +10,7 @@ import numpy as np
 from micmesh.dsp.guard import Guard
 from micmesh.dsp.identity.segments import Segmenter
 from micmesh.dsp.identity.talkers import Talkers
+from micmesh.dsp.mwf.estimate import Channel, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.dsp.speaker.embedding import trained_net
@@ -30,21 +32,40 @@ class Heard(NamedTuple):
     reference: int  # the device at whose first microphone the voice is estimated
 
 
+class _Filter:
+    """One filter for all groups, and a guard for each."""
+
+    def __init__(self, caution: float) -> None:
+        self._separator = Separator()
+        self._caution = caution
+        self._guards: dict[int, Guard] = {}
+
+    def arrange(self, channels: Sequence[Channel], references: Mapping[int, Channel], finder: PlaceFinder) -> None:
+        for track in finder.news.moved:
+            self._separator.forget(track)
+        self._separator.arrange(channels, references, references)
+        self._separator.aim({track: paths_in(finder.snapshot(track)) for track in references})
+        self._guards = {it: self._guards.get(it) or Guard(self._caution, silent_rests=True) for it in references}
+
+    def push(self, devices: Sequence[Samples]) -> dict[int, Estimate]:
+        blocks = {(device, mic): block for device, its in enumerate(devices) for mic, block in enumerate(its)}
+        return self._separator.push(blocks, {}) if self._guards else {}
+
+    def guarded(self, track: int, estimate: Estimate) -> Samples | None:
+        return None if estimate.reference is None else self._guards[track].decide(estimate).samples
+
+
 class Stages:
     """The devices must be in step, and the same in every slot. `caution` is the guard's."""
 
     def __init__(self, caution: float) -> None:
         if not caution >= 0:
             raise ValueError(f"caution must be 0 or more, not {caution}")
-        self._caution = caution
         serials = count(1)
-        self._finder, self._talkers, self._separator = (
-            PlaceFinder(serials.__next__),
-            Talkers(serials.__next__),
-            Separator(),
-        )
+        self._finder, self._talkers = PlaceFinder(serials.__next__), Talkers(serials.__next__)
+        self._filter = _Filter(caution)
+        self._filter_between: _Filter | None = None
         self._segmenters: dict[int, Segmenter] = {}
-        self._guards: dict[int, Guard] = {}
         self._groups: tuple[Group, ...] = ()
         self._slot = self._regrouped_slot = 0
 
@@ -59,17 +80,27 @@ class Stages:
             self._finder.keep(self._talkers.seats)
             self._regroup(len(devices))
             self._arrange(devices)
-        if not self._groups:
-            return {}
-        blocks = {(device, mic): block for device, its in enumerate(devices) for mic, block in enumerate(its)}
-        estimates, frames = self._separator.push(blocks, {}), {}
-        for group in self._groups:
-            track, estimate = group.track, estimates[group.track]
+        estimates = self._filter.push(devices)
+        for track, estimate in estimates.items():
             self._segmenters[track].push(self._slot - 2, estimate.voice, estimate.active)
             if segment := self._segmenters[track].take():
                 self._talkers.hear(track, segment)
-            samples = None if estimate.reference is None else self._guards[track].decide(estimate).samples
-            if samples is not None and (talker := self._talkers.speakers.get(track)):
+        return self._frames(self._filter, estimates)
+
+    def push_between(self, devices: Sequence[Samples]) -> dict[int, Heard]:
+        """As `push`, for blocks half a slot later than its last. They go to a second filter, with the same references.
+
+        The two filters' errors differ, so the mean of their frames is better than either. The second starts with all
+        that the first has learned.
+        """
+        self._filter_between = self._filter_between or deepcopy(self._filter)
+        return self._frames(self._filter_between, self._filter_between.push(devices))
+
+    def _frames(self, source: _Filter, estimates: Mapping[int, Estimate]) -> dict[int, Heard]:
+        frames = {}
+        for group in self._groups:
+            samples = source.guarded(group.track, estimates[group.track])
+            if samples is not None and (talker := self._talkers.speakers.get(group.track)):
                 frames[talker.first_stream] = Heard(samples, group.reference)
         return frames
 
@@ -86,14 +117,11 @@ class Stages:
             self._groups, self._regrouped_slot = groups, self._slot
 
     def _arrange(self, devices: Sequence[Samples]) -> None:
-        for track in self._finder.news.moved:
-            self._separator.forget(track)
         references = {group.track: (group.reference, 0) for group in self._groups}
         ranked = by_rank(Plan(0, 0, 0, self._groups))
         channels = sorted(
             ((device, mic) for device in ranked for mic in range(len(devices[device]))), key=lambda it: it[1]
         )
-        self._separator.arrange(channels[: grouping.SENDERS], references, references)
-        self._separator.aim({track: paths_in(self._finder.snapshot(track)) for track in references})
-        self._guards = {it: self._guards.get(it) or Guard(self._caution, silent_rests=True) for it in references}
+        for each in filter(None, (self._filter, self._filter_between)):
+            each.arrange(channels[: grouping.SENDERS], references, self._finder)
         self._segmenters = {track: self._segmenters.get(track) or Segmenter(trained_net()) for track in references}

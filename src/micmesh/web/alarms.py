@@ -33,6 +33,7 @@ class Alarm(StrEnum):
     DUPLICATE_NODE = auto()
     NODES_MISSING = auto()
     MICROPHONES_FAULTY = auto()
+    MICROPHONES_FEW = auto()
     BATTERY_LOW = auto()
 
 

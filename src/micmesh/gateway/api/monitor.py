@@ -29,6 +29,7 @@ _WINDOW_S = 5.0
 _MESH_SILENT_S = 3.0
 _DEGRADED_TROUBLE_SHARE = 0.02
 _UNSAVED_TROUBLE_S = 3.0
+_FEWEST_MICROPHONES = 5  # four gave half as many word errors again as twelve
 _NODE_SILENT_S = 4.0
 _STALLED_S = 4.5
 _LATE_MS = 350
@@ -168,6 +169,8 @@ class Monitor:
             yield Alarm.NODES_MISSING, f"{silent} of {len(nodes)} nodes not heard"
         if faulty := sum(node.alive and node.faulty for node in nodes):
             yield Alarm.MICROPHONES_FAULTY, f"{faulty} of {len(nodes)} microphones faulty"
+        if 0 < (working := sum(node.alive and not node.faulty for node in nodes)) < _FEWEST_MICROPHONES:
+            yield Alarm.MICROPHONES_FEW, f"too few microphones work ({working}) to tell voices apart well: add some"
         if twins := [str(node) for node, at in self._link.twins.heard_at_s.items() if now - at < _WINDOW_S]:
             yield Alarm.DUPLICATE_NODE, f"two machines run as node {', '.join(twins)}"
         name, at = self._link.unproven
