@@ -13,11 +13,21 @@ The scenarios only gained one file, and no figure of `micmesh check` that existe
 |---|---|---|
 | `test_resuming.py`, plans after unsaved frames (4756339) | From `1:45` it expected the plans 2 and 3, and now expects only 3. The old form fails. | A client that gives only `from`, and whose last frame is unsaved, misses a `groups` event. The interface promises it. |
 | The audit's erasure (4940e38) | Whatever the meeting lists as `erased` excuses missing frames in every stream, with no bound. | A proxy that erased the whole meeting would pass. |
-| The excuse for a missing live frame, in all three checkers | It also covers frames from up to 3 s after a gateway lost its keepers, and from all of any fault of the radio and 2 s more. | Promise 2 gives only the second before. Every copy must still have been destroyed. |
-| The explorer's catch-up (b379a57) | The 120 s for dead nodes left the limit, but the rest of a stuck stream now waits unannounced. | That wait, which no check sees. |
-| The explorer's settling | A saved frame that faults destroyed at a stream's end needs no `gap`, a stream whose every frame they destroyed needs no `end`, and no moment is owed from over 100 s before they ended. | These are counted, as `saved_destroyed_with_no_gap`, `vanished_streams` and `unsaved_and_not_made_good`, and do not fail. |
-| The explorer's sabotage | The epoch rule of ceffafd is no longer taken out, though playout still has it. | Only a unit test and a planted bug guard it. |
-| `test_captions.py`, babble (342f2fa) | It asked that babble get no words, and now tries a score that captions do not use. The old form fails. | Captions make up words for babble ([clear.md](clear.md)). |
+| The excuse for a missing live frame, in the audit | It also covers frames from up to 3 s after a gateway lost its keepers, and from all of any fault of the radio and 2 s more. | Promise 2 gives only the second before. Every copy must still have been destroyed. |
+
+## Changed with [holes.md](holes.md), and awaiting review
+
+| Check | What changed | Why |
+|---|---|---|
+| The excuse for a missing live frame, in the explorer and `micmesh check` | Stricter. It covers the second before a fault, and the second after one that takes the keepers. The 3 s, and the whole of a fault and 2 s more, are gone. | The second after is the one before the gateway can tell. **It is still one reading wider than counting from the fault alone**, which no gateway that publishes at once can meet. |
+| The explorer's catch-up | The limit is unchanged, and seed 2014 is no longer expected to fail. New: sound that no node within reach had must be in a linked stream once one returns. | A stream may now end at a hole, so something must ask for the hole. |
+| The explorer's settling | Stricter. A missing `gap` fails, unless the last gateway came after the loss and no link or `end` shows the frame. A stream needs no `end` only if every node was struck. Moments are owed for 40 minutes, not 100 s. | What is still only counted is what nothing that survives has heard of. |
+| The explorer's sabotage | The epoch rule is taken out again, at both of its places, as at f312ac6. | No drawn schedule of the first 100 reaches playout's half alone. A planted bug guards that. |
+| `test_captions.py`, babble | The old assertion is back, beside the new one. | Captions now drop a looping reading. |
+| One takeover for each fault, in the explorer and `micmesh check` | **Looser in one case.** It counts along a stream and its successors, no longer over the whole tree of links. | In 220 a gateway with no memory took over an old stream, and later learned of that stream's true successor. Each was taken over once, as promise 3 says. |
+| Which fault explains a takeover, in the explorer | **Looser in one case.** A restarted gateway that leads only after another has is a rival, whose fault lasts until then. A fault is kept for the gateway that it started. | In 404110 four faults caused four takeovers, but the first one spent the last one's fault. |
+| The explorer's client | It reads history as the live API does, without waiting for a silent server, and passes over the gaps of such a page. | In 331831 it waited for ever, where no real client would. |
+| `test_outages.py`, a dead battery and a node that never answers | They asked for `lost` frames after the wait. They now ask for an `end`, and the first that no frame waits 8 s or is `lost`. | The wait is gone. |
 
 ## Weakened, and restored
 The system passed each of these in its stricter form.

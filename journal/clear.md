@@ -79,7 +79,8 @@ Replays of the clear signals of up to 21 rooms of the whole mesh, at 78b3a4b, wi
 | Padding, dither, a band-pass, cutting out loops, or a lower threshold for the gate | within 0.5 of none |
 
 Four beams take about 1.4 times the processor time, since they share one batch. The least score does not catch babble:
-the recogniser reads that as a loop, and is sure of it.
+the recogniser reads that as a loop, and is sure of it. So captions also drop a reading in which most triples of tokens are repeats. That took
+the words out of four samples of babble, and left four of speech alone. What it does to word errors was not measured again.
 
 ## What it comes to
 `python -m benchmarks.clear` at db480c9, before the filter was trained again: real-day rooms on virtual time, with the reporting

@@ -91,21 +91,10 @@ which had no lease, deletion or bound on what a takeover repeats.
   behind. The missing frames were rescued before the successor had any sound, and it took no notice. It now moves on.
 
 ## Known limits
-- A dead node looks like one that is cut off. If no other node recorded a moment, the gateway waits 120 s before it calls
-  that moment `lost`. The talker is live meanwhile in a linked stream, but **about 1% of lasting schedules fail the explorer's
-  limit on catching up**. In each, a node has gone for good and the others lack some moment. Seeds 2014, 2023, 310193, 310251,
-  310306, 310335, 310723, 310868, 310891, 310925, 310970, 311136, 311156, 311173, 311174, 311230, 311327, 311443, 311585, 311907,
-  312117, 312263 and 312466 were each traced to that. At ed94ca9, 2 of 134 fresh ones failed, both so: 342042 and 343014 (of
-  341000 to 341065, 342000 to 342046 and 343000 to 343020). A shorter wait is no cure. Cut one node off, and reboot the others: if
-  the cut is for good, a wait of 120 s fails `progress`, and if it lasts 60 s, a wait of 20 s fails `order_lost`. Until the
-  cut heals the gateway hears the same in both, so it chooses to be late, and not wrong.
+- [holes.md](holes.md) has since mended the wait for a dead node, false `lost` frames and takeovers that repeated over 1 s.
 - When every node reboots at once, the tracks are new, and only their voices can link them to the old ones. If the gateway
   loses power with them, as in power-cuts, no voiceprint is left either, since none is ever on a disk. The cure is to embed
   each open stream's last seconds again, from the saved frames, and give those to the coordinator as `TalkerSnapshot`s. It is not built.
-- A successor that cannot fetch its first frame publishes it as `lost`, though a client may have had that moment live.
-  In brief schedule 301387 the room begins a new time base and then returns to the old one, and the explorer reports that
-  frame as `order_lost`.
 - A stand-in for the time master may be up to 16 ms out, and later times of capture with it.
 - When every node reboots into a jam that lasts over 5 s, room time may begin anew although the gateway lives, and the
   streams then end where they were.
-- Frames that are rescued only after a successor has been announced cannot move it, so it may still repeat over 1 s.

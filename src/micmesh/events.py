@@ -78,7 +78,7 @@ class Groups(_Tagged, frozen=True, tag="groups"):
 
 class End(_Tagged, frozen=True, tag="end"):
     stream: str
-    seq: int  # of the stream's last frame
+    seq: int  # of the stream's last frame; -1 if it has none, as when it takes over a stream whose sound is gone
 
 
 class SameTalker(_Tagged, frozen=True, tag="same_talker"):

@@ -139,10 +139,12 @@ def test_the_command_captions_a_real_voice_over_the_live_api(
     assert re.search(r"\n00:00:0\d\.\d{3} --> 00:00:0\d\.\d{3}\n<v Talker 1>It was the best", vtt.read_text())
 
 
-def test_beam_search_reads_plain_speech_as_the_greedy_search_does_and_gives_no_words_below_its_least_score() -> None:
+def test_the_recogniser_of_captions_reads_speech_as_the_greedy_one_does_and_leaves_out_a_guess() -> None:
     reading = distribution("moonshine-voice").locate_file("moonshine_voice/assets/two_cities.wav")
     samples, rate_hz = soundfile.read(str(reading), dtype="float32", always_2d=True)
     voice = soxr.resample(samples[: 5 * rate_hz, 0], rate_hz, RATE_HZ)
     assert "best of times" in (text := Recogniser().transcribe(voice))
     assert Recogniser.for_captions().transcribe(voice) == text
     assert Recogniser(beams=4, least_score=-1e-3).transcribe(voice) == ""
+    babble = np.asarray(sum(np.roll(voice[::-1], 7000 * turn) for turn in range(3)))
+    assert Recogniser().transcribe(babble) and not Recogniser.for_captions().transcribe(babble)

@@ -8,8 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, plan_id_of
-from micmesh.gateway import receive_buffer
+from micmesh.events import End, Talkers, plan_id_of
 from micmesh.gateway.playout import streams as playouts
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
@@ -18,6 +17,7 @@ from micmesh.node.sender import capture_buffer, spool
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Erase, ErasedSpan
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.tombstones import Tombstone
 from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 
 
@@ -25,8 +25,7 @@ def spooled(room: StubbedRoom) -> list[str]:
     return [name for disk in room.world.disks.values() for name in disk.files if name.startswith("audio-")]
 
 
-def test_a_dead_battery_does_not_stall_the_room_after_a_blackout(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(receive_buffer, "PRESUMED_DEAD_S", 13)
+def test_a_dead_battery_does_not_stall_the_room_after_a_blackout() -> None:
     with StubbedRoom() as room:
         room.strike(do="kill", target=5)
         room.run(1)
@@ -35,10 +34,54 @@ def test_a_dead_battery_does_not_stall_the_room_after_a_blackout(monkeypatch: py
         room.run(11)
         assert room.recovery_s(struck) < 9
         assert not any(frame.lost for frame, _ in room.frames), "that node might only be cut off"
-        room.run(3)
-        assert any(frame.lost for frame, _ in room.frames)
-        assert {notice.stream for notice, _ in room.notices if isinstance(notice, End)} == old
+        assert {notice.stream for notice, _ in room.notices if isinstance(notice, End)} >= old
+        assert max(at - frame.captured_at for frame, at in room.frames) < 8, "no frame waits for it"
         assert_all_is_saved(room)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_sound_that_only_a_silent_node_recorded_gets_a_linked_stream_when_it_returns(restarts: bool) -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(1)
+        room.strike(do="partition", target=3, for_s=12)
+        room.run(0.1)
+        for node in range(3):
+            room.strike(do="pause", target=node, for_s=3)
+        room.run(10.5)
+        assert moments_missing(room) > 10 and room.recovery_s(room.now - 1.5) < 1
+        if restarts:
+            room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
+        room.run(4)
+        assert not moments_missing(room) and not any(frame.lost for frame, _ in room.frames)
+        assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
+
+
+def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(1)
+        room.strike(do="partition", target=3, for_s=12)
+        for node in range(3):
+            room.strike(do="pause", target=node, for_s=3)
+        room.run(9)
+        assert leader_of(room)._streams.owed
+        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 1, STARTED_AT + 4)])
+        room.run(2.5)
+        assert not leader_of(room)._streams.owed
+
+
+def test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(capture_buffer, "KEPT_SLOTS", 30)
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(1)
+        room.strike(do="pause", target="gateway", for_s=4)
+        room.run(10)
+        assert moments_missing(room) and not any(frame.lost for frame, _ in room.frames)
+        assert room.recovery_s(room.now - 2) < 1 and not leader_of(room)._streams.owed
+
+
+def moments_missing(room: StubbedRoom) -> int:
+    times = sorted(frame.captured_at for frame, _ in room.frames)
+    return sum(max(round((later - earlier) / SLOT_S) - 1, 0) for earlier, later in pairwise(times))
 
 
 def test_audio_that_has_left_every_nodes_memory_comes_from_their_disks(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -142,7 +185,6 @@ def test_a_talker_who_came_and_went_while_the_gateway_was_away_gets_a_stream(do:
 
 
 def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(receive_buffer, "PRESUMED_DEAD_S", 6)
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(1)
         monkeypatch.setattr(room.node(3)._member, "_backfill", lambda *_: None)
@@ -151,7 +193,7 @@ def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkey
         for node in range(3):
             room.strike(do="kill", target=node, for_s=0.3)
         room.run(11)
-        assert any(frame.lost for frame, _ in room.frames) and room.recovery_s(room.now - 2) < 1
+        assert any(isinstance(notice, End) for notice, _ in room.notices) and room.recovery_s(room.now - 2) < 1
 
 
 def test_a_stream_that_began_long_ago_is_dated_by_one_that_was_open_then_and_not_by_a_young_clock() -> None:

@@ -101,13 +101,28 @@ def test_a_random_schedule_of_brief_faults_breaks_no_promise(seed: int) -> None:
     assert verdict.counts["frames"] > 30
 
 
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="a stream's end waits 120 s for a dead node: journal/one-author.md")
-
-
-@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, pytest.param(2014, marks=OPEN_BUG), 312454])
+@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, 2014, 312454, 220, 330907])
 def test_a_random_schedule_of_lasting_faults_breaks_no_promise(seed: int) -> None:
-    """The later ones once found needless or stale takeovers, and a `saved` left out."""
+    """The later ones once found needless or stale takeovers, a `saved` left out, and a wait for a dead node."""
     verdict = play(lasting.draw(seed))
+    assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
+
+
+ONCE_FAILED = {
+    "room time began anew and came back": 301387,
+    "no node remembered the frontier": 322012,
+    "a stream's plan id was drawn again in another time base": 322391,
+    "a gateway died before the stream that followed a takeover had a frame": 401076,
+    "a restarted gateway outbid three rivals last": 404110,
+    "a stream lost its link with its first frame": 404154,
+    "a journal had holes before its last frame": 404202,
+    "no frame of a saved stream was left": 403419,
+}
+
+
+@pytest.mark.parametrize("story", ONCE_FAILED)
+def test_no_promise_is_broken_when(story: str) -> None:
+    verdict = play(draw(ONCE_FAILED[story]))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
 
 
@@ -127,6 +142,15 @@ def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
     sabotage = SABOTAGE[safeguard]
     with patch.object(sabotage.owner, sabotage.name, sabotage.stand_in):
         assert any(sabotage.symptom in line for seed in range(100) for line in play(sabotage.draw(seed)).broken)
+
+
+def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
+    """Playout refuses a frame of an earlier plan, and the publisher never lowers a stream's epoch."""
+    with (
+        patch.object(StreamPlayout, "_takes_it_back", lambda *_: False),
+        patch.object(Publisher, "_epoch_of", lambda it, _, version: it._names.epoch(version.epoch)),
+    ):
+        assert any("goes back in epoch" in line for seed in range(100) for line in play(draw(seed)).broken)
 
 
 def test_the_explorer_asks_for_saved_frames_that_only_keepers_still_have() -> None:

@@ -35,6 +35,8 @@ class Collator:
         """The page in order, and the collator for the next. A hole's time is when its first frame was captured."""
         next_seqs, told, epoch = dict(self.next_seqs), dict(self.told), self.epoch
         extents = {stream: it.whole for stream, it in summary.streams.items() if page_of(it.whole.reached_at) <= page}
+        if self.since == -math.inf:  # a later reading cannot tell such a stream from one that lies before it
+            extents = {it: extent for it, extent in _vanished(records) if it not in summary.streams} | extents
         keyed, last_at = list[tuple[float, Record]](), dict[str, float]()
         places = _places(records)
         for stream in sorted(places.keys() | extents.keys()):
@@ -98,6 +100,15 @@ class Collator:
                 seq = covered.stop
         if seq < hole.stop:
             yield extent.time_of(seq), Gap(self.room, stream, seq, hole[-1], "damaged")
+
+
+def _vanished(records: Sequence[Record]) -> Iterator[tuple[str, Extent]]:
+    """An `end` or a takeover shows how many frames a stream had, even if not one of them is left."""
+    for at, event in records:
+        if isinstance(event, End) and event.seq >= 0:
+            yield event.stream, Extent.up_to(event.seq, at)
+        elif isinstance(event, SameTalker) and event.from_seq:
+            yield event.earlier, Extent.up_to(event.from_seq - 1, at)
 
 
 def _places(records: Sequence[Record]) -> defaultdict[str, dict[int, list[Record]]]:

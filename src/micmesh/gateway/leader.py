@@ -13,9 +13,11 @@ from msgspec.structs import replace
 from micmesh.archive.exchange import Answer, Known
 from micmesh.events import Event
 from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.failover.candidate import Candidate
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.inheritance import Inheritance
 from micmesh.gateway.failover.lease import WINDOW, Lease
+from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.publisher import Publisher
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
@@ -55,20 +57,19 @@ class Leader:
     def __init__(
         self,
         room: str,
-        term: int,
+        candidate: Candidate,
         context: GatewayContext,
         random: Random,
         journal: WriteAheadLog,
-        predecessor: ReplicaSet | None,
         archive: Known | None,
     ) -> None:
-        self.term = term
+        self.term = term = candidate.term
         self.is_replaced = False
         self.names = Names(term)
         self.writer = ArchiveWriter(room, term, archive)
         self._context = context
         self._journal = journal
-        self._predecessor = predecessor
+        self._predecessor = candidate.predecessor
         self._lease = Lease()
         self._keepers = ReplicaSetManager(context, random)
         self._replicator = Replicator(context, term)
@@ -76,8 +77,10 @@ class Leader:
         self._erasure = ErasureBroadcast(context.link, journal)
         self._publisher = Publisher(room, context, self.names, self.writer, self._save)
         self._closed = ClosedStreams(room, self.writer, self._publisher.save_end, self._refetch)
-        self._streams = Streams(context, self.names, lambda playout: self._closed.add(self._publisher.end(playout)))
-        self._inheritance = Inheritance(context, self.names, self._streams, self._closed, self.writer, journal)
+        self._streams = Streams(context, self.names, self._end)
+        self._inheritance = Inheritance(
+            context, self.names, self._streams, self._closed, self.writer, journal, candidate.is_remembered
+        )
         self._announcement = ReplicaSet(term, 0, (), progress=Progress(at=-math.inf))
         self._notices: list[Event] = []
 
@@ -148,6 +151,16 @@ class Leader:
         if not frame.is_rescued:
             self._journal.put(frame.record)
 
+    def _end(self, playout: StreamPlayout) -> None:
+        """A successor that could fetch nothing ends with no frame."""
+        self._make_known(playout)
+        self._closed.add(self._publisher.end(playout))
+
+    def _make_known(self, playout: StreamPlayout) -> None:
+        if isinstance(playout.earlier, Frontier) and not playout.is_announced:
+            self._closed.add(replace(playout.earlier, stop_slot=None, successor=playout.stream))
+        playout.is_announced = True
+
     def _refetch(self, frontier: Frontier, seqs: range, now_s: float) -> None:
         self._streams.refetch(frontier, seqs, now_s)
         text = (
@@ -166,6 +179,7 @@ class Leader:
         if self.writer.known:
             self._erasure.update(self.writer.known.tombstones)
         self._erasure.step(now_s)
+        self._streams.forgo(self.writer.is_erased)
         if self._rescue.idle:
             self._journal.release(self.writer.release_before, kept={})
         if not self._journal.is_healthy(now_s):
@@ -225,29 +239,29 @@ class Leader:
 
     def _progress(self, now_s: float) -> Progress:
         context, frontiers = self._context, [*self._open_frontiers(now_s), *self._closed.frontiers]
-        sizes = accumulate(len(msgspec.msgpack.encode(frontier)) for frontier in frontiers)
-        needed = [it.slot - (it.seq - it.archived) for it in frontiers if it.archived < it.seq or it.is_open]
+        owed = self._streams.owed
+        sizes = accumulate(len(msgspec.msgpack.encode(frontier)) for frontier in (*frontiers, *owed))
+        fitting = sum(size <= _FRONTIERS_BYTES for size in sizes)
+        needed = [it.slot - (it.seq - it.archived) for it in (*frontiers, *owed) if it.archived < it.seq or it.is_open]
         return Progress(
             at=float(now_s),
             time_base=context.time.time_base,
-            frontiers=tuple(it for it, size in zip(frontiers, sizes, strict=True) if size <= _FRONTIERS_BYTES),
+            frontiers=tuple(frontiers[:fitting]),
             needed_from_slot=max(min([self._streams.now_slot, *needed]), 0),
             nodes=sum(context.received.reaches(node, now_s, _NODES_HEARD_S) for node in context.received.heard_at_s),
             epoch=self.names.last_epoch,
             plan_epoch=plan.epoch if (plan := context.plans.newest) else 0,
+            owed=tuple(owed[: max(fitting - len(frontiers), 0)]),
         )
 
     def _open_frontiers(self, now_s: float) -> list[Frontier]:
         """A stream is announced once it has a frame to publish. Until then, the one that it takes over stays open."""
         frontiers = []
         for playout in self._streams.playouts:
-            taken_over = playout.earlier if isinstance(playout.earlier, Frontier) else None
-            if playout.chosen and not playout.is_announced:
-                playout.is_announced = True
-                if taken_over:
-                    self._closed.add(replace(taken_over, stop_slot=None, successor=playout.stream))
+            if playout.chosen:
+                self._make_known(playout)
             if playout.is_announced:
                 frontiers.append(self._publisher.frontier(playout, now_s))
-            elif taken_over:
-                frontiers.append(replace(taken_over, stop_slot=playout.stop_slot))
+            elif isinstance(playout.earlier, Frontier):
+                frontiers.append(replace(playout.earlier, stop_slot=playout.stop_slot))
         return frontiers

@@ -96,7 +96,7 @@ class Publisher:
         return self._frontier_at(playout, max(int(min(exposed, playout.published.seq)) - 1, 0))
 
     def end(self, playout: StreamPlayout) -> Frontier:
-        del self._epochs[playout.stream]
+        self._epochs.pop(playout.stream, None)
         return replace(self._frontier_at(playout, playout.published.seq), stop_slot=None, has_ended=True)
 
     def save_end(self, end: Frontier, now_s: float) -> None:
@@ -117,16 +117,22 @@ class Publisher:
         at, unsaved = playout.published, self._writer.unsaved_of(playout.stream)
         back, archived = at.seq - seq, min(unsaved[0].record.seq, seq) if unsaved else seq
         captured_at = at.reached_at - (back - 1) * SLOT_S
-        return Frontier(playout.stream, seq, at.slot - back, captured_at, at.reference, archived, playout.stop_slot)
+        follows = playout.earlier if isinstance(playout.earlier, str) and not archived else None
+        place = playout.stream, seq, at.slot - back, captured_at, at.reference
+        return Frontier(*place, archived, playout.stop_slot, follows=follows)
+
+    def _epoch_of(self, stream: str, version: Version) -> int:
+        """A fallback keeps its stream's last epoch, even when that plan is long past."""
+        self._epochs[stream] = max(self._epochs.get(stream, self._names.term), self._names.epoch(version.epoch))
+        return self._epochs[stream]
 
     def _frame(self, playout: StreamPlayout, seq: int, version: Version, now_s: float) -> Frame:
         stream = playout.stream
-        epoch = self._epochs[stream] = max(self._epochs.get(stream, self._names.term), self._names.epoch(version.epoch))
         record = FrameRecord(
             stream=stream,
             seq=seq,
             slot=version.slot,
-            epoch=epoch,
+            epoch=self._epoch_of(stream, version),
             reference=version.reference,
             nodes=version.nodes,
             borrowed=version.borrowed,

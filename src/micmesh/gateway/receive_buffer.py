@@ -17,15 +17,14 @@ _REACHABLE_S = 1.0
 _SENDING_S = 0.15
 _SENDER_REACHABLE_S = 0.3  # four signals; or its next sketches, if it has only stopped sending
 _PRESUMED_ALIVE_S = 15.0
-PRESUMED_DEAD_S = 120.0
-_ROLL_CALL_S = 5.0  # of hearing, in which every node within reach has shown itself
 
 
 @dataclass(slots=True)
 class ReceivedSlot:
     frames: dict[int, list[tuple[Frame, float]]] = field(default_factory=dict)  # by stream, with times of arrival
     signals: dict[int, bytes] = field(default_factory=dict)  # by node; single microphones only
-    unrecorded: set[int] = field(default_factory=set)
+    unrecorded: set[int] = field(default_factory=set)  # the nodes that have said that they lack it
+    is_forgotten: bool = False  # one of those may have recorded it
 
 
 class ReceiveBuffer:
@@ -38,13 +37,11 @@ class ReceiveBuffer:
         self._fallbacks = Fallbacks()
         self._signalled_at_s: dict[int, float] = {}
         self._sent_kbps: dict[int, int] = {}
-        self._first_heard_at_s = math.inf
 
     def receive(self, heard: Heard) -> None:
         if heard.sender == GATEWAY_ID:
             return
         self.channel.observe(heard.at_s)
-        self._first_heard_at_s = min(self._first_heard_at_s, heard.at_s)
         self.heard_at_s[heard.sender] = self.channel.heard_at_s
         message = heard.message
         if isinstance(message, Signal | BackfillFrame):
@@ -59,6 +56,7 @@ class ReceiveBuffer:
         elif isinstance(message, Unrecorded):
             for slot in range(message.first, message.first + message.count):
                 self.slots[slot].unrecorded.add(heard.sender)
+                self.slots[slot].is_forgotten |= message.forgotten
 
     def know_of(self, nodes: Iterable[int]) -> None:
         for node in nodes:
@@ -66,16 +64,6 @@ class ReceiveBuffer:
 
     def reaches(self, node: int, now_s: float, within_s: float = _REACHABLE_S) -> bool:
         return now_s - self.heard_at_s.get(node, -math.inf) < within_s
-
-    def may_be_alive(self, now_s: float) -> set[int]:
-        """A node that does not answer may only be paused or cut off, until it has been silent for minutes."""
-        if self.channel.hearing_for_s(now_s) < _ROLL_CALL_S:
-            return set(self.heard_at_s)
-        return {
-            node
-            for node, at_s in self.heard_at_s.items()
-            if now_s - max(at_s, self._first_heard_at_s) < PRESUMED_DEAD_S
-        }
 
     def is_sending(self, node: int, now_s: float) -> bool:
         return self.reaches(node, now_s, _SENDING_S)

@@ -19,6 +19,7 @@ _HEADS, _HEAD_WIDTH = 8, 36
 _MOST_TOKENS_A_SECOND = 6.5  # the authors' limit, which ends a decoder that has fallen into a loop
 _SHORTEST = RATE_HZ // 2
 _LEVEL_RMS = 0.06
+_SHORTEST_LOOP = 12  # triples of tokens
 _BEAM_DEPTH = 4.0  # a reading whose score is this far behind the best is dropped
 
 
@@ -31,8 +32,9 @@ class _Reading(NamedTuple):
 class Recogniser:
     """By default it decodes greedily and gives every reading. The word errors of signals are measured that way."""
 
-    def __init__(self, beams: int = 1, least_score: float = -math.inf) -> None:
+    def __init__(self, beams: int = 1, least_score: float = -math.inf, drops_loops: bool = False) -> None:
         """A phrase has no words if the mean log chance of its tokens is below `least_score`."""
+        self._drops_loops = drops_loops
         self._beams = beams
         self._least_score = least_score
         folder = Path(str(distribution("moonshine-voice").locate_file("moonshine_voice/assets/tiny-en")))
@@ -49,7 +51,7 @@ class Recogniser:
     @classmethod
     def for_captions(cls) -> Self:
         """The same model, searched more widely. It leaves out what it could only guess, which is mostly crosstalk."""
-        return cls(beams=4, least_score=-0.7)
+        return cls(beams=4, least_score=-0.7, drops_loops=True)
 
     def transcribe(self, samples: Samples) -> str:
         """The words of one phrase, of up to about 20 s and at any level."""
@@ -59,7 +61,7 @@ class Recogniser:
         mask = np.ones((1, len(audio)), np.int64)
         (encoded,) = self._encoder.run(None, {"input_values": audio[None].astype(np.float32), "attention_mask": mask})
         score, tokens, _ = self._search(encoded, mask, math.ceil(_MOST_TOKENS_A_SECOND * len(audio) / RATE_HZ) + 2)
-        if score / (len(tokens) - 1) < self._least_score:
+        if score / (len(tokens) - 1) < self._least_score or (self._drops_loops and _is_a_loop(tokens)):
             return ""
         text = b"".join(self._pieces[token] for token in tokens if token > _END).decode(errors="ignore")
         return " ".join(text.replace("\u2581", " ").split())
@@ -94,6 +96,12 @@ class Recogniser:
         ]
         best = sorted(longer, reverse=True)[: self._beams]
         return [reading for reading in best if reading.score > best[0].score - _BEAM_DEPTH]
+
+
+def _is_a_loop(tokens: list[int]) -> bool:
+    """The model reads babble as a few words over and over, and is sure of them. Most triples are then repeats."""
+    triples = list(zip(tokens, tokens[1:], tokens[2:], strict=False))
+    return len(triples) >= _SHORTEST_LOOP and 2 * len(set(triples)) < len(triples)
 
 
 def _read_pieces(table: bytes) -> list[bytes]:

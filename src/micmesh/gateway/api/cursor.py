@@ -229,7 +229,8 @@ class Cursor:
             case Saved():
                 is_news = self._has_frame(event, published_at) and self._lacks_saved(event, published_at, in_turn)
             case End():
-                is_news = self._has_frame(event, published_at) and self._lacks_end(event, published_at)
+                has_frames = event.seq < 0 or self._has_frame(event, published_at)
+                is_news = has_frames and self._lacks_end(event, published_at)
         if is_news:
             if isinstance(event, Frame | End) and event.stream in self._held_gaps:
                 self._handovers.send(self._held_gaps.pop(event.stream))

@@ -32,6 +32,11 @@ class Candidate:
         self._ask_at_s = -math.inf
         self._asks = self._refusals = 0
 
+    @property
+    def is_remembered(self) -> bool:
+        """Most of the room remembers a leader, so it has heard the last announcement that moved the lease."""
+        return self.predecessor is not None and 2 * sum(self._remembers.values()) > self.predecessor.progress.nodes
+
     def receive(self, heard: Heard) -> None:
         match heard.message:
             case TakeoverReply(term, remembers, replica_set):
@@ -62,17 +67,13 @@ class Candidate:
     def may_lead(self, archive: Known | None, now_s: float) -> bool:
         """If so, its term is now above every term and epoch that it has learned of."""
         last = self.predecessor
-        is_sure = self._has_heard_enough(last.progress.nodes) if last else archive is not None
-        if not self._context.time.locked or now_s - self._answering_since_s < (_LEAST_S if is_sure else _UNSURE_S):
+        has_enough = self.is_remembered or len(self._remembers) >= last.progress.nodes if last else archive is not None
+        if not self._context.time.locked or now_s - self._answering_since_s < (_LEAST_S if has_enough else _UNSURE_S):
             return False
         highest = max(last.progress.epoch if last else 0, max(archive.term, archive.summary.epoch) if archive else 0)
         if highest:
             self.term = max(self.term, next_term(highest, self._context.link.boot, 0))
         return True
-
-    def _has_heard_enough(self, nodes: int) -> bool:
-        """Most of the room remembers a leader, or no node is left that could know of a later one."""
-        return 2 * sum(self._remembers.values()) > nodes or len(self._remembers) >= nodes
 
     def _consider(self, replica_set: ReplicaSet | None) -> None:
         if replica_set and (self.predecessor is None or replica_set.rank > self.predecessor.rank):

@@ -15,8 +15,10 @@ from micmesh.events import End, Event
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.versions import link_event
 from micmesh.protocol.messages import Frontier
+from micmesh.protocol.runs import joined
 
 _GONE_AFTER_S = 5.0  # in which no station has offered a frame that the archive lacks
+_FETCHED_AS_ONE = 160  # holes that are fewer frames apart share a stream
 
 
 @dataclass(slots=True)
@@ -63,12 +65,20 @@ class ClosedStreams:
             notice = link_event(self._room, frontier.successor, frontier.stream, frontier.seq)
         self._closed[frontier.stream] = _Closed(frontier, notice)
 
+    def tell_link_again(self, frontier: Frontier, now_s: float) -> None:
+        """A plain link is part of its stream's first frame, which a predecessor may not have lived to save."""
+        if frontier.follows:
+            self._writer.store(
+                link_event(self._room, frontier.stream, frontier.follows, None), now_s, then_publish=True
+            )
+
     def announced(self, number: int) -> None:
         for closed in self._closed.values():
             closed.announced_in = min(closed.announced_in, number)
 
     def publish(self, confirmed: int, now_s: float) -> list[Event]:
         due = [it for it in self._closed.values() if not it.is_published and it.announced_in <= confirmed]
+        due.sort(key=lambda it: it.frontier.has_ended)  # a successor with no frames has its link before its end
         for closed in due:
             closed.is_published = True
             if closed.frontier.has_ended:
@@ -93,8 +103,9 @@ class ClosedStreams:
             closed.awaited_since_s = now_s
         closed.awaited_since_s = min(closed.awaited_since_s, now_s)
         if now_s - closed.awaited_since_s > _GONE_AFTER_S:
-            if lacking := self._writer.lacks(frontier.stream, range(archived, frontier.seq)):
-                self._give_up(frontier, range(lacking[0].start, lacking[-1].stop), now_s)
+            lacking = self._writer.lacks(frontier.stream, range(archived, frontier.seq))
+            for run in joined([range(it.start, it.stop + _FETCHED_AS_ONE) for it in lacking]):
+                self._give_up(frontier, range(run.start, run.stop - _FETCHED_AS_ONE), now_s)
             archived = frontier.seq
         closed.frontier = replace(frontier, archived=archived)
 

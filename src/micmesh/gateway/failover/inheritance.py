@@ -4,17 +4,18 @@ It learns of them from the last leader's announcement, and from the archive and 
 News may come late, as when the nodes that knew best were cut off during the takeover, or frames have yet to be rescued.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from micmesh.archive.summary import Extent, Summary
-from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import plan_id_of
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.lease import WINDOW
 from micmesh.gateway.playout.absence import Absence
-from micmesh.gateway.playout.streams import Streams
+from micmesh.gateway.playout.streams import Streams, rebased
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.terms import Names, term_of
 from micmesh.gateway.versions import events_of
@@ -23,6 +24,7 @@ from micmesh.protocol.wal import WriteAheadLog
 
 _SETTLED_S = 1.0  # after a rescue, in which an unannounced stream's end or successor would have turned up
 _WHOLE_WITHIN_S = 25.0  # a silent server may have a stream's end, or later frames
+_BOOT_S = 3.0  # for which nodes record before they begin a time base
 _STREAMS_CONSIDERED = 64  # of the summary's, which may have forgotten the links of older ones
 
 
@@ -35,7 +37,10 @@ class Inheritance:
         closed: ClosedStreams,
         writer: ArchiveWriter,
         journal: WriteAheadLog,
+        is_remembered: bool,
     ) -> None:
+        """`is_remembered` says that most of the room remembered a leader."""
+        self._is_remembered = is_remembered
         self.rank = 0, 0  # of the newest announcement that it has gone on from
         self._context = context
         self._names = names
@@ -44,9 +49,10 @@ class Inheritance:
         self._writer = writer
         self._journalled = _summary_of(journal)
         self._progress = Progress()
-        self._taken: set[str] = set()
+        self._taken: dict[str, float] = {}  # with when each began
         self._unannounced: dict[str, float] = {}  # open in the archive, with since when nothing more has turned up
         self._is_first_look = True
+        self._found: Summary | None = None  # the archive before any rescue, which can leave holes in its streams
 
     @property
     def idle(self) -> bool:
@@ -54,54 +60,72 @@ class Inheritance:
 
     def learn(self, predecessor: ReplicaSet | None, is_rescuing: bool, now_s: float) -> None:
         """Call it while the gateway has room time."""
-        known = self._writer.known
+        if known := self._writer.known:
+            self._found = self._found or known.summary
         summary, is_whole = (known.summary.merged(self._journalled), known.is_whole) if known else (Summary(), False)
         closed = {link.earlier for link in summary.links if link.takeover}
         closed |= {stream for stream, extent in summary.streams.items() if extent.ended}
         if predecessor and predecessor.rank > self.rank:
             self.rank, self._progress = predecessor.rank, predecessor.progress
-            self._take_announced(summary, closed, now_s)
-        self._streams.move_takeovers_on(lambda it: _brought_up_to_date(it, summary.streams.get(it.stream)), now_s)
+            self._take_announced(summary, closed, is_whole, now_s)
         newest = sorted(summary.streams, key=lambda it: summary.streams[it].reached_at)[-_STREAMS_CONSIDERED:]
-        others = [stream for stream in (*newest, *self._taken) if not self._names.is_own(stream)]
-        last_terms = {plan_id_of(stream): term_of(stream) for stream in sorted(others, key=term_of)}
-        closed |= {it for it in others if term_of(it) < last_terms[plan_id_of(it)]}  # their links may be on their way
+        began_at = {it: summary.streams[it].began_at for it in newest if not self._names.is_own(it)} | self._taken
         self._unannounced = {
             stream: now_s if is_rescuing else self._unannounced.get(stream, now_s)
-            for stream in others
+            for stream in began_at
             if stream not in closed and stream not in self._taken
         }
         for stream, since_s in self._unannounced.items():
-            extent, time = summary.streams[stream], self._context.time
-            is_fetchable = is_whole and time.reaches_back_to(extent.reached_at)
-            may_be_live = self._is_first_look and is_fetchable and extent.reached_at > self._progress.at
+            extent = summary.streams[stream]
+            later = (it for it in began_at if plan_id_of(it) == plan_id_of(stream) and term_of(it) > term_of(stream))
+            stop_at = min(map(began_at.__getitem__, later), default=math.inf) if is_whole else extent.reached_at
+            may_be_live = self._is_first_look and stop_at == math.inf and extent.reached_at > self._progress.at
             if may_be_live or now_s - since_s > (_SETTLED_S if is_whole else _WHOLE_WITHIN_S):
-                slot, last = (
-                    max(round((time.room_s(extent.reached_at) - frame_start_s(0)) / SLOT_S), 0),
-                    extent.frames - 1,
-                )
-                self._take(Frontier(stream, last, slot, extent.reached_at, 0, archived=last), is_fetchable, now_s)
+                slots = None if stop_at == math.inf else max(round((stop_at - extent.reached_at) / SLOT_S), 0)
+                found = self._found.streams.get(stream) if self._found else None
+                archived = found.frames - 1 if found else 0
+                frontier = Frontier(stream, extent.frames - 1, 0, extent.reached_at, 0, archived, slots)
+                self._take(rebased(frontier, self._context.time), is_whole and self._wrote(frontier), now_s)
         self._is_first_look = False
 
-    def _take_announced(self, summary: Summary, closed: set[str], now_s: float) -> None:
-        progress = self._progress
-        is_fetchable = progress.time_base == self._context.time.time_base  # other slots mean nothing to the nodes
+    def _take_announced(self, summary: Summary, closed: set[str], is_whole: bool, now_s: float) -> None:
+        progress, time = self._progress, self._context.time
+        is_of_this_time = progress.time_base == time.time_base
         self._context.link.epochs.vouch(progress.plan_epoch)
-        self._taken -= self._streams.withdraw_takeovers()
-        if is_fetchable and not self._taken:
+        for stream in self._streams.withdraw_takeovers():
+            del self._taken[stream]
+        if is_of_this_time and not self._taken:
             self._streams.absence = Absence(progress.needed_from_slot)
-        for frontier in progress.frontiers:
-            if frontier.stream not in self._taken and not (frontier.is_open and frontier.stream in closed):
-                self._take(_brought_up_to_date(frontier, summary.streams.get(frontier.stream)), is_fetchable, now_s)
+        for announced in progress.frontiers:
+            if announced.stream not in self._taken and not (announced.is_open and announced.stream in closed):
+                extent = summary.streams.get(announced.stream)
+                ahead = extent.frames - announced.seq if extent and announced.is_open else 0
+                is_stale = ahead > (WINDOW if self._is_remembered else 1)  # or may be
+                frontier = _at_the_end_of(extent, announced) if extent and is_stale else announced
+                is_sure = ahead <= WINDOW and (self._is_remembered or is_whole)
+                is_sure |= is_whole and self._wrote(frontier)
+                self._take(frontier if is_of_this_time else rebased(frontier, time), is_sure, now_s)
+        for owed in progress.owed:
+            self._streams.owe(owed if is_of_this_time else rebased(owed, time), now_s)
 
-    def _take(self, frontier: Frontier, is_fetchable: bool, now_s: float) -> None:
-        self._taken.add(frontier.stream)
+    def _wrote(self, frontier: Frontier) -> bool:
+        """Whether this gateway's journal reaches that far. Its author wrote there whatever it published."""
+        return (
+            frontier.stream in self._journalled.streams
+            and self._journalled.streams[frontier.stream].frames > frontier.seq
+        )
+
+    def _take(self, frontier: Frontier, is_sure: bool, now_s: float) -> None:
+        """Nodes that began room time anew had forgotten every talker, so no talker is followed past that moment."""
+        self._taken[frontier.stream] = frontier.captured_at - frontier.seq * SLOT_S
+        self._closed.tell_link_again(frontier, now_s)
         self._writer.save_again(frontier.stream, frontier.archived)
-        is_fetchable &= frontier.stop_slot is None or frontier.stop_slot > frontier.slot
-        if not is_fetchable:
-            frontier = replace(frontier, archived=frontier.seq)
+        before_s = self._context.time.began_at_s - frontier.captured_at
+        if frontier.is_open and frontier.stop_slot is None and before_s > 0:
+            unknown = 0 if is_sure else round((before_s - _BOOT_S) / SLOT_S)  # frames that it may have published since
+            frontier = replace(frontier, stop_slot=frontier.slot + max(unknown, WINDOW))
         if frontier.is_open:
-            self._streams.take_over(frontier, is_fetchable, now_s)
+            self._streams.take_over(frontier, is_sure, now_s)
         else:
             self._closed.add(frontier)
             if frontier.has_ended:
@@ -115,9 +139,6 @@ def _summary_of(journal: WriteAheadLog) -> Summary:
     return Summary().after(event for record in records if record for event in events_of("", record))
 
 
-def _brought_up_to_date(frontier: Frontier, archived: Extent | None) -> Frontier:
-    """If the archive has more of an open stream than its window allowed, a later announcement has been missed."""
-    if not (frontier.is_open and archived and archived.frames > frontier.seq + WINDOW):
-        return frontier
+def _at_the_end_of(archived: Extent, frontier: Frontier) -> Frontier:
     last = archived.frames - 1
     return replace(frontier, seq=last, slot=frontier.slot + last - frontier.seq, captured_at=archived.reached_at)

@@ -4,7 +4,6 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 
-from micmesh.gateway import receive_buffer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.protocol.link import Link
@@ -30,8 +29,6 @@ class Backfill:
         self._received = received
         self._budget = budget
         self._nacks = NackScheduler[int](link)  # by slot
-        self._awaited = -1, math.inf  # a slot that some nodes lack, and since when
-        self._given_up_on: set[int] = set()
 
     def best_heard(self, slot: int, preferred: Sequence[int]) -> int | None:
         signals = self._received.slots[slot].signals
@@ -70,22 +67,25 @@ class Backfill:
     def was_fetched(self, slot: int, node: int) -> bool:
         return self._nacks.attempts(slot, node) > 0
 
-    def nobody_recorded(self, slot: int, now_s: float) -> bool:
-        """A node that says nothing of the slot counts as having it, until it is presumed dead or is given up on."""
-        if not (unrecorded := self._received.slots[slot].unrecorded):
-            return False
-        silent = self._received.may_be_alive(now_s) - unrecorded - self._given_up_on
-        if self._awaited[0] != slot or not self._received.channel.hearing_for_s(now_s):
-            self._awaited = slot, now_s
-        if now_s - self._awaited[1] > receive_buffer.PRESUMED_DEAD_S:
-            self._given_up_on |= silent
-        return silent <= self._given_up_on
+    def nobody_has(self, slot: int) -> bool:
+        """Every node has said so. A silent one may only be cut off, however long it has been silent."""
+        unrecorded = self._received.slots[slot].unrecorded
+        return bool(unrecorded) and unrecorded >= self._received.heard_at_s.keys()
 
-    def is_out_of_reach(self, slot: int, now_s: float) -> bool:
-        """Every node that answers lacks the slot, so only one that does not can have it."""
+    def deniers(self, slot: int, now_s: float) -> frozenset[int]:
+        """The nodes that say they lack the slot, if that is all who answer. Only a silent node can then have it."""
         received, unrecorded = self._received, self._received.slots[slot].unrecorded
         others = (node for node in received.heard_at_s.keys() - unrecorded if received.reaches(node, now_s))
-        return bool(unrecorded) and all(self._nacks.attempts(slot, node) > 2 * _TRIES_A_NODE for node in others)
+        is_all = all(self._nacks.attempts(slot, node) > 2 * _TRIES_A_NODE for node in others)
+        return frozenset(unrecorded if is_all else ())
+
+    def first_not_denied(self, slots: range, deniers: frozenset[int], now_s: float) -> int:
+        """The first of the slots that one of those nodes may have, or else their end."""
+        present = {node for node in deniers if self._received.reaches(node, now_s)}
+        for slot in slots:
+            if not present or (heard := self._received.slots[slot]).signals or not present <= heard.unrecorded:
+                return slot
+        return slots.stop
 
     def ask_unless_heard(self, slot: int, nodes: Sequence[int], now_s: float) -> None:
         """For a live slot: asks the best node that still sends. One with several microphones sends only blends."""

@@ -12,7 +12,6 @@ _BOOT_S = 2.0  # before a restarted node knows what time it is
 _OLD_DISK_S = 21.0  # an old disk is a copy from 20 s earlier, and copies are made once a second
 _UNKEPT_S = 1.0  # a frame may go this long without two keepers
 _KEEPER_S = 2.0  # a node that synced a frame this recently is a keeper
-_NEW_KEEPERS_S = 3.0  # for a gateway to replace its keepers, if there are nodes to be had
 
 
 class Damage:
@@ -58,7 +57,7 @@ class Damage:
         )
         nodes_lost_it = all(self._took_copy(copy["node"], copy["at_s"]) for copy in copies)
         was_excusable = len(set(copies["node"])) >= 2 or any(
-            fault.at_s - _UNKEPT_S <= emitted_s <= self._without_keepers_until_s(fault, syncs) for fault in self.faults
+            fault.at_s - _UNKEPT_S <= emitted_s <= self._exposes_until_s(fault, syncs) for fault in self.faults
         )
         return gateway_lost_it and nodes_lost_it and was_excusable
 
@@ -74,13 +73,11 @@ class Damage:
             if node in fault.nodes
         )
 
-    def _without_keepers_until_s(self, fault: Fault, syncs: NDArray[np.void]) -> float:
+    def _exposes_until_s(self, fault: Fault, syncs: NDArray[np.void]) -> float:
+        """A gateway loses its keepers when a fault cuts them off, or when it can tell: at most a second later."""
         if fault.target == "gateway" and fault.stops_process:
-            return fault.at_s if fault.do == "kill" else fault.until_s + _BOOT_S
+            return fault.at_s
         out = {node for other in self.faults if other.at_s <= fault.at_s < other.until_s for node in other.nodes}
-        if fault.target == "gateway" or fault.do == "radio" or (fault.nodes and len(out) >= self._room.nodes - 1):
-            return fault.until_s + _BOOT_S
         keepers = set(syncs["node"][(syncs["at_s"] > fault.at_s - _KEEPER_S) & (syncs["at_s"] <= fault.at_s)])
-        if keepers.isdisjoint(fault.nodes) or len(keepers - out) >= 2:
-            return -np.inf
-        return fault.at_s + _NEW_KEEPERS_S
+        takes_keepers = not keepers.isdisjoint(fault.nodes) and len(keepers - out) < 2
+        return fault.at_s + _UNKEPT_S if fault.target == "gateway" or fault.do == "radio" or takes_keepers else -np.inf

@@ -22,12 +22,12 @@ _TELLING_S = 1.0  # of checked frames; with less, a stream of fallbacks only sho
 
 
 def check_takeovers(history: History, sounds: Mapping[str, Sound], faults: list[Fault], findings: Findings) -> None:
-    chains = joined((takeover.stream, takeover.earlier) for takeover in history.takeovers)
-    spent = defaultdict[frozenset[str], list[Fault]](list)
+    spent = defaultdict[str, list[Fault]](list)  # by stream: the faults that it, or a takeover of it, came of
     for takeover in history.takeovers:
-        earlier, later, used = sounds.get(takeover.earlier), sounds.get(takeover.stream), spent[chains[takeover.stream]]
+        earlier, later, used = sounds.get(takeover.earlier), sounds.get(takeover.stream), spent[takeover.earlier]
         causes = [fault for fault in faults if fault not in used and _explains(fault, takeover, earlier)]
         used += causes[:1]
+        spent[takeover.stream] += used
         wrongs = [] if causes else ["no fault of the gateway is left to explain it"]
         for why in wrongs + (list(_misfits(takeover, history, earlier, later)) if earlier else []):
             findings.add("order_takeover", stream=takeover.stream, earlier=takeover.earlier, why=why)

@@ -18,12 +18,12 @@ from micmesh.protocol import wal_records
 from micmesh.protocol.plan import GATEWAY_ID
 
 _UNKEPT_S = 1.0  # a frame may go this long without two keepers
-_BOOT_S = 2.0  # after a fault, until a gateway reaches its keepers again
+_BOOT_S = 2.0  # after a fault, until a gateway that it struck has been replaced
+_TIME_STEP_S = 0.2
 _KEEPER_S = 2.0  # a node that synced a frame this recently is a keeper
-_NEW_KEEPERS_S = 3.0  # for a gateway to replace its keepers, if there are nodes to be had
 _CUT_OFF_LOSS = 0.9
 _REFILLED_S = 150.0  # keepers hold a frame at least this long after it is saved
-_AUDIO_KEPT_S = 100.0  # by a node, for a gateway that cannot ask for it
+_AUDIO_KEPT_S = 2400.0  # by a node, for a gateway that cannot ask for it
 
 
 @dataclass
@@ -32,6 +32,7 @@ class Span:
 
     from_s: float
     until_s: float
+    is_pending: bool = False  # the gateway that it started has yet to lead
 
 
 class Damage:
@@ -40,6 +41,7 @@ class Damage:
     def __init__(self, world: World, archive: MemoryArchive, room: str, nodes: int) -> None:
         self.gateway_faults: list[Span] = []
         self.unarchived: dict[str, Frame] = {}  # faults took these from every server that had them
+        self._unarchived_s: dict[str, float] = {}
         self.liars: set[int] = set()
         self.calm_from_s = 0.0  # the end of the last fault
         self._world = world
@@ -49,9 +51,11 @@ class Damage:
         self._synced_by = defaultdict[str, set[int]](set)
         self._held_by = defaultdict[int, set[str]](set)  # what each station has synced, and no fault has taken
         self._synced_s: dict[int, float] = {}
+        self._restart = Span(math.inf, math.inf)  # the last kill of a gateway that comes back to lead
         self._gone: set[int] = set()  # dead or cut off for good
-        self._unkept: list[Span] = []
-        self._gateway_changed_s = self._archive_harmed_s = -math.inf
+        self._exposed: list[Span] = []  # in which a frame may be emitted that never has two keepers
+        self._clock_offset_s = self._time_stepped_s = -math.inf
+        self._gateway_changed_s = self._led_s = self._archive_harmed_s = -math.inf
 
     def see_sync(self, station: int, data: bytes) -> None:
         for digest in _digests(data):
@@ -59,18 +63,29 @@ class Damage:
             self._held_by[station].add(digest)
             self._synced_s[station] = self._world.now_s
 
-    def see_new_gateway(self) -> None:
-        self._gateway_changed_s = self._world.now_s
+    def see_new_gateway(self, is_rival: bool) -> None:
+        """A gateway that was killed, and comes back to lead after another has, is that one's rival."""
+        if self._restart.is_pending and not is_rival:
+            self._restart.is_pending = False
+            if self._led_s > self._restart.from_s:
+                self.see_rival_lead(self._restart)
+        self._gateway_changed_s = self._led_s = self._world.now_s
 
     def see_rival(self, until_s: float) -> Span:
-        self.gateway_faults.append(span := Span(self._world.now_s, until_s))
-        self._unkept.append(Span(span.from_s, until_s + _BOOT_S))
+        self.gateway_faults.append(span := Span(self._world.now_s, until_s, is_pending=True))
+        self._lose_keepers(span.from_s)
         return span
 
     def see_rival_lead(self, span: Span) -> None:
         """A rival strikes the leader when it takes over, however long after its start that is."""
-        span.until_s = max(span.until_s, now_s := self._world.now_s)
-        self._unkept.append(Span(now_s, now_s + _BOOT_S))
+        span.until_s, span.is_pending = max(span.until_s, now_s := self._world.now_s), False
+        self._lose_keepers(now_s)
+
+    def see_clock(self, offset_s: float) -> None:
+        """Of room time against a gateway's clock."""
+        if abs(offset_s - self._clock_offset_s) > _TIME_STEP_S:
+            self._time_stepped_s = self._world.now_s
+        self._clock_offset_s = offset_s
 
     @contextmanager
     def striking(self, strike: InjectedFault) -> Iterator[None]:
@@ -93,11 +108,12 @@ class Damage:
         }
         if on_gateway and fault.do == "kill":
             self._gateway_changed_s = span.from_s
-            self._unkept.append(Span(span.from_s, span.from_s))
-        elif on_gateway or fault.do == "radio" or self._nodes - len(out) < 2:
-            self._unkept.append(Span(span.from_s, span.until_s + _BOOT_S))
-        elif keepers.intersection(strike.victims) and len(keepers - out) < 2:
-            self._unkept.append(Span(span.from_s, span.from_s + _NEW_KEEPERS_S))
+            if GATEWAY_ID + 1 not in self._world.disks:  # with a standby, it would come back to stand by
+                self._restart, span.is_pending = span, True
+        if on_gateway and fault.do in ("kill", "pause"):
+            self._exposed.append(Span(span.from_s - _UNKEPT_S, span.from_s))
+        elif on_gateway or fault.do == "radio" or (keepers.intersection(strike.victims) and len(keepers - out) < 2):
+            self._lose_keepers(span.from_s)
 
     @contextmanager
     def harming_disks(self, stations: Iterable[int]) -> Iterator[None]:
@@ -115,7 +131,8 @@ class Damage:
             self._archive_harmed_s = self._world.now_s
             left = self._segments(range(len(self._archive.servers)))
             lost = (event for name in before.keys() - left.keys() for _, event in before[name].contents().records)
-            self.unarchived |= {event.digest: event for event in lost if isinstance(event, Frame)}
+            self.unarchived |= (frames := {event.digest: event for event in lost if isinstance(event, Frame)})
+            self._unarchived_s |= dict.fromkeys(frames, self._world.now_s)
 
     def synced_by(self, digest: str) -> set[int]:
         return {station for station in self._synced_by.get(digest, ()) if station < GATEWAY_ID}
@@ -138,7 +155,7 @@ class Damage:
         emitted_s = frame.emitted_at - STARTED_AT
         if self._gateway_changed_s < emitted_s - 1e-6 or self._holders(frame):
             return False
-        was_unkept = any(it.from_s - _UNKEPT_S <= emitted_s <= it.until_s + 1e-6 for it in self._unkept)
+        was_unkept = any(it.from_s <= emitted_s <= it.until_s + 1e-6 for it in self._exposed)
         was_struck = any(emitted_s < it.until_s + _BOOT_S for it in self.gateway_faults)
         return was_struck and (was_unkept or len(self.synced_by(frame.digest)) >= 2)
 
@@ -155,6 +172,21 @@ class Damage:
     def could_be_fetched(self, true_s: float) -> bool:
         """Whether such a node still had that moment when the faults were over."""
         return self.surely_recorded(true_s) and self.calm_from_s - true_s < _AUDIO_KEPT_S
+
+    def is_forgotten(self, frame: Frame, taken_over_s: float) -> bool:
+        """Whether the gateway that knew of a frame went with it, and no later one has been told of it by the nodes."""
+        return taken_over_s < self._unarchived_s.get(frame.digest, math.inf) <= self._led_s
+
+    def struck_every_node_since(self, true_s: float) -> bool:
+        faults = (it for it in self._world.faults.struck if (it.until_s or math.inf) > true_s)
+        return self.liars.union(*(it.victims for it in faults)).issuperset(range(self._nodes))
+
+    def kept_time_since(self, true_s: float) -> bool:
+        return self._time_stepped_s < true_s
+
+    def _lose_keepers(self, at_s: float) -> None:
+        """Promise 2 allows the second before, whether one counts from the fault or from when the gateway can tell."""
+        self._exposed.append(Span(at_s - _UNKEPT_S, at_s + _UNKEPT_S))
 
     def _holders(self, frame: Frame) -> set[int]:
         stations = self._synced_by.get(frame.digest, set()) - self._gone

@@ -7,7 +7,7 @@ from itertools import combinations, pairwise
 import numpy as np
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved, plan_id_of
 from micmesh.lab.fuzz.promises import Chains, Promises, name
 from micmesh.lab.simulator.world import STARTED_AT
 
@@ -21,7 +21,7 @@ def settle(promises: Promises, history: Sequence[Event]) -> None:
     links = [*promises.links, *(event for event in history if isinstance(event, SameTalker))]
     linked = Chains(links)
     _check_ends(promises)
-    _check_kept(promises, archived, [event for event in history if isinstance(event, Gap)], linked)
+    _check_kept(promises, archived, history, linked)
     for chain in Chains(link for link in promises.links if link.takeover).all():
         for hole in _check_joins(promises, chain, promises.heard, "live"):
             promises.require(False, "order_gap", f"live, {chain} lack the sound of {hole:.2f} s")
@@ -30,6 +30,17 @@ def settle(promises: Promises, history: Sequence[Event]) -> None:
             is_owed = promises.damage.could_be_fetched(hole) and not _was_saved(promises, chain, hole)
             is_owed &= not _has_moment(archived, linked.of(chain[0]), STARTED_AT + hole)
             promises.require(not is_owed, "order_gap", f"in the archive, {chain} lack the sound of {hole:.2f} s")
+    for chain in Chains(link for link in links if plan_id_of(link.stream) == plan_id_of(link.earlier)).all():
+        _check_holes(promises, chain, archived)
+
+
+def _check_holes(promises: Promises, chain: Sequence[str], archived: _Streams) -> None:
+    """A stream may end where no node within reach has its sound, but that sound is owed once one of them returns."""
+    damage = promises.damage
+    for hole in _holes(frame for stream in chain for frame in archived.get(stream, ())):
+        if damage.struck_every_node_since(hole[0]) and damage.kept_time_since(hole[0]):
+            owed = [it for it in hole if damage.could_be_fetched(it) and not _was_saved(promises, chain, it)]
+            promises.require(not owed, "order_gap", f"the linked streams {chain} lack the sound of {owed[:1]} s")
 
 
 def _read(promises: Promises, history: Iterable[Event]) -> _Streams:
@@ -64,13 +75,18 @@ def _check_ends(promises: Promises) -> None:
         promises.require(not frames or seq == frames[-1].seq, "order_gap", f"{stream} does not end with its last frame")
 
 
-def _check_kept(promises: Promises, archived: _Streams, gaps: Sequence[Gap], linked: Chains) -> None:
+def _check_kept(promises: Promises, archived: _Streams, history: Sequence[Event], linked: Chains) -> None:
+    gaps = [event for event in history if isinstance(event, Gap)]
+    lengths = Counter({it.earlier: it.from_seq or 0 for it in history if isinstance(it, SameTalker) and it.takeover})
+    lengths |= Counter({it.stream: it.seq + 1 for it in history if isinstance(it, End)})
     kept = {(frame.stream, frame.seq) for frames in archived.values() for frame in frames}
     for key in promises.saved_s.keys() - kept:
         frame = promises.told[key]
         promises.require(promises.is_excused(frame), "saved_not_archived", f"{name(frame)} is not in the archive")
         has_gap = any(gap.stream == frame.stream and gap.first <= frame.seq <= gap.last for gap in gaps)
-        promises.counts.update(saved_destroyed=1, saved_destroyed_with_no_gap=not has_gap)
+        is_traceless = frame.seq >= lengths[frame.stream] and promises.has_left_no_trace(frame)
+        promises.require(has_gap or is_traceless, "saved_no_gap", f"history has no gap for {name(frame)}")
+        promises.counts.update(saved_destroyed=1, saved_destroyed_without_trace=not has_gap)
     for key, frame in promises.unsaved.items():
         if key in kept:
             promises.require(False, "saved_never_said", f"{name(frame)} is archived, and the client was not told")
@@ -96,8 +112,15 @@ def _check_joins(promises: Promises, chain: Sequence[str], streams: _Streams, wh
             stream = earlier.pop(stream, None)
         rises = stream is None or streams[later][0].epoch >= streams[stream][-1].epoch
         promises.require(rises, "labels_epoch_down", f"{where}, {later} goes back in epoch from {stream}")
-    for before_s, after_s in pairwise(sorted(time_s for each in times_s.values() for time_s in each.tolist())):
-        yield from np.arange(before_s + SLOT_S, after_s - SLOT_S / 2, SLOT_S).tolist()
+    for holes in _holes(frame for stream in times_s for frame in streams[stream]):
+        yield from holes
+
+
+def _holes(frames: Iterable[Frame]) -> Iterator[list[float]]:
+    """The true times of each run of frames that is missing between those."""
+    for before_s, after_s in pairwise(sorted(frame.captured_at - STARTED_AT for frame in frames)):
+        if after_s - before_s > 1.5 * SLOT_S:
+            yield np.arange(before_s + SLOT_S, after_s - SLOT_S / 2, SLOT_S).tolist()
 
 
 def _has_moment(archived: _Streams, streams: Iterable[str], unix_s: float) -> bool:

@@ -138,10 +138,13 @@ class Trial:
                 self.promises.see_groups(cast(int, fields["epoch"]), cast(dict[str, list[int]], fields["groups"]))
                 moment = "plan"
             case Note("takeover"):
-                self._damage.see_new_gateway()
-                for rival in [rival for rival in self._rivals if rival.leads]:
+                rivals = [rival for rival in self._rivals if rival.leads]
+                self._damage.see_new_gateway(is_rival=bool(rivals))
+                for rival in rivals:
                     self._damage.see_rival_lead(self._rivals.pop(rival))
                 self._note(f"gateway {station} leads")
+            case Note("clock", fields) if station >= GATEWAY_ID:
+                self._damage.see_clock(cast(float, fields["room_s"]) - cast(float, fields["local_s"]))
             case Append() if station < GATEWAY_ID:
                 moment = "sync"
             case Send(Topic.REPLICATION):

@@ -42,6 +42,7 @@ class CaptureBuffer:
         self._earlier: list[_Cut] = []
         self._partial_blocks: deque[tuple[int, Samples]] = deque(maxlen=_PARTIAL_BLOCKS_KEPT)
         self._next_slot: int | None = None
+        self._forgotten = math.inf, -math.inf  # the span of samples that it has had no more room for
         self.overdue_slot: int | None = None  # the last one whose sound the card did not have in time
 
     @property
@@ -111,6 +112,10 @@ class CaptureBuffer:
             later = dict(self._partial_blocks).get(slot + 1)
         return None if earlier is None or later is None else passthrough_frame(earlier, later)
 
+    def has_forgotten(self, slots: range) -> bool:
+        """Whether it may have recorded some of those, and has had to let them go."""
+        return self._forgotten[0] < self._sample_at(slots.stop) and self._sample_at(slots.start) < self._forgotten[1]
+
     def _block(self, slot: int) -> Samples | None:
         if kept := self._kept.get(slot):
             return _joined([kept])
@@ -134,7 +139,8 @@ class CaptureBuffer:
     def _keep(self, slot: int, cut: _Cut) -> None:
         self._kept[slot] = cut
         if len(self._kept) > KEPT_SLOTS:
-            self._kept.popitem(last=False)
+            _, oldest = self._kept.popitem(last=False)
+            self._forgotten = min(self._forgotten[0], (self._earlier or [oldest])[0].start), oldest.stop
             self._earlier.clear()
 
     def _keep_partial_block(self) -> None:

@@ -123,7 +123,8 @@ class Member:
             elif reported_until <= slot < cut_before:
                 later = range(slot + 1, min(slot + LONGEST_GAP_SLOTS, cut_before))
                 reported_until = next(filter(self._has_recorded, later), later.stop)
-                self._link.send(inbox_topic(GATEWAY_ID), Unrecorded(slot, reported_until - slot))
+                forgotten = self._capture.has_forgotten(range(slot, reported_until))
+                self._link.send(inbox_topic(GATEWAY_ID), Unrecorded(slot, reported_until - slot, forgotten))
 
     def _retransmit(self, slots: Sequence[int], room_s: float) -> None:
         """One retransmission serves every head that sent a NACK, so that eight heads cannot jam the channel."""

@@ -15,11 +15,12 @@ from micmesh.protocol.messages import ReplicaSet
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Append, Remove
 from micmesh.protocol.timesync.timekeeper import Timekeeper
+from micmesh.protocol.timing import SPOOL_S
 
 _FILE = re.compile(r"audio-(\d+)-(\d+)")  # time base, segment
 _RECORD = struct.Struct(">QH")  # slot, and the length of the coded frame that follows
 _SEGMENT_SLOTS = 512
-_MOST_SEGMENTS = math.ceil(45 * 60 / SLOT_S / _SEGMENT_SLOTS)
+_MOST_SEGMENTS = math.ceil(SPOOL_S / SLOT_S / _SEGMENT_SLOTS)
 _BEHIND_SLOTS = round(6 / SLOT_S)  # a gateway that restarts is back sooner
 _APPEND_SLOTS = 32  # a power cut loses at most so many
 _SLOTS_A_STEP = 8  # so that starting to spool does not delay a head

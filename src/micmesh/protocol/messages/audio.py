@@ -79,6 +79,7 @@ class Unrecorded(Wire, frozen=True, tag=23):
 
     first: Slot
     count: Annotated[int, Meta(ge=1, le=LONGEST_GAP_SLOTS)]
+    forgotten: bool = False  # it may have recorded some of them, so no frame may say that nobody did
 
 
 class FrameRequest(Wire, frozen=True, tag=24):

@@ -83,9 +83,10 @@ class Timekeeper:
     def local_s(self, room_s: float) -> float:
         return self._clock.local_s(uncorrected_s(room_s, self._correction))
 
-    def reaches_back_to(self, local_s: float) -> bool:
-        """Whether this time base had begun by then."""
-        return self._clock.count_s(local_s) >= _FIRST_COUNT_S
+    @property
+    def began_at_s(self) -> float:
+        """When this time base began, by this station's clock."""
+        return self._clock.local_s(_FIRST_COUNT_S)
 
     def receive(self, heard: Heard) -> None:
         match heard.message:

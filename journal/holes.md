@@ -1,0 +1,61 @@
+*Current.*
+
+# Moments that only a silent node has, and frontiers that nobody remembers
+
+## The problem
+About 1% of lasting schedules failed because a stream waited 120 s for a dead node. The others had rebooted or been paused, so
+only that node could have some moment. Promise 3 allows `lost` only where no living node recorded it, and a dead node looks
+like one that is cut off. Every later frame of the stream waited too, though the gateway could have had it at once.
+
+| Option | What happens |
+|---|---|
+| Wait 120 s, then `lost` | Fails `progress` if the node is dead, and `order_lost` if it is cut off for longer (332325). |
+| Wait less | Fails `order_lost` at any shorter cut. |
+| `lost` at once, and a linked stream later | The frame says something false. |
+| End the stream, and let all of its rest wait unannounced (b379a57) | Hid the wait, and forgot the rest if the gateway died. |
+| **End the stream at the hole, go on after it, and announce the hole as owed** | Only sound that cannot be had waits, and no frame says that nobody recorded it. |
+
+Nobody is presumed dead any more. The price is a change of stream at each such hole, and that nodes keep their audio on disk while it is
+owed, for up to 45 minutes. One run each of blackout-one-dead, on virtual time:
+
+| | `delay_p99_ms` | `recovery_s` | `lost` frames | `unlinked_stream_changes` | `wrong_same_talker` |
+|---|--:|--:|--:|--:|--:|
+| Waiting (8bacfd9, LibriSpeech) | 93,310 | 12.9 | some | 0 | 0 |
+| Stepping over (training voices) | 193 | 4.0 | 0 | 0 | 2 |
+
+The two wrong links are of 4 s after the blackout, in which no plan named any talker. Those fallbacks carry whoever spoke. They always did,
+but as the tail of a long stream they did not count.
+
+## A successor with no frames
+A successor that could fetch nothing used to publish one `lost` frame, which was false if a node had recorded it (301387, 220). It now has only an `end`.
+
+The same form settles a second conflict. When every node that heard the last announcement has rebooted, and the last frames went with
+them (322012), nothing says how far the predecessor came. A successor cannot then be sure to leave no gap *and* to repeat under 1 s.
+So it does not promise to: the takeover is empty, and the talker goes on under a plain link from the last frame that is known.
+A listener then hears what is repeated, since only takeovers are stitched. Our first rule, doubt unless most nodes remember, took the
+seam out of three kinds of takeover that had had none. The archive and the gateway's own journal now count as witnesses too.
+
+## Why a gateway that no two nodes hear still stops
+The design would have it publish on. But let it do so for 10 s, with the archive away, and then lose its disk. Those frames were not
+emitted within 1 s of the loss of its keepers, so promise 2 is broken. No one else knows how far it came, so its successor repeats 10 s, and promise 3
+is broken too. It cannot know beforehand whether it will be struck. Stopping costs only time: the frames follow, degraded.
+
+For the same reason no gateway that publishes at once can stop at the very instant of a cut. It learns of that when its lease runs out.
+Of 224 live frames that faults destroyed in 205 schedules, 137 came in the second before a fault, 48 had had two keepers, 39 came in the second after a cut, and none later.
+
+## Gaps
+History shows a `gap` wherever the archive has a later frame, an `end`, a summary or a takeover's `from_seq`. It now does so also for a stream with no frame
+left (403419). What remains are runs in which the archive, the gateway and every node lose their disks and their memory together. Nothing that survives has
+heard of those frames, so no history can name them. The explorer counts them as `saved_destroyed_without_trace`, and fails on any other missing `gap`.
+
+## What else the explorer found
+
+| Seed | What was wrong |
+|---|---|
+| 401076 | A stream that was to go on after a takeover was forgotten if its gateway died before its first frame. Announcements now name it. |
+| 404154 | A plain link is part of its stream's first frame, and was lost with it. The frontier now carries it too. |
+| 404202 | A gateway that went on from its journal did not look for holes before the journal's last frame. |
+| 322391 | A stream was never taken over, since a new coordinator had drawn its plan id again. |
+| 332325 | A node had let go of a moment, and said that it had never recorded it. |
+| 413084 | A single stream 250 s behind was too few frames to be split, and took over 30 s to catch up. |
+| 411140 | For 42 destroyed frames, 150 s were fetched again. Holes over 10 s apart now get a stream each. |
