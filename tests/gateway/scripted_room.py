@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 from random import Random
@@ -74,6 +74,7 @@ class ScriptedRoom:
         self.name = name
         self.keys = LabKeys(bytes(32), name, 6).of(GATEWAY_ID)
         self.now = now
+        self.clock: Callable[[], float] = time.time  # by which it answers the proxy
         self.archive = MemoryArchive(Random(0), lambda: self.now)
         self.requests: list[Request] = []  # all that the archive has taken
         self.deaf_nodes: set[int] = set()
@@ -190,7 +191,7 @@ class ScriptedRoom:
     @asynccontextmanager
     async def serving(self, access: Access) -> AsyncIterator[None]:
         api = LiveApi(self.name, self.recent, self.monitor, self, lambda: self.now, self.clear)
-        routes = [*api.routes(), *listening_routes(self.name, self.listening, self.recent, time.time)]
+        routes = [*api.routes(), *listening_routes(self.name, self.listening, self.recent, self.clock)]
         async with http_protocol(routes, access) as protocol, listening(protocol, access):
             yield
 

@@ -7,8 +7,10 @@ import re
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +25,7 @@ from micmesh.archive.stores import Servers
 from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError
+from micmesh.events import Frame
 from micmesh.proxy import reconciler
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.meetings import Erasure, Meeting
@@ -41,7 +44,7 @@ class Archive:
         self.is_sweeping = False  # then no sweep ends
         self.tombstones: list[Tombstone] = []
 
-    async def delete(self, room: str, tombstones: Sequence[Tombstone]) -> None:
+    async def delete(self, room: str, tombstones: Sequence[Tombstone], now: float = 0) -> None:
         if not self.is_up:
             raise InputError("the archive does not answer")
         self.tombstones += tombstones
@@ -167,6 +170,65 @@ def test_a_mute_is_confirmed_only_by_every_node_and_what_another_gateway_saved_m
             room.deaf_nodes = set()
             while (await client.request("GET", "rooms"))["meetings"]:
                 await asyncio.sleep(0.01)
+
+    asyncio.run(story())
+
+
+def skewed_room(ahead_s: float) -> ScriptedRoom:
+    room, offset_s = ScriptedRoom(), time.time() + ahead_s - time.monotonic()
+    room.clock = lambda: time.monotonic() + offset_s
+    return room
+
+
+@pytest.mark.parametrize("ahead_s", [-75, 75])
+@pytest.mark.parametrize("how", ["skewed", "stepped", "restarted while the gateway is away"])
+def test_a_missed_mute_erases_what_the_gateway_saved_meanwhile_whatever_the_proxys_clock_says(
+    archive: Archive, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, how: str, ahead_s: float
+) -> None:
+    async def story() -> None:
+        room, inner, outer = skewed_room(ahead_s * (how == "skewed")), free_access(), free_access()
+        client, wall, began_at = Client(outer.url), time.time, room.clock()
+        door = partial(proxy, {"aspen": inner.url}, outer, state=tmp_path, lab_opens_at=None)
+        async with AsyncExitStack() as running:
+            await running.enter_async_context(door())
+            async with room.serving(inner):
+                assert began_at - 1 < (await opening(client))["opened_at"] < room.clock() + 1
+            monkeypatch.setattr(time, "time", lambda: wall() - ahead_s * (how != "skewed"))
+            if how.startswith("restarted"):
+                await running.aclose()
+                await running.enter_async_context(door())
+            moments = [room.clock()]
+            for order in ("mute", "unmute"):
+                with pytest.raises(InputError, match="nodes do not know yet"):
+                    await client.request("POST", *CURRENT, order)
+                moments.append(room.clock())
+            async with room.serving(inner):
+                await until(lambda: archive.tombstones and room.listening.state.start == archive.tombstones[0].stop)
+                assert "clocks_disagree" in (await client.request("GET", "rooms"))["rooms"][0]["alarms"]
+        (tombstone,) = archive.tombstones
+        assert moments[0] - 1 < tombstone.start < moments[1] + 1 and moments[1] - 1 < tombstone.stop < moments[2] + 1
+
+    asyncio.run(story())
+
+
+def test_an_erased_talker_is_served_to_nobody_while_the_archive_has_yet_to_erase_them(archive: Archive) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.clock = lambda: max(room.now, time.time())
+        async with venue(room, lab_opens_at=None) as access:
+            await opening(client := Client(access.url))
+            await speak(room, client, "701", "702")
+            room.advance(slots_later := 1200)  # so that the first frames come from the archive
+            archive.is_up = False
+            while (await client.request("GET", "rooms"))["rooms"][0]["alarms"][-1:] != ["clocks_disagree"]:
+                await asyncio.sleep(0.01)
+            with pytest.raises(InputError, match="waits for the archive"):
+                await client.request("DELETE", *CURRENT, "talkers", "701")
+            await until(lambda: room.recent.withheld)
+            room.close()
+            events = [event async for event in client.events("aspen", from_start=True)]
+        heard = Counter(it.stream for it in events if isinstance(it, Frame))
+        assert heard["701"] <= 1 and heard["702"] == 8 + slots_later  # one frame is from before the meeting
 
     asyncio.run(story())
 

@@ -100,9 +100,12 @@ class Servers:
         await self.entomb(room, tombstones)
         await self.sweep(room)
 
-    async def entomb(self, room: str, tombstones: Iterable[Tombstone]) -> None:
-        """Returns when nobody can read the audio any more. It never reaches beyond the present."""
-        now = time.time()
+    async def entomb(self, room: str, tombstones: Iterable[Tombstone], now: float | None = None) -> None:
+        """Returns when nobody can read the audio any more.
+
+        It never reaches beyond the present, which is this machine's unless the caller knows the room's.
+        """
+        now = now or time.time()
         past = [replace(it, start=max(it.start, 0.0), stop=min(it.stop, now)) for it in tombstones if it.start < now]
         await self._ask(room, lambda archive: scrub.entomb(archive.union, past))
 

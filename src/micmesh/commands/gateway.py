@@ -17,6 +17,7 @@ import os
 import re
 import time
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -44,10 +45,10 @@ class _UnixClock:
     """Follows the system clock where that slews, but not where it steps: a step back would stall every timer."""
 
     def __init__(self) -> None:
-        self._booted_at = time.time() - time.monotonic()
+        self.booted_at = time.time() - time.monotonic()
 
     def now_s(self) -> float:
-        return self._booted_at + time.monotonic()
+        return self.booted_at + time.monotonic()
 
     def local_s(self, unix_ns: int) -> float:
         age_s = max(time.time_ns() - unix_ns, 0) / 1e9
@@ -78,11 +79,9 @@ def run(arguments: argparse.Namespace) -> int:
     uvloop.run(_try_archive(urls, room, token))
     devices = Devices(clock, radio, FolderDisk(key.with_suffix(".journal")), stations.log_note)
     lobby = Lobby(lobby_radio, roster_file)
-    uvloop.run(
-        serve(
-            room, keys, devices, access, lobby=lobby, archive_urls=urls, archive_token=token, standby=arguments.standby
-        )
-    )
+    serving = partial(serve, lobby=lobby, archive_urls=urls, archive_token=token, standby=arguments.standby)
+    while correction_s := uvloop.run(serving(room, keys, devices, access)):
+        clock.booted_at += correction_s
     return 0
 
 

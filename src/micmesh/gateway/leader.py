@@ -48,7 +48,7 @@ from micmesh.web.alarms import Alarm
 
 _HURRIED_S = 0.05  # between announcements, while something waits for one to be heard
 _NEWS_EVERY_S = 0.09
-_FRONTIERS_BYTES = 1080  # what an announcement's datagram has room for
+_FRONTIERS_BYTES = 1070  # what an announcement's datagram has room for
 _NODES_HEARD_S = 600.0
 _GONE_SHOWN_S = 3600.0
 
@@ -252,6 +252,7 @@ class Leader:
             epoch=self.names.last_epoch,
             plan_epoch=plan.epoch if (plan := context.plans.newest) else 0,
             owed=tuple(owed[: max(fitting - len(frontiers), 0)]),
+            room_s=float(context.time.room_s(now_s)) if context.time.locked else None,
         )
 
     def _open_frontiers(self, now_s: float) -> list[Frontier]:

@@ -40,8 +40,11 @@ async def serve(
     closing_at: float | None = None,
     lobby: Lobby | None = None,
     standby: bool = False,
-) -> None:
-    """Runs until it is cancelled, or another gateway takes the room over. `devices.clock` must tell Unix time."""
+) -> float:
+    """Runs until it is cancelled, or another gateway takes the room over. `devices.clock` must tell Unix time.
+
+    If that time is not the room's, it returns by how much to set the clock on before calling it again.
+    """
     archive = RoomArchive(archive_urls, room, archive_token, devices.clock.now_s)
     core = Gateway(room, keys, SystemRandom(), devices.disk.load(), standby)
     if closing_at is not None:
@@ -71,7 +74,9 @@ async def serve(
     ):
         gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
         await _Host(core, devices, archive, recent, monitor).run()
-    _log.warning("another gateway has taken over", extra={"room": room})
+    why = f"the room's clock is {core.correction_s:+.1f} s from this machine's, and is kept"
+    _log.warning(why if core.correction_s else "another gateway has taken over", extra={"room": room})
+    return core.correction_s
 
 
 class _Host:

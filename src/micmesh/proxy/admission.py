@@ -186,7 +186,7 @@ class Admission:
         if grant is None or "archive" in grant.roles:
             return 0.0
         meeting = self._meetings.latest(room)
-        return max(grant.issued_at, meeting.opened_at if meeting else 0.0)
+        return max(grant.issued_at + self._meetings.clocks[room].ahead_s, meeting.opened_at if meeting else 0.0)
 
     def _identify(self, attempt: Attempt) -> Grant | None:
         if not (secret := self._access.token):

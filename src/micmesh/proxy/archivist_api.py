@@ -14,7 +14,7 @@ from micmesh.common import InputError
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.caption_board import Caption, Redaction
 from micmesh.proxy.meeting_api import MeetingApi, talker_in
-from micmesh.proxy.meetings import Meeting
+from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response
 
@@ -38,7 +38,8 @@ class _Transcript:
 
 
 class ArchivistApi:
-    def __init__(self, meeting_api: MeetingApi, archive: Servers, reader: ArchiveReader) -> None:
+    def __init__(self, meetings: Meetings, meeting_api: MeetingApi, archive: Servers, reader: ArchiveReader) -> None:
+        self._span_of = meetings.span_of
         self._meeting_api = meeting_api
         self._archive = archive
         self._reader = reader
@@ -69,7 +70,7 @@ class ArchivistApi:
 
     async def _transcribe(self, transcript: _Transcript) -> None:
         try:
-            await self._reader.transcribe(transcript.meeting.room, transcript.meeting.span, transcript.lines)
+            await self._reader.transcribe(transcript.meeting.room, self._span_of(transcript.meeting), transcript.lines)
         except InputError as error:
             transcript.problem = f"cannot make the transcript: {error}"
         else:
@@ -98,12 +99,13 @@ class ArchivistApi:
             start, stop = (float(request.query[name]) for name in ("start", "stop"))
         except (KeyError, ValueError):
             start = stop = math.nan
-        if not 0 < stop - start <= _LONGEST_CLIP_S or stop <= meeting.span.start or start >= meeting.span.stop:
+        whole = self._span_of(meeting)
+        if not 0 < stop - start <= _LONGEST_CLIP_S or stop <= whole.start or start >= whole.stop:
             raise RefusalError(
                 400, f"give start and stop as Unix times in the meeting, at most {_LONGEST_CLIP_S} s apart"
             )
         await self._meeting_api.settle(meeting)
-        span = Span(max(start, meeting.span.start), min(stop, meeting.span.stop))
+        span = Span(max(start, whole.start), min(stop, whole.stop))
         try:
             async with self._readers:
                 clip = await self._reader.clip(meeting.room, span, talker.streams)
@@ -115,7 +117,7 @@ class ArchivistApi:
         talker = talker_in(meeting := self._meeting_api.find(request), request)
         try:
             async with self._readers:
-                speech = await self._reader.speech(meeting.room, meeting.span, talker.streams)
+                speech = await self._reader.speech(meeting.room, self._span_of(meeting), talker.streams)
         except InputError as error:
             raise RefusalError(503, str(error)) from None
         return json_response(speech)

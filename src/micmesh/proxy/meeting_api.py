@@ -2,7 +2,6 @@
 
 import math
 import textwrap
-import time
 from datetime import datetime
 from typing import Annotated
 
@@ -83,6 +82,8 @@ class MeetingApi:
         except InputError as error:
             raise RefusalError(503, f"an erasure is noted, and waits for the archive: {error}") from None
         await self._save(meeting)
+        if meeting.dated_erasures != meeting.erasures:
+            raise RefusalError(503, "an erasure is noted, and waits for the gateway, by whose clock the sound is dated")
 
     async def _search(self, request: web.Request) -> web.StreamResponse:
         grant, words = request[ATTEMPT].grant, request.query.get("q", "").casefold().split()
@@ -95,10 +96,8 @@ class MeetingApi:
 
     async def _open(self, request: web.Request) -> web.StreamResponse:
         self._gateways.url(room := request.match_info["room"])
-        asked, now = await read_json(request, _Opening), time.time()
-        meeting = self._meetings.open(
-            room, printable(asked.title), now, asked.retention_days, now + asked.hours * _HOUR_S
-        )
+        asked = await read_json(request, _Opening)
+        meeting = self._meetings.open(room, printable(asked.title), asked.retention_days, asked.hours * _HOUR_S)
         request[ATTEMPT].meeting = meeting.id
         return await self._apply(meeting, 201)
 
@@ -130,7 +129,7 @@ class MeetingApi:
 
     async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
         meeting = self.find(request)
-        meeting.erase(talker_in(meeting, request), meeting.span.stop)
+        self._meetings.erase(meeting, talker_in(meeting, request))
         return await self._erase(meeting)
 
     async def _delete(self, request: web.Request) -> web.StreamResponse:

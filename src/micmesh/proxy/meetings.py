@@ -3,13 +3,14 @@
 import asyncio
 import math
 import secrets
-import time
+from collections import defaultdict
 from collections.abc import Collection
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from micmesh.archive.moments import Moment
 from micmesh.archive.spans import Span
@@ -17,6 +18,7 @@ from micmesh.events import plan_id_of
 from micmesh.outputs.desk import CHANNELS
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.files import read_file, write_through
+from micmesh.proxy.room_clock import RoomClock
 from micmesh.web.access import RefusalError
 
 DAY_S = 86_400
@@ -44,6 +46,8 @@ class Erasure(Struct, frozen=True):
 
 
 class Meeting(Struct):
+    """Its times are by its room's clock."""
+
     id: str
     room: str
     title: str
@@ -58,6 +62,7 @@ class Meeting(Struct):
     erased: list[Moment] = []  # from every stream, because an erased talker spoke in them
     unconfirmed_stop: float | None = None  # a mute or close that some node has not confirmed
     stop_was_missed: bool = False  # a gateway that did not know of it may have led since the last erasure
+    guessed_from: float | None = None  # later times are by the proxy's clock, since no gateway has answered it yet
     deleted: bool = False  # it only awaits its erasures
 
     @property
@@ -71,9 +76,14 @@ class Meeting(Struct):
         return self.closed_at + self.retention_days * DAY_S
 
     @property
-    def span(self) -> Span:
-        """So far."""
-        return Span(self.opened_at, self.closed_at or time.time())
+    def last_order_at(self) -> float:
+        erasures = (it.erased_at or 0 for it in self.talkers.values())
+        return max(self.listening.stop or self.listening.start, self.closed_at or 0, *erasures)
+
+    @property
+    def dated_erasures(self) -> list[Erasure]:
+        """Those whose times are sure."""
+        return [it for it in self.erasures if self.guessed_from is None or it.stop < self.guessed_from]
 
     @property
     def names(self) -> dict[str, str]:
@@ -142,6 +152,21 @@ class Meeting(Struct):
         if is_final:
             self.unconfirmed_stop = None
 
+    def correct_guesses(self, by_s: float) -> None:
+        guessed_from, self.guessed_from, state = self.guessed_from or math.inf, None, self.listening
+
+        def right(at: float) -> float:
+            return at + by_s * (at >= guessed_from)
+
+        if self.closes_at and self.opened_at >= guessed_from:
+            self.closes_at += by_s
+        self.opened_at, self.closed_at = right(self.opened_at), self.closed_at and right(self.closed_at)
+        self.unconfirmed_stop = self.unconfirmed_stop and right(self.unconfirmed_stop)
+        self.listening = replace(state, start=right(state.start), stop=state.stop and right(state.stop))
+        self.erasures = [replace(it, start=right(it.start), stop=right(it.stop)) for it in self.erasures]
+        for talker in self.talkers.values():
+            talker.erased_at = talker.erased_at and right(talker.erased_at)
+
 
 def read_meeting(path: Path) -> Meeting:
     return read_file(path, Meeting)
@@ -156,6 +181,9 @@ class Meetings:
         found = sorted(map(read_meeting, folder.glob("*.json")), key=lambda meeting: meeting.opened_at)
         self._meetings = {meeting.id: meeting for meeting in found}
         self._latest = {meeting.room: meeting for meeting in found}
+        self.clocks = defaultdict[str, RoomClock](RoomClock)  # by room
+        for room, meeting in self._latest.items():
+            self.clocks[room] = RoomClock(not_before=meeting.last_order_at)
         self._idle: dict[str, ListeningState] = {}  # of rooms that have had no meeting
         self._saved: dict[str, bytes] = {}
         self._writing = asyncio.Lock()
@@ -180,52 +208,72 @@ class Meetings:
     def path_of(self, meeting: Meeting) -> Path:
         return self._folder / f"{meeting.id}.json"
 
-    def open(self, room: str, title: str, at: float, retention_days: float | None, closes_at: float | None) -> Meeting:
+    def span_of(self, meeting: Meeting) -> Span:
+        """So far."""
+        return Span(meeting.opened_at, meeting.closed_at or self.clocks[meeting.room].now())
+
+    def follow_clock(self, room: str, told: float, asked_at_s: float) -> None:
+        """See `RoomClock.follow`. Orders that were given before any gateway had answered get their true times."""
+        is_first, step_s = self.clocks[room].is_guessed, self.clocks[room].follow(told, asked_at_s)
+        for meeting in self.all() if is_first else ():
+            if meeting.room == room:
+                meeting.correct_guesses(step_s)
+
+    def open(
+        self, room: str, title: str, retention_days: float | None, for_s: float | None, at: float | None = None
+    ) -> Meeting:
+        """The lab names the time itself."""
         if other := self.current(room):
             raise RefusalError(409, f"the meeting {other.title!r} is open in room {room!r}; close it first")
         if other := self.latest(room):
-            other.settle_stop(at)
-        meeting = Meeting(secrets.token_hex(4), room, title, at, retention_days, closes_at)
-        meeting.listening = ListeningState(_revision_after(self.listening(room).revision), meeting.id, at)
+            other.settle_stop(self._date(other))
+        meeting = Meeting(secrets.token_hex(4), room, title, 0, retention_days)
+        meeting.opened_at = at = at or self._date(meeting)
+        meeting.closes_at = for_s and at + for_s
+        meeting.listening = ListeningState(self._revision_after(room, self.listening(room).revision), meeting.id, at)
         self._meetings[meeting.id] = self._latest[room] = meeting
         return meeting
 
     def mute(self, meeting: Meeting) -> None:
         if meeting.state == "open":
-            meeting.unconfirmed_stop = now = time.time()
+            meeting.unconfirmed_stop = now = self._date(meeting)
             self._revise(meeting, stop=now)
 
     def unmute(self, meeting: Meeting) -> None:
         if meeting.state == "muted":
-            meeting.settle_stop(now := time.time())
+            meeting.settle_stop(now := self._date(meeting))
             self._revise(meeting, start=now, stop=None)
 
     def close(self, meeting: Meeting) -> None:
         if meeting.closed_at is None:
             self.mute(meeting)
-            meeting.closed_at = time.time()
+            meeting.closed_at = self._date(meeting)
             self._revise(meeting, meeting="")
+
+    def erase(self, meeting: Meeting, talker: Talker) -> None:
+        meeting.erase(talker, meeting.closed_at or self._date(meeting))
 
     def delete(self, meeting: Meeting) -> None:
         self.close(meeting)
         meeting.deleted, meeting.title, meeting.talkers = True, "", {}
-        meeting.erasures = [msgspec.structs.replace(it, is_voice=False) for it in meeting.erasures]
-        meeting.erasures.append(Erasure(meeting.opened_at, meeting.span.stop))
+        meeting.erasures = [replace(it, is_voice=False) for it in meeting.erasures]
+        meeting.erasures.append(Erasure(meeting.opened_at, self.span_of(meeting).stop))
 
     def listening(self, room: str) -> ListeningState:
         """What the room's gateway must be told."""
         if meeting := self.latest(room):
             return meeting.listening
-        now = time.time()
-        return self._idle.setdefault(room, ListeningState(_revision_after(0), "", now, now))
+        now = self.clocks[room].now()
+        state = self._idle.get(room) or ListeningState(self._revision_after(room, 0), "", now, now)
+        return state if self.clocks[room].is_guessed else self._idle.setdefault(room, state)
 
     def outbid(self, room: str, revision: int) -> None:
         """The gateway holds a state that this proxy has forgotten, as after a restore. It may have been a mute."""
         if meeting := self.latest(room):
             self.mute(meeting)
-            meeting.listening = msgspec.structs.replace(meeting.listening, revision=_revision_after(revision))
+            meeting.listening = replace(meeting.listening, revision=self._revision_after(room, revision))
         else:
-            self._idle[room] = msgspec.structs.replace(self.listening(room), revision=_revision_after(revision))
+            self._idle[room] = replace(self.listening(room), revision=self._revision_after(room, revision))
 
     async def save(self, meeting: Meeting) -> None:
         """Raises OSError."""
@@ -239,10 +287,16 @@ class Meetings:
                 self._saved[meeting.id] = content
 
     def _revise(self, meeting: Meeting, /, **changes: object) -> None:
-        revision = _revision_after(meeting.listening.revision)
-        meeting.listening = msgspec.structs.replace(meeting.listening, revision=revision, **changes)
+        revision = self._revision_after(meeting.room, meeting.listening.revision)
+        meeting.listening = replace(meeting.listening, revision=revision, **changes)
 
+    def _revision_after(self, room: str, revision: int) -> int:
+        """Milliseconds, so that a proxy that has lost its folder still outbids what the nodes hold."""
+        return max(revision + 1, round(1000 * self.clocks[room].now()))
 
-def _revision_after(revision: int) -> int:
-    """Milliseconds, so that a proxy that has lost its folder still outbids what the nodes hold."""
-    return max(revision + 1, round(1000 * time.time()))
+    def _date(self, meeting: Meeting) -> float:
+        """The time of an order that is given now."""
+        now = (clock := self.clocks[meeting.room]).now()
+        if clock.is_guessed and meeting.guessed_from is None:
+            meeting.guessed_from = now
+        return now

@@ -4,11 +4,13 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Literal
 
 from msgspec.structs import replace
 
+from micmesh import vital
 from micmesh.archive.moments import Moments
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
@@ -26,6 +28,7 @@ _SWEEP_EVERY_S = 1.0
 _SWEPT_WITHIN_S = 5.0  # after that, the answer to an erasure says that it is still under way
 _CONFIRM_WITHIN_S = 0.7  # after that, the answer to a mute names the nodes that have not confirmed it
 _CONFIRM_EVERY_S = 0.04
+_MOST_WITHHELD = 100  # tombstones in one request; a voice's own streams come last
 
 _log = logging.getLogger(__name__)
 
@@ -40,18 +43,18 @@ class Reconciler:
         self._archive = archive
         self._access_log = access_log
         self._reader = reader
+        self._in_touch: set[str] = set()  # rooms whose gateway answered the last request
         self._entombing = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by meeting
         self._entombed = defaultdict[str, set[Erasure]](set)  # by meeting: those that only await a sweep
 
     async def run(self) -> None:
         rooms = {*self._gateways, *(meeting.room for meeting in self._meetings.all())}
-        await asyncio.gather(*map(self._keep_sweeping, rooms), *map(self._keep_telling, self._gateways))
+        async with vital.alongside(*map(self._keep_sweeping, rooms), *map(self._keep_telling, self._gateways)):
+            await asyncio.Future()
 
     async def tell(self, room: str) -> bool:
         """Whether the room's gateway now holds what the meetings say."""
-        state = self._meetings.listening(room)
-        report = await self._gateways.ask("PUT", room, "listening", ListeningReport, state)
-        last = self.reports.get(room)
+        report, last = await self._send_orders(room), self.reports.get(room)
         if (meeting := self._meetings.latest(room)) and meeting.unconfirmed_stop is not None:
             meeting.stop_was_missed |= report is None or last is None or report.boot != last.boot
         if report is None:
@@ -63,7 +66,7 @@ class Reconciler:
             return False
         self.reports[room] = report
         if meeting:
-            meeting.settle_stop(time.time(), is_final=not report.unmuted_nodes)
+            meeting.settle_stop(self._meetings.clocks[room].now(), is_final=not report.unmuted_nodes)
         if meeting and not meeting.deleted:
             for stream in report.streams:
                 meeting.talker_of(stream)
@@ -88,11 +91,9 @@ class Reconciler:
             try:
                 await self._find_moments(meeting)
             finally:  # the others need not wait for a voice that cannot be looked for
-                if due := [it for it in meeting.erasures if not it.is_voice and it not in self._entombed[meeting.id]]:
-                    why: Literal["deleted", "expired"] = "expired" if meeting.expires_at < time.time() else "deleted"
-                    await self._archive.entomb(
-                        meeting.room, [Tombstone(it.start, it.stop, it.stream, why) for it in due]
-                    )
+                entombed, now = self._entombed[meeting.id], self._meetings.clocks[meeting.room].now()
+                if due := [it for it in meeting.dated_erasures if not it.is_voice and it not in entombed]:
+                    await self._archive.entomb(meeting.room, _tombstones(meeting, due, now), now)
                     self._entombed[meeting.id].update(due)
 
     async def await_sweep(self, meeting: Meeting) -> None:
@@ -102,9 +103,27 @@ class Reconciler:
                 while meeting.erasures:
                     await asyncio.sleep(_CONFIRM_EVERY_S)
 
+    async def _send_orders(self, room: str) -> ListeningReport | None:
+        """A gateway that has been away is first asked the time, since the orders name times."""
+        if room not in self._in_touch and not await self._ask("GET", room, "listening"):
+            return None
+        report = await self._ask("PUT", room, "listening", self._meetings.listening(room))
+        erasing = [it for it in self._meetings.all() if it.room == room and it.erasures]
+        if report and erasing:
+            tombstones = [one for it in erasing for one in _tombstones(it, it.erasures, report.now)]
+            await self._ask("PUT", room, "withheld", tombstones[-_MOST_WITHHELD:])
+        return report
+
+    async def _ask(self, method: str, room: str, resource: str, body: object = None) -> ListeningReport | None:
+        asked_at_s = time.monotonic()
+        if report := await self._gateways.ask(method, room, resource, ListeningReport, body):
+            self._meetings.follow_clock(room, report.now, asked_at_s)
+        (self._in_touch.add if report else self._in_touch.discard)(room)
+        return report
+
     async def _find_moments(self, meeting: Meeting) -> None:
         """They are noted on disk before a voice's own streams go, since only those streams can show them."""
-        while first := next((it for it in meeting.erasures if it.is_voice), None):
+        while first := next((it for it in meeting.dated_erasures if it.is_voice), None):
             voice = [it for it in meeting.erasures if it.is_voice and it.stop == first.stop]
             streams = [str(it.stream) for it in voice]
             speech = await self._reader.speech(meeting.room, Span(first.start, first.stop), streams)
@@ -119,7 +138,8 @@ class Reconciler:
 
     async def _keep_telling(self, room: str) -> None:
         while True:
-            if (meeting := self._meetings.current(room)) and time.time() >= (meeting.closes_at or float("inf")):
+            meeting = self._meetings.current(room)
+            if meeting and meeting.closes_at and self._meetings.clocks[room].now() >= meeting.closes_at:
                 self._meetings.close(meeting)
                 self._access_log.write("proxy", "close", room=room, meeting=meeting.id)
             is_told = await self.tell(room)
@@ -130,7 +150,7 @@ class Reconciler:
     async def _keep_sweeping(self, room: str) -> None:
         while True:
             for meeting in [it for it in self._meetings.all() if it.room == room]:
-                if not meeting.deleted and time.time() > meeting.expires_at:
+                if not meeting.deleted and self._meetings.clocks[room].now() > meeting.expires_at:
                     self._meetings.delete(meeting)
                     self._access_log.write("proxy", "expire", room=room, meeting=meeting.id)
                 if meeting.erasures or meeting.deleted:
@@ -153,3 +173,8 @@ class Reconciler:
             await self._meetings.save(meeting)
         except OSError as error:
             _log.error("cannot save a meeting", extra={"meeting": meeting.id, "problem": str(error)})
+
+
+def _tombstones(meeting: Meeting, erasures: Sequence[Erasure], now: float) -> list[Tombstone]:
+    why: Literal["deleted", "expired"] = "expired" if meeting.expires_at < now else "deleted"
+    return [Tombstone(it.start, it.stop, it.stream, why) for it in erasures]

@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import get_args
 
 import aiohttp
-import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 from yarl import URL
@@ -47,6 +46,7 @@ _PAGES = {"/": "index.html"} | {f"/{name}": f"{name}.html" for name in ("fleet",
 _MOST_STRANGERS = 512
 _LAB_WITHIN = aiohttp.ClientTimeout(total=5)
 _STATUS_FRESH_S = 0.5
+_CLOCKS_AGREE_S = 5.0
 _RECOGNISER_NICENESS = 15  # the rooms' own processes come first
 
 
@@ -67,7 +67,7 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
     meetings, access_log = Meetings(venue.state / "meetings"), AccessLog(venue.state / "access.jsonl")
     for room in venue.gateways:
         if venue.lab_opens_at is not None and not meetings.latest(room):
-            meetings.open(room, "Simulated meeting", venue.lab_opens_at, None, None)
+            meetings.open(room, "Simulated meeting", None, None, at=venue.lab_opens_at)
     files, tls, token_api = file_limit(), access.tls(), TokenApi(venue.state / "tokens.json", access.token)
     admitted = Seats(files // 4, oldest_leaves=False)  # each may take a second file, towards its gateway
     admission = Admission(access, venue.gateways, meetings, access_log, token_api.revoked, admitted)
@@ -86,7 +86,7 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
         meeting_api = MeetingApi(meetings, reconciler, gateways, for_attendees.getsockname()[1])
         endpoints = _Endpoints(venue, access.token, session, gateways, admission, meetings, meeting_api, captioning)
         output_api = OutputApi(gateways, meetings, reconciler, admission, clients)
-        archivist_api = ArchivistApi(meeting_api, archive, reader)
+        archivist_api = ArchivistApi(meetings, meeting_api, archive, reader)
         routes = [
             route for api in (endpoints, meeting_api, archivist_api, output_api, token_api) for route in api.routes()
         ]
@@ -204,8 +204,11 @@ class _Endpoints:
     async def _status(self, room: str) -> RoomStatus:
         status = await self._gateways.ask("GET", room, "status", RoomStatus)
         if status and self._gateways.lacks_standby(room):
-            troubles = [*status.troubles, "the standby gateway does not answer"]
-            return msgspec.structs.replace(status, troubles=troubles, alarms=[*status.alarms, Alarm.STANDBY_DOWN])
+            status.troubles.append("the standby gateway does not answer")
+            status.alarms.append(Alarm.STANDBY_DOWN)
+        if status and abs(ahead_s := self._meetings.clocks[room].ahead_s) > _CLOCKS_AGREE_S:
+            status.troubles.append(f"the room's clock is {ahead_s:+.0f} s from the proxy's")
+            status.alarms.append(Alarm.CLOCKS_DISAGREE)
         return status or RoomStatus(
             room=room, reachable=False, troubles=["the gateway does not answer"], alarms=[Alarm.GATEWAY_DOWN]
         )

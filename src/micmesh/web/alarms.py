@@ -26,6 +26,7 @@ class Alarm(StrEnum):
     ARCHIVE_DAMAGED = auto()
     SAVING_BEHIND = auto()
     STANDBY_DOWN = auto()
+    CLOCKS_DISAGREE = auto()
     KEEPER_DISK = auto()
     GATEWAY_DISK = auto()
     FORGERY = auto()

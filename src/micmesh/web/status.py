@@ -49,6 +49,7 @@ class RoomStatus(Struct, kw_only=True):
 
 
 class ListeningReport(Struct, frozen=True):
+    now: float  # by the gateway's clock, which dates the room's sound
     revision: int  # that the gateway now holds
     boot: int  # differs for each start of each gateway
     nodes: int  # in the room's roster

@@ -13,7 +13,7 @@ from itertools import starmap
 from typing import Protocol
 
 from micmesh.archive.history import Page
-from micmesh.archive.segment import PAGE_S
+from micmesh.archive.segment import PAGE_S, redacted
 from micmesh.archive.spans import Span
 from micmesh.archive.summary import Extent, Record, Summary
 from micmesh.archive.union import ArchiveUnreachableError
@@ -195,7 +195,7 @@ class Feed:
     def _show_page(self, page: Page) -> list[Event]:
         may_be_recovered = self._may_be_recovered and page.start > self._recent.predecessors_reach - _KEEPERS_REACH_S
         may_be_found = may_be_recovered or not (page.is_sure or self._recent.closed)  # on a server that is silent
-        for at, event in page.records:
+        for at, event in redacted(page.records, [*self._recent.withheld]):
             if isinstance(event, Gap) and event.why == "damaged" and may_be_found:
                 self._cursor.doubt(event, at)
             else:

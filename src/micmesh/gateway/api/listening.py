@@ -1,4 +1,4 @@
-"""The endpoint at which the proxy tells a gateway whether its room may listen."""
+"""The endpoints at which the proxy tells a gateway whether its room may listen, and what is about to be erased."""
 
 from collections.abc import Callable
 
@@ -7,6 +7,7 @@ from aiohttp import web
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.protocol.messages import ListeningState
+from micmesh.tombstones import Tombstone
 from micmesh.web.server import json_response, read_json, require_room
 from micmesh.web.status import ListeningReport
 
@@ -14,13 +15,23 @@ from micmesh.web.status import ListeningReport
 def listening_routes(
     room: str, announcer: ListeningAnnouncer, recent: Recent, unix_s: Callable[[], float]
 ) -> list[web.RouteDef]:
-    async def put(request: web.Request) -> web.StreamResponse:
+    async def listen(request: web.Request) -> web.StreamResponse:
         require_room(request, room)
         announcer.set(await read_json(request, ListeningState), unix_s())
+        return await report(request)
+
+    async def withhold(request: web.Request) -> web.StreamResponse:
+        require_room(request, room)
+        recent.withhold(await read_json(request, list[Tombstone]))
+        return await report(request)
+
+    async def report(request: web.Request) -> web.StreamResponse:
+        require_room(request, room)
         state = announcer.state
         streams = {stream: it.ended for stream, it in recent.extents.items() if it.time_of(it.frames) > state.start}
         links = {link.stream: link.earlier for link in recent.links if link.stream in streams}
         nodes, unmuted = len(announcer.members), announcer.unmuted_nodes()
-        return json_response(ListeningReport(state.revision, announcer.boot, nodes, unmuted, streams, links))
+        return json_response(ListeningReport(unix_s(), state.revision, announcer.boot, nodes, unmuted, streams, links))
 
-    return [web.put("/v1/rooms/{room}/listening", put)]
+    path = "/v1/rooms/{room}/listening"
+    return [web.get(path, report), web.put(path, listen), web.put("/v1/rooms/{room}/withheld", withhold)]

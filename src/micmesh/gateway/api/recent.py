@@ -4,7 +4,7 @@ import asyncio
 import math
 from bisect import bisect_left
 from collections import deque
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Iterable, Sequence
 from operator import itemgetter
 
 from msgspec.structs import replace
@@ -31,6 +31,7 @@ class Recent:
         self.own_streams: set[str] = set()
         self.groups: Groups | None = None
         self.links: list[SameTalker] = []
+        self.withheld: set[Tombstone] = set()  # ordered at the proxy, and not yet carried out in the archive
         self.closed = False  # the room will say no more
         self._entries: list[Record] = []  # the garbage collector skips a plain tuple
         self._earlier_epoch = -1  # the last that an earlier gateway stored
@@ -110,15 +111,25 @@ class Recent:
         """From now on, what has been deleted is a gap. What has expired leaves within the minute anyway."""
         if len(tombstones) != self._tombstones:
             self._tombstones, self._deleted = len(tombstones), [it for it in tombstones if it.why == "deleted"]
-            self._deleted_until = max((it.stop for it in self._deleted), default=-math.inf)
-            for first in range(0, len(self._entries), _MOST_AT_ONCE):
-                run = slice(first, first + _MOST_AT_ONCE)
-                self._entries[run] = self._redacted(self._entries[run])
+            self.withheld.difference_update(self._deleted)
+            self._redact_all()
+
+    def withhold(self, tombstones: Iterable[Tombstone]) -> None:
+        """Clients get a gap for these at once, though the archive may not erase them for a long while."""
+        if new := {it for it in tombstones if it.why == "deleted"}.difference(self.withheld, self._deleted):
+            self.withheld |= new
+            self._redact_all()
+
+    def _redact_all(self) -> None:
+        self._deleted_until = max((it.stop for it in (*self._deleted, *self.withheld)), default=-math.inf)
+        for first in range(0, len(self._entries), _MOST_AT_ONCE):
+            run = slice(first, first + _MOST_AT_ONCE)
+            self._entries[run] = self._redacted(self._entries[run])
 
     def _redacted(self, entries: list[Record]) -> list[Record]:
         """A `saved` becomes its frame's gap once more, so that positions stay as they are."""
         if old := [it for _, it in entries if isinstance(it, Frame) and it.captured_at < self._deleted_until]:
-            self._gaps |= gaps_for(old, self._deleted)
+            self._gaps |= gaps_for(old, [*self._deleted, *self.withheld])
         if not self._gaps:
             return entries
         return [

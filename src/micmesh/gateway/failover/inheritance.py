@@ -47,7 +47,7 @@ class Inheritance:
         self._streams = streams
         self._closed = closed
         self._writer = writer
-        self._journalled = _summary_of(journal)
+        self._journalled = summary_of(journal)
         self._progress = Progress()
         self._taken: dict[str, float] = {}  # with when each began
         self._unannounced: dict[str, float] = {}  # open in the archive, with since when nothing more has turned up
@@ -132,7 +132,7 @@ class Inheritance:
                 self._streams.note_end(frontier.stream)
 
 
-def _summary_of(journal: WriteAheadLog) -> Summary:
+def summary_of(journal: WriteAheadLog) -> Summary:
     """The archive may have missed whole terms. A stream's first and last records say all that matters of it."""
     held = {stream: sorted(seqs) for stream, seqs in journal.held().items()}
     records = (journal.get(stream, seq) for stream, seqs in held.items() for seq in (*seqs[:1], *seqs[-2:]))

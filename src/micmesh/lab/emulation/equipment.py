@@ -38,7 +38,7 @@ class ClockModel(Protocol):
     def true_s(self, local_s: float) -> float: ...
 
 
-@dataclass(frozen=True)
+@dataclass
 class UnixClockModel:
     """A gateway's clock. It is on the venue's network, so it knows the time."""
 

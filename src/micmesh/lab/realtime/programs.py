@@ -81,18 +81,19 @@ class RoomPrograms:
         placement, started_at = self.site.placement, self.site.time.started_at
         keys, name = self.keys_of(GATEWAY_ID), self.room.name
         port = placement.gateway_port(name, seat - GATEWAY_ID)
-        uvloop.run(
-            serve(
-                self.room.name,
-                keys,
-                self._devices(seat, keys, UnixClockModel(started_at), disk, _GATEWAY_BUFFER_BYTES),
-                Access(placement.here.listen_host, port, placement.token),
-                archive_urls=[server.url for server in placement.archive],
-                archive_token=placement.token,
-                closing_at=started_at + self.site.job.scenario.duration_s,
-                standby=self.room.standby_gateway,
-            )
+        serving = partial(
+            serve,
+            name,
+            keys,
+            self._devices(seat, keys, clock := UnixClockModel(started_at), disk, _GATEWAY_BUFFER_BYTES),
+            Access(placement.here.listen_host, port, placement.token),
+            archive_urls=[server.url for server in placement.archive],
+            archive_token=placement.token,
+            closing_at=started_at + self.site.job.scenario.duration_s,
+            standby=self.room.standby_gateway,
         )
+        while correction_s := uvloop.run(serving()):
+            clock.started_at += correction_s
 
     def run_relay(self) -> None:
         scenario = self.site.job.scenario
