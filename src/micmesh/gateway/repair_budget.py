@@ -21,6 +21,7 @@ class RepairBudget:
         self.live_kbps = 0.0  # all traffic but repairs
         self._use = 0.0
         self._bearable_kbps = float(_MOST_KBPS)  # halves while there is a queue, since the channel may have shrunk
+        self._first_cut_kbps, self._was_congested = 0.0, False
         self._free_at_s = -math.inf
         self._measured_at_s = -math.inf
         self._sent_bytes = 0
@@ -48,11 +49,18 @@ class RepairBudget:
             self._use += 0.5 * (min(self._spent_bytes / span_s / self._bytes_per_s, 1) - self._use)
             self.is_short = self._use > (0.35 if self.is_short else 0.6)
             self.live_kbps += 0.4 * (nodes_kbps + own_kbps - self.live_kbps)
-            regained_kbps = min(self._bearable_kbps + _REGAINED_KBPS_A_SECOND * span_s, _MOST_KBPS)
-            self._bearable_kbps = (
-                max(self._bearable_kbps / 2, _CONGESTED_KBPS) if self.rtt.is_congested else regained_kbps
-            )
+            self._adapt(span_s)
             self._measured_at_s, self._sent_bytes, self._spent_bytes = now_s, sent_bytes, 0
+
+    def _adapt(self, span_s: float) -> None:
+        """One queue brings several cuts before it drains, so the rate then doubles back to the first (slow start)."""
+        kbps, was_congested, self._was_congested = self._bearable_kbps, self._was_congested, self.rtt.is_congested
+        if self.rtt.is_congested:
+            self._bearable_kbps = max(kbps / 2, _CONGESTED_KBPS)
+            self._first_cut_kbps = self._first_cut_kbps if was_congested else self._bearable_kbps
+        else:
+            regained_kbps = max(kbps + _REGAINED_KBPS_A_SECOND * span_s, min(2 * kbps, self._first_cut_kbps))
+            self._bearable_kbps = min(regained_kbps, _MOST_KBPS)
 
     @property
     def _bytes_per_s(self) -> float:
