@@ -115,26 +115,28 @@ class Record:
         chaired = (folder / "chair.jsonl").exists()
         return cls(
             started_at=about["started_at"],
-            live=[*(_client_reading(*log) for log in logs), _recorder_reading(run, room)],
+            live=[
+                *(client_reading(list(read_lines(path)), habit) for path, habit in logs),
+                _recorder_reading(run, room),
+            ],
             archive=_archive_reading(folder / "export"),
-            plans=list(_lines(run / "plans.jsonl", room)),
-            syncs=list(_lines(run / "syncs.jsonl", room)),
+            plans=list(read_lines(run / "plans.jsonl", room)),
+            syncs=list(read_lines(run / "syncs.jsonl", room)),
             faults=[fault for fault in about["faults"] if fault["room"] in (room, None)],
-            minutes=list(_lines(folder / "chair.jsonl")) if chaired else [],
-            access_log=list(_lines(run / "proxy" / "access.jsonl", room)) if chaired else [],
-            token_trials=[line for path in folder.glob("tokens.jsonl") for line in _lines(path)],
+            minutes=list(read_lines(folder / "chair.jsonl")) if chaired else [],
+            access_log=list(read_lines(run / "proxy" / "access.jsonl", room)) if chaired else [],
+            token_trials=[line for path in folder.glob("tokens.jsonl") for line in read_lines(path)],
             duration_s=about["scenario"]["duration_s"],
             crashes=[crash for crash in about["crashes"] if room in crash["who"] or " of " not in crash["who"]],
         )
 
 
-def _lines(path: Path, room: str | None = None) -> Iterator[Json]:
+def read_lines(path: Path, room: str | None = None) -> Iterator[Json]:
     with path.open("rb") as file:
         yield from (line for line in map(msgspec.json.decode, file) if room is None or line.get("room") == room)
 
 
-def _client_reading(path: Path, habit: Habit) -> Reading:
-    lines = list(_lines(path))
+def client_reading(lines: list[Json], habit: Habit) -> Reading:
     frames = [msgspec.convert(line, Frame) for line in lines if line["type"] == "frame"]
     finished = bool(lines) and lines[-1].get("code") == ROOM_CLOSED
     events = [line for line in lines if line["type"] != "frame"]
@@ -142,7 +144,7 @@ def _client_reading(path: Path, habit: Habit) -> Reading:
 
 
 def _recorder_reading(run: Path, room: str) -> Reading:
-    lines = list(_lines(run / "events.jsonl", room))
+    lines = list(read_lines(run / "events.jsonl", room))
     ends: dict[str, int] = defaultdict(int)
     for line in lines:
         if line["type"] == "frame":
@@ -153,7 +155,7 @@ def _recorder_reading(run: Path, room: str) -> Reading:
 
 
 def _archive_reading(export: Path) -> Reading:
-    return Reading("archive", _with_audio(list(_lines(export / "provenance.jsonl")), export))
+    return Reading("archive", _with_audio(list(read_lines(export / "provenance.jsonl")), export))
 
 
 def _with_audio(lines: list[Json], folder: Path) -> list[Frame]:

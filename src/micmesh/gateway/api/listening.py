@@ -27,11 +27,14 @@ def listening_routes(
 
     async def report(request: web.Request) -> web.StreamResponse:
         require_room(request, room)
-        state = announcer.state
-        streams = {stream: it.ended for stream, it in recent.extents.items() if it.time_of(it.frames) > state.start}
-        links = {link.stream: link.earlier for link in recent.links if link.stream in streams}
-        nodes, unmuted = len(announcer.members), announcer.unmuted_nodes()
-        return json_response(ListeningReport(unix_s(), state.revision, announcer.boot, nodes, unmuted, streams, links))
+        return json_response(report_of(announcer, recent, unix_s()))
 
     path = "/v1/rooms/{room}/listening"
     return [web.get(path, report), web.put(path, listen), web.put("/v1/rooms/{room}/withheld", withhold)]
+
+
+def report_of(announcer: ListeningAnnouncer, recent: Recent, now: float) -> ListeningReport:
+    state, nodes, unmuted = announcer.state, len(announcer.members), announcer.unmuted_nodes()
+    streams = {stream: it.ended for stream, it in recent.extents.items() if it.time_of(it.frames) > state.start}
+    links = {link.stream: link.earlier for link in recent.links if link.stream in streams}
+    return ListeningReport(now, state.revision, announcer.boot, nodes, unmuted, streams, links)
