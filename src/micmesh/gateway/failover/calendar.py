@@ -22,5 +22,5 @@ def correction_s(last: Progress, listening: ListeningState, stored: Summary, tim
             return 0.0
         if last.frontiers:  # without them a restart may take the machine's time, so that a wrong date can be mended
             return behind_s
-    latest = max(last.at, listening.stop or listening.start, *(it.reached_at for it in stored.streams.values()))
+    latest = max(last.at, listening.stop or 0, *(it.reached_at for it in stored.streams.values()))
     return latest + _LEAST_OUTAGE_S - now_s if latest > now_s + _AGREED_WITHIN_S else 0.0
