@@ -174,8 +174,13 @@ def test_listening_beyond_loopback_needs_a_token() -> None:
 
 @pytest.mark.parametrize(
     "header",
-    [{"Origin": "https://example.org"}, {"Host": "rebound.example.org"}, {"Origin": "http://127.0.0.1:3000"}],
-    ids=["another site", "a rebound name", "another port of this machine"],
+    [
+        {"Origin": "https://example.org"},
+        {"Host": "rebound.example.org"},
+        {"Origin": "http://127.0.0.1:3000"},
+        {"Sec-Fetch-Site": "cross-site"},
+    ],
+    ids=["another site", "a rebound name", "another port of this machine", "another site's audio element"],
 )
 @pytest.mark.parametrize("path", ["/v1/rooms", "/v1/rooms/aspen/status"])
 def test_another_web_site_cannot_listen_through_a_browser(header: dict[str, str], path: str) -> None:

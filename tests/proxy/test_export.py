@@ -23,7 +23,7 @@ from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.proxy import tokens
 from micmesh.proxy.exporting import Exporter
-from micmesh.proxy.meetings import Meeting, Talker
+from micmesh.proxy.meetings import Meeting, Talker, read_meeting
 from tests.archive.test_archivist import store
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
 from tests.proxy.test_access import SECRET, token
@@ -144,6 +144,23 @@ def test_erasing_a_talker_takes_their_moments_from_every_stream_and_says_so_firs
     gaps = {gap.stream: (gap.first, gap.last, gap.why) for gap in verdict.gaps}
     assert gaps["701"] == (0, 175, "deleted") and not verdict.damaged
     assert 28 <= gaps["702"][0] < 40 and 60 <= gaps["702"][1] < 72
+
+
+def test_erasing_a_talker_again_leaves_the_others_what_the_first_erasure_did(tmp_path: Path) -> None:
+    async def erase_up_to(after_s: float) -> Any:
+        meeting = read_meeting(file := tmp_path / "state/meetings/b0a2d.json")
+        file.write_bytes(msgspec.json.encode(msgspec.structs.replace(meeting, closed_at=meeting.opened_at + after_s)))
+        async with venue(ScriptedRoom(), None, **settings) as access:
+            client, ada = Client(access.url), ("rooms", "aspen", "meetings", "b0a2d", "talkers", "1")
+            cost = await client.request("GET", *ada, "erasure")
+            await client.request("DELETE", *ada)
+        return cost["others_s"], (await verify(Servers(settings["archive_urls"], None), "aspen", Span(0, 4e9))).gaps
+
+    with archived_meeting(tmp_path) as settings:
+        (_, before), (others_s, after) = (asyncio.run(erase_up_to(after_s)) for after_s in (7, 12))
+    lost = [sum(it.last + 1 - it.first for it in gaps if it.stream == "702") for gaps in (before, after)]
+    assert others_s <= 0.2 and lost[1] - lost[0] <= 2  # the frames at the first order's own moment
+    assert [(it.first, it.last > 160) for it in after if it.stream == "701"] == [(0, True)]
 
 
 @pytest.mark.parametrize(("order", "refusal"), [("revoke", "revoked"), ("erase", "erased"), ("delete", "erased")])

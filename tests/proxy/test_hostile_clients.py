@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import gzip
 import json
 import resource
 import socket
@@ -14,6 +15,7 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import Mock
 
 import aiohttp
 import psutil
@@ -240,6 +242,72 @@ def test_one_token_is_revoked_alone_at_once_and_for_good(tmp_path: Path, monkeyp
                 await asyncio.wait_for(listening, 30)
         async with venue(room, SECRET, state=tmp_path) as access:
             assert [await status(access.url, "GET rooms", it) for it in (lost, kept)] == [401, 200]
+
+    asyncio.run(story())
+
+
+async def begin(port: int, request: str, key: str, *headers: str) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    writer.write("\r\n".join([f"{request}?token={key} HTTP/1.1", "Host: x", *headers, "", ""]).encode())
+    return reader, writer
+
+
+def test_a_request_that_is_begun_before_a_revocation_cannot_be_finished_after_it() -> None:
+    async def story() -> None:
+        async with venue(ScriptedRoom(), SECRET, lab_opens_at=None) as access:
+            owner, key, body = Client(access.url, SECRET), token("operate"), b'{"title":"A bug","retention_days":1}'
+            headers = f"Content-Length: {len(body)}", "Expect: 100-continue"
+            reader, writer = await begin(access.port, "POST /v1/rooms/aspen/meetings", key, *headers)
+            assert b" 100 " in await reader.readuntil(b"\r\n\r\n")
+            await owner.request("DELETE", "tokens", str(tokens.id_in(key)))
+            writer.write(body)
+            assert b"has been revoked" in await reader.read()
+            assert await owner.request("GET", "meetings") == {"meetings": []}
+            writer.close()
+
+    asyncio.run(story())
+
+
+def test_a_body_that_never_comes_is_not_waited_for(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def story() -> None:
+        async with venue(ScriptedRoom(), SECRET) as access:
+            monkeypatch.setattr("micmesh.web.server._BODY_WITHIN_S", 0.01)
+            reader, writer = await begin(access.port, "POST /v1/tokens", SECRET, "Content-Length: 2")
+            assert b" 400 " in await asyncio.wait_for(reader.readline(), 30)
+            writer.close()
+
+    asyncio.run(story())
+
+
+def test_a_small_request_cannot_ask_for_much_work() -> None:
+    """Inflating a body, or routing a path of 16,000 parts, would stop the copying of live frames for 50 ms."""
+
+    async def story() -> None:
+        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(access.url) as session:
+            wish, inflate = gzip.compress(b'{"title":"Board","retention_days":1}'), {"Content-Encoding": "gzip"}
+            assert (await session.post("/v1/rooms/aspen/meetings", data=wish, headers=inflate)).status == 400
+            assert (await session.get("/a" * 16_000)).status == 400
+
+    asyncio.run(story())
+
+
+def test_a_listeners_offers_cannot_flood_the_access_log(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(programs.ChildClients, "start", Mock(side_effect=OSError))
+
+    async def story() -> None:
+        async with venue(ScriptedRoom(), state=tmp_path) as access, aiohttp.ClientSession(access.url) as session:
+            whep, sdp = "/v1/rooms/aspen/outputs/mix/whep", {"Content-Type": "application/sdp; charset=none"}
+            for _ in range(30):
+                assert (await session.post(whep, data=b"v=0", headers=sdp)).status == 503
+
+    asyncio.run(story())
+    assert len((tmp_path / "access.jsonl").read_text().splitlines()) == 11
+
+
+def test_no_browser_keeps_an_answer_on_its_disk() -> None:
+    async def story() -> None:
+        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(access.url) as session:
+            assert (await session.get(f"/v1/{MEETING}")).headers["Cache-Control"] == "no-store"
 
     asyncio.run(story())
 

@@ -149,7 +149,7 @@ class Admission:
             self._log.write_or_count(hash(address) % _KINDS_OF_STRANGER, who, did, **details)
         elif 400 <= status < HUNG_UP:
             self._log.write_or_count((grant and grant.id, action, status), who, did, **details)
-        elif attempt.route.startswith("GET "):
+        elif attempt.route.startswith("GET ") or action == "listen":
             kind = grant and grant.id, action, status, attempt.room, attempt.meeting
             self._log.write_or_count(kind, who, did, **details)
         else:

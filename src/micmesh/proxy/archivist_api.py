@@ -111,13 +111,14 @@ class ArchivistApi:
                 clip = await self._reader.clip(meeting.room, span, talker.streams)
         except InputError as error:
             raise RefusalError(503, str(error)) from None
-        return web.Response(body=clip, content_type="audio/wav", headers={"Cache-Control": "no-store"})
+        return web.Response(body=clip, content_type="audio/wav")
 
     async def _erasure(self, request: web.Request) -> web.StreamResponse:
         talker = talker_in(meeting := self._meeting_api.find(request), request)
+        span = Span(meeting.unerased_from(talker), self._span_of(meeting).stop)
         try:
             async with self._readers:
-                speech = await self._reader.speech(meeting.room, self._span_of(meeting), talker.streams)
+                speech = await self._reader.speech(meeting.room, span, talker.streams)
         except InputError as error:
             raise RefusalError(503, str(error)) from None
         return json_response(speech)

@@ -30,6 +30,7 @@ from micmesh.web.server import MAX_BODY_BYTES, MAX_LINE_BYTES
 _HEAD_WITHIN_S = 10.0
 _MOST_HEAD_BYTES = MAX_LINE_BYTES + 8192
 _MOST_HEAD_LINES = 64
+_MOST_PARTS = 64  # of a query, or of a path, whose routing is quadratic
 _MOST_HEAD_PIECES = 128  # a head that comes a byte at a time costs a wake-up for each
 _END_OF_HEAD = re.compile(rb"\n\r?\n")
 _CHATTER_BYTES = 1024  # of pings, pongs and a close, at once
@@ -221,7 +222,7 @@ class Connection(asyncio.Protocol):
         (parser := h11.Connection(h11.SERVER, _MOST_HEAD_BYTES)).receive_data(raw)
         try:
             request = parser.next_event()
-            if not isinstance(request, h11.Request) or raw.count(b"&") > _MOST_HEAD_LINES:
+            if not isinstance(request, h11.Request) or max(raw.count(b"&"), request.target.count(b"/")) > _MOST_PARTS:
                 raise ValueError
             url = URL(request.target.decode(), encoded=True)
         except (h11.ProtocolError, ValueError) as error:

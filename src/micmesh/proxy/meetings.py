@@ -137,9 +137,13 @@ class Meeting(Struct):
                 other.channel = talker.channel
         talker.channel = channel
 
+    def unerased_from(self, talker: Talker) -> float:
+        """Their frames from before it are gone. A search would take that for speech, and erase everyone there."""
+        return talker.erased_at or self.opened_at
+
     def erase(self, talker: Talker, until: float) -> None:
+        self.erasures += [Erasure(self.unerased_from(talker), until, it, is_voice=True) for it in talker.streams]
         talker.name, talker.erased_at = "", until
-        self.erasures += [Erasure(self.opened_at, until, stream, is_voice=True) for stream in talker.streams]
 
     def settle_stop(self, now: float, *, is_final: bool = True) -> None:
         """Erases what a gateway may have saved since the stop, unaware of it.

@@ -109,7 +109,7 @@ class OutputApi:
 
     async def _ogg(self, request: web.Request) -> web.StreamResponse:
         room, source = self._room_and_source(request)
-        response = web.StreamResponse(headers={"Content-Type": "audio/ogg", "Cache-Control": "no-store"})
+        response = web.StreamResponse(headers={"Content-Type": "audio/ogg"})
         response.force_close()
         async with self._encoders.use(room) as encoder:
             await response.prepare(request)
@@ -130,7 +130,7 @@ class OutputApi:
         room, source = self._room_and_source(request)
         if request.content_type != "application/sdp":
             raise RefusalError(415, "send a WHEP offer, as application/sdp")
-        asked = {"offer": await request.text(), "address": request.get_extra_info("sockname")[0]}
+        asked = {"offer": (await request.read()).decode(), "address": request.get_extra_info("sockname")[0]}
         key, answer = (room, secrets.token_urlsafe(16)), asyncio.get_running_loop().create_future()
 
         async def hold() -> None:

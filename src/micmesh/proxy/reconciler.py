@@ -124,7 +124,7 @@ class Reconciler:
     async def _find_moments(self, meeting: Meeting) -> None:
         """They are noted on disk before a voice's own streams go, since only those streams can show them."""
         while first := next((it for it in meeting.dated_erasures if it.is_voice), None):
-            voice = [it for it in meeting.erasures if it.is_voice and it.stop == first.stop]
+            voice = [it for it in meeting.erasures if it.is_voice and (it.start, it.stop) == (first.start, first.stop)]
             streams = [str(it.stream) for it in voice]
             speech = await self._reader.speech(meeting.room, Span(first.start, first.stop), streams)
             moments = speech.moments

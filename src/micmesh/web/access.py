@@ -80,6 +80,8 @@ class Access:
 def _is_own_page(headers: Mapping[str, str]) -> bool:
     """Addressed to this machine and, if a browser sent it, from a page at the very same host and port."""
     host, origin = headers.get("Host", "localhost"), headers.get("Origin")
+    if headers.get("Sec-Fetch-Site") in ("cross-site", "same-site"):  # an audio element sends no Origin
+        return False
     try:
         return is_loopback(URL(f"//{host}").host or "") and (origin is None or origin.partition("://")[2] == host)
     except ValueError:

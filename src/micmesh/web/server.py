@@ -22,6 +22,7 @@ MAX_LINE_BYTES = 32_768  # room for a `from=` that names a thousand streams
 MAX_BODY_BYTES = 16_384
 CLOSING_S = 1.0  # for a WebSocket's closing handshake
 HUNG_UP = 499  # no answer was sent; the number is nginx's
+_BODY_WITHIN_S = 10.0
 _BUFFER_BYTES = 131_072
 _BACKLOG = 4096  # a hall scans its QR code all at once
 
@@ -81,6 +82,8 @@ async def http_protocol(
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             if request.path.startswith(("/v1/", "/metrics")):
+                async with asyncio.timeout(_BODY_WITHIN_S):  # first, or a request could be held past its revocation
+                    await request.read()
                 admit(request)
             response = await handler(request)
         except RefusalError as refusal:
@@ -88,7 +91,7 @@ async def http_protocol(
         except web.HTTPClientError as error:
             error.__traceback__ = None  # it is in a cycle with the request, and a flood's cycles stall the collector
             response = json_response({"error": f"{error.reason}; docs/api.md lists what is served"}, error.status)
-        except (ConnectionError, UnicodeError, web.RequestPayloadError):
+        except (ConnectionError, TimeoutError, UnicodeError, web.RequestPayloadError):
             response = json_response({"error": "the request is malformed or cut short"}, 400)
         except asyncio.CancelledError:
             answered(request, HUNG_UP)
@@ -100,6 +103,7 @@ async def http_protocol(
         return response
 
     async def begins(request: web.Request, response: web.StreamResponse) -> None:
+        response.headers.setdefault("Cache-Control", "no-store")  # no erasure would reach a browser's cache
         answered(request, response.status)
 
     app = web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
@@ -110,6 +114,7 @@ async def http_protocol(
         access_log=None,
         logger=_malformed_requests,
         max_line_size=MAX_LINE_BYTES,
+        auto_decompress=False,  # a stranger's 16 kB would become 16 MB
         handler_cancellation=True,
         shutdown_timeout=0.05,
     )
