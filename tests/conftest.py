@@ -1,5 +1,6 @@
 """What all tests share."""
 
+import gc
 import logging
 import os
 import tempfile
@@ -16,6 +17,17 @@ def pytest_xdist_auto_num_workers() -> int | None:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else None
 
 
+def pytest_collection_finish() -> None:
+    """Simulated rooms make millions of objects, and each full collection would walk every imported module too."""
+    gc.freeze()
+    gc.set_threshold(20_000)
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """The lab has the longest tests. They go first, so that the run does not end on one busy core."""
+    items.sort(key=lambda item: item.path.parent.name != "lab")
+
+
 @pytest.fixture(scope="session", autouse=True)
 def _own_environment(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
     """Rooms are rendered afresh, once for the whole test run, and the user's cache is left alone.
@@ -27,6 +39,7 @@ def _own_environment(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]
         patch.setenv("TMPDIR", scratch)
         patch.setenv("MICMESH_CACHE", str(folder.parent if "PYTEST_XDIST_WORKER" in os.environ else folder))
         patch.setenv("MICMESH_JOBS", "1")
+        patch.setattr(os, "setpriority", lambda *_: None)  # on a busy machine, a child that gives way gets no time
         patch.delenv("PYTHONUNBUFFERED", raising=False)  # it would hide a program's failure to flush
         yield
 

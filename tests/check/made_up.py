@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from scipy import interpolate, signal
+from scipy import ndimage, signal
 
 from micmesh import events
 from micmesh.archive.copy import write_copy
@@ -97,7 +97,7 @@ def drafts(
     positions = (clock or drifting(80))(np.arange((scene.samples - 256) // length * length, dtype=float))
     # Not the checker's way of reading between samples, so that the two cannot share a mistake.
     finer = 4 * signal.upfirdn(signal.firwin(513, 1 / 4, window=("kaiser", 10.0)), cleaned, 4)[256:]
-    samples = interpolate.CubicSpline(np.arange(len(finer)) / 4, finer)(positions)
+    samples = ndimage.map_coordinates(finer, [4 * positions], mode="mirror")  # a cubic spline
     borrowed = (ranking[-1],) if quieter_db else ()
     return [
         Draft(str(talker), seq, waveform, float(positions[seq * length]) / RATE_HZ, node, (node,), borrowed)

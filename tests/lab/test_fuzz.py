@@ -41,6 +41,7 @@ class Sabotage(NamedTuple):
     stand_in: object
     symptom: str
     draw: Callable[[int], Schedule] = draw
+    likely_seed: int = 0  # is played first, which only saves time
 
 
 def _nothing(*_: object) -> None:
@@ -78,8 +79,10 @@ def _epoch_from_one(names: Names) -> int:
 
 SABOTAGE = {
     "stream ids from the term": Sabotage(Names, "_suffix", "same", "two contents"),
-    "epochs from the term": Sabotage(Names, "_next_epoch", _epoch_from_one, "labels_epoch_down"),
-    "the author in a plan's epoch": Sabotage(coordinator, "next_serial", lambda old, *_: old + 1, "two groups"),
+    "epochs from the term": Sabotage(Names, "_next_epoch", _epoch_from_one, "labels_epoch_down", likely_seed=95),
+    "the author in a plan's epoch": Sabotage(
+        coordinator, "next_serial", lambda old, *_: old + 1, "two groups", likely_seed=6
+    ),
     "the second keeper": Sabotage(Unsaved, "needs_copies", property(lambda it: not it.synced_by), "saved_not_synced"),
     "the second server": Sabotage(Union, "store", _store_on_one_server, "before two servers have it"),
     "the deadline": Sabotage(StreamPlayout, "_is_overdue", lambda *_: False, "order_late"),
@@ -140,8 +143,9 @@ def test_a_node_that_is_cut_off_for_a_minute_is_waited_for_if_it_alone_recorded_
 def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
     """Only drawn schedules count: one that was aimed by hand says nothing of what `micmesh explore` would find."""
     sabotage = SABOTAGE[safeguard]
+    seeds = sorted(range(100), key=lambda seed: seed != sabotage.likely_seed)
     with patch.object(sabotage.owner, sabotage.name, sabotage.stand_in):
-        assert any(sabotage.symptom in line for seed in range(100) for line in play(sabotage.draw(seed)).broken)
+        assert any(sabotage.symptom in line for seed in seeds for line in play(sabotage.draw(seed)).broken)
 
 
 def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
