@@ -40,3 +40,33 @@ as in [api.md](../docs/api.md#meetings).
 
 TLS, WHEP, several rooms, a limit of 1,024 files, crowding out a roster's parts, listening with a revoked node's key, a rogue
 gateway, a mute with a node cut off, the talker numbers of `micmesh captions`, and what remains of an erased voice in real rooms.
+
+## A second attack
+
+Someone else, who had not read the above, attacked `micmesh host` at 33508d8 with six piped cards and two talkers, and
+again with TLS at cce0e4e, which has the mends. Each attack was made once, with throwaway scripts, on a busy machine.
+
+| What did not hold | How it showed | Its test has |
+|---|---|---|
+| A request outlived its token, which was checked before the body was awaited. | 25 s after being revoked, a staff member sent two bodies that they had held back. One opened a meeting, and the other enrolled a node of their own. | `begun_before_a_revocation` |
+| Erasing a talker again erased everyone, back to the start: the frames that the first order had taken counted as speech not yet saved. | The other talker had 298 frames left, and then none. Now 242 stay 242. | `erasing_a_talker_again` |
+| A stranger's small request stopped the process that copies live frames. | A gzipped body of 16 kB took 52 ms of CPU, and a path of 16,000 parts 55 ms. A plain request took 0.5. | `ask_for_much_work` |
+| An `audio` token could fill the access log, and an unknown charset got a 500. | 500 abandoned WHEP offers wrote 500 lines. | `offers_cannot_flood` |
+| A browser was free to cache transcripts and exports, where no erasure reaches. | They had no `Cache-Control`. | `keeps_an_answer` |
+| A server with no secret answered another site's `<audio>`, which sends no `Origin`. | Shown with the headers alone, and not in a browser. | `another_web_site` |
+
+Left open:
+
+- Another user of the machine who listens on port 8700 first is sent the venue's secret by `micmesh host`.
+- By the code, a clip that waits its turn is still sent after its token is revoked, one `audio` token can take all of a
+  room's 32 outputs, and a link with a valid `audio` token replaces the owner's sign-in.
+- An `Expect` header that is not UTF-8 gets a 500 from aiohttp, which is not logged.
+
+What held: 37 routes for four callers with few rights or none; 6,000 mangled requests on both ports, but for that 500; eight
+paths that climb or hide; markup and `../` in a name, in the export. Both ports refused plain HTTP and TLS 1.1. A new code ended
+a phone's feed. A mute named a paused node until it woke, and history had no frame of the mute. No frame of an erased
+moment came from history, plain or clear, and its captions left the phone.
+
+The first attack's five findings are closed. A clip came while an erasure was still being swept, and revoking an owner
+ended the WHEP session of their invitee's invitee in 0.3 s. The other three were checked by their tests and by reading.
+Not tried: 1,100 readers, the lobby, several rooms, and markup in a browser.
