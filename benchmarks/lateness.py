@@ -55,6 +55,9 @@ class Case(NamedTuple):
 
 CASES = {
     "seminar": Case(Radio(loss=0.035, burst_ms=45, delay_ms=5, jitter_ms=3), 44, 3, 1),
+    "bursts": Case(
+        Radio(loss=0.12, burst_ms=90, delay_ms=5, jitter_ms=3), 44, 3, 1
+    ),  # the seminar's rare spells, often
     "day": Case(Radio(loss=0.025), 50, 6, 2),
     "rough": Case(Radio(loss=0.04), 50, 6, 2),
     "babble": Case(Radio(), 60, 8, 6),
