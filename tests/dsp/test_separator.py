@@ -267,3 +267,10 @@ def test_a_forgotten_talker_is_learned_afresh_and_the_others_are_kept() -> None:
             assert [separator.is_mature(stream) for stream in (100, 101)] == [True, False]
 
     assert np.isfinite(run(room().mics, meddle=meddle)[-1].voice).all()
+
+
+def test_quiet_rivals_sleep_and_those_who_speak_again_are_still_removed() -> None:
+    scene, awake = room(talkers=9, mics=12), []
+    estimates = run(scene.mics, 9, lambda separator, *_: awake.append(len(separator.filter.network.awake)))
+    assert np.median(awake[60:110]) <= 7, "of nine talkers and the noise, while they take turns"
+    assert gain_db(estimates, scene) > 12

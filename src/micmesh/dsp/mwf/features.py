@@ -71,7 +71,7 @@ def power_features(seen: Observation, cues: TalkerCues, model: SpatialModel, fit
                 cues.usual,
                 cues.share,
                 power_of(fit.whitened) / fit.precision,
-                model.mean_levels(),
+                model.mean_levels(fit.sources),
                 cues.match,
             ]
         )
@@ -84,7 +84,7 @@ def power_features(seen: Observation, cues: TalkerCues, model: SpatialModel, fit
         observed.sum(0) / all_observed,
         *(heard, voiced, rest, error, before, prior, usual, share + 1e-3, innovation, spread),
         *(above_floor, rise, mean, _KHZ, all_observed / all_expected, observed[DIFFUSE, -1] / all_observed),
-        1 + np.minimum(model.learned_frames, 300)[:, None],
+        1 + np.minimum(model.learned_frames[fit.sources], 300)[:, None],
         cues.clarity + 0.1,
         np.minimum(cues.path_age, 100) / 8 + 0.5,
         seen.present.sum() / 24,

@@ -1,6 +1,6 @@
 """One frame through the multichannel Wiener filter (MWF).
 
-1. Each source's powers are guessed from the last frame, and the spatial model is solved with them.
+1. Each waking source's powers are guessed from the last frame, and the spatial model is solved with them.
 2. From how that fits, the network says who is sounding, and corrects their powers. It stands for many rounds of EM.
 3. The model is solved again. Each talker's estimate is s = (sum of v R)[reference] S^-1 x.
 4. A post-filter mixes that estimate with a few related spectra.
@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from scipy.special import expit
 
 from micmesh.dsp.mwf import features
-from micmesh.dsp.mwf.covariances import PARTS, SHORT, Former, carry_over, power_of
+from micmesh.dsp.mwf.covariances import PARTS, SHORT, Former, Indices, carry_over, power_of
 from micmesh.dsp.mwf.features import Observation, TalkerCues
 from micmesh.dsp.mwf.grid import BINS, CELL_OF_BIN, GROUP, GROUPS, JUDGED, smooth
 from micmesh.dsp.mwf.model import Fit, SpatialModel
@@ -30,6 +30,7 @@ GROUP_OF_BIN = CELL_OF_BIN // GROUP
 
 _AUDIBLE_CHANCE = 0.02  # below it, a talker is left out of the second solve; a muted onset costs far more than that
 _LEARNING_CHANCE = 0.5
+_FRAMES_TO_SLEEP, _WOKEN = 16, 2
 _FIRST_SPLIT = np.array([0.6, 0.3, 0.1], np.float32)[:, None, None]  # of a source's power among its parts
 _FIRST_MIC_NOISE = np.full((1, BINS), 2e-3, np.float32)
 
@@ -74,6 +75,7 @@ class WienerFilter:
         # By source, and not divided by the room's level: each part's last power; the mean power; the last reference's.
         self._past: Floats = np.zeros((0, len(PARTS) + 2, BINS), np.float32)
         self.chances: Floats = np.zeros((0, 2), np.float32)  # by source: of being audible, and of speaking
+        self._quiet_frames = np.zeros(0, int)  # since each source was audible
         self._path_age: Floats = np.zeros((0, 1), np.float32)
         self._innovation: Floats = np.zeros((0, GROUPS), np.float32)  # each microphone's mean of late
 
@@ -83,6 +85,7 @@ class WienerFilter:
         self.references = np.array([*references, 0])
         self._past, self.chances = carry_over(self._past, sources), carry_over(self.chances, sources)
         self._path_age = carry_over(self._path_age, sources)
+        self._quiet_frames = carry_over(self._quiet_frames, sources)
         self._innovation = carry_over(self._innovation - 1, mics) + 1
         self._steering = SteeringVectors(len(sources), len(mics))
         self.model.rearrange(sources, mics, references)
@@ -107,27 +110,30 @@ class WienerFilter:
         self._seen = seen = Observation.of(spectra, present, self._seen)
         self._path_age += 1
         cues = self._cues(seen)
-        everyone = np.arange(len(self._past))
-        first = self.model.solve(seen.frame, present, everyone, self._guess(seen, cues), _FIRST_MIC_NOISE, last=False)
+        awake = self._wake(cues, wanted)
+        guess, cues = self._guess(seen, cues)[:, awake], TalkerCues._make(each[awake] for each in cues)
+        first = self.model.solve(seen.frame, present, awake, guess, _FIRST_MIC_NOISE, last=False)
 
         base = first.power * (smooth(first.observed) / smooth(first.expected)).clip(0.01, 100)
         base = np.minimum(base + _FIRST_SPLIT * 0.03 * first.power.sum(0) * (first.power == 0), 30) + 1e-7
-        corrections, activity = self.network.powers(features.power_features(seen, cues, self.model, first, base))
+        power_features = features.power_features(seen, cues, self.model, first, base)
+        corrections, activity = self.network.powers(power_features, awake.tolist())
         mic_features, innovation = features.mic_features(seen, self.model, first, self._innovation)
         mic_noise = np.exp(self.network.mic_noise(mic_features))[:, GROUP_OF_BIN]
         self._innovation[present] += 0.05 * (np.minimum(innovation, 30) - self._innovation)[present]
-        self.chances = expit(activity)
+        self.chances[awake] = expit(activity)
         self.chances[-1] = 1
+        self._quiet_frames = np.where(self.chances[:, 0] > _AUDIBLE_CHANCE, 0, self._quiet_frames + 1)
 
-        sounding = np.flatnonzero(self.chances[:, 0] > _AUDIBLE_CHANCE)
+        sounding = np.flatnonzero(self.chances[awake, 0] > _AUDIBLE_CHANCE)  # among those awake
         scales = np.exp(np.minimum(np.moveaxis(corrections[sounding], -1, 0), 25))[..., CELL_OF_BIN]
         power = (base[:, sounding] * scales).clip(*POWER_RANGE)
-        fit = self.model.solve(seen.frame, present, sounding, power, mic_noise, last=True)
+        fit = self.model.solve(seen.frame, present, awake[sounding], power, mic_noise, last=True)
 
-        talkers = [talker for talker in wanted if talker in sounding]
-        rows = np.searchsorted(sounding, talkers).tolist()
-        unforeseen = (first.whitened * (cues.is_present / first.precision))[talkers]
-        terms = cues.at_reference[talkers], first.voices[talkers], unforeseen
+        talkers = [talker for talker in wanted if talker in fit.sources]
+        rows = np.searchsorted(fit.sources, talkers).tolist()
+        unforeseen = first.whitened * (cues.is_present / first.precision)
+        terms = (each[sounding[rows]] for each in (cues.at_reference, first.voices, unforeseen))
         self.trace = Trace(seen, base[:, sounding], fit, rows, *terms)
         self._has_unlearned_frame = True
         voices, error = self._finish(self.trace, talkers)
@@ -136,7 +142,7 @@ class WienerFilter:
             np.asarray(carry_over(voices, found) * seen.amplitude, np.complex64),
             spectra[self.references[[*wanted]]],
             carry_over(error, found),
-            activity[[*wanted]],
+            activity[np.searchsorted(awake, wanted)],
             self.model.learned_frames[[*wanted]],
         )
 
@@ -179,6 +185,17 @@ class WienerFilter:
         return TalkerCues(
             at_reference, before, loudness / loudness.sum(0), usual, match, clarity, self._path_age, is_present
         )
+
+    def _wake(self, cues: TalkerCues, wanted: Sequence[int]) -> Indices:
+        """The sources that this frame is solved for. A rival who has been quiet sleeps, and then costs next to nothing.
+
+        The few whose direct paths fit the frame best are woken for it. A wanted talker never sleeps, so none is muted.
+        """
+        is_awake = (self._quiet_frames < _FRAMES_TO_SLEEP) | (cues.clarity[:, 0] == 0)
+        is_awake[[*wanted]] = True
+        asleep = np.flatnonzero(~is_awake)
+        is_awake[asleep[np.argsort(-cues.match[asleep].mean(1))[: _WOKEN + len(asleep) // 4]]] = True
+        return np.flatnonzero(is_awake)
 
     def _guess(self, seen: Observation, cues: TalkerCues) -> Floats:
         """(part, source, bin): mostly the last frame's powers, and a share of what each reference has now."""

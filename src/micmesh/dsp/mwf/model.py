@@ -90,9 +90,9 @@ class SpatialModel:
         ]
         return Fit(bands, sources, power, *(np.concatenate(each, -1) for each in zip(*fields, strict=True)))
 
-    def mean_levels(self) -> Floats:
+    def mean_levels(self, sources: Indices) -> Floats:
         """(source, bin): each source's mean power over the microphones, when it has 1 at its reference."""
-        return np.concatenate([band.covariances.levels.mean(1) for band in self.bands], -1)
+        return np.concatenate([band.covariances.levels[sources].mean(1) for band in self.bands], -1)
 
     def image(self, fit: Fit, row: int, band: int) -> Spectra:
         """One of the fit's sources as each of a band's microphones heard it, (mic, bin)."""

@@ -101,27 +101,31 @@ class Network:
     def __init__(self, weights: Mapping[str, Tensor] | None = None) -> None:
         self._weights: Mapping[str, Tensor] = weights or trained_weights()
         self.memories = {name: self._zeros(0, *shape) for name, shape in _MEMORIES.items()}
+        self.awake: list[int] = []  # the sources of the last frame
         self._regions = self.xp.asarray(_REGIONS)
 
     def rearrange(self, sources: Former) -> None:
         self.memories = {name: self._carry_over(memory, sources) for name, memory in self.memories.items()}
 
-    def powers(self, features: Floats) -> tuple[Floats, Floats]:
-        """Log corrections (source, cell, part), and logits (source, 2) of being audible and of speaking."""
-        xp, dense, relu = self.xp, self._dense, self._relu
+    def powers(self, features: Floats, awake: list[int]) -> tuple[Floats, Floats]:
+        """Log corrections (source, cell, part), and logits (source, 2) of being audible and of speaking.
+
+        These, and `features`, have a row for each source that is `awake`. The others keep their memories as they are.
+        """
+        xp, dense, relu, self.awake = self.xp, self._dense, self._relu, awake
         inputs, sources = xp.asarray(features), len(features)
         cells = relu(dense("powers.enter", inputs))
         groups = self._down("powers", cells)
         groups = relu(groups + dense("powers.rival", self._most(groups)))
         harmonics = dense("powers.harmonic", dense("powers.harmonic_in", cells[:, :LOW_BINS]).reshape(sources, -1))
         whole = relu(dense("powers.pool", (self._regions @ groups).reshape(sources, -1)) + harmonics)
-        rivals = self._most(xp.concat([whole, self.memories["powers.whole"]], axis=-1))
+        rivals = self._most(xp.concat([whole, self.memories["powers.whole"][awake]], axis=-1))
         whole = relu(whole + dense("powers.whole_rival", rivals))
-        memory = self._remember("powers.whole", whole)
+        memory = self._remember("powers.whole", whole, awake)
         rivals = xp.broadcast_to(self._most(memory), memory.shape)
         self._whole = relu(dense("powers.settle", xp.concat([whole, memory, rivals], axis=-1)))
         groups = relu(groups + dense("powers.tell", self._whole)[:, None])
-        groups = groups + self._remember("powers.coarse", groups)
+        groups = groups + self._remember("powers.coarse", groups, awake)
         self._groups = groups + relu(dense("powers.second", groups) + dense("powers.second_rival", self._most(groups)))
         comb = dense("powers.harmonic_up", relu(harmonics)).reshape(sources, LOW_BINS, _HARMONIC)
         comb = xp.concat([comb, self._zeros(sources, CELLS - LOW_BINS, _HARMONIC)], axis=1)
@@ -140,12 +144,13 @@ class Network:
 
     def gains(self, talkers: Sequence[int], features: Floats, poolings: Floats) -> Floats:
         """The post-filter (talker, cell, gain). `poolings` (talker, pooling, cell) weight cells for `risks`."""
-        xp, dense, relu, rows = self.xp, self._dense, self._relu, [*talkers]
+        xp, dense, relu, rows = self.xp, self._dense, self._relu, [*map(self.awake.index, talkers)]
         cells = relu(dense("gains.enter", xp.concat([xp.asarray(features), self._cells[rows]], axis=-1)))
         groups = relu(self._down("gains", cells) + self._groups[rows])
-        groups = groups + self._remember("gains.coarse", groups, rows)
+        groups = groups + self._remember("gains.coarse", groups, [*talkers], others_forget=True)
         cells = relu(dense("gains.fine", relu(cells + dense("gains.up", groups).reshape(cells.shape))))
-        self._pooled = self._spread((xp.asarray(poolings) @ cells).reshape(len(rows), POOLINGS * _FINE), rows)
+        pooled = (xp.asarray(poolings) @ cells).reshape(len(rows), POOLINGS * _FINE)
+        self._pooled = self._with_rows(self._zeros(len(self.awake), POOLINGS * _FINE), rows, pooled)
         return self._output("gains", 0.3 * dense("gains.out", cells))
 
     def risks(self, talkers: Sequence[int], features: Floats, shares: Floats) -> tuple[Floats, Floats]:
@@ -153,15 +158,15 @@ class Network:
 
         `shares` (talker, source) say whose sound was removed, so that the head also sees those sources' states.
         """
-        xp, rows = self.xp, [*talkers]
-        rivals = xp.asarray(shares) @ self._whole
+        xp, rows = self.xp, [*map(self.awake.index, talkers)]
+        rivals = xp.asarray(shares[:, self.awake]) @ self._whole
         evidence = xp.concat([xp.asarray(features), self._pooled[rows], self._whole[rows], rivals], axis=-1)
-        return self._output("risks", self.judge(evidence, rows)), self._output("evidence", evidence)
+        return self._output("risks", self.judge(evidence, [*talkers])), self._output("evidence", evidence)
 
     def judge(self, evidence: Tensor, rows: list[int] | None = None) -> Tensor:
         """The risk head alone, so that it can be calibrated on evidence that real heads recorded."""
         whole = self._relu(self._dense("risks.enter", evidence))
-        whole = self.xp.concat([whole, self._remember("risks.whole", whole, rows)], axis=-1)
+        whole = self.xp.concat([whole, self._remember("risks.whole", whole, rows, others_forget=True)], axis=-1)
         return 3 * self._dense("risks.out", self._relu(self._dense("risks.second", whole)))
 
     def _down(self, head: str, cells: Tensor) -> Tensor:
@@ -171,17 +176,19 @@ class Network:
         padded = self.xp.concat([edge, groups, edge], axis=1)
         return groups + self._dense(f"{head}.across", self.xp.concat([padded[:, :-2], groups, padded[:, 2:]], axis=-1))
 
-    def _remember(self, name: str, inputs: Tensor, rows: list[int] | None = None) -> Tensor:
-        """A minimal gated recurrent unit (Zhou et al. 2016). Sources that are not among `rows` lose their memory."""
+    def _remember(self, name: str, inputs: Tensor, rows: list[int] | None, others_forget: bool = False) -> Tensor:
+        """A minimal gated recurrent unit (Zhou et al. 2016), for some sources or for all."""
         memory = self.memories[name] if rows is None else self.memories[name][rows]
         both = self.xp.tanh(self._dense(name, self.xp.concat([memory, inputs], axis=-1)))
         size = memory.shape[-1]
         memory = memory + (0.5 + 0.5 * both[..., :size]) * (both[..., size:] - memory)
-        self.memories[name] = memory if rows is None else self._spread(memory, rows)
+        others = self._zeros(*self.memories[name].shape) if others_forget else self.memories[name]
+        self.memories[name] = memory if rows is None else self._with_rows(others, rows, memory)
         return memory
 
-    def _spread(self, values: Tensor, rows: list[int]) -> Tensor:
-        return self._carry_over(values, [rows.index(s) if s in rows else None for s in range(len(self._whole))])
+    def _with_rows(self, values: Tensor, rows: list[int], new: Tensor) -> Tensor:
+        order = [len(values) + rows.index(row) if row in rows else row for row in range(len(values))]
+        return self.xp.concat([values, new], axis=0)[order]
 
     def _carry_over(self, values: Tensor, former: Former) -> Tensor:
         padded = self.xp.concat([values, self._zeros(1, *values.shape[1:])], axis=0)
