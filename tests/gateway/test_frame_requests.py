@@ -2,11 +2,12 @@
 
 from random import Random
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 
 from micmesh.events import plan_id_of
-from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.context import GatewayContext, Punctuality
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.gateway.playout.frame_requests import FrameRequester
@@ -106,3 +107,21 @@ def test_a_gateway_that_goes_deaf_before_a_frame_comes_publishes_the_references_
     with gateway_missing(played, lambda _, __, at_s: deaf_s < at_s - start_s < 0.3):
         (frame,) = [it for it in frames_of(played) if (it.stream, it.seq) == place]
     assert frame.degraded and frame.reference == speech[place].reference and delay_s(frame) < 0.25
+
+
+def test_a_gateway_that_is_woken_late_falls_back_that_much_sooner_for_a_while() -> None:
+    punctuality = Punctuality()
+    punctuality.note(due_s=1.0, now_s=1.008)
+    assert punctuality.oversleep_s == pytest.approx(0.008)
+    punctuality.note(due_s=2.0, now_s=9.0)
+    assert punctuality.oversleep_s < 0.015, "a pause must not degrade the frames after it"
+    punctuality.note(due_s=30.0, now_s=30.0)
+    assert punctuality.oversleep_s < 0.001
+
+
+@pytest.mark.parametrize("at_s", [1.5, 1.516, 1.532, 1.548])  # around one slot
+def test_a_speaking_talker_s_frames_are_on_time_through_165_ms_of_deafness(at_s: float) -> None:
+    with patch.object(stubs._ScriptedHead, "_audio", lambda *_: stubs._constant(1)):
+        frames = frames_of(trial(fault_at(at_s, "partition", "gateway", 0.165), loss=0), 1, 2.5)
+    assert frames
+    assert max(map(delay_s, frames)) < 0.25

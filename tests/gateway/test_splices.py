@@ -75,8 +75,8 @@ def test_waiting_for_the_next_block_makes_no_frame_late_and_a_lost_one_is_asked_
     assert max(map(delay_s, amid_sound)) < 0.235
 
 
-def test_a_frame_too_faint_for_16_bits_goes_out_degraded_and_at_once() -> None:
-    with patch.object(stubs, "Frame", lambda *fields: replace(messages.Frame(*fields), faint=fields[1] % 20 < 5)):
+def test_a_frame_that_is_too_coarse_goes_out_degraded_and_at_once() -> None:
+    with patch.object(stubs, "Frame", lambda *fields: replace(messages.Frame(*fields), coarse=fields[1] % 20 < 5)):
         frames = frames_of(trial(fault_at(3, "pause", "any", 0.01), loss=0), 0.5, 3)
     degraded = [frame for frame in frames if frame.degraded]
     assert 0.2 < len(degraded) / len(frames) < 0.3

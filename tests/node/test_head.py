@@ -11,7 +11,7 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Frame, Signal
+from micmesh.protocol.messages import DetailRequest, Frame, Signal, inbox_topic
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
@@ -120,7 +120,7 @@ def test_only_a_head_sends_frames_and_never_its_standby() -> None:
 
 
 @pytest.mark.parametrize("fine", [True, False])
-def test_a_head_sends_no_passthrough_of_another_nodes_coarse_signal(fine: bool) -> None:
+def test_a_head_asks_for_detail_and_marks_a_passthrough_of_another_nodes_coarse_signal(fine: bool) -> None:
     link, mics = BareLink(1), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
     plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0, 1), head=1),)))
@@ -131,7 +131,9 @@ def test_a_head_sends_no_passthrough_of_another_nodes_coarse_signal(fine: bool) 
         head.hear(slot, mics[1:2, slot])
         while (now_s := head.step(now_s)) < math.inf:
             pass
-    assert any(isinstance(frame, Frame) and frame.coded for _, frame in link.said()) == fine
+    said = link.said()
+    assert {frame.coarse for _, frame in said if isinstance(frame, Frame) and frame.coded} == {not fine}
+    assert (inbox_topic(0), DetailRequest()) in said
 
 
 @pytest.mark.parametrize("doubts", [(), ((100, 1),)])

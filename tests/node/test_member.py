@@ -13,7 +13,7 @@ from micmesh.node.sender.sketcher import Sketcher
 from micmesh.node.sender.spool import AudioSpool
 from micmesh.protocol.fallback import Fallbacks
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, Signal, SignalsRequest, Sketches
+from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, DetailRequest, Signal, SignalsRequest, Sketches
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
@@ -49,6 +49,10 @@ class Harness:
     def hear(self, slot: int, block: Samples, late_s: float = 0) -> list[Signal]:
         self.member.push_block(slot, block[None], (slot + 1) * SLOT_S + late_s)
         return self._signals()
+
+    def asked_for_detail(self) -> "Harness":
+        self.member.receive(Heard(1, DetailRequest(), 0))
+        return self
 
     def ask(self, heads: range, slot: int, room_s: float) -> list[Signal]:
         for head in heads:
@@ -105,16 +109,24 @@ def test_a_node_that_has_heard_only_speech_since_it_booted_still_sends_a_quiet_b
     assert error_power(signal, quiet) < 0.045 * quiet.var()
 
 
-def test_a_reference_that_another_node_filters_sends_all_its_detail_or_says_that_it_has_not() -> None:
-    (signal,) = Harness((ME, 1), 1).hear(10, VOICE)
+def test_a_reference_that_is_asked_for_detail_sends_all_of_it_or_says_that_it_has_not() -> None:
+    (signal,) = Harness((ME, 1), 1).asked_for_detail().hear(10, VOICE)
     assert signal.fine
     assert error_power(signal, VOICE) < 0.03 * FLOOR**2
-    assert not Harness((ME, 1), 1, MAX_CONGESTION_LEVEL).hear(10, VOICE)[0].fine
-    assert not Harness((ME, 1), 1).hear(10, HISS)[0].fine  # too loud for a datagram
+    assert not Harness((ME, 1), 1, MAX_CONGESTION_LEVEL).asked_for_detail().hear(10, VOICE)[0].fine
+    assert not Harness((ME, 1), 1).asked_for_detail().hear(10, HISS)[0].fine  # too loud for a datagram
+
+
+def test_a_reference_sends_its_detail_only_for_a_while_after_it_is_asked() -> None:
+    assert not Harness((ME, 1), 1).hear(10, VOICE)[0].fine
+    harness = Harness((ME, 1), 1).asked_for_detail()
+    fine = [harness.hear(slot, VOICE)[0].fine for slot in range(10, 50)]
+    assert all(fine[:18])
+    assert not any(fine[30:])
 
 
 def test_a_signal_cut_on_an_unsteady_clock_is_not_fit_for_a_passthrough() -> None:
-    assert not Harness((ME, 1), 1, timed=False).hear(10, VOICE)[0].fine
+    assert not Harness((ME, 1), 1, timed=False).asked_for_detail().hear(10, VOICE)[0].fine
 
 
 def test_a_signal_says_how_long_it_waited_for_its_sound_card_but_not_for_its_processor() -> None:

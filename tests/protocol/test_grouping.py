@@ -84,3 +84,9 @@ def test_a_clearly_better_reference_is_taken_at_once_but_the_head_stays() -> Non
     assert follow(groups, along_a_table({1: 10.6, 2: 30})) == groups
     group, _ = follow(groups, along_a_table({1: 11, 2: 30}))
     assert (group.reference, group.head, group.standby) == (11, 10, None)
+
+
+def test_a_crowd_shares_twelve_heads() -> None:
+    groups = founded(along_a_table({talker: 2 * talker for talker in range(20)}))
+    assert all(group.nodes and group.head is not None for group in groups)
+    assert len(Plan(1, 0, 0, groups).filterers) == 12

@@ -1,5 +1,6 @@
 """What every part of a gateway shares: its radio link, room time, the plans, the receive buffer and spare airtime."""
 
+import math
 from dataclasses import dataclass, field
 
 from micmesh.gateway.listening import ListeningAnnouncer
@@ -9,6 +10,20 @@ from micmesh.protocol.link import Link
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.web.alarms import Alarms
+
+_MOST_OVERSLEEP_S, _OVERSLEEP_MEMORY_S = 0.014, 4.0
+
+
+class Punctuality:
+    """How late a busy host has lately woken the gateway, at worst. A fallback must be chosen that much sooner."""
+
+    def __init__(self) -> None:
+        self.oversleep_s, self._at_s = 0.0, -math.inf
+
+    def note(self, due_s: float, now_s: float) -> None:
+        late_s = min(now_s - due_s, _MOST_OVERSLEEP_S) if math.isfinite(due_s) else 0.0
+        kept = math.exp(min(self._at_s - now_s, 0) / _OVERSLEEP_MEMORY_S)
+        self.oversleep_s, self._at_s = max(late_s, kept * self.oversleep_s), now_s
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,3 +35,4 @@ class GatewayContext:
     budget: RepairBudget
     listening: ListeningAnnouncer
     alarms: Alarms = field(default_factory=Alarms)
+    punctuality: Punctuality = field(default_factory=Punctuality)

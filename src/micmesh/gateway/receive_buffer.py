@@ -71,7 +71,8 @@ class ReceiveBuffer:
     def may_answer(self, node: int, now_s: float) -> bool:
         """A node that was sending when it was last heard is missed sooner."""
         was_sending = self._signalled_at_s.get(node, -math.inf) > self.heard_at_s.get(node, math.inf) - 2 * SLOT_S
-        return self.reaches(node, now_s, _SENDER_REACHABLE_S if was_sending else _REACHABLE_S)
+        within_s = _SENDER_REACHABLE_S if was_sending else _REACHABLE_S
+        return self.reaches(node, self.channel.last_roll_call_s(now_s), within_s)
 
     def nodes_kbps(self, now_s: float) -> int:
         """Nodes that are out of reach count too for a while: if they are only cut off, they still share the channel."""

@@ -155,8 +155,9 @@ class Node:
         sent_bytes = self._link.sent_bytes
         for cut_slot, block in self._capture.cut():
             self._push_block(cut_slot, block, room_s)
-        self._member.step(room_s)
-        wake_at_s, sketches = self._sketcher.step(now_s)
+        answer_at_s = self._member.step(room_s)
+        sketch_at_s, sketches = self._sketcher.step(now_s)
+        wake_at_s = min(answer_at_s, sketch_at_s)
         if sketches and self._coordinator:  # the radio does not deliver a station's own datagrams
             self._coordinator.receive(Heard(self._link.me, sketches, now_s))
 

@@ -19,6 +19,7 @@ SENDERS = 24
 _REFERENCE_MARGIN_DB = 1.5
 _MEMBER_MARGIN_DB = 3.0
 _STREAMS_PER_HEAD = 3
+_MOST_HEADS = 12  # standby heads included. Each models every talker, so in a crowd more would only repeat that work.
 _UNRANKED_DB = -100.0
 _UNSTEADY_DB = 10.0  # off the bid of a node whose clock still slews: no filter can use it, nor any frame be its signal
 
@@ -109,10 +110,10 @@ class _Seating:
 
 def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     seated = {node for group in groups for node in group.nodes}
-    most_heads = situation.limits.heads or 2 * len(groups)
+    most_heads = situation.limits.heads or _MOST_HEADS
     serving = Counter(group.head for group in groups if group.head is not None and group.head in seated)
     load = Counter(dict(serving.most_common(most_heads)))
-    most_streams = max(_STREAMS_PER_HEAD, math.ceil(len(groups) / max(most_heads, 1)))
+    most_streams = max(_STREAMS_PER_HEAD, math.ceil(len(groups) / most_heads))
     heads: list[int | None] = []
     for group in groups:
         if not group.nodes:

@@ -21,7 +21,7 @@ class BitrateProfile(NamedTuple):
     signal_bytes: int
     depth: int | None  # how many nodes send: see `by_rank`
     repairs: float  # signals that a head may ask for in a slot, on average
-    fine_references: bool = False  # a reference that another node filters sends all the detail that a passthrough needs
+    fine_references: bool = False  # a reference may send all the detail that another node needs for a passthrough
     sketches: bool = True  # without them no talker is found or followed; half of them would find none either
     frames: bool = True  # without them, all that the gateway has is the references' signals
 
@@ -38,6 +38,7 @@ BITRATE_PROFILES = (
 _UPDATE_EVERY_S = 2 * SLOT_S
 _CLEAR_S, _BUSY_S, _CONGESTED_S, _JAMMED_S = 0.004, 0.006, 0.02, 0.06  # of queue
 _BUSY_LEVEL = 3  # the highest level for a channel that only lacks room for retransmissions
+_FRAME_S, _UNNOTICED_FRAMES = 0.001, 8  # of queue that a stream's frame and its saving may put among the signals
 _SETTLE_S = 0.35  # for a new level to be heard of, and for the queue to answer to it
 _PROBATION_S = 5.0  # a queue this soon after a probe shows that the channel is still narrow
 # Sketches nearly double the lightest load, so they come back this soon only if even the signals meet no queue.
@@ -76,6 +77,7 @@ class RateController:
             tuple[float, float]
         ] = []  # of each signal: its send offset, and how long after that it came
         self._transit_s = _LONGEST_TRANSIT_S
+        self._frames_s = 0.0
         self._losses_a_second, self._lossy = 0.0, False
         self._slots: dict[int, int] = {}  # of each sender's last signal
         self._queues_s = deque([0.0], maxlen=3)  # the latest estimates
@@ -89,6 +91,7 @@ class RateController:
 
     def follow(self, plan: Plan) -> None:
         self._offsets_s = signal_offsets_s(plan)
+        self._frames_s = _FRAME_S * max(len(plan.published) - _UNNOTICED_FRAMES, 0)
 
     def note(self, heard: Heard, room_s: float) -> None:
         message = heard.message
@@ -120,11 +123,15 @@ class RateController:
         self.level = max(self.level, _ORPHAN_LEVEL * (now_s < self._orphaned_until_s))
 
     def _queue_s(self, span_s: float) -> float:
-        """The last signals meet the longest queue. Jitter and slow nodes hardly move their lower quartile."""
+        """The last signals meet the longest queue. Jitter and slow nodes hardly move their lower quartile.
+
+        Heads that have many talkers to model send their frames among the next signals. That queue soon drains, and
+        fewer signals would not shorten it, so it does not count until the channel has proved narrow.
+        """
         later_s = sorted(delay_s for _, delay_s in sorted(self._delays_s)[len(self._delays_s) // 2 :])
         least_s = max(min(map(sum, self._delays_s)), 0)  # not the least delay: a node that is woken early sends early
         self._transit_s = min(self._transit_s + _TRANSIT_RISE * span_s, least_s, _LONGEST_TRANSIT_S)
-        return later_s[len(later_s) // 4] - self._transit_s
+        return later_s[len(later_s) // 4] - self._transit_s - self._frames_s * (self.needed < _BUSY_LEVEL)
 
     def _adjust(self, now_s: float) -> None:
         needed, queues_s = self.needed, self._queues_s

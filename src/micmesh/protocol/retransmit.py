@@ -10,6 +10,7 @@ from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Message, inbox_topic
 from micmesh.protocol.timing import RTT_S, TIMEOUT_RTTS
@@ -51,10 +52,13 @@ class ChannelSensor:
         self.heard_at_s = -math.inf
         self._drained_until_s = -math.inf
         self._hearing_since_s = math.inf
+        self._spell = -math.inf, -math.inf  # when the last spell of loss began and ended
 
     def observe(self, at_s: float) -> None:
         if at_s - self.heard_at_s > _IDLE_S:
             self.observe_sent(at_s)
+        if at_s - self.heard_at_s > SLOT_S:
+            self._spell = self.heard_at_s, at_s
         if at_s - self.heard_at_s > _DEAF_S:
             self._hearing_since_s = at_s
         self.heard_at_s = max(at_s, self.heard_at_s)
@@ -70,6 +74,10 @@ class ChannelSensor:
     def hearing_for_s(self, now_s: float) -> float:
         """How long it has heard somebody. Only in that time does a node's silence say anything about that node."""
         return now_s - self._hearing_since_s if now_s - self.heard_at_s < _DEAF_S else 0.0
+
+    def last_roll_call_s(self, now_s: float) -> float:
+        """The latest time by which every sender could have been heard: before a spell of loss that has just ended."""
+        return self._spell[0] if now_s < self._spell[1] + 1.5 * SLOT_S else now_s
 
     def has_drained(self, since_s: float, now_s: float) -> bool:
         """If not, what has not come may still be queued, and a NACK would only lengthen the queue."""

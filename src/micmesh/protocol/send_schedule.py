@@ -8,14 +8,14 @@ frames, their acks and the beacons.
 
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
-from itertools import accumulate, zip_longest
+from itertools import zip_longest
 
 from micmesh.protocol.plan import Plan
 from micmesh.protocol.timing import RTT_S
 
 BATCH_SLOTS = 4  # a node sends its sketches once in this many slots
 _BYTES_A_SECOND = 500_000
-_SIGNAL_BYTES, _FINE_BYTES = 400, 600  # on the air, with one MAC
+_SIGNAL_BYTES = 400  # on the air, with one MAC
 _MAC_BYTES = 4
 _FULL_ROOM_GROUPS = 8
 _SKETCHES_FROM_S, _SKETCHES_FOR_S = 0.023, 0.018
@@ -37,10 +37,8 @@ def by_rank(plan: Plan, depth: int | None = None) -> Sequence[int]:
 @lru_cache(maxsize=8)
 def signal_offsets_s(plan: Plan) -> Mapping[int, float]:
     """How long after a slot's end each sender sends its block. A turn is as long as its signal takes at 4 Mbps."""
-    fine = {group.reference for group in plan.groups if group.nodes and group.reference != group.head}
-    macs_bytes = _MAC_BYTES * len(plan.filterers)
-    turns_s = [((_FINE_BYTES if it in fine else _SIGNAL_BYTES) + macs_bytes) / _BYTES_A_SECOND for it in by_rank(plan)]
-    return dict(zip(by_rank(plan), accumulate(turns_s, initial=0.0), strict=False))
+    turn_s = (_SIGNAL_BYTES + _MAC_BYTES * len(plan.filterers)) / _BYTES_A_SECOND
+    return {node: turn * turn_s for turn, node in enumerate(by_rank(plan))}
 
 
 @lru_cache(maxsize=8)

@@ -14,7 +14,7 @@ from micmesh.protocol.timing import RTT_S
 _SLOTS_AN_ASK = 6
 _ENVELOPE_BYTES = 70
 _ASK_BYTES = 100
-_SENDER_ANSWERS_S = 0.1
+_SENDER_ANSWERS_S = 0.05
 _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
 _TRIES_A_NODE = 4

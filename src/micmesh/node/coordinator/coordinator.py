@@ -32,6 +32,7 @@ from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import RateController
 from micmesh.protocol.send_schedule import BATCH_SLOTS
 from micmesh.protocol.snapshots import Snapshots
+from micmesh.protocol.station import Note
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _BEAT_EVERY_S = 2 * SLOT_S
@@ -227,6 +228,8 @@ class Coordinator:
             self._plans.congestion_level,
             self._plans.doubts,
         )
+        if beat.congestion_level != self._plans.congestion_level:
+            self._link.emit(Note("congestion", {"level": beat.congestion_level}))
         self._plans.obey(beat, now_s)
         self._link.send(Topic.NEWS if is_news else Topic.HEARTBEATS, beat)
         self._news = max(self._news - 1, 0)

@@ -11,13 +11,14 @@ from micmesh.node.head.assignment import Assignment
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Link
-from micmesh.protocol.messages import Frame, FrameRequest, Ready, Topic, inbox_topic
+from micmesh.protocol.messages import DetailRequest, Frame, FrameRequest, Ready, Signal, Topic, inbox_topic
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _READY_EVERY_SLOTS = 16
+_DETAIL_EVERY_SLOTS = 6
 _MAYBE_SPEAKING = 0.1
 _KEPT_SLOTS = 4  # in case the gateway asks again
 
@@ -43,6 +44,7 @@ class Emitter:
         self._assignment = Assignment()
         self._guards: dict[int, Guard] = {}
         self._moves: dict[int, int] = {}
+        self._asked_slots: dict[int, int] = {}  # when each reference was last asked for detail
         self._emitted: dict[tuple[int, int], Frame] = {}  # by stream and slot
 
     def arrange(self, plan: Plan, assignment: Assignment) -> None:
@@ -65,11 +67,13 @@ class Emitter:
                 continue
             if emits and not (on_probation or group.is_candidate) and self._may_send(group, slot, decision):
                 decision = self._fine_enough(group, slot, decision)
-                faint = is_faint(decision, self._guards[group.track].floor_rms)
-                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, decision, faint)
+                coarse = self._is_coarse(group, slot, decision)
+                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, decision, coarse)
                 self._link.send(Topic.FRAMES, frame)
             elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
+            if emits and estimate.active > _MAYBE_SPEAKING and group.reference != self._link.me:
+                self._ask_for_detail(group.reference, slot)
 
     def sent(self, slot: int) -> dict[int, bytes]:
         """The coded audio of that slot's frames, by stream."""
@@ -92,13 +96,27 @@ class Emitter:
             estimate = replace(estimate, outlook=None)
         return guard.decide(estimate, self._may_be_elsewhere(group.stream))
 
+    def _ask_for_detail(self, reference: int, slot: int) -> None:
+        """Only for a talker who may be speaking: in a crowd, fine signals from all references would jam the air."""
+        if slot >= self._asked_slots.get(reference, 0) + _DETAIL_EVERY_SLOTS:
+            self._asked_slots[reference] = slot
+            self._link.send(inbox_topic(reference), DetailRequest())
+
     def _fine_enough(self, group: Group, slot: int, decision: GuardDecision) -> GuardDecision:
         """A stream born into crosstalk may not hear the floor for many seconds. Its reference's node has heard it."""
         if decision.filtered or decision.samples is None:
             return decision
-        own = group.reference == self._link.me
-        step = PLAIN_STEP_PER_FLOOR * self._floor.rms if own else self._jitter_buffer.step(group.reference, slot)
-        return replace(decision, step=min(decision.step, step))
+        steps = [codec.step_of(signal.coded) for signal in self._secondhand(group, slot, decision)]
+        return replace(decision, step=min(decision.step, *steps or [PLAIN_STEP_PER_FLOOR * self._floor.rms]))
+
+    def _is_coarse(self, group: Group, slot: int, decision: GuardDecision) -> bool:
+        is_fine = all(signal.fine for signal in self._secondhand(group, slot, decision))
+        return not is_fine or is_faint(decision, self._guards[group.track].floor_rms)
+
+    def _secondhand(self, group: Group, slot: int, decision: GuardDecision) -> list[Signal]:
+        """If the frame is a passthrough of another node, the signals that it was made from."""
+        is_plain = decision.samples is not None and not decision.filtered
+        return self._jitter_buffer.signals(group.reference, slot) if is_plain else []
 
     def _forget_the_moved(self, plan: Plan) -> None:
         before, self._moves = self._moves, {group.track: group.moves for group in plan.groups}
@@ -118,21 +136,19 @@ class Emitter:
         return any(self._separator.speaking_chance(track) > _MAYBE_SPEAKING for track in tracks)
 
     def _may_send(self, group: Group, slot: int, decision: GuardDecision) -> bool:
-        """A coarse or stretched signal is worse than its microphone, so it may go out only as a degraded frame."""
+        """A smeared or stretched signal is unlike its microphone, so the gateway must find a better one."""
         plain, own = decision.samples is not None and not decision.filtered, group.reference == self._link.me
         may_be_fragile = any(fragile_ends(decision)) or (plain and not self._guards[group.track].knows_the_floor)
         if own and not self._time.steady and may_be_fragile:
             return False
-        secondhand = plain and not own
-        return BITRATE_PROFILES[self._plans.congestion_level].frames and (
-            not secondhand or all(self._jitter_buffer.is_fine(group.reference, each) for each in (slot, slot + 1))
-        )
+        is_smeared = any(signal.smeared for signal in self._secondhand(group, slot, decision))
+        return BITRATE_PROFILES[self._plans.congestion_level].frames and not is_smeared
 
 
-def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, decision: GuardDecision, faint: bool) -> Frame:
+def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, decision: GuardDecision, coarse: bool) -> Frame:
     coded = b"" if decision.samples is None else codec.encode(decision.samples, decision.step)
     used = {group.reference, *(node for node, _ in estimate.channels if decision.filtered)}
     nodes = tuple(node for node in group.nodes if node in used)
     borrowed = tuple(sorted(used - {*nodes}))
-    hints = *fragile_ends(decision), faint, round(100 * estimate.active)
+    hints = *fragile_ends(decision), coarse, round(100 * estimate.active)
     return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *hints)

@@ -159,13 +159,9 @@ class JitterBuffer:
     def worked(self, for_s: float) -> None:
         self._work_s += (min(for_s, SLOT_S) - self._work_s) / 16
 
-    def is_fine(self, node: int, slot: int) -> bool:
-        """Whether that block has all the detail of a plain frame."""
-        return node in self._signals[slot] and self._signals[slot][node].fine
-
-    def step(self, node: int, slot: int) -> float:
-        """The quantiser step of a block that has come."""
-        return codec.step_of(self._signals[slot][node].coded)
+    def signals(self, node: int, slot: int) -> list[Signal]:
+        """Those of a node's signals that have come, of the two that make the frame of a slot."""
+        return [self._signals[each][node] for each in (slot, slot + 1) if node in self._signals[each]]
 
     def take(self, slot: int, references: Collection[int] = ()) -> dict[Channel, Samples]:
         """The blocks of a slot that have come since they were last taken. A reference's counts only if it is plain."""

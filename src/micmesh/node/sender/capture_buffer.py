@@ -105,11 +105,15 @@ class CaptureBuffer:
             self.overdue_slot = awaited
         return due_s + send_offset_s if awaited == slot else max(due_s + send_offset_s, now_s + _RETRY_S)
 
+    def frame_recorded_at_s(self, slot: int) -> float:
+        """Half a slot before the second of its blocks is whole."""
+        return (self._sample_at(slot + 1) + FRAME_OFFSET + REACH + 2) / RATE_HZ
+
     def replay(self, slot: int) -> Samples | None:
-        """What the first microphone recorded during a past slot's frame."""
+        """What the first microphone recorded during a slot's frame, or None if it has not recorded all of that."""
         earlier, later = self._block(slot), self._block(slot + 1)
         if later is None:
-            later = dict(self._partial_blocks).get(slot + 1)
+            later = self._partial_block() if slot + 1 == self._next_slot else dict(self._partial_blocks).get(slot + 1)
         return None if earlier is None or later is None else passthrough_frame(earlier, later)
 
     def has_forgotten(self, slots: range) -> bool:
@@ -143,16 +147,21 @@ class CaptureBuffer:
             self._forgotten = min(self._forgotten[0], (self._earlier or [oldest])[0].start), oldest.stop
             self._earlier.clear()
 
-    def _keep_partial_block(self) -> None:
-        """Capture stopped within a block. If the block's first half is there, it still completes the previous frame."""
+    def _partial_block(self) -> Samples | None:
+        """The block that is being recorded, if its first half is there. That half completes the previous frame."""
         if (slot := self._next_slot) is None:
-            return
+            return None
         self._join()
         start, stop = self._sample_at(slot), self._sample_at(slot + 1)
         step = (stop - start) / BLOCK
-        if (count := min(int((self._uncut_to - start) / step), BLOCK)) >= FRAME_OFFSET:
-            partial = read_at(self._uncut, start - self._uncut_from, step, count)[0]
-            self._partial_blocks.append((slot, np.pad(partial, (0, BLOCK - count), "symmetric")))
+        if (count := min(int((self._uncut_to - start) / step), BLOCK)) < FRAME_OFFSET:
+            return None
+        return np.pad(read_at(self._uncut, start - self._uncut_from, step, count)[0], (0, BLOCK - count), "symmetric")
+
+    def _keep_partial_block(self) -> None:
+        """Capture stopped within a block."""
+        if self._next_slot is not None and (block := self._partial_block()) is not None:
+            self._partial_blocks.append((self._next_slot, block))
 
     def _keep_untimed(self) -> None:
         """Capture stopped while the node had no room time. What waited for it is kept by its local sample numbers."""

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from micmesh.dsp import codec
+from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.node.sender.fusion import Fuser
@@ -14,6 +15,7 @@ from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     LONGEST_GAP_SLOTS,
     BackfillFrame,
+    DetailRequest,
     Signal,
     SignalsRequest,
     Unrecorded,
@@ -30,8 +32,10 @@ _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
 _FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has no estimate of its floor yet
 _UNSETTLED_STEP_PER_RMS = 0.2
 _FLOOR_SETTLING_SLOTS = round(12 / SLOT_S)  # nobody talks for so long without a breath
+_FINE_SLOTS = 24  # for which a request for detail holds
 _RETRANSMIT_EVERY_S = 0.008
 _BACKFILLING_S = 1.0
+_AHEAD_SLOTS = 16  # how far ahead the gateway may ask
 _FRESH_SLOTS = 2  # no filter waits for a block older than this
 
 
@@ -43,9 +47,10 @@ class Member:
         self._spool = spool
         self._sent: dict[int, Signal] = {}
         self._requests: list[tuple[int, SignalsRequest]] = []
+        self._asked_ahead: set[int] = set()  # frames that the gateway wants as soon as they are recorded
         self._retransmitted_at_s: dict[int, float] = {}  # by slot
         self.floor = codec.NoiseFloor()
-        self._slots_captured = 0
+        self._slots_captured = self._fine_slots = 0
         self._backfilled_at_s = -math.inf
         self.fuser: Fuser | None = None  # only on a node with several microphones
 
@@ -65,6 +70,7 @@ class Member:
     def push_block(self, slot: int, block: Samples, room_s: float) -> None:
         self.floor.update(block[0])
         self._slots_captured += 1
+        self._fine_slots = max(self._fine_slots - 1, 0)
         if len(block) > 1 and not self.fuser:
             self.fuser = Fuser(self._link, self._plans, len(block))
         if room_s / SLOT_S < slot + 1 + _FRESH_SLOTS and self.sends(slot):
@@ -83,19 +89,30 @@ class Member:
     def receive(self, heard: Heard) -> None:
         if isinstance(heard.message, SignalsRequest):
             self._requests.append((heard.sender, heard.message))
+        elif isinstance(heard.message, DetailRequest):
+            self._fine_slots = _FINE_SLOTS
         elif self.fuser:
             self.fuser.receive(heard)
 
-    def step(self, room_s: float) -> None:
-        """Answers the queued requests. The caller has just brought the capture buffer up to date."""
+    def step(self, room_s: float) -> float:
+        """Answers the queued requests. The caller has just brought the capture buffer up to date.
+
+        Returns when the next frame that was asked for ahead will be recorded, on the node's own clock.
+        """
+        now_slot, recorded = int(room_s / SLOT_S), int((room_s - frame_start_s(1)) / SLOT_S)
         for requester, request in self._requests:
             if requester == GATEWAY_ID:
                 self._backfilled_at_s = room_s
-                self._backfill(request.slots, int(room_s / SLOT_S) - 3)
+                self._backfill([slot for slot in request.slots if slot <= recorded], now_slot - 3)
+                self._asked_ahead |= {slot for slot in request.slots if 0 < slot - recorded <= _AHEAD_SLOTS}
             else:
                 self._retransmit(request.slots, room_s)
         self._requests.clear()
-        self._spool.step(int(room_s / SLOT_S), self._code_for_the_spool)
+        if due := [slot for slot in self._asked_ahead if slot <= recorded]:
+            self._asked_ahead -= {*due}
+            self._backfill([max(due)], now_slot - 3)
+        self._spool.step(now_slot, self._code_for_the_spool)
+        return self._capture.frame_recorded_at_s(min(self._asked_ahead)) if self._asked_ahead else math.inf
 
     def _code_for_the_spool(self, slot: int) -> bytes | None:
         block = self._capture.replay(slot)
@@ -138,11 +155,8 @@ class Member:
         return [plan for plan in (self._plans.at(slot - 1), self._plans.newest) if plan]
 
     def _code_live(self, slot: int, block: Samples) -> Signal:
-        """A reference whose head is another node codes finely, as a reference passthrough is this very signal."""
-        me = self._link.me
-        groups = [group for plan in self._plans_for(slot) if plan.ranks.get(me) == 0 for group in plan.groups]
-        has_remote_head = any(group.nodes[:1] == (me,) and group.head != me for group in groups)
-        if not (has_remote_head and BITRATE_PROFILES[self._plans.congestion_level].fine_references):
+        """A reference codes finely while another node asks, as that head's passthrough is this very signal."""
+        if not (self._fine_slots and BITRATE_PROFILES[self._plans.congestion_level].fine_references):
             return self._code(slot, block)
         step = _FINE_STEP_PER_FLOOR * self.floor.rms
         if self._slots_captured < _FLOOR_SETTLING_SLOTS:

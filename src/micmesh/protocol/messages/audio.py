@@ -1,4 +1,4 @@
-"""The messages that carry sound, or ask for it: tags 20 to 29."""
+"""The messages that carry sound, or ask for it: tags 20 to 29, and from 90."""
 
 from typing import Annotated, TypeAlias
 
@@ -59,7 +59,7 @@ class Frame(Wire, frozen=True, tag=21):
     coded: bytes
     fragile_start: bool = False  # it keeps the 1 dB promise only if the frame before is from the same microphone
     fragile_end: bool = False  # and likewise the frame after
-    faint: bool = False  # it would break that promise by being rounded to 16 bits
+    coarse: bool = False  # its coding, or rounding to 16 bits, may break that promise, so it must go out degraded
     active_percent: Percent = 100  # the chance that the stream's talker is speaking in it
 
     @property
@@ -72,6 +72,10 @@ class SignalsRequest(Wire, frozen=True, tag=22):
     """Asks a node for its recent audio. A head gets each `Signal` again; the gateway gets a `BackfillFrame`."""
 
     slots: tuple[Slot, ...]
+
+
+class DetailRequest(Wire, frozen=True, tag=90):
+    """From a head whose talker may be speaking: asks their reference for `fine` signals, for the next few seconds."""
 
 
 class Unrecorded(Wire, frozen=True, tag=23):
