@@ -55,11 +55,11 @@ again with TLS at cce0e4e, which has the mends. Each attack was made once, with 
 | A browser was free to cache transcripts and exports, where no erasure reaches. | They had no `Cache-Control`. | `keeps_an_answer` |
 | A server with no secret answered another site's `<audio>`, which sends no `Origin`. | Shown with the headers alone, and not in a browser. | `another_web_site` |
 
-Left open:
+Mended since, each with a test: a clip that waited its turn was sent after its token was revoked; one `audio` token could take
+all of a room's outputs; a link with a lesser token replaced the owner's sign-in; and `micmesh host` sent the venue's secret to
+another user who had taken port 8700. Left open:
 
-- Another user of the machine who listens on port 8700 first is sent the venue's secret by `micmesh host`.
-- By the code, a clip that waits its turn is still sent after its token is revoked, one `audio` token can take all of a
-  room's 32 outputs, and a link with a valid `audio` token replaces the owner's sign-in.
+- That user can still win a race for a port while a part of the host starts. docs/start.md says so.
 - An `Expect` header that is not UTF-8 gets a 500 from aiohttp, which is not logged.
 
 What held: 37 routes for four callers with few rights or none; 6,000 mangled requests on both ports, but for that 500; eight

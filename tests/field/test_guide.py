@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import signal
+import socket
 import ssl
 import subprocess
 import sys
@@ -19,6 +20,7 @@ from yarl import URL
 from micmesh.archive import spans
 from micmesh.archive.stores import Servers
 from micmesh.client import Client
+from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
@@ -153,3 +155,13 @@ def test_with_a_certificate_the_printed_link_has_tls_and_is_revoked_under_people
         alder = Machine(stack, "alder", tmp_path, cards=0)
         alder.type(f"{FIRST} --tls-cert {(pem := self_signed(tmp_path / 'venue.pem', ADDRESSES['alder']))}")
         assert asyncio.run(revoke(URL(alder.prints("(https://.*)")))) == 401
+
+
+def test_the_host_sends_nothing_to_a_stranger_who_has_taken_its_port(tmp_path: Path) -> None:
+    if reason := hosts.why_no_namespaces():
+        pytest.skip(reason)
+    with hosts.loopback(), socket.create_server(("127.0.0.1", 8700)) as stranger:
+        assert main(["host", "--disk", str(tmp_path)]) == 2
+        stranger.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            stranger.accept()

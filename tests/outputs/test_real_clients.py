@@ -19,7 +19,7 @@ import soxr
 from micmesh.client import Client
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import to_audio
-from micmesh.proxy import tokens
+from micmesh.proxy import output_api, tokens
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
 from tests.proxy.browser import CHROMIUM, browser
@@ -187,3 +187,15 @@ def test_gstreamer_opens_the_sdp_file_of_eight_channels(monkeypatch: pytest.Monk
     channels = words.reshape(-1, 8).T / 2**31
     assert list(map(carries, channels)) == [[True, False], [False, True], *[[False, False]] * 6]
     assert "L24/48000/8" in sdp.read_text()
+
+
+def test_one_token_cannot_take_all_of_a_rooms_outputs(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(output_api, "_MOST_A_TOKEN", 2)
+
+    async def story() -> list[int]:
+        async with talking(monkeypatch) as (_, url, token), aiohttp.ClientSession(url) as players:
+            offered = token, token, token, tokens.issue(SECRET, "another", "audio", "aspen", 600)
+            held = [await players.get("/v1/rooms/aspen/outputs/mix.ogg", params={"token": it}) for it in offered]
+            return [it.status for it in held]
+
+    assert asyncio.run(story()) == [200, 200, 429, 200]

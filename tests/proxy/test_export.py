@@ -22,6 +22,7 @@ from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.proxy import tokens
+from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.exporting import Exporter
 from micmesh.proxy.meetings import Meeting, Talker, read_meeting
 from tests.archive.test_archivist import store
@@ -164,8 +165,9 @@ def test_erasing_a_talker_again_leaves_the_others_what_the_first_erasure_did(tmp
 
 
 @pytest.mark.parametrize(("order", "refusal"), [("revoke", "revoked"), ("erase", "erased"), ("delete", "erased")])
+@pytest.mark.parametrize("wanted", ["export", "talkers/1/audio"])
 def test_an_export_is_withheld_if_its_token_or_its_sound_goes_while_it_is_made(
-    order: str, refusal: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    wanted: str, order: str, refusal: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     archivist, meeting = token("archive"), ("rooms", "aspen", "meetings", "b0a2d")
     target = {"revoke": ("tokens", str(tokens.id_in(archivist))), "erase": (*meeting, "talkers", "1")}
@@ -179,8 +181,11 @@ def test_an_export_is_withheld_if_its_token_or_its_sound_goes_while_it_is_made(
                 return packed
 
             monkeypatch.setattr(Exporter, "_make", make)
+            monkeypatch.setattr(ArchiveReader, "clip", make)
+            start = (await Client(access.url, SECRET).request("GET", *meeting))["opened_at"]
+            span = {"start": str(start), "stop": str(start + 5)}
             with pytest.raises(InputError, match=refusal):
-                await Client(access.url, archivist).download(BytesIO(), *meeting, "export")
+                await Client(access.url, archivist).download(BytesIO(), *meeting, *wanted.split("/"), **span)
 
     with archived_meeting(tmp_path) as settings:
         asyncio.run(story(settings))

@@ -76,6 +76,11 @@ def test_an_archivist_is_let_in_by_a_link_works_on_a_meeting_and_is_shut_out(
     async def story(settings: dict[str, Any]) -> None:
         async with venue(ScriptedRoom(), SECRET, **settings) as access, browser(tmp_path / "profile") as page:
             await page.open(link := await let_an_archivist_in(page, access.url))
+            await page.until("document.querySelector('#notice')?.textContent.includes('sign out before')")
+            await page.until("document.querySelector('nav button').checkVisibility()")
+            await page.click("nav button")
+            await page.until("!!document.querySelector('.login')")
+            await page.open(link)
             await work_on_the_meeting(page)
             await page.open(f"{access.url}/people#token={token('owner', '*')}")
             await page.until("!!document.querySelector('main li button')")

@@ -39,6 +39,7 @@ from micmesh.proxy import tokens
 from micmesh.proxy.meetings import DAY_S
 from micmesh.proxy.programs import MICMESH, child
 from micmesh.web.access import Access
+from micmesh.web.server import bind
 
 _PROXY_PORT, _GATEWAY_PORT, _ARCHIVE_PORT = 8700, 8701, 4222
 _LOCAL_SERVERS = [f"127.0.0.1:{_ARCHIVE_PORT + index}" for index in range(3)]
@@ -108,6 +109,8 @@ class _Host:
     async def _first_machine(self) -> list[_Work]:
         room, disk, venue = self._room, self._disk, read_identity(self._disk / "venue.key")
         secret = venue.derive(b"proxy").hex()
+        for port in (_PROXY_PORT, _GATEWAY_PORT, *range(_ARCHIVE_PORT, _ARCHIVE_PORT + 3)):
+            bind(Access(port=port)).close()  # or whoever has it would be sent the secrets
         self._archive_token = self._archive_token or venue.derive(b"archive").hex()
         if self._hosts:
             _say(f"On {self._hosts[1]} and {self._hosts[2]}, run the same after {_ARCHIVE_TOKEN}={self._archive_token}")

@@ -3,7 +3,7 @@
 import hmac
 import time
 from collections import OrderedDict
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -12,7 +12,7 @@ from micmesh.archive.spans import stamp
 from micmesh.proxy import tokens
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.connections import Connection, Seats, connection_of
-from micmesh.proxy.meetings import Meetings
+from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.proxy.tokens import EVERY_ROOM, Grant, Role
 from micmesh.web.access import Access, RefusalError, offered_token
 from micmesh.web.server import HUNG_UP
@@ -176,6 +176,17 @@ class Admission:
             raise RefusalError(401, f"your token expired at {stamp(grant.expires_at)}; ask for a new one")
         if grant.is_among(self._revoked):
             raise RefusalError(401, "your token has been revoked")
+
+    def recheck(self, request: web.Request, meeting: Meeting) -> Callable[[], None]:
+        """For an answer that takes long to make. What this returns raises RefusalError once it must be withheld."""
+        erased = meeting.erased_streams
+
+        def require_allowed() -> None:
+            self.require_current(request[ATTEMPT].grant)
+            if meeting.deleted or meeting.erased_streams != erased:
+                raise RefusalError(409, "some of the meeting was erased while this was being made; ask again")
+
+        return require_allowed
 
     def require_listening(self, room: str) -> None:
         if (meeting := self._meetings.current(room)) is None or meeting.state == "muted":

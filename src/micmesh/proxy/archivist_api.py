@@ -11,6 +11,7 @@ from micmesh import vital
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.common import InputError
+from micmesh.proxy.admission import Admission
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.caption_board import Caption, Redaction
 from micmesh.proxy.meeting_api import MeetingApi, talker_in
@@ -38,9 +39,12 @@ class _Transcript:
 
 
 class ArchivistApi:
-    def __init__(self, meetings: Meetings, meeting_api: MeetingApi, archive: Servers, reader: ArchiveReader) -> None:
+    def __init__(
+        self, meetings: Meetings, meeting_api: MeetingApi, admission: Admission, archive: Servers, reader: ArchiveReader
+    ) -> None:
         self._span_of = meetings.span_of
         self._meeting_api = meeting_api
+        self._admission = admission
         self._archive = archive
         self._reader = reader
         self._readers = asyncio.Semaphore(_READERS_AT_ONCE)
@@ -104,6 +108,7 @@ class ArchivistApi:
             raise RefusalError(
                 400, f"give start and stop as Unix times in the meeting, at most {_LONGEST_CLIP_S} s apart"
             )
+        require_allowed = self._admission.recheck(request, meeting)
         await self._meeting_api.settle(meeting)
         span = Span(max(start, whole.start), min(stop, whole.stop))
         try:
@@ -111,6 +116,7 @@ class ArchivistApi:
                 clip = await self._reader.clip(meeting.room, span, talker.streams)
         except InputError as error:
             raise RefusalError(503, str(error)) from None
+        require_allowed()
         return web.Response(body=clip, content_type="audio/wav")
 
     async def _erasure(self, request: web.Request) -> web.StreamResponse:

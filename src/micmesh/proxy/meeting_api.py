@@ -97,6 +97,8 @@ class MeetingApi:
     async def _open(self, request: web.Request) -> web.StreamResponse:
         self._gateways.url(room := request.match_info["room"])
         asked = await read_json(request, _Opening)
+        if not printable(asked.title):
+            raise RefusalError(400, "the title has nothing that can be shown")
         meeting = self._meetings.open(room, printable(asked.title), asked.retention_days, asked.hours * _HOUR_S)
         request[ATTEMPT].meeting = meeting.id
         return await self._apply(meeting, 201)

@@ -20,10 +20,12 @@ from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import Meetings
 from micmesh.proxy.programs import ChildClients
 from micmesh.proxy.reconciler import Reconciler
+from micmesh.proxy.tokens import Grant
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response, limit_buffers
 
 _MOST_LISTENERS = 32  # a room; each has an encoder of its own
+_MOST_A_TOKEN = 20  # enough for a desk's channels and mix, and never all of the room's
 _NICENESS = 5
 _STUCK_S = 10.0
 _RECHECK_S = 0.5
@@ -34,15 +36,17 @@ class _Encoders:
 
     def __init__(self, clients: ChildClients) -> None:
         self._clients = clients
-        self._listeners = Counter[str]()
+        self._listeners = defaultdict[str, Counter[Grant | None]](Counter)  # by room
         self._running: dict[str, tuple[AsyncExitStack, Process, aiohttp.ClientSession]] = {}
         self._changing = defaultdict[str, asyncio.Lock](asyncio.Lock)
 
     @contextlib.asynccontextmanager
-    async def use(self, room: str) -> AsyncIterator[aiohttp.ClientSession]:
-        if self._listeners[room] >= _MOST_LISTENERS:
+    async def use(self, room: str, grant: Grant | None) -> AsyncIterator[aiohttp.ClientSession]:
+        if grant and self._listeners[room][grant] >= _MOST_A_TOKEN:
+            raise RefusalError(429, f"your token has {_MOST_A_TOKEN} outputs of this room open already")
+        if self._listeners[room].total() >= _MOST_LISTENERS:
             raise RefusalError(503, f"room {room!r} has {_MOST_LISTENERS} outputs open, which is all that it serves")
-        self._listeners[room] += 1
+        self._listeners[room][grant] += 1
         try:
             async with self._changing[room]:
                 if room not in self._running or self._running[room][1].returncode is not None:
@@ -50,7 +54,7 @@ class _Encoders:
                     await self._start(room)
             yield self._running[room][2]
         finally:
-            self._listeners[room] -= 1
+            self._listeners[room] -= Counter([grant])
             if not self._listeners[room]:
                 await asyncio.shield(self._stop(room))
 
@@ -111,7 +115,7 @@ class OutputApi:
         room, source = self._room_and_source(request)
         response = web.StreamResponse(headers={"Content-Type": "audio/ogg"})
         response.force_close()
-        async with self._encoders.use(room) as encoder:
+        async with self._encoders.use(room, request[ATTEMPT].grant) as encoder:
             await response.prepare(request)
             assert request.transport is not None
             limit_buffers(transport := request.transport)
@@ -135,7 +139,10 @@ class OutputApi:
 
         async def hold() -> None:
             try:
-                async with self._encoders.use(room) as encoder, encoder.ws_connect(f"/whep/{source}") as socket:
+                async with (
+                    self._encoders.use(room, request[ATTEMPT].grant) as encoder,
+                    encoder.ws_connect(f"/whep/{source}") as socket,
+                ):
                     await socket.send_json(asked)
                     if "error" in (reply := await socket.receive_json()):
                         raise RefusalError(400, reply["error"])

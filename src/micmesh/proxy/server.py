@@ -86,7 +86,7 @@ async def serve_proxy(venue: Venue, access: Access) -> None:
         meeting_api = MeetingApi(meetings, reconciler, gateways, for_attendees.getsockname()[1])
         endpoints = _Endpoints(venue, access.token, session, gateways, admission, meetings, meeting_api, captioning)
         output_api = OutputApi(gateways, meetings, reconciler, admission, clients)
-        archivist_api = ArchivistApi(meetings, meeting_api, archive, reader)
+        archivist_api = ArchivistApi(meetings, meeting_api, admission, archive, reader)
         routes = [
             route for api in (endpoints, meeting_api, archivist_api, output_api, token_api) for route in api.routes()
         ]
@@ -171,13 +171,7 @@ class _Endpoints:
 
     async def _export(self, request: web.Request) -> web.StreamResponse:
         meeting = self._meeting_api.find(request)
-        erased = meeting.erased_streams
-
-        def require_allowed() -> None:
-            self._admission.require_current(request[ATTEMPT].grant)
-            if meeting.deleted or meeting.erased_streams != erased:
-                raise RefusalError(409, "some of the meeting was erased while it was being exported; ask again")
-
+        require_allowed = self._admission.recheck(request, meeting)
         await self._meeting_api.settle(meeting)
         return await self._exporter.send(request, meeting, self._meetings.path_of(meeting), require_allowed)
 

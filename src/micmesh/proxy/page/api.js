@@ -12,20 +12,27 @@ export class Refused extends Error {
 }
 
 // A link signs this browser in: its token is kept, and taken out of sight. Any web site can send a browser to a
-// link, so a token that the proxy refuses never replaces another.
+// link, so one never takes away what the present token may do.
 async function signIn() {
   const inHash = new URLSearchParams(location.hash.slice(1)).get("token");
   const given = inHash ?? new URLSearchParams(location.search).get("token");
   if (!given) return false;
   history.replaceState(null, "", location.pathname + (inHash ? "" : location.hash));
-  try {
-    if (localStorage.token) await request("rooms", "GET", undefined, given);
-  } catch (error) {
-    notify(`That link does not work, so you stay signed in as before: ${error.message}`);
-    return false;
-  }
-  localStorage.token = given;
-  return true;
+  const objection = localStorage.token && (await objectionTo(given));
+  if (objection) notify(`You stay signed in as before: ${objection}.`);
+  else localStorage.token = given;
+  return !objection;
+}
+
+async function objectionTo(token) {
+  const reach = async (it) => {
+    const { me, rooms } = await (await request("rooms", "GET", undefined, it)).json();
+    return me.roles.flatMap((role) => rooms.map(({ room }) => `${role} ${room}`));
+  };
+  const [now, offered] = await Promise.allSettled([reach(localStorage.token), reach(token)]);
+  if (now.reason instanceof Refused) return undefined;
+  if (offered.reason) return offered.reason.message;
+  if (!now.value?.every((it) => offered.value.includes(it))) return "that link may do less, so sign out before you open it";
 }
 await signIn();
 addEventListener("hashchange", async () => (await signIn()) && location.reload());
