@@ -3,13 +3,13 @@
 import asyncio
 import json
 import random
-import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TextIO
 
 import aiohttp
 
+from audit.clock import now
 from audit.schedule import QUIET_END_S
 
 _POLL_S = 0.25
@@ -49,7 +49,7 @@ class Chair:
             "unmute": ("POST", "/unmute", None),
             "erase": ("DELETE", f"/talkers/{talker}", None),
         }[order.do]
-        line = {"type": order.do, "talker": talker, "path": path, "sent_at": time.time()}
+        line = {"type": order.do, "talker": talker, "path": path, "sent_at": now()}
         line["streams"] = talkers.get(talker, {}).get("streams", [])
         async with self._session.request(method, self._url + path, json=body) as answer:
             self._note(line | {"status": answer.status, "answer": await answer.json()})
@@ -64,16 +64,16 @@ class Chair:
             pass  # the run is over
 
     def _note(self, line: dict[str, Any]) -> None:
-        self._log.write(json.dumps(line | {"received_at": time.time()}) + "\n")
+        self._log.write(json.dumps(line | {"received_at": now()}) + "\n")
 
 
 async def preside(port: int, room: str, orders: list[Order], folder: Path) -> None:
-    began_at = time.time()
+    began_at = now()
     async with aiohttp.ClientSession() as session:
         with (folder / "chair.jsonl").open("w", buffering=1) as log:
             chair = Chair(f"http://127.0.0.1:{port}/v1/rooms/{room}/meetings/current", session, log)
             while True:
                 await chair.look()
-                if orders and time.time() - began_at > orders[0].at_s:
+                if orders and now() - began_at > orders[0].at_s:
                     await chair.give(orders.pop(0))
                 await asyncio.sleep(_POLL_S)

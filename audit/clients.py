@@ -5,12 +5,13 @@ import base64
 import json
 import math
 import random
-import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TextIO
 
 import aiohttp
+
+from audit.clock import now
 
 ROOM_CLOSED = 1000
 
@@ -44,16 +45,16 @@ class Listener:
         self._epoch = 0
 
     async def follow(self, session: aiohttp.ClientSession, duration_s: float) -> None:
-        settles_at = time.time() + duration_s - 12 if self._habit.restless else 0
+        settles_at = now() + duration_s - 12 if self._habit.restless else 0
         await asyncio.sleep(self._habit.joins_after * duration_s)
         while True:
-            stay_s = self._random.choice([0.05, 0.3, 1, 3, 6]) if time.time() < settles_at else math.inf
+            stay_s = self._random.choice([0.05, 0.3, 1, 3, 6]) if now() < settles_at else math.inf
             try:
                 if await self._visit(session, stay_s) == ROOM_CLOSED:
                     return
             except (aiohttp.ClientError, OSError) as error:
                 self._note({"type": "failed", "error": repr(error)})
-            await asyncio.sleep(self._random.choice([0, 0, 0.2, 1, 3, 11]) if time.time() < settles_at else 0.02)
+            await asyncio.sleep(self._random.choice([0, 0, 0.2, 1, 3, 11]) if now() < settles_at else 0.02)
 
     async def _visit(self, session: aiohttp.ClientSession, stay_s: float) -> int | None:
         """The server's close code, or None if it was this client that left."""
@@ -93,7 +94,7 @@ class Listener:
             self._note(frame | {"audio": base64.b64encode(audio).decode()})
 
     def _note(self, event: dict[str, Any]) -> None:
-        self._log.write(json.dumps(event | {"received_at": time.time()}) + "\n")
+        self._log.write(json.dumps(event | {"received_at": now()}) + "\n")
 
 
 def _positions(next_seq: dict[str, int]) -> str:

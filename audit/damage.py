@@ -10,7 +10,7 @@ _OLD_DISK_S = 21
 _UNKEPT_S = 1  # from a frame's emission until two keepers must have it
 _BOOT_S = 5  # until a restarted node is expected to record
 _BACK_S = 2  # after a fault, until a gateway reaches its keepers again
-_REPLACED_S = 3  # until a gateway has other keepers in place of those that were struck
+_LEASE_S = 1  # until a gateway can tell that it has lost its keepers
 
 
 def until(fault: Json) -> float:
@@ -28,7 +28,7 @@ def witnesses(record: Record, nodes: int, captured_at: float, asked_at: float) -
     return set(range(nodes)).difference(*(fault["nodes"] for fault in struck))
 
 
-def excused(record: Record, nodes: int) -> dict[str, Frame]:
+def excused(record: Record) -> dict[str, Frame]:
     """By name, the frames that some client got, that none heard called saved, and of which faults took every copy."""
     kept = {str(frame) for frame in record.archive.frames}
     kept |= {f"{saved['stream']}:{saved['seq']}" for reading in record.live for saved in reading.of("saved")}
@@ -36,7 +36,7 @@ def excused(record: Record, nodes: int) -> dict[str, Frame]:
     copies = defaultdict[str, list[Json]](list)
     for sync in record.syncs:
         copies[sync["digest"]].append(sync)
-    unkept, replaced = list(_spells_without_keepers(record, nodes)), set(record.takeovers.values())
+    unkept, replaced = list(_spells_without_keepers(record)), set(record.takeovers.values())
 
     def is_excused(frame: Frame) -> bool:
         syncs, at = copies[frame.digest], frame.emitted_at
@@ -58,14 +58,12 @@ def _takes(fault: Json, sync: Json) -> bool:
     return bool(fault["until"] is None or fault.get("disk") == "empty" or rolled_back)
 
 
-def _spells_without_keepers(record: Record, nodes: int) -> Iterator[tuple[float, float]]:
+def _spells_without_keepers(record: Record) -> Iterator[tuple[float, float]]:
     for fault in record.faults:
         at, struck = fault["at"], {*fault["nodes"]}
         out = {node for other in record.faults if other["at"] <= at < until(other) for node in other["nodes"]}
         keepers = {sync["node"] for sync in record.syncs if at - _BACK_S < sync["at"] <= at}
-        if fault["target"] == "gateway" and fault["do"] == "kill":
+        if fault["target"] == "gateway" and fault["do"] in ("kill", "pause"):
             yield at, at
-        elif fault["target"] in ("gateway", "radio") or (struck and nodes - len(out) < 2):
-            yield at, until(fault) + _BACK_S
-        elif keepers & struck and len(keepers - out) < 2:
-            yield at, at + _REPLACED_S
+        elif fault["target"] in ("gateway", "radio") or (keepers & struck and len(keepers - out) < 2):
+            yield at, at + _LEASE_S

@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping, Set
 from itertools import pairwise
 
 from audit.privacy import Orders
-from audit.record import Breach, Frame, Json, Reading, Record
+from audit.record import Breach, Frame, Reading, Record
 
 _LONGEST_FRAME = 2048
 _NOTICE_S = 0.5  # from when a node adopts a plan until that plan is in force
@@ -86,6 +86,7 @@ def _order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
 def _notices_in_order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
     """A `saved` may be repeated, but none may be passed over, unless its frame was erased or destroyed."""
     next_seq: dict[str, int] = {}
+    joined = {stream: frames[0].seq for stream, frames in reading.streams().items() if not reading.from_start}
     for saved in reading.of("saved"):
         stream, seq = saved["stream"], int(saved["seq"])
         due = next_seq.get(stream, seq)
@@ -93,7 +94,7 @@ def _notices_in_order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
             yield Breach(
                 "resume_repeat", f"{reading.name} said that it had `saved` of {stream}:{seq}, and got it again"
             )
-        passed_over = {it for it in range(due, seq) if f"{stream}:{it}" not in may_lack}
+        passed_over = {it for it in range(max(due, joined.get(stream, 0)), seq) if f"{stream}:{it}" not in may_lack}
         if passed_over and not reading.skipped(stream) >= passed_over:
             yield Breach("saved_out_of_order", f"{reading.name} was told of {stream}:{seq} before {due}")
         next_seq[stream] = max(due, seq + 1)
@@ -117,22 +118,19 @@ def _gaps(reading: Reading, record: Record, orders: Orders, excused: Set[str]) -
 
 
 def _links(reading: Reading, record: Record) -> Iterator[Breach]:
-    """A stream has at most one `same_talker` of each kind, to another stream that exists, and every reader gets it."""
-
-    def key(link: Json) -> tuple[str, bool]:
-        return link["stream"], bool(link.get("takeover"))
-
-    earlier = {key(link): link["as"] for other in record.live for link in other.of("same_talker")}
+    """A stream takes over at most one. Each link is to a stream that exists, in no loop, and every reader gets it."""
+    links = {link for other in record.live for link in other.links}
     known = {frame.stream for other in (*record.live, record.archive) for frame in other.frames}
     known |= {*record.takeovers.values()}  # a gateway may die between opening a stream and its first frame
     known |= {gap["stream"] for other in record.live for gap in other.of("gap")}
-    for link in reading.of("same_talker"):
-        ancestors = {link["as"]}
-        for _ in earlier:
-            ancestors |= {name for (stream, _), name in earlier.items() if stream in ancestors}
-        if earlier[key(link)] != link["as"] or link["as"] not in known or link["stream"] in ancestors:
-            yield Breach("labels_same_talker", f"{reading.name} got {link}; others got {earlier[key(link)]}")
-    if missed := earlier.keys() - {key(link) for link in reading.of("same_talker")}:
+    known |= {end["stream"] for other in record.live for end in other.of("end")}  # it may have no frame
+    for stream, earlier, is_takeover in reading.links:
+        ancestors = {earlier}
+        for _ in links:
+            ancestors |= {name for later, name, _ in links if later in ancestors}
+        if (is_takeover and record.takeovers[stream] != earlier) or earlier not in known or stream in ancestors:
+            yield Breach("labels_same_talker", f"{reading.name} got {stream} as {earlier}")
+    if missed := links - reading.links:
         yield Breach("resume_incomplete", f"{reading.name} lacks the `same_talker` of {sorted(missed)}")
 
 
@@ -223,7 +221,8 @@ def _nothing_missed(reading: Reading, record: Record, may_lack: set[str]) -> Ite
                 yield Breach("resume_incomplete", f"{reading.name} lacks {stream} from {min(lacks)} to its takeover")
         elif max(had, default=None) != last or {seq for ended, seq in ends if ended == stream} != {last}:
             yield Breach("resume_incomplete", f"{reading.name} lacks the end of {stream}, which is {last}")
-        if frames and 0 not in had and whole[0].captured_at > joined_at - _SURELY_YOUNG_S:
+        born_at = whole[0].captured_at - whole[0].seq * (whole[0].ends_at - whole[0].captured_at)
+        if frames and 0 not in had and born_at > joined_at - _SURELY_YOUNG_S:
             yield Breach("resume_incomplete", f"{reading.name} joined a young stream at {frames[0]}")
         if unsaved := [
             frame.seq for frame in frames if (stream, frame.seq) not in saved and str(frame) not in may_lack
@@ -231,7 +230,8 @@ def _nothing_missed(reading: Reading, record: Record, may_lack: set[str]) -> Ite
             yield Breach(
                 "resume_incomplete", f"{reading.name} lacks {len(unsaved)} `saved` of {stream}, from {unsaved[0]}"
             )
-    epochs = {event["epoch"] for event in reading.of("groups")}
+    fresh_at = max((it["received_at"] for it in reading.of("asked") if "from=" not in it["url"]), default=-math.inf)
+    epochs = {event["epoch"] for event in reading.of("groups") if event.get("received_at", 0) >= fresh_at}
     owed_epochs = {event["epoch"] for event in record.live[0].of("groups") if event["epoch"] > min(epochs, default=0)}
     if missed := owed_epochs - epochs:
         yield Breach("resume_incomplete", f"{reading.name} lacks the groups of epochs {sorted(missed)}")

@@ -2,7 +2,9 @@
 
 import math
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 from audit.record import Breach, Frame, Json, Record
@@ -10,7 +12,12 @@ from audit.record import Breach, Frame, Json, Record
 _STAMP_S = 0.010  # how wrong `captured_at` may be
 _FRAME_S = 0.128
 _SPEAKS = 0.5  # of a frame's `active`
+_MAY_SPEAK = 0.1  # likewise
+_MARGIN_S = 0.5  # on each side of such a frame; moments that are this close are joined, too
+_SAVING_LAGS_S = 5  # one stream may be saved so far behind another
 _FORGETTING_S = 5  # the documents' 2 s, after 3 s in which to reach the archive again
+
+Span = tuple[float, float]
 
 
 class Mute(NamedTuple):
@@ -38,6 +45,7 @@ class Orders:
         # The talker's own frames say when they spoke, whatever moments the meeting lists.
         theirs = (it for reading in record.live for it in reading.frames if self.erased_at(it) < math.inf)
         self._spoken_at = sorted({it.captured_at for it in theirs if it.stream in self.erased and it.active >= _SPEAKS})
+        self._suspect = _suspect_spans(record, self.erased.keys(), self._erased_until) if self.erased else []
 
     def erased_at(self, frame: Frame) -> float:
         """From when the frame is due to go, as the erased talker's own or as part of a listed moment."""
@@ -57,7 +65,9 @@ class Orders:
     def may_erase(self, frame: Frame) -> bool:
         """Whether some order lets the archive be without this frame."""
         is_theirs = frame.stream in self.erased and frame.captured_at < max(self._erasures_at)
-        is_listed = any(_touches(frame, *moment) for moment in self.moments)
+        is_listed = any(_touches(frame, *it) for it in self.moments) and any(
+            _touches(frame, *it) for it in self._suspect
+        )
         return is_theirs or is_listed or any(_touches(frame, m.ordered_at, m.lifted_at) for m in self.mutes)
 
     def nodes_may_lack(self, frame: Frame) -> bool:
@@ -121,6 +131,39 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
     for path in {order["path"] for order in orders.given}:
         if sum(line.endswith(path) for line in logged) < sum(order["path"] == path for order in orders.given):
             yield Breach("access_unlogged", f"the access log lacks a request for {path}")
+
+
+def _suspect_spans(record: Record, erased: Iterable[str], ordered_at: float) -> list[Span]:
+    """When an erased talker spoke, or may have for all that was saved at the order. No other moment may be erased."""
+    notices = (it for reading in record.live for it in reading.of("saved") if it["received_at"] < ordered_at)
+    saved, plan_ids = {f"{it['stream']}:{it['seq']}" for it in notices}, {it.partition("-")[0] for it in erased}
+    frames = {str(it): it for reading in record.live for it in reading.frames}
+    heard = _joined((it.captured_at, it.ends_at) for name, it in frames.items() if name in saved)
+    unsaved = _between([(-math.inf, -math.inf), *heard, (ordered_at + _FRAME_S, math.inf)])
+    spans, tracks = [*unsaved], defaultdict[str, list[Span]](list)
+    for name, it in frames.items():
+        if (plan_id := it.stream.partition("-")[0]) in plan_ids and it.captured_at < ordered_at + _FRAME_S:
+            tracks[plan_id] += [(it.captured_at, it.ends_at)] * (name in saved)
+            if it.active >= _MAY_SPEAK or name not in saved:
+                spans.append((it.captured_at - _MARGIN_S, it.ends_at + _MARGIN_S))
+    for track in filter(None, map(_joined, tracks.values())):
+        last = track[-1][1]
+        spans += [*_between(track), *((last, start) for start, _ in unsaved if last < start < last + _SAVING_LAGS_S)]
+    return _joined(spans, _MARGIN_S + _FRAME_S)
+
+
+def _joined(spans: Iterable[Span], within_s: float = _STAMP_S) -> list[Span]:
+    joined: list[Span] = []
+    for start, stop in sorted(spans):
+        if joined and start <= joined[-1][1] + within_s:
+            joined[-1] = joined[-1][0], max(joined[-1][1], stop)
+        else:
+            joined.append((start, stop))
+    return joined
+
+
+def _between(spans: list[Span]) -> list[Span]:
+    return [(one[1], other[0]) for one, other in pairwise(spans)]
 
 
 def _touches(frame: Frame, start: float, stop: float, slack_s: float = _FRAME_S) -> bool:

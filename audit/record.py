@@ -76,6 +76,11 @@ class Reading:
     def of(self, kind: str) -> list[Json]:
         return [event for event in self.events if event["type"] == kind]
 
+    @property
+    def links(self) -> set[tuple[str, str, bool]]:
+        """Each stream with the one that it goes on from, and whether that is a takeover."""
+        return {(it["stream"], it["as"], bool(it.get("takeover"))) for it in self.of("same_talker")}
+
     def streams(self) -> dict[str, list[Frame]]:
         streams = defaultdict(list)
         for frame in self.frames:

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from audit.chair import draw_orders, preside
 from audit.clients import HABITS, listen
+from audit.clock import set_clock
 from audit.schedule import QUIET_END_S
 from audit.tokens import visit
 
@@ -25,6 +26,7 @@ def run_on_virtual_time(out: Path) -> None:
 def run_and_listen(out: Path, rooms: list[str], duration_s: float, seed: int, chaired: bool) -> None:
     """Each client is a process of its own, so that one that reads history cannot make another's frames late."""
     port = _free_port()
+    set_clock()
     lab = subprocess.Popen([_MICMESH, "run", out / "scenario.toml", "--out", out / "run", "--port", str(port)])
     while lab.poll() is None and not _is_open(port):
         time.sleep(0.1)

@@ -38,7 +38,7 @@ def judge(record: Record, truth: Truth) -> Verdict:
 
     steady = record.live[0]
     orders = Orders(record)
-    taken = excused(record, len(truth.mics))
+    taken = excused(record)
     breaches = [
         *check_ledger(record, orders, taken),
         *check_privacy(record, orders),
@@ -46,7 +46,7 @@ def judge(record: Record, truth: Truth) -> Verdict:
     ]
     breaches += [Breach("crashed", str(crash)) for crash in record.crashes]
     streams_of: dict[int | None, list[list[Placed]]] = {talker: [] for talker in (None, *range(len(truth.images)))}
-    snr_checked, told = 0, dict[str, int]()
+    snr_checked, told, filtered_for = 0, dict[str, int](), dict[str, int]()
     for frames in steady.streams().values():
         stream = place(frames, truth, record.started_at)
         talker = talker_of(stream, truth)
@@ -55,13 +55,15 @@ def judge(record: Record, truth: Truth) -> Verdict:
         snr_checked += len(margins)
         if talker is not None and sum(any(placed.frame.pcm) for placed, _ in margins) >= _TELLING_FRAMES:
             told[frames[0].stream] = talker
+        if (own := _filtered_talker(stream, truth)) is not None:
+            filtered_for[frames[0].stream] = own
         breaches += hearing.check_continuity(stream, truth)
         breaches += hearing.check_times(stream, record, first_got_at)
         breaches += hearing.check_single_microphones(stream, truth)
         breaches += hearing.check_lost(stream, record, truth, orders)
         breaches += hearing.check_marks(stream, record)
         breaches += hearing.check_never_worse(margins)
-    breaches += [*check_takeovers(record, told), *check_joins(record, orders, taken, len(truth.mics))]
+    breaches += [*check_takeovers(record, filtered_for), *check_joins(record, orders, taken, len(truth.mics))]
     if not snr_checked:
         breaches.append(Breach("nothing_checked", "no talker got a frame that was not degraded"))
 
@@ -99,8 +101,13 @@ def judge(record: Record, truth: Truth) -> Verdict:
         "lost": sum(frame.lost for frame in steady.frames),
         "unsaved_live_frames": sum(not orders.may_erase(frame) for frame in taken.values()),
         "takeovers": len(successors),
+        "takeovers_that_sound_like_another": sum(
+            len({told.get(it) for it in pair} - {None}) > 1 for pair in successors.items()
+        ),
         "backfill": sum(_backfill(frames) for name, frames in steady.streams().items() if name not in successors),
         "links": len(links),
+        "second_links": len(plain := [stream for stream, _, is_takeover in steady.links if not is_takeover])
+        - len({*plain}),
         "wrong_links": sum(len(talkers) > 1 for talkers in linked),
         "gaps": sum(len(reading.of("gap")) for reading in record.live),
         "orders": len(orders.given),
@@ -109,6 +116,14 @@ def judge(record: Record, truth: Truth) -> Verdict:
         "snr_checked": snr_checked,
     }
     return Verdict(breaches, counts, gains(late_too=False), gains(late_too=True))
+
+
+def _filtered_talker(stream: list[Placed], truth: Truth) -> int | None:
+    """Whose a stream is by its filtered frames, if they tell. A fallback must carry whoever is speaking."""
+    filtered = [placed for placed in stream if not placed.frame.degraded and any(placed.frame.pcm)]
+    if len(filtered) < _TELLING_FRAMES or (talker := talker_of(filtered, truth)) is None:
+        return None
+    return talker if len([*hearing.margins_db(filtered, talker, truth)]) >= _TELLING_FRAMES else None
 
 
 def _backfill(frames: list[Frame]) -> int:

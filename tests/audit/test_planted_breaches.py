@@ -1,6 +1,7 @@
 """The audit passes an honest record, and names each breach that is planted in it."""
 
 from collections.abc import Callable
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from scipy import signal
 
 from audit.placing import _find
+from audit.privacy import Orders
 from audit.record import Frame, Reading, Record
 from audit.truth import RATE_HZ, Sound, Truth, in_band
 from audit.verdict import judge
@@ -212,6 +214,29 @@ def test_the_archive_may_lack_only_what_was_erased() -> None:
     assert not broken(record)
     del record.archive.frames[16:]
     assert "saved_not_archived" in broken(record)
+
+
+@pytest.mark.parametrize(("active", "is_right"), [(0.9, True), (0.0, False)])
+def test_a_moment_that_the_meeting_lists_as_erased_excuses_other_streams_only_if_the_talker_may_have_spoken(
+    active: float, is_right: bool
+) -> None:
+    record = record_with({})
+    for reading in record.live:
+        reading.frames[:] = [replace(frame, active=active) for frame in reading.frames]
+    _order(record, "erase", 10)
+    record.minutes[-1]["answer"]["erased"] = [(0, 10)]
+    assert Orders(record).may_erase(replace(honest_frame(FRAMES // 2), stream="8")) == is_right
+
+
+def test_a_second_link_by_voice_is_counted_and_a_second_takeover_is_a_breach() -> None:
+    record = record_with({})
+    for reading, earlier in product(record.live, "56"):
+        reading.events.append({"type": "end", "stream": earlier, "seq": -1, "received_at": 0})
+        reading.events.append({"type": "same_talker", "stream": "7", "as": earlier, "received_at": 0})
+    assert not broken(record) and judge(record, TRUTH).counts["second_links"] == 1
+    for link in (link for reading in record.live for link in reading.of("same_talker")):
+        link["takeover"] = True
+    assert "labels_same_talker" in broken(record)
 
 
 def test_a_held_note_is_not_found_at_the_edge_of_the_search() -> None:

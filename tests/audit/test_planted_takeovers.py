@@ -119,6 +119,10 @@ CASES: dict[str, tuple[Callable[[], Record], set[str]]] = {
         lambda: unsaved(taken_over(faults=(KILL, WIPE)), EARLY, 1),
         {"saved_live_not_archived", "resume_incomplete", "order_gap", "saved_out_of_order"},
     ),
+    "frames that had no two keepers over 1 s into a fault of the radio": (
+        lambda: unsaved(taken_over(faults=(fault(-0.5, "radio", "radio") | {"until": 9}, KILL, WIPE)), EARLY, 1),
+        {"saved_live_not_archived", "resume_incomplete", "order_gap", "saved_out_of_order"},
+    ),
     "a gap for frames whose two keepers were wiped": (
         lambda: missed(unsaved(taken_over(faults=(KILL, WIPE)), EARLY, 1, 2), EARLY, "damaged"),
         set(),
