@@ -82,7 +82,7 @@ class End(_Tagged, frozen=True, tag="end"):
 
 
 class SameTalker(_Tagged, frozen=True, tag="same_talker"):
-    """`stream` goes on from an earlier one. Each stream gets at most one of these."""
+    """`stream` goes on from an earlier one. A stream may have several of these, but only one takeover."""
 
     stream: str
     earlier: str = msgspec.field(name="as")

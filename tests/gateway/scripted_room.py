@@ -100,7 +100,7 @@ class ScriptedRoom:
 
     def restart(self, after_s: float = 0.001, repeated: int = 0) -> None:
         """A new gateway takes every stream over, under the id TALKER-TERM, and says that it repeats so many frames."""
-        self.recent, self._union = Recent(), self.archive.open(self.name)
+        self.recent, self._union = Recent(self.name), self.archive.open(self.name)
         self._writer, self._term = Writer(self._union), self._term + 1
         self.monitor = Monitor(self.name, Link(GATEWAY_ID, self.keys, Random(0)), self.recent, Alarms())
         self.listening = _PromptNodes(self, Link(GATEWAY_ID, self.keys, Random(self.now)))

@@ -352,12 +352,8 @@ def test_a_fresh_client_of_a_gateway_that_has_no_archive_yet_is_told_the_earlier
     asyncio.run(story())
 
 
-@pytest.mark.parametrize(("resumes", "epochs"), [(40, [2, 3]), (45, [3])])
-def test_plans_after_unsaved_frames_are_all_sent_only_if_history_shows_when_the_client_left(
-    resumes: int, epochs: list[int]
-) -> None:
-    """A last frame that is not saved may have been published at any time, so the client may have had both plans."""
-
+@pytest.mark.parametrize("resumes", [40, 45])
+def test_plans_after_unsaved_frames_are_all_sent(resumes: int) -> None:
     async def story() -> None:
         room = ScriptedRoom()
         room.begin("1")
@@ -373,7 +369,7 @@ def test_plans_after_unsaved_frames_are_all_sent_only_if_history_shows_when_the_
         room.store()
         async with connected(room, {"from": f"1:{resumes}"}) as received:
             await live(room, 40)  # the second plan waits with the handover
-        assert [event.epoch for event in received if isinstance(event, Groups)] == epochs
+        assert [event.epoch for event in received if isinstance(event, Groups)] == [2, 3]
 
     asyncio.run(story())
 
@@ -667,6 +663,98 @@ def test_history_does_not_stall_at_frames_that_were_saved_over_a_minute_late() -
             room.advance(2)
         assert seqs(received, "1") == [*range(1220)]
         assert of_kind(received, Saved) == of_kind(room.history, Saved)
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("says_all", [False, True])
+def test_a_client_that_went_live_without_the_archive_later_gets_a_whole_stream_and_its_plans_that_it_missed(
+    says_all: bool,
+) -> None:
+    async def visit(slots: int) -> None:
+        query = progress.query()
+        async with connected(room, query if says_all else {"from": query["from"]}) as received:
+            await live(room, slots)
+        got.extend(filter(progress.record, received))
+
+    async def story() -> None:
+        for stream in "12":
+            room.begin(stream)
+            await visit(50)
+            room.end(stream)
+            await visit(8)
+        room.begin("3")
+        room.advance(50)
+        room.end("3")
+        room.store()
+        room.archive_is_up = False
+        room.restart(after_s=5)
+        room._epoch = int("100", 36)  # as a real gateway's, whose epochs begin at its term
+        room.begin("4-100")
+        await visit(50)
+        assert len(seqs(got, "4-100")) == 50 and not seqs(got, "3")
+        room.archive_is_up = True
+        await visit(20)
+
+    room, progress, got = ScriptedRoom(), Progress(from_start=True), list[Event]()
+    asyncio.run(story())
+    assert seqs(got, "3") == [*range(50)] and set(of_kind(got, End)) == set(of_kind(room.history, End))
+    assert [*dict.fromkeys(map(repr, of_kind(got, Groups)))] == [*map(repr, of_kind(room.history, Groups))]
+
+
+def test_a_client_that_joined_while_the_archive_was_away_gets_the_earlier_links_when_it_resumes() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("2")
+        room.link("2", "1")
+        room.advance(20)
+        room.archive_is_up = False
+        room.restart()
+        room.advance(200)
+        room.archive_is_up = True
+        room.advance(8)
+        async with connected(room, {"from": "2-2:200"}) as received:
+            await live(room, 4)
+        assert SameTalker("aspen", "2", "1") in received
+
+    asyncio.run(story())
+
+
+def test_a_stream_that_was_erased_before_any_of_it_was_saved_is_a_gap_that_says_so() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(8)
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.restart()
+        began_at = room.now
+        room.advance(40)
+        room.archive_is_up = True
+        room.restart()
+        room.delete([Tombstone(began_at - 1, room.now, "1-2")])
+        room.advance(1000)
+        async with connected(room, {"from": "1:8,1-2:10"}) as received:
+            await live(room, 4)
+        assert of_kind(received, Gap) == [Gap("aspen", "1-2", 10, 39, "deleted")]
+
+    asyncio.run(story())
+
+
+def test_a_client_is_not_sent_again_the_streams_that_it_has_stopped_naming() -> None:
+    async def story() -> None:
+        room, progress = ScriptedRoom(), Progress(from_start=True)
+        for batch in range(3):
+            for step in (room.begin, room.end):
+                for number in range(15):
+                    step(str(100 * batch + number + 1))
+                room.advance(40)
+        async with connected(room, progress.query()) as received:
+            pass
+        assert len([event for event in received if progress.record(event) and isinstance(event, End)]) == 45
+        async with connected(room, progress.query()) as received:
+            pass
+        assert not of_kind(received, Frame)
 
     asyncio.run(story())
 

@@ -63,7 +63,7 @@ class Site:
     async def gateway(self, room: str) -> AsyncIterator[str]:
         identity, access = Identity(room.encode()), free_access()
         keys = Keyring(identity, Roster(room, identity.public_key, 0, b""))
-        monitor = self.monitors[room] = Monitor(room, Link(GATEWAY_ID, keys, Random(0)), Recent(), Alarms())
+        monitor = self.monitors[room] = Monitor(room, Link(GATEWAY_ID, keys, Random(0)), Recent(room), Alarms())
         lobby = fleet.Lobby(SharedRadio(self.sent), RosterFile(self.folder / f"{room}.key"))
         api = fleet.FleetApi(Registrar(keys, Random(0)), lobby, monitor, time.time)
 

@@ -17,7 +17,7 @@ class WatchedRoom(StubbedRoom):
 
     def watch(self) -> None:
         """Again after each restart of the gateway."""
-        self._recent = Recent()
+        self._recent = Recent("watched")
         self._recent.open(self.now)
         self._monitor = Monitor("stubbed", self.gateway.link, self._recent, self.gateway.alarms)
         self.gateway.observers.append(self._monitor.receive)

@@ -49,7 +49,7 @@ async def serve(
     core = Gateway(room, keys, SystemRandom(), devices.disk.load(), standby)
     if closing_at is not None:
         core.close(closing_at)
-    recent = Recent()
+    recent = Recent(room)
     monitor = Monitor(room, core.link, recent, core.alarms, core.stream_of)
     core.observers.append(monitor.receive)
     api = LiveApi(room, recent, monitor, archive, devices.clock.now_s, core.clear)

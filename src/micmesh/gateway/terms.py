@@ -22,7 +22,12 @@ def next_term(after: int, boot: int, now_s: float) -> int:
 
 
 def term_of(stream: str) -> int:
-    return int(stream.split("-")[1], 36)
+    return int([*stream.split("-"), "0"][1], 36)
+
+
+def began_at(term: int) -> float:
+    """About when that gateway began to lead, in Unix time."""
+    return term / _TICK / _TICKS_PER_S
 
 
 class Names:

@@ -1,347 +1,284 @@
-"""One client's position in a room's history. Given events, even overlapping runs of them, it picks the new ones.
+"""One client's place in each of a room's streams. Shown events, in any order and any number of times, it picks the new.
 
-`from=` names only frames, but it also says when the client left: the client has seen every other event that was
-published before its last frame. Until that frame has been reached, those other events are held undecided.
+It never notes that something was missing. It holds its places against how far each stream is known to reach, so what
+the client lacks is found again however and whenever the gateway comes to know of it.
 """
 
 import math
-import re
-from collections.abc import Iterator, Mapping, Set
-from typing import Self
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple, Self
 
 from msgspec.structs import replace
 
 from micmesh.archive.exchange import Holds
-from micmesh.archive.segment import PAGE_S, page_of
-from micmesh.archive.spans import Span
-from micmesh.archive.summary import FRAME_S, REMEMBERED, Extent, Summary
+from micmesh.archive.summary import FRAME_S, Extent, Summary
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
+from micmesh.gateway.api.bookmark import Bookmark
 from micmesh.gateway.api.handovers import Handovers
-from micmesh.gateway.api.recent import KEPT_S, Recent
-from micmesh.web.access import RefusalError
+from micmesh.gateway.api.pacing import PlanPacer
+from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.terms import term_of
 
 YOUNG_S = 10.0  # a client that joins a stream this soon after its birth is given all of it
-_SLACK_S = 1.0
-_KEPT_UP_FRAMES = 16  # a client that lacks no more of a stream was there when its gateway died
-_BACKFILL_S = 5.0  # a stream that opened after a client left may begin this long before
-_RECOVERY_S = 300.0  # a dead gateway's last frames may be saved this long after it, and in any order
-_MOST_UNDECIDED = 20_000  # over a minute's events with no frame of a stream that the client named: it had left by then
+_UNKNOWN_FRAMES = 2000  # that a client may truly have had, past the last that the gateway knows of
 
-_POSITION = re.compile(r"([^:,]{1,64}):([0-9]{1,15})")
+
+@dataclass(slots=True)
+class _Place:
+    next_seq: int
+    next_saved: int
+    first_saved: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.first_saved = self.next_saved
+
+
+class Lack(NamedTuple):
+    stream: str
+    next_seq: int | None  # None if only `saved` events are lacking
+    next_saved: int
+    since: float  # the first of those frames was surely captured after this
+    until: float
 
 
 class Cursor:
-    def __init__(self, asked: dict[str, int], asked_saved: dict[str, int] | None, epoch: int | None) -> None:
-        self.hole_at = math.inf  # history must be shown again from here, since something of it was missing
-        self.hole_until = -math.inf
-        self.left_at = -math.inf
-        self.names_saves = asked_saved is not None
-        self._asked = asked
-        self._streams: Mapping[str, Extent] = {}
-        self._recent: Recent | None = None  # once it has been placed
-        self._heard_until = -math.inf  # it has had the plans, links and ends from before then
-        self._next_seq = dict(asked)
-        self._handovers = Handovers(self._next_seq)
-        self._first_saved = asked_saved or {}
-        self._next_saved = dict(self._first_saved)
+    """Call `open` first."""
+
+    def __init__(self, bookmark: Bookmark) -> None:
+        self.bookmark = bookmark
+        self.plans = PlanPacer(bookmark.epoch)
+        saves = bookmark.saves or {}
+        self._places = {it: _Place(seq, saves.get(it, seq)) for it, seq in bookmark.frames.items()}
+        self._older: dict[str, Extent] = {}  # from pages of history, which reach further back than the gateway knows
+        self._links: dict[str, list[SameTalker]] = {}  # by later stream
+        self._takeovers: dict[str, SameTalker] = {}  # by earlier stream
+        self._told: set[End | SameTalker] = set()
+        self._presumed: set[End | SameTalker] = set()  # the client has them, unless they were published after it left
         self._told_saves = Holds()
-        self.names_epoch = epoch is not None
-        self.epoch = -1 if epoch is None else epoch
-        self._ended: set[str] = set()
-        self._met: set[str] = set()  # streams that it does not name, but that had a frame before it left
-        self._links: set[SameTalker] = set()
-        self._is_fresh = False
-        self._undecided: list[tuple[Event, float, bool]] | None = None
-        self._lacked_at = math.inf  # when the first frame that it lacks was published
+        self._handovers = Handovers(self._lacks_frames)
         self._held_gaps: dict[str, Gap] = {}  # by stream: a long gap comes in many pieces, and goes out as one
+        self._planned_at: dict[int, float] = {}  # by epoch, of the plans that have been shown since the last `take`
+        self._greeting: list[Event] = []
         self._is_at_present = False
 
     @classmethod
     def resuming(cls, query: Mapping[str, str]) -> Self:
-        if not re.fullmatch(r"[0-9]{1,19}", query.get("epoch", "0")):
-            raise RefusalError(400, "epoch= must be a whole number")
-        next_saved = _positions(query, "saved") if "saved" in query else None
-        return cls(_positions(query, "from"), next_saved, int(query["epoch"]) if "epoch" in query else None)
+        return cls(Bookmark.of(query))
 
     @classmethod
-    def joining(cls, room: Summary, now: float) -> Self:
-        """A fresh client, which must be shown the last `YOUNG_S` of history."""
-        old = {stream: it.frames for stream, it in room.streams.items() if not it.ended and it.began_at < now - YOUNG_S}
-        cursor = cls(old, dict(old), room.epoch)
-        cursor.left_at, cursor._is_fresh, cursor._streams = now - YOUNG_S, True, room.streams
-        cursor._handovers.ready = [room.groups, *room.links] if room.groups else [*room.links]
-        cursor._links = set(room.links)
-        cursor._ended = {stream for stream, extent in room.streams.items() if extent.ended}
+    def joining(cls, recent: Recent, now: float) -> Self:
+        """A fresh client."""
+        old = {it: recent.extents[it].frames for it in recent.live if recent.extents[it].began_at < now - YOUNG_S}
+        cursor = cls(Bookmark({}, {}, left_at=now, joined_by=now))
+        cursor._places = {stream: _Place(seq, seq) for stream, seq in old.items()}
+        cursor.plans.resume(-math.inf, math.inf)
+        plan = cursor.plans.add(recent.groups, recent.planned_at(recent.groups.epoch - 1)) if recent.groups else []
+        cursor._greeting, cursor._told = [*plan, *recent.links], {*recent.links}
         return cursor
 
-    @property
-    def named(self) -> Set[str]:
-        return self._asked.keys()
-
-    def may_go_on_past(self, event: Event, published_at: float) -> bool:
-        """Whether a client that has not been shown the archive could still ask for all that it lacks, if it left again.
-
-        One that does not name its epoch can ask only for the plans that came after its last frame.
-        """
-        if isinstance(event, SameTalker):
-            lacked = (event.from_seq or 0) - self._next_seq.get(event.earlier, 0)
-            return lacked <= (_KEPT_UP_FRAMES if self.names_epoch and event.earlier in self._next_seq else 0)
-        return self.names_epoch or not isinstance(event, Groups) or published_at < self._heard_until
-
-    def look_back(self, recent: Recent) -> list[Span]:
-        """The spans of history that a resuming client must be shown: first the one that runs on from where it left."""
-        streams = self._streams = recent.extents
+    def open(self, recent: Recent) -> None:
         self._recent = recent
-        known = {stream: streams[stream] for stream in self._asked if stream in streams}
-        for stream in _passed_over(self._asked.keys(), recent):
-            self._next_seq.setdefault(stream, 0)
-            self._next_saved.setdefault(stream, 0)
-        owed = ((streams[stream], seq) for stream, seq in self._next_seq.items() if stream in streams)
-        lacked = [_rest_of(extent, seq) for extent, seq in owed if seq < extent.frames]
-        if known:
-            times = (_before(min(self._asked[stream], it.frames) - 1, it) for stream, it in known.items())
-            self.left_at = self._heard_until = max(times)
-            return [Span(self.left_at - _SLACK_S, math.inf), *lacked]
-        may_be_forgotten = len(streams) >= REMEMBERED and max([*streams, *self._asked], key=_age) in streams
-        is_unsaved = any(self._asked.values()) and not may_be_forgotten  # its streams may yet be recovered
-        self.left_at = self._heard_until = recent.predecessors_reach if is_unsaved else -math.inf
-        return [Span(self.left_at - _BACKFILL_S, math.inf)]
+        self._meet_links(recent.links)
 
-    def assume_saved(self, saved: Mapping[str, Extent]) -> None:
-        """For a client that does not say which `saved` it has: how far it must have had those of each stream."""
-        for stream, asked in self._asked.items():
-            self._first_saved[stream] = first = min(saved[stream].frames, asked) if stream in saved else 0
-            self._next_saved[stream] = max(self._next_saved.get(stream, 0), first)
+    def locate(self, now: float) -> None:
+        """Works out when a resuming client left, from all that is known so far."""
+        mark, recent = self.bookmark, self._recent
+        self._meet_links(recent.links)
+        mark.locate(self.extent_of, (recent.opened_at or now, recent.knows_the_past_since), now)
+        ended = ((it, extent) for it in mark.had_at if (extent := self.extent_of(it)) and extent.ended)
+        self._presumed = {self._end(it, extent) for it, extent in ended if mark.has_had_end(it, extent)}
+        has_all_links = mark.left_at > recent.knows_the_past_since + YOUNG_S and not mark.doubted
+        for link in recent.links:
+            if mark.has_had_link(link) or (has_all_links and not self._place_of(link.stream)):
+                self._presumed.add(link)
+            if link.takeover and mark.frames.get(link.stream):
+                self._handovers.superseded_from[link.earlier] = link.from_seq or 0
 
-    def unsaved(self) -> dict[tuple[str, int], Span]:
-        """Of each stream, the first frame whose `saved` the client may lack, with the span from there on."""
-        unsaved = {}
-        for stream, asked in self._asked.items():
-            first = self._first_saved.get(stream, asked)
-            if (extent := self._streams.get(stream)) and first < min(asked, extent.frames):
-                unsaved[stream, first] = _rest_of(extent, first)
-        return unsaved
+    def meet(self, summary: Summary, now: float) -> bool:
+        """Takes a page's summary before its events. Returns whether that has located a client that was lost."""
+        self._older |= summary.streams
+        self._meet_links(summary.links)
+        if was_lost := self.bookmark.is_lost:
+            self.locate(now)
+        return was_lost and not self.bookmark.is_lost
 
-    def left_while_unsaved(self, own_streams: Set[str]) -> dict[str, float]:
-        """Streams of earlier gateways whose last `saved` may not have come when it left, with when each one stopped."""
-        earlier = {it: self._streams[it].reached_at for it in self._asked.keys() & self._streams.keys() - own_streams}
-        return {stream: at for stream, at in earlier.items() if self.left_at - _RECOVERY_S < at < self.left_at}
+    def extent_of(self, stream: str) -> Extent | None:
+        """With the frames that were published and are not stored, even if that is all of them."""
+        extent, link = self._recent.extents.get(stream) or self._older.get(stream), self._takeovers.get(stream)
+        if link is None:
+            return extent and extent.whole
+        if extent:
+            return replace(extent, published=max(extent.published, link.from_seq or 0)).whole
+        later = self.extent_of(link.stream)
+        return later and Extent.up_to((link.from_seq or 0) - 1, later.began_at - FRAME_S)
 
-    def take(self, *, is_last: bool = False) -> list[Event]:
-        """What to send next."""
-        return self._handovers.take(is_last)
+    def assume_saved(self, saved: Mapping[str, int]) -> None:
+        """For a client that does not say which `saved` it has: how many it must have had, of those streams."""
+        for stream, count in saved.items():
+            place = self._places[stream]
+            place.first_saved = place.next_saved = min(count, self.bookmark.frames[stream])
 
-    def begin(self) -> None:
-        """Before the client is shown the moment at which it left."""
-        self._undecided = []
+    def lacks(self) -> Iterator[Lack]:
+        self._meet_links(self._recent.links)
+        for stream in {*self._recent.extents, *self._takeovers, *self._places}:
+            if (place := self._place_of(stream)) and (extent := self.extent_of(stream)):
+                next_seq = place.next_seq if place.next_seq < self._owed(stream, extent) else None
+                if next_seq is not None or place.next_saved < min(place.next_seq, extent.frames + _UNKNOWN_FRAMES):
+                    first = min(place.next_seq, place.next_saved)
+                    since = extent.time_of(first) - extent.doubt_s(first) - FRAME_S
+                    until = max(extent.reached_at, extent.time_of(min(place.next_seq, extent.frames + _UNKNOWN_FRAMES)))
+                    yield Lack(stream, next_seq, place.next_saved, since, until)
+
+    def give_up(self, stream: str) -> None:
+        """The archive has been searched for the last time, and has no more of a stream."""
+        if extent := self.extent_of(stream):
+            place, recent = self._places[stream], self._recent
+            had = min(place.next_seq, extent.frames + _UNKNOWN_FRAMES)
+            for seq in range(min(place.next_saved, had), max(self._owed(stream, extent), had)):
+                at, doubt_s = extent.time_of(seq), extent.doubt_s(seq)
+                is_deleted = recent.is_deleted(stream, at - doubt_s, at + FRAME_S + doubt_s)
+                self.show(Gap(recent.room, stream, seq, seq, "deleted" if is_deleted else "damaged"), at)
+
+    def next_saved(self, stream: str) -> int:
+        return place.next_saved if (place := self._places.get(stream)) else 0
+
+    def frames_behind(self, link: SameTalker) -> float:
+        """How many frames from before a takeover the client lacks: all of them, if it has not met that stream."""
+        if place := self._places.get(link.earlier):
+            return (link.from_seq or 0) - place.next_seq
+        return math.inf if link.from_seq else 0
+
+    def show(self, event: Event, published_at: float, *, in_turn: bool = False) -> None:
+        """With `in_turn`, a `saved` may not pass over others, since those may yet be found."""
+        if isinstance(event, Groups):
+            self._send_held_gaps()  # or one gap could move the client's position past several plans
+            self._planned_at[event.epoch] = published_at
+            self._handovers.send(event)
+        elif isinstance(event, SameTalker):
+            self._meet_links([event])
+            if published_at >= self.bookmark.left_at:
+                self._tell_link(event, published_at, even_if_presumed=True)
+        elif isinstance(event, End) and event.seq < 0:  # of a successor that has no frames
+            if not self._told.isdisjoint(self._links.get(event.stream, ())):
+                self._tell_end(event, published_at)
+        elif place := self._place_of(event.stream):
+            match event:
+                case Frame() if event.seq == place.next_seq:
+                    self._send_frames(event, place, event.seq + 1, published_at)
+                case Gap():
+                    self._show_gap(event, place, published_at)
+                case Saved() if place.first_saved <= event.seq < place.next_seq:
+                    self._show_saved(event, place, published_at, in_turn)
+                case End() if event.seq < place.next_seq and published_at >= self.bookmark.left_at:
+                    self._tell_end(event, published_at)
+
+    def reach_present(self, now: float, has_start: bool) -> None:
+        """Says that all that has happened so far has been shown. Links and ends that no event has shown go out now."""
+        self._send_held_gaps()
+        self._is_at_present = True
+        for link in self._recent.links if has_start else ():
+            self._tell_link(link, now)
+        for stream, place in self._places.items() if has_start else ():
+            self._end_if_whole(stream, place.next_seq)
 
     def rewind(self) -> None:
         """Before the client is shown history again."""
-        self.hole_at, self.hole_until, self._is_at_present = math.inf, -math.inf, False
+        self._is_at_present = False
 
-    def doubt(self, gap: Gap, at: float) -> None:
-        """In place of showing a gap that may yet be filled."""
-        next_seq = self._next_seq.get(gap.stream)
-        if next_seq is not None and next_seq <= gap.last:
-            self._note_hole(gap.stream, next_seq, Extent.up_to(gap.first, at))
+    def take(self, *, is_present: bool = False, is_last: bool = False) -> list[Event]:
+        """What to send next."""
+        run, self._greeting = self._greeting, []
+        for event in self._handovers.take(is_last):
+            if isinstance(event, Frame):
+                run += self.plans.before_frame(term_of(event.stream), event.captured_at)
+            elif isinstance(event, Gap) and (extent := self.extent_of(event.stream)):
+                run += self.plans.before_frame(term_of(event.stream), extent.time_of(event.last))
+            run += self.plans.add(event, self._planned_at[event.epoch]) if isinstance(event, Groups) else [event]
+        self._planned_at = {}
+        return run + (self.plans.due(passed_until=math.inf if is_last else -math.inf) if is_present else [])
 
-    def give_up(self, end: End, at: float) -> None:
-        """The archive has been searched, and has neither the last frames of that stream nor a gap for them."""
-        if end.stream in self._next_seq:
-            self._show_gap(Gap(end.room, end.stream, 0, end.seq, "damaged"), at)
+    def _meet_links(self, links: Iterable[SameTalker]) -> None:
+        for link in links:
+            if link not in self._links.setdefault(link.stream, []):
+                self._links[link.stream].append(link)
+                if link.takeover:
+                    self._takeovers[link.earlier] = link
 
-    def show(self, event: Event, published_at: float, *, in_turn: bool = False) -> None:
-        """With `in_turn`, a `saved` that would pass over others is a hole, since those others may yet be found."""
-        if isinstance(event, Frame) and event.seq < self._asked.get(event.stream, 0):
-            if event.emitted_at > self.left_at and not self._is_fresh:
-                # In the archive a frame comes before all that is filed in later pages, whenever that was published.
-                page_end = (page_of(event.captured_at) + 1) * PAGE_S
-                self.left_at, self._heard_until = event.emitted_at, min(event.emitted_at, page_end)
-        elif self._undecided is None or (published_at < self.left_at and not self._undecided):
-            self._decide(event, published_at, in_turn)
-        else:
-            self._undecided.append((event, published_at, in_turn))
-            if isinstance(event, Frame) and event.stream in self._asked and event.emitted_at >= self.left_at:
-                self._lacked_at = min(self._lacked_at, event.emitted_at)
-            has_passed = isinstance(event, Frame) and (event.captured_at > self._lacked_at or not self._asked)
-            if has_passed or len(self._undecided) > _MOST_UNDECIDED:
-                self.settle()
+    def _place_of(self, stream: str) -> _Place | None:
+        """None if the client is not owed that stream."""
+        mark, recent = self.bookmark, self._recent
+        if stream not in self._places and (extent := self.extent_of(stream)):
+            is_known = stream in recent.own_streams or not mark.is_lost
+            first = mark.first_owed(extent, recent.published_from(stream), stream in recent.live) if is_known else None
+            if first is not None:
+                self._places[stream] = _Place(first, first)
+        return self._places.get(stream)
 
-    def settle(self) -> None:
-        """The client's last frame has been shown by now, if it ever will be."""
-        undecided, self._undecided = self._undecided or [], None
-        frames = [event for event, _, _ in undecided if isinstance(event, Frame)]
-        # A stream that the client must have met, that has ended, and that it does not name, is one it is done with.
-        self._met |= {it.stream for it in frames if it.emitted_at < self.left_at} - self._asked.keys()
-        self._ended |= {it.stream for it, _, _ in undecided if isinstance(it, End) and it.stream in self._met}
-        if not self.names_epoch:
-            # It may have had any plan from before the first frame that it lacks. Only the last cannot take it back.
-            lacked = (it for it in frames if it.emitted_at > self.left_at or it.stream in self._asked)
-            lacked_at = min((it.emitted_at for it in lacked if it.emitted_at >= self.left_at), default=math.inf)
-            lacked_at = min(lacked_at, self._next_frame_at())
-            doubtful = [it.epoch for it, at, _ in undecided if isinstance(it, Groups) and at <= lacked_at]
-            self.epoch = max([self.epoch, *(epoch - 1 for epoch in doubtful)])
-        for shown in undecided:
-            self._decide(*shown)
+    def _owed(self, stream: str, extent: Extent) -> int:
+        """How many of its frames. A successor carries the rest."""
+        return extent.frames if (link := self._takeovers.get(stream)) is None else link.from_seq or 0
 
-    def _next_frame_at(self) -> float:
-        """When the frame after the client's last was published, if there surely was one. It may not be saved yet.
+    def _lacks_frames(self, link: SameTalker) -> bool:
+        place, has_gone_on = self._place_of(link.earlier), self.bookmark.frames.get(link.stream)
+        return place is not None and not has_gone_on and place.next_seq < (link.from_seq or 0)
 
-        Frames can be published long after their capture, so this is known only if the client's last has been shown.
-        """
-        recent, asked = self._recent, self._asked
-        if recent is None or not self._has_seen_last(recent):
-            return math.inf
-        lengths = [(stream, extent.frames) for stream, extent in self._streams.items()]
-        lengths += [(link.earlier, link.from_seq or 0) for link in recent.links]
-        has_next = any(frames > asked.get(stream, math.inf) for stream, frames in lengths)
-        return self.left_at + FRAME_S if has_next else math.inf
-
-    def _has_seen_last(self, recent: Recent) -> bool:
-        """Whether history has the client's last frame of each stream that reaches the moment at which it left."""
-        extents = ((recent.extents.get(stream), asked) for stream, asked in self._asked.items())
-        return all(it and (asked <= it.frames or it.time_of(asked) < self.left_at - _SLACK_S) for it, asked in extents)
-
-    def reach_present(self) -> None:
-        """Says that all that has happened so far has been shown."""
-        self.settle()
-        for gap in self._held_gaps.values():
-            self._handovers.send(gap)
-        self._held_gaps, self._is_at_present = {}, True
-
-    def _decide(self, event: Event, published_at: float, in_turn: bool) -> None:
-        match event:
-            case Gap():
-                self._show_gap(event, published_at)
-                return
-            case Frame():
-                is_news = self._lacks_frame(event)
-            case Groups():
-                is_news = event.epoch > self.epoch and (self.names_epoch or published_at >= self._heard_until)
-                self.epoch = max(self.epoch, event.epoch)
-            case SameTalker():
-                opens_a_stream = (
-                    event.takeover and not self._asked.get(event.stream) and event.earlier in self._next_seq
-                )
-                may_lack = self.names_saves or opens_a_stream or published_at >= self._heard_until
-                is_news = may_lack and event not in self._links
-                self._links.add(event)
-            case Saved():
-                is_news = self._has_frame(event, published_at) and self._lacks_saved(event, published_at, in_turn)
-            case End():
-                has_frames = event.seq < 0 or self._has_frame(event, published_at)
-                is_news = has_frames and self._lacks_end(event, published_at)
-        if is_news:
-            if isinstance(event, Frame | End) and event.stream in self._held_gaps:
-                self._handovers.send(self._held_gaps.pop(event.stream))
-            if isinstance(event, SameTalker) and event.takeover and event.earlier in self._held_gaps:
-                self._handovers.send(self._held_gaps.pop(event.earlier))
-            self._handovers.send(event, published_at)
-
-    def _lacks_frame(self, frame: Frame) -> bool:
-        extent = Extent.up_to(frame.seq, frame.captured_at)
-        if self._handovers.is_superseded(frame.stream, frame.seq):
-            return False
-        if self._next_of(frame.stream, frame.seq, extent, frame.emitted_at) != frame.seq:
-            return False
-        self._next_seq[frame.stream] += 1
-        return True
-
-    def _show_gap(self, gap: Gap, at: float) -> None:
-        extent = Extent.up_to(gap.first, at)
-        next_seq = self._next_of(gap.stream, gap.first, extent, extent.time_of(gap.last))
-        if next_seq is None or gap.first > next_seq:
+    def _send_frames(self, event: Frame | Gap, place: _Place, stop: int, published_at: float) -> None:
+        stream = event.stream
+        if place.next_seq >= self._handovers.superseded_from.get(stream, math.inf):
             return
-        if gap.first <= self._next_saved.get(gap.stream, -1) <= gap.last:
-            self._next_saved[gap.stream] = gap.last + 1
-        if gap.last >= next_seq and not self._handovers.is_superseded(gap.stream, next_seq):
-            self._next_seq[gap.stream], gap = gap.last + 1, replace(gap, first=next_seq)
-            held = self._held_gaps.pop(gap.stream, None)
-            *whole, growing = held.followed_by(gap) if held else [gap]
-            for each in [*whole, growing] if self._is_at_present else whole:
-                self._handovers.send(each)
-            if not self._is_at_present:
-                self._held_gaps[gap.stream] = growing
+        for link in self._links.get(stream, ()) if place.next_seq == 0 else ():
+            self._tell_link(link, published_at)
+        place.next_seq, held = stop, self._held_gaps.pop(stream, None)
+        run: list[Frame | Gap] = [held, event] if held else [event]
+        if isinstance(event, Gap):
+            *whole, growing = held.followed_by(event) if held else [event]
+            run = [*whole, growing] if self._is_at_present else [*whole]
+            self._held_gaps |= {} if self._is_at_present else {stream: growing}
+        for each in run:
+            self._handovers.send(each, published_at)
 
-    def _next_of(self, stream: str, seq: int, extent: Extent, published_at: float) -> int | None:
-        """The next frame that the client lacks. A stream that is new to it is given whole, or from where it left."""
-        if stream not in self._next_seq and stream not in self._ended:
-            if published_at < self.left_at or (published_at == self.left_at and stream in self._met):
-                self._met.add(stream)
-            elif seq == 0 or extent.began_at >= self.left_at - self._unseen_s(stream):
-                self._next_seq[stream] = self._next_saved[stream] = 0
-            elif not self._is_fresh:
-                self._next_seq[stream] = self._next_saved[stream] = self._first_saved[stream] = seq
-        if (next_seq := self._next_seq.get(stream)) is not None and seq > next_seq:
-            self._note_hole(stream, next_seq, extent)
-        return next_seq
+    def _show_gap(self, gap: Gap, place: _Place, published_at: float) -> None:
+        if gap.first <= place.next_seq <= gap.last:
+            self._told_saves.add(gap.stream, range(place.next_seq, gap.last + 1))
+            self._send_frames(replace(gap, first=place.next_seq), place, gap.last + 1, published_at)
+        if gap.first <= place.next_saved <= gap.last:
+            place.next_saved = gap.last + 1
+            self._end_if_whole(gap.stream, min(place.next_saved, place.next_seq))
 
-    def _unseen_s(self, stream: str) -> float:
-        """For how long a stream may have run unseen by a client, which may have left while catching up on others."""
-        is_live = stream in self._streams and not self._streams[stream].ended
-        return KEPT_S if is_live and not self._is_fresh else _BACKFILL_S
-
-    def _has_frame(self, event: Saved | End, published_at: float) -> bool:
-        if (next_seq := self._next_seq.get(event.stream)) is not None and event.seq >= next_seq:
-            self._note_hole(event.stream, next_seq, Extent.up_to(event.seq, published_at))
-        return next_seq is not None and event.seq < next_seq
-
-    def _lacks_saved(self, saved: Saved, published_at: float, in_turn: bool) -> bool:
+    def _show_saved(self, saved: Saved, place: _Place, published_at: float, in_turn: bool) -> None:
         stream, seq = saved.stream, saved.seq
-        if seq < self._first_saved.get(stream, 0) or self._told_saves.has(stream, seq):
-            return False
-        if (due := self._next_saved.get(stream, seq)) < seq and in_turn:
-            self._note_hole(stream, due, Extent.up_to(seq, published_at))
-            return False
-        self._told_saves.add(stream, range(seq, seq + 1))
-        self._next_saved[stream] = max(due, seq + 1)
-        return True
+        if not (self._told_saves.has(stream, seq) or (in_turn and seq > place.next_saved)):
+            self._told_saves.add(stream, range(seq, seq + 1))
+            place.next_saved = max(place.next_saved, seq + 1)
+            self._handovers.send(saved, published_at)
+            self._end_if_whole(stream, place.next_saved)
 
-    def _lacks_end(self, end: End, published_at: float) -> bool:
-        is_news = end.stream not in self._ended
-        self._ended.add(end.stream)
-        had_every_frame = end.seq < self._asked.get(end.stream, 0)
-        return is_news and (self.names_saves or published_at >= self._heard_until or not had_every_frame)
+    def _tell_link(self, link: SameTalker, published_at: float, *, even_if_presumed: bool = False) -> None:
+        if link in self._told or (link in self._presumed and not even_if_presumed):
+            return
+        self._told.add(link)
+        if link.takeover:
+            for before in (it for it in self._links.get(link.earlier, ()) if it.takeover and not link.from_seq):
+                self._tell_link(before, published_at)  # its stream has no frame that it could go with
+            self._send_held_gaps()
+        self._handovers.send(link, published_at)
 
-    def _note_hole(self, stream: str, seq: int, estimate: Extent) -> None:
-        """A frame that another stream carries is not owed, but the `saved` of one that the client has is."""
-        if seq < self._next_seq[stream] or not self._handovers.is_superseded(stream, seq):
-            span = _rest_of(self._streams.get(stream, estimate), seq)
-            self.hole_at, self.hole_until = min(self.hole_at, span.start), max(self.hole_until, span.stop)
+    def _end_if_whole(self, stream: str, frames: int) -> None:
+        extent = self._recent.extents.get(stream) or self._older.get(stream)
+        is_whole = extent and extent.ended and frames >= extent.whole.frames
+        if extent and is_whole and (end := self._end(stream, extent.whole)) not in self._presumed:
+            self._tell_end(end, -math.inf)
 
+    def _tell_end(self, end: End, published_at: float) -> None:
+        if end not in self._told:
+            self._told.add(end)
+            self._send_held_gaps()
+            self._handovers.send(end, published_at)
 
-def _passed_over(named: Set[str], recent: Recent) -> Iterator[str]:
-    """Streams that took over from one that the client names, and that it would name too if it had had a frame of them.
+    def _end(self, stream: str, extent: Extent) -> End:
+        return End(self._recent.room, stream, extent.frames - 1)
 
-    A client may leave out a stream that has had its `end`, so only those that are live or were taken over count.
-    """
-    successors = {link.earlier: link.stream for link in recent.links if link.takeover}
-    open_streams = {stream for stream, extent in recent.extents.items() if not extent.ended} | successors.keys()
-    for stream in named:
-        while (later := successors.pop(stream, None)) in open_streams and later not in named:
-            yield (stream := later)
-
-
-def _before(seq: int, extent: Extent) -> float:
-    """A time at which that frame had surely not been captured yet."""
-    return extent.time_of(seq) - extent.doubt_s(seq) - FRAME_S
-
-
-def _rest_of(extent: Extent, seq: int) -> Span:
-    """With room for the summary that shows whether the stream's last frames are missing."""
-    return Span(_before(seq, extent) - _SLACK_S, extent.reached_at + PAGE_S if extent.ended else math.inf)
-
-
-def _age(stream: str) -> tuple[int, str]:
-    """Orders streams by the terms in their ids."""
-    term = [*stream.split("-"), ""][1]
-    return len(term), term
-
-
-def _positions(query: Mapping[str, str], name: str) -> dict[str, int]:
-    positions: dict[str, int] = {}
-    for item in query[name].split(",") if query[name] else ():
-        if not (match := _POSITION.fullmatch(item)) or match[1] in positions:
-            raise RefusalError(400, f"{name}= must be STREAM:SEQ,... with each stream once, not {item[:80]!r}")
-        positions[match[1]] = int(match[2])
-    return positions
+    def _send_held_gaps(self) -> None:
+        while self._held_gaps:
+            self._handovers.send(self._held_gaps.popitem()[1])

@@ -7,20 +7,20 @@ with the last gateway goes on live, and is given the rest later.
 
 import asyncio
 import math
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Collection
 from contextlib import aclosing, suppress
-from itertools import starmap
 from typing import Protocol
 
 from micmesh.archive.history import Page
 from micmesh.archive.segment import PAGE_S, redacted
 from micmesh.archive.spans import Span
-from micmesh.archive.summary import Extent, Record, Summary
+from micmesh.archive.summary import REMEMBERED, Record, Summary
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.archive.writer import SUMMARISE_EVERY_S
-from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker
-from micmesh.gateway.api.cursor import Cursor
+from micmesh.events import Event, Gap, Groups, SameTalker, Saved
+from micmesh.gateway.api.cursor import YOUNG_S, Cursor, Lack
 from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.terms import began_at, term_of
 
 _RETRY_S = 0.5
 _MOST_RETRIES_APART = 8  # times that
@@ -28,8 +28,8 @@ _ARCHIVE_AWAITED_S = 0.5  # by a new gateway's first clients
 _REFILLED_WITHIN_S = 10.0  # after a server's return, a hole may yet be filled from the gateway's spare segments
 _RECOVERED_WITHIN_S = 60.0  # after a takeover or the last recovered frame, keepers may yet fill it
 _KEEPERS_REACH_S = 1800.0  # but not if it is older than their disks can hold
-_PLANS_WITHHELD_S = 120.0
-_OVERLAP_S = 2.0
+_KEPT_UP_FRAMES = 16  # a client that lacks no more of a stream was there when its gateway died
+_SLACK_S = 1.0
 
 
 class Past(Protocol):
@@ -52,51 +52,39 @@ class Feed:
         self._past = past
         self._asked = cursor
         self._unix_s = unix_s
-        self._has_start = cursor is None  # it has been shown all from where it left to where memory begins
-        self._spans: list[Span] | None = None  # what is left of that, once the archive has told where it begins
-        self._searches = 0  # in a row, that have left a hole
-        self._has_searched = False  # for what is missing, just now and with no hope of more
-        self._left_at = -math.inf  # the client lacks frames from about then
+        self._is_placed = cursor is None  # the gateway has worked out all that the query leaves unsaid
+        self._shown_until = -math.inf  # the client has been shown every plan, link and end from before then
         self._is_behind = False  # it must not go live without its start
-        self._lacks_links = cursor is None  # a new gateway may not know those of earlier gateways yet
-        self._plans: list[Record] = []  # the gateway's own, which must come after those that are only in the archive
-        self._connected_at = unix_s()
+        self._searches = 0  # in a row, that have left something lacking
 
     async def runs(self) -> AsyncGenerator[list[Event], None]:
-        recent, shown_until = self._recent, await self._open()
+        recent, cursor = self._recent, await self._open()
         while True:
-            shown_until = min(shown_until, self._cursor.hole_at)
-            if self._is_owed and self._may_read:
+            cursor.rewind()
+            if self._may_read and (not self._has_start or self._archived_lacks()):
                 with suppress(ArchiveUnreachableError):
-                    async for run in self._fill_holes() if self._has_start else self._from_the_start():
+                    async for run in self._read():
                         yield run
-            elif self._memory_fills_the_hole:
-                self._cursor.rewind()
-            if not self._has_start and (self._is_behind or recent.is_long_ago(self._left_at)):
+            left_at = max(cursor.bookmark.left_at, self._shown_until)
+            if not self._has_start and (self._is_behind or recent.is_long_ago(left_at)):
                 await asyncio.sleep(_RETRY_S)  # the present is of no use to this client yet
                 continue
-            retry_at = math.inf
-            async with aclosing(recent.follow(recent.position_at(shown_until))) as runs:
-                async for entries in runs:
-                    yield self._show_recent(entries)
-                    if self._is_behind and not self._has_start:
-                        break
-                    if not entries:  # it has reached the present
-                        self._searches *= self._is_owed
-                        retry_at = self._unix_s() + _RETRY_S * min(2**self._searches, _MOST_RETRIES_APART)
-                    if not self._is_owed:
-                        shown_until = entries[-1][0] if entries else shown_until
-                    elif self._unix_s() > retry_at and (self._may_read or self._memory_fills_the_hole):
-                        break
-                else:
-                    if not self._is_owed:
-                        yield self._cursor.take(is_last=True)
-                        return
-                    await asyncio.sleep(_RETRY_S)
+            async with aclosing(self._follow()) as runs:
+                async for run in runs:
+                    yield run
+            if recent.closed and self._has_start and not self._archived_lacks():
+                yield cursor.take(is_present=True, is_last=True)
+                return
+            await asyncio.sleep(_RETRY_S * recent.closed)
 
     @property
-    def _is_owed(self) -> bool:
-        return not self._has_start or self._cursor.hole_at < math.inf
+    def _has_plans(self) -> bool:
+        """Memory has every plan that the client lacks."""
+        return self._shown_until >= self._recent.begins_at
+
+    @property
+    def _has_start(self) -> bool:
+        return self._is_placed and self._has_plans
 
     @property
     def _may_read(self) -> bool:
@@ -107,132 +95,187 @@ class Feed:
         until = max(self._past.steady_since + _REFILLED_WITHIN_S, self._recent.recovered_at + _RECOVERED_WITHIN_S)
         return self._unix_s() < until and not self._recent.closed
 
-    @property
-    def _memory_fills_the_hole(self) -> bool:
-        return self._recent.begins_at <= self._cursor.hole_at < math.inf
+    def _archived_lacks(self) -> list[Lack]:
+        """What the client lacks and memory will not bring."""
+        holds = self._recent.holds
+        return [it for it in self._cursor.lacks() if not holds(it.stream, it.next_seq, it.next_saved)]
 
-    async def _open(self) -> float:
-        """Returns the time from which the client must be shown what is in memory."""
+    async def _open(self) -> Cursor:
+        """Places the client as far as memory allows."""
         recent = self._recent
         while recent.opened_at is None:
             await recent.changed()
         while not (self._may_read or recent.closed) and self._unix_s() < recent.opened_at + _ARCHIVE_AWAITED_S:
             await recent.changed()
-        cursor = self._cursor = self._asked or Cursor.joining(recent.summary, self._unix_s())
+        cursor = self._cursor = self._asked or Cursor.joining(recent, now := self._unix_s())
+        cursor.open(recent)
         if self._asked is None:
-            return cursor.left_at - _OVERLAP_S
-        cursor.begin()
-        spans = cursor.look_back(recent)
-        since, self._left_at = min(span.start for span in spans), spans[0].start
-        since = min(since, recent.plans_after(cursor.epoch)) if cursor.names_epoch else since
-        unsaved = cursor.unsaved()
-        # One that left before this gateway had reached the archive may have been live without its start.
-        is_placed = cursor.named <= recent.own_streams or since > recent.knows_the_past_since + _OVERLAP_S
-        self._has_start = is_placed and since >= recent.begins_at and all(starmap(recent.holds_saved, unsaved))
-        if not cursor.names_saves and cursor.left_while_unsaved(recent.own_streams):
-            since = -math.inf  # a recovered frame's `saved` may have been waiting for its turn when the client left
-        # While the archive is away, a frame's `saved` may come minutes after it.
-        return min([since, *(span.start for span in unsaved.values())]) if self._has_start else -math.inf
+            self._shown_until = max(now - YOUNG_S - _SLACK_S, recent.begins_at)
+            return cursor
+        cursor.locate(self._unix_s())
+        mark, since = cursor.bookmark, cursor.bookmark.left_at - _SLACK_S
+        own = {stream: at for stream, at in mark.had_at.items() if stream in recent.own_streams}
+        is_known = len(own) == len(mark.frames) or recent.knows_the_past
+        if mark.epoch is not None:
+            self._shown_until = min(since, recent.planned_at(mark.epoch)) if is_known else -math.inf
+        elif own and (recent.planned_at(-1, own=True) < mark.left_at or len(own) == len(mark.frames)):
+            cursor.plans.resume(mark.left_at, math.inf)
+            self._shown_until = max(since, recent.opened_at)
+        if mark.saves is None and since >= recent.trimmed_until:
+            cursor.assume_saved(recent.saved_by(since, own))
+        self._is_placed = is_known and self._has_plans and (mark.saves is not None or not mark.doubted)
+        return cursor
 
-    async def _from_the_start(self) -> AsyncGenerator[list[Event], None]:
+    async def _place(self) -> None:
+        """Places the client with the archive's help."""
         cursor, recent = self._cursor, self._recent
-        if self._spans is None:
-            spans = cursor.look_back(recent)
-            self._left_at = spans[0].start
-            if not cursor.names_saves:
-                cursor.assume_saved(await self._surely_told())
-            self._spans = _joined([*spans, *cursor.unsaved().values(), *await self._missed_plans()])
-            cursor.rewind()
-            cursor.begin()
-        while self._spans:
-            async with aclosing(self._past.pages_since(self._spans[0].start)) as pages:
-                async for page in pages:
-                    yield self._show_page(page)
-                    self._spans[0] = span = Span(max(self._spans[0].start, page.start), self._spans[0].stop)
-                    self._left_at = max(self._left_at, page.start)
-                    if page.start + PAGE_S > min(span.stop, recent.begins_at + _OVERLAP_S):
-                        break
-            del self._spans[0]
-        self._has_start = True
-        self._show_plans(until=recent.trimmed_until)  # the others are about to be shown from memory
+        cursor.locate(self._unix_s())
+        mark = cursor.bookmark
+        newest = max([*recent.extents, *mark.frames], key=_age, default="")
+        may_be_forgotten = len(recent.extents) >= REMEMBERED and newest in recent.extents
+        if mark.is_lost and not may_be_forgotten:  # its streams are unsaved, and may yet be recovered
+            mark.left_at = mark.joined_by = recent.predecessors_reach
+        if mark.saves is None:
+            cursor.assume_saved(await self._surely_told())
+        if not self._has_plans:
+            self._shown_until = await (self._pace_from() if mark.epoch is None else self._before_plan(mark.epoch))
+        self._is_placed = True
 
-    async def _surely_told(self) -> dict[str, Extent]:
-        """How far the client must have had each stream's `saved`, if it does not say."""
-        cursor = self._cursor
-        told = dict((await self._past.summary_at(cursor.left_at - _OVERLAP_S)).streams)
-        stopped_at = {stream: round(at) for stream, at in cursor.left_while_unsaved(self._recent.own_streams).items()}
-        summaries = {at: await self._past.summary_at(at - _OVERLAP_S) for at in set(stopped_at.values())}
-        for stream, at in stopped_at.items():
-            told[stream] = summaries[at].streams.get(stream, Extent(at, at, 0))
+    async def _surely_told(self) -> dict[str, int]:
+        """How many `saved` of each stream the client must have had, of those streams that memory cannot tell of."""
+        mark, recent = self._cursor.bookmark, self._recent
+        is_remembered = mark.left_at - _SLACK_S >= recent.trimmed_until
+        times = {
+            stream: round(mark.had_at[stream] if stream in mark.doubted else mark.left_at) - SUMMARISE_EVERY_S
+            for stream in mark.frames
+            if not ((stream in recent.own_streams and is_remembered) or mark.left_at == -math.inf)
+        }
+        summaries = {at: (await self._past.summary_at(at)).streams for at in set(times.values())}
+        told: dict[str, int] = {}
+        for stream, at in times.items():
+            streams = summaries[at]
+            dropped_until = min(it.reached_at for it in streams.values()) if len(streams) >= REMEMBERED else -math.inf
+            if stream in streams or mark.had_at.get(stream, at) > dropped_until:
+                told[stream] = streams[stream].frames if stream in streams else 0
         return told
 
-    async def _missed_plans(self) -> list[Span]:
-        """A client that names its epoch may lack plans from before its last frame, if they were withheld."""
-        cursor, back_s, spans = self._cursor, 0.0, []
-        at = cursor.left_at + SUMMARISE_EVERY_S
-        while cursor.names_epoch and (await self._past.summary_at(at - back_s)).epoch > cursor.epoch:
+    async def _pace_from(self) -> float:
+        """Finds the client's position (`pacing`): its last frame from a gateway that had published a plan by then."""
+        mark = self._cursor.bookmark
+        terms, position = sorted({*map(term_of, mark.had_at)}), mark.left_at
+        while len(terms) > 1 and not await self._had_planned(terms[-1], position):
+            terms.pop()
+            position = max(at for stream, at in mark.had_at.items() if term_of(stream) <= terms[-1])
+        self._cursor.plans.resume(position, max(terms, default=-math.inf))
+        return position - _SLACK_S
+
+    async def _had_planned(self, term: int, by: float) -> bool:
+        if (await self._past.summary_at(by)).epoch >= term:
+            return True
+        async with aclosing(self._past.pages_since(began_at(term) - _SLACK_S)) as pages:
+            async for page in pages:
+                plans = [at for at, it in page.records if isinstance(it, Groups) and it.epoch >= term]
+                if plans or page.start + PAGE_S > by:
+                    return bool(plans) and plans[0] < by
+        return False
+
+    async def _before_plan(self, epoch: int) -> float:
+        """A time before the client left, and before every later plan, since some may have been withheld from it."""
+        left_at, back_s = self._cursor.bookmark.left_at, 0.0
+        while (await self._past.summary_at(left_at + SUMMARISE_EVERY_S - back_s)).epoch > epoch:
             back_s = 2 * back_s + SUMMARISE_EVERY_S
-            spans = [Span(at - back_s - SUMMARISE_EVERY_S - _OVERLAP_S, math.inf)]
-        return spans
+        archived_from = left_at - back_s - _SLACK_S - SUMMARISE_EVERY_S * (back_s > 0)
+        return min(archived_from, self._recent.planned_at(epoch, own=True))
 
-    async def _fill_holes(self) -> AsyncGenerator[list[Event], None]:
-        """Reads on past where memory begins, since a frame may be saved long after it was published."""
-        cursor = self._cursor
-        since, until, is_final = cursor.hole_at, cursor.hole_until, not self._may_be_recovered
-        self._searches += 1
-        cursor.rewind()
-        try:
-            async with aclosing(self._past.pages_since(since)) as pages:
+    async def _read(self) -> AsyncGenerator[list[Event], None]:
+        """One search of the archive, for the client's start and for whatever else it lacks."""
+        if not self._is_placed:
+            await self._place()
+        lacks, is_final = self._archived_lacks(), not self._may_be_recovered
+        self._searches += self._has_plans
+        own, begins_at = self._recent.own_streams, self._recent.begins_at
+        spans = [Span(it.since, begins_at if it.stream in own else it.until + PAGE_S) for it in lacks]
+        only = {it.stream for it in lacks} if self._has_plans else None
+        for span in _joined(spans + [Span(self._shown_until, begins_at)] * (not self._has_plans)):
+            is_start = only is None and span.start <= self._shown_until <= span.stop
+            async with aclosing(self._past.pages_since(span.start)) as pages:
                 async for page in pages:
-                    yield self._show_page(page)
+                    yield self._show_page(page, only)
                     is_final &= page.is_sure or self._recent.closed
-                    if (since := max(since, page.start)) > until:
+                    self._shown_until = max(self._shown_until, page.start if is_start else -math.inf)
+                    if page.start + PAGE_S > max(span.stop, self._recent.begins_at if is_start else 0) + _SLACK_S:
                         break
-            self._has_searched = is_final
-        except ArchiveUnreachableError:
-            cursor.hole_at, cursor.hole_until = min(cursor.hole_at, since), max(cursor.hole_until, until)
+            self._shown_until = self._recent.begins_at if is_start else self._shown_until
+        for lack in lacks if is_final else ():
+            if lack.stream not in own:
+                self._cursor.give_up(lack.stream)
 
-    def _show_page(self, page: Page) -> list[Event]:
-        may_be_recovered = self._may_be_recovered and page.start > self._recent.predecessors_reach - _KEEPERS_REACH_S
-        may_be_found = may_be_recovered or not (page.is_sure or self._recent.closed)  # on a server that is silent
-        for at, event in redacted(page.records, [*self._recent.withheld]):
-            if isinstance(event, Gap) and event.why == "damaged" and may_be_found:
-                self._cursor.doubt(event, at)
-            else:
-                self._cursor.show(event, at, in_turn=may_be_recovered)
-        return self._cursor.take()
+    def _show_page(self, page: Page, only: Collection[str] | None) -> list[Event]:
+        """`only` are the streams that it is read for, if memory has the rest."""
+        cursor, recent = self._cursor, self._recent
+        if cursor.meet(page.summary, self._unix_s()):
+            cursor.plans.resume(cursor.bookmark.left_at, math.inf)
+        may_be_recovered = self._may_be_recovered and page.start > recent.predecessors_reach - _KEEPERS_REACH_S
+        may_be_found = may_be_recovered or not (page.is_sure or recent.closed)  # on a server that is silent
+        for at, event in redacted(page.records, [*recent.withheld]) if not cursor.bookmark.is_lost else ():
+            is_wanted = only is None or (not isinstance(event, Groups) and event.stream in only)
+            if isinstance(event, Gap) and event.why == "damaged":
+                is_wanted &= not (may_be_found or recent.holds(event.stream, event.first))
+            if is_wanted:
+                cursor.show(event, at, in_turn=may_be_found or self._is_own(event))
+        return cursor.take()
 
-    def _show_recent(self, entries: list[Record]) -> list[Event]:
-        cursor, own = self._cursor, self._recent.own_streams
-        if self._lacks_links and self._recent.knows_the_past:
-            self._lacks_links = False
-            for link in (it for it in self._recent.links if it.stream not in own):
-                cursor.show(link, self._unix_s())
+    async def _follow(self) -> AsyncGenerator[list[Event], None]:
+        """Shows memory, and then what comes, until the room closes or it is time to read the archive again."""
+        recent, cursor = self._recent, self._cursor
+        since = min([self._shown_until, *(lack.since for lack in cursor.lacks())])
+        retry_at, news, is_owed = math.inf, recent.news, True
+        async with aclosing(recent.follow(recent.position_at(since))) as runs:
+            async for entries in runs:
+                self._show_recent(entries)
+                if self._is_behind and not self._has_start:
+                    yield cursor.take()
+                    return
+                if not entries or (news != recent.news and retry_at < math.inf):
+                    cursor.reach_present(self._unix_s(), self._has_start)
+                    news, is_owed = recent.news, not self._has_start or bool(self._archived_lacks())
+                    self._searches *= is_owed
+                if not entries:
+                    retry_at = self._unix_s() + _RETRY_S * min(2**self._searches, _MOST_RETRIES_APART)
+                yield cursor.take(is_present=True)
+                if is_owed and self._unix_s() > retry_at and (self._may_read or self._has_start):
+                    return
+
+    def _show_recent(self, entries: list[Record]) -> None:
+        cursor, has_plans, has_start = self._cursor, self._has_plans, self._has_start
         for at, event in entries:
-            if not (self._has_start or cursor.may_go_on_past(event, at)):
+            if not (has_plans or self._may_go_on_past(event, at)):
                 self._is_behind = True
-                break
-            if isinstance(event, Groups) and not self._has_start:
-                self._plans.append((at, event))
-            elif isinstance(event, Groups | SameTalker):
-                cursor.show(event, at)
-            elif event.stream in own or self._has_start:
-                if isinstance(event, End) and event.stream not in own and self._has_searched:
-                    cursor.give_up(event, at)
-                in_turn = (event.stream not in own and not self._has_searched) or not self._has_start
-                cursor.show(event, event.emitted_at if isinstance(event, Frame) else at, in_turn=in_turn)
-        if self._plans and self._unix_s() > self._connected_at + _PLANS_WITHHELD_S:
-            self._show_plans(until=math.inf)
-        if not entries:
-            cursor.reach_present()
-            self._has_searched = False
-        return self._cursor.take()
+                return
+            is_due = has_plans if isinstance(event, Groups) else has_start or self._is_own(event)
+            if is_due:
+                cursor.show(event, at, in_turn=not (isinstance(event, Saved) and self._follows_on(event)))
+            self._shown_until = max(self._shown_until, at) if has_plans else self._shown_until
 
-    def _show_plans(self, until: float) -> None:
-        for at, event in self._plans:
-            if at <= until:
-                self._cursor.show(event, at)
-        self._plans = []
+    def _follows_on(self, saved: Saved) -> bool:
+        """Memory has every `saved` that the client lacks before this one, so any that it skips was erased."""
+        return self._recent.holds_saved(saved.stream, self._cursor.next_saved(saved.stream))
+
+    def _is_own(self, event: Event) -> bool:
+        return isinstance(event, Groups | SameTalker) or event.stream in self._recent.own_streams
+
+    def _may_go_on_past(self, event: Event, published_at: float) -> bool:
+        """Whether a client that has not been shown the archive has kept up, and could still ask for every plan."""
+        cursor, names_epoch = self._cursor, self._cursor.bookmark.epoch is not None
+        if isinstance(event, SameTalker):
+            return cursor.frames_behind(event) <= _KEPT_UP_FRAMES * names_epoch
+        return names_epoch or not isinstance(event, Groups) or cursor.plans.has_had(published_at)
+
+
+def _age(stream: str) -> tuple[int, str]:
+    """Orders streams by the terms in their ids, whatever a client has written there."""
+    term = [*stream.split("-"), ""][1]
+    return len(term), term
 
 
 def _joined(spans: list[Span]) -> list[Span]:

@@ -35,6 +35,7 @@ def listening_routes(
 
 def report_of(announcer: ListeningAnnouncer, recent: Recent, now: float) -> ListeningReport:
     state, nodes, unmuted = announcer.state, len(announcer.members), announcer.unmuted_nodes()
-    streams = {stream: it.ended for stream, it in recent.extents.items() if it.time_of(it.frames) > state.start}
+    lately = (stream for stream, it in recent.extents.items() if it.time_of(it.frames) > state.start)
+    streams = {stream: stream not in recent.live for stream in lately}
     links = {link.stream: link.earlier for link in recent.links if link.stream in streams}
     return ListeningReport(now, state.revision, announcer.boot, nodes, unmuted, streams, links)

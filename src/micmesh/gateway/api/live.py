@@ -74,7 +74,7 @@ class LiveApi:
         successors = {link.earlier: link.stream for link in self._recent.links if link.takeover}
         while stream in successors:  # a listener who reconnects after a takeover still names the old stream
             stream = successors.pop(stream)
-        live = [name for name, extent in self._recent.extents.items() if not extent.ended]
+        live = sorted(self._recent.live)
         if stream not in live:
             raise RefusalError(404, f"no stream {stream!r} is live; the live ones are {', '.join(live) or 'none'}")
         return await self._send(request, self._stream_audio(stream))

@@ -10,8 +10,10 @@ from operator import itemgetter
 from msgspec.structs import replace
 
 from micmesh.archive.exchange import Known
-from micmesh.archive.summary import REMEMBERED, Extent, Record, Summary
+from micmesh.archive.summary import REMEMBERED, Extent, Record
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
+from micmesh.gateway.terms import began_at, term_of
+from micmesh.protocol.timing import DEADLINE_S
 from micmesh.tombstones import Tombstone, gaps_for
 from micmesh.web.access import TOO_SLOW, DropError
 
@@ -21,14 +23,17 @@ _MOST_AT_ONCE = 128  # entries; the gateway's own work gets a turn between two s
 
 
 class Recent:
-    def __init__(self) -> None:
+    def __init__(self, room: str) -> None:
+        self.room = room
         self.opened_at: float | None = None  # when the gateway began to lead
         self.recovered_at = -math.inf  # when keepers last gave it a frame that the archive lacked, or it opened
         self.trimmed_until = -math.inf
         self.knows_the_past_since = math.inf  # the archive first told of earlier gateways just after this
         self.predecessors_reach = -math.inf  # the last frame of those streams was captured then
-        self.extents: dict[str, Extent] = {}  # in which those streams count as ended
-        self.own_streams: set[str] = set()
+        self.extents: dict[str, Extent] = {}
+        self.own_streams: dict[str, float] = {}  # with when each was first published
+        self.live: set[str] = set()  # those of them that have not ended
+        self.news = 0  # rises whenever it learns more of earlier gateways' streams or links
         self.groups: Groups | None = None
         self.links: list[SameTalker] = []
         self.withheld: set[Tombstone] = set()  # ordered at the proxy, and not yet carried out in the archive
@@ -38,6 +43,7 @@ class Recent:
         self._extended_at = -math.inf
         self._plans = deque[tuple[int, float]](maxlen=REMEMBERED)  # the epoch of each, and when it was published
         self._trimmed = 0
+        self._frames_trimmed: dict[str, int] = {}  # by stream
         self._saves_trimmed: dict[str, int] = {}
         self._changed = asyncio.Event()
         self._tombstones = 0
@@ -54,10 +60,6 @@ class Recent:
         """What was published before is only in the archive."""
         return max(self.opened_at or math.inf, self.trimmed_until)
 
-    @property
-    def summary(self) -> Summary:
-        return Summary(self.extents, tuple(self.links), self.groups)
-
     def is_long_ago(self, at: float) -> bool:
         """Whether more lies between then and memory than the last moments of the gateway before."""
         return at < max(self.trimmed_until, self.predecessors_reach - KEPT_S)
@@ -71,7 +73,8 @@ class Recent:
         for stream, extent in known.summary.streams.items():
             if stream not in self.own_streams:
                 self._extend_earlier(stream, extent)
-        self.links = [*dict.fromkeys([*known.summary.links, *self.links])][-REMEMBERED:]
+        links, self.links = self.links, [*dict.fromkeys([*known.summary.links, *self.links])][-REMEMBERED:]
+        self.news += not {*links}.issuperset(self.links)
         if self.opened_at is not None and not self.knows_the_past:
             self.knows_the_past_since, self._earlier_epoch = self._extended_at, known.summary.epoch
         self.erase(known.tombstones)
@@ -85,26 +88,29 @@ class Recent:
         for event in events:
             match event:
                 case Frame() if (event.stream, event.seq) in recovered:
-                    self.recovered_at = now
+                    self.recovered_at, self.news = now, self.news + 1
                     if event.stream not in self.own_streams:
                         self._extend_earlier(event.stream, Extent.up_to(event.seq, event.captured_at))
                 case Frame():
-                    self.own_streams.add(event.stream)
+                    self.own_streams.setdefault(event.stream, now)
+                    self.live.add(event.stream)
                     self.extents[event.stream] = Extent.up_to(event.seq, event.captured_at)
                 case End() if extent := self.extents.get(event.stream):
-                    self.extents[event.stream] = replace(extent, ended=True)
+                    self.extents[event.stream] = replace(extent, ended=True, published=event.seq + 1)
+                    self.live.discard(event.stream)
+                    self.news += event.stream not in self.own_streams
                 case Groups():
                     self.groups = event
                     self._plans.append((event.epoch, now))
                 case SameTalker() if event not in self.links:
-                    self.links = [*self.links, event][-REMEMBERED:]
+                    self.links, self.news = [*self.links, event][-REMEMBERED:], self.news + event.takeover
         if self._entries and self._entries[0][0] < now - KEPT_S - _TRIM_EVERY_S:
             self._trim(now - KEPT_S)
         self._wake()
 
     def _extend_earlier(self, stream: str, extent: Extent) -> None:
-        if stream not in self.extents or self.extents[stream].frames < extent.frames:
-            self.extents[stream] = replace(extent, ended=True)
+        if (merged := extent.merged(self.extents.get(stream, extent))) != self.extents.get(stream):
+            self.extents[stream], self.news = merged, self.news + 1
             self.predecessors_reach = max(self.predecessors_reach, extent.reached_at)
 
     def erase(self, tombstones: Sequence[Tombstone]) -> None:
@@ -119,6 +125,9 @@ class Recent:
         if new := {it for it in tombstones if it.why == "deleted"}.difference(self.withheld, self._deleted):
             self.withheld |= new
             self._redact_all()
+
+    def is_deleted(self, stream: str, start: float, stop: float) -> bool:
+        return any(it.stream in (None, stream) and it.overlaps(start, stop) for it in (*self._deleted, *self.withheld))
 
     def _redact_all(self) -> None:
         self._deleted_until = max((it.stop for it in (*self._deleted, *self.withheld)), default=-math.inf)
@@ -144,9 +153,26 @@ class Recent:
         """Whether that frame's `saved` is here, or is yet to come."""
         return stream in self.own_streams and seq >= self._saves_trimmed.get(stream, 0)
 
-    def plans_after(self, epoch: int) -> float:
-        """A time before every plan with a higher epoch."""
-        if epoch < self._earlier_epoch:
+    def holds(self, stream: str, next_seq: int | None, next_saved: int | None = None) -> bool:
+        """Whether a stream's frames and `saved` from there on are here, or are yet to come. None asks for none."""
+        has_frames = next_seq is None or (
+            stream in self.own_streams and next_seq >= self._frames_trimmed.get(stream, 0)
+        )
+        return has_frames and (next_saved is None or self.holds_saved(stream, next_saved))
+
+    def saved_by(self, at: float, streams: Iterable[str]) -> dict[str, int]:
+        """How many frames of each of the gateway's own streams had been called saved by then."""
+        earlier = self._entries[: self.position_at(at) - self._trimmed]
+        told = self._saves_trimmed | {it.stream: it.seq + 1 for _, it in earlier if isinstance(it, Saved)}
+        return {stream: told.get(stream, 0) for stream in streams}
+
+    def published_from(self, stream: str) -> float:
+        """A time by which none of that stream had been published, to within a frame's age."""
+        return self.own_streams[stream] - DEADLINE_S if stream in self.own_streams else began_at(term_of(stream))
+
+    def planned_at(self, epoch: int, *, own: bool = False) -> float:
+        """A time before every plan with a higher epoch, or with `own` before every such plan of this gateway's."""
+        if epoch < self._earlier_epoch and not own:
             return -math.inf
         return next((at for later, at in self._plans if later > epoch), math.inf)
 
@@ -182,15 +208,16 @@ class Recent:
         stale = self.position_at(until) - self._trimmed
         self._saves_trimmed |= {it.stream: it.seq + 1 for _, it in self._entries[:stale] if isinstance(it, Saved)}
         for _, event in self._entries[:stale]:
-            if isinstance(event, Gap):
-                self._gaps.pop((event.stream, event.first), None)
+            if isinstance(event, Frame | Gap):
+                seq = event.seq if isinstance(event, Frame) else event.first
+                self._frames_trimmed[event.stream] = max(self._frames_trimmed.get(event.stream, 0), seq + 1)
+                self._gaps.pop((event.stream, seq), None)
         del self._entries[:stale]
         self._trimmed += stale
         for stream in sorted(self.extents, key=lambda it: self.extents[it].reached_at)[: -2 * REMEMBERED]:
-            if self.extents[stream].ended:
-                del self.extents[stream]
-                self.own_streams.discard(stream)
-                self._saves_trimmed.pop(stream, None)
+            if stream not in self.live:
+                for by_stream in (self.extents, self.own_streams, self._frames_trimmed, self._saves_trimmed):
+                    by_stream.pop(stream, None)
 
     def _wake(self) -> None:
         self._changed.set()

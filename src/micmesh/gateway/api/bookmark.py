@@ -1,0 +1,90 @@
+"""What a resuming client's query says, and what follows from it about the events that it does not name.
+
+`from=` names only frames. Their times of capture say when the client left, and so what else it must have had.
+Where they leave a doubt, the client is sent the event again.
+"""
+
+import math
+import re
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Self
+
+from micmesh.archive.summary import FRAME_S, Extent
+from micmesh.events import SameTalker
+from micmesh.gateway.terms import term_of
+from micmesh.web.access import RefusalError
+
+_NAMED = 32  # a client may forget all but so many finished streams
+_TOGETHER_S = 2.0  # streams that finish so close together may reach a client in any order
+_ENDED_WITHIN_S = 0.5  # from a stream's last frame to its `end`
+_RECOVERY_S = 300.0  # a dead gateway's last frames may be saved this long after it, and in any order
+_UNSEEN_S = 60.0  # for so long a stream may have run unseen by a client that was catching up on others
+
+_POSITION = re.compile(r"([^:,]{1,64}):([0-9]{1,15})")
+
+
+@dataclass
+class Bookmark:
+    frames: dict[str, int]  # by stream, the next seq that the client wants
+    saves: dict[str, int] | None = None
+    epoch: int | None = None
+    had_at: dict[str, float] = field(default_factory=dict)  # by known stream, when its last frame was captured
+    left_at: float = -math.inf  # the latest of those
+    joined_by: float = -math.inf  # it is owed every stream from then on
+    doubted: set[str] = field(default_factory=set)  # it may have gone on live without their last events
+    _names_ended_streams: bool = False
+
+    @classmethod
+    def of(cls, query: Mapping[str, str]) -> Self:
+        if not re.fullmatch(r"[0-9]{1,19}", query.get("epoch", "0")):
+            raise RefusalError(400, "epoch= must be a whole number")
+        saves = _positions(query, "saved") if "saved" in query else None
+        return cls(_positions(query, "from"), saves, int(query["epoch"]) if "epoch" in query else None)
+
+    @property
+    def is_lost(self) -> bool:
+        """The client has had frames, but none of a stream that is known."""
+        return self.left_at == -math.inf and any(self.frames.values())
+
+    def locate(self, extent_of: Callable[[str], Extent | None], outage: tuple[float, float], now: float) -> None:
+        """In the span of `outage`, this gateway led without having reached the archive."""
+        known = {stream: extent for stream in self.frames if (extent := extent_of(stream))}
+        self.had_at = {stream: min(it.time_of(self.frames[stream] - 1), now) for stream, it in known.items()}
+        if not (times := sorted(self.had_at.values())):
+            return
+        self.left_at = left_at = times[-1]
+        self.joined_by = min(times[-_NAMED:][0] + _TOGETHER_S * (len(self.frames) >= _NAMED), left_at)
+        newest = max(map(term_of, known))
+        since = -math.inf if outage[0] < left_at < outage[1] + _TOGETHER_S else left_at - _RECOVERY_S
+        self.doubted = {stream for stream, at in self.had_at.items() if term_of(stream) < newest and at > since}
+        self._names_ended_streams = self.epoch is not None or any(
+            it.ended and self.frames[stream] >= it.frames and it.reached_at < left_at - _TOGETHER_S
+            for stream, it in known.items()
+        )
+
+    def first_owed(self, extent: Extent, published_from: float, is_live: bool) -> int | None:
+        """Where to begin a stream that the client does not name, if at all. Some forget a stream at its `end`."""
+        began_at = max(extent.began_at, published_from)
+        since = self.joined_by if self._names_ended_streams or not extent.ended else self.left_at
+        if not is_live and max(extent.reached_at, began_at) < since + FRAME_S / 2:
+            return None
+        return 0 if began_at > self.joined_by - _UNSEEN_S else max(round((since - extent.began_at) / FRAME_S), 0)
+
+    def has_had_end(self, stream: str, extent: Extent) -> bool:
+        has_all = self.frames.get(stream, -1) >= extent.frames
+        return has_all and stream not in self.doubted and extent.reached_at < self.left_at - _ENDED_WITHIN_S
+
+    def has_had_link(self, link: SameTalker) -> bool:
+        """If it was published before the client left."""
+        has_both = bool(self.frames.get(link.stream)) and link.earlier in self.frames
+        return has_both and (link.takeover or link.stream not in self.doubted)
+
+
+def _positions(query: Mapping[str, str], name: str) -> dict[str, int]:
+    positions: dict[str, int] = {}
+    for item in query[name].split(",") if query[name] else ():
+        if not (match := _POSITION.fullmatch(item)) or match[1] in positions:
+            raise RefusalError(400, f"{name}= must be STREAM:SEQ,... with each stream once, not {item[:80]!r}")
+        positions[match[1]] = int(match[2])
+    return positions

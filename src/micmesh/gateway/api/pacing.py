@@ -1,0 +1,61 @@
+"""Places each `groups` among a client's frames, so that the frames which it names show which plans it has had.
+
+A client's position is the latest time of capture among its frames. It has had every plan from before its position, and
+at most one more, so a resume that begins with that one neither misses a plan nor goes back to an older one.
+A gateway publishes no plan while the archive is away, so its frames move a position only once it has published one.
+"""
+
+import math
+
+from micmesh.events import Groups
+
+_STORED_WITHIN_S = 0.1  # the archive dates a plan a little earlier than a live client gets it
+_JITTER_S = 0.03  # of a position
+
+
+class PlanPacer:
+    def __init__(self, epoch: int | None) -> None:
+        """A client that names its epoch gets each plan at once."""
+        self._is_paced = epoch is None
+        self._epoch = -1 if epoch is None else epoch
+        self._waiting: list[tuple[float, Groups]] = []  # with when each was published
+        self._had_until = self._position = self._sent_at = -math.inf
+        self._planned_term = -math.inf  # the frames of gateways up to this one move the position
+        self._unpassed: list[tuple[float, int]] = []  # the time and epoch of each plan that no frame has followed
+        self._is_blank = self._is_paced  # it has had no frame, and so may have had any plan so far
+
+    def resume(self, position: float, term: float) -> None:
+        self._position, self._planned_term = max(position, self._position), max(term, self._planned_term)
+        self._had_until = position - _STORED_WITHIN_S if self._is_paced else -math.inf
+        self._is_blank &= position == term == -math.inf
+
+    def has_had(self, published_at: float) -> bool:
+        return published_at < self._had_until
+
+    def add(self, plan: Groups, published_at: float) -> list[Groups]:
+        """Returns the plans that may go now."""
+        if plan.epoch > self._epoch and not self.has_had(published_at):
+            self._epoch = plan.epoch
+            self._waiting = [*self._waiting * (not self._is_blank), (published_at, plan)]
+            self._unpassed.append((published_at, plan.epoch))
+        return [] if self._is_blank else self.due()
+
+    def before_frame(self, term: int, captured_at: float) -> list[Groups]:
+        """The plans that go before a frame, which is then taken to have gone out."""
+        while self._unpassed and self._unpassed[0][0] < captured_at:
+            self._planned_term = max(self._planned_term, self._unpassed.pop(0)[1])
+        position = captured_at if term <= self._planned_term else -math.inf
+        plans = self.due(passed_until=position - _STORED_WITHIN_S + _JITTER_S)
+        self._position, self._is_blank = max(self._position, position), False
+        return plans
+
+    def due(self, passed_until: float = -math.inf) -> list[Groups]:
+        """Those from before `passed_until` go in any case, since the client could not ask for them again."""
+        plans = []
+        while self._waiting:
+            has_passed_the_last = self._position >= self._sent_at + _STORED_WITHIN_S + _JITTER_S
+            if self._is_paced and not has_passed_the_last and self._waiting[0][0] >= passed_until:
+                break
+            self._sent_at, plan = self._waiting.pop(0)
+            plans.append(plan)
+        return plans
