@@ -221,8 +221,7 @@ def _nothing_missed(reading: Reading, record: Record, may_lack: set[str]) -> Ite
                 yield Breach("resume_incomplete", f"{reading.name} lacks {stream} from {min(lacks)} to its takeover")
         elif max(had, default=None) != last or {seq for ended, seq in ends if ended == stream} != {last}:
             yield Breach("resume_incomplete", f"{reading.name} lacks the end of {stream}, which is {last}")
-        born_at = whole[0].captured_at - whole[0].seq * (whole[0].ends_at - whole[0].captured_at)
-        if frames and 0 not in had and born_at > joined_at - _SURELY_YOUNG_S:
+        if frames and 0 not in had and whole[0].born_at > joined_at - _SURELY_YOUNG_S:
             yield Breach("resume_incomplete", f"{reading.name} joined a young stream at {frames[0]}")
         if unsaved := [
             frame.seq for frame in frames if (stream, frame.seq) not in saved and str(frame) not in may_lack

@@ -45,7 +45,8 @@ class Orders:
         # The talker's own frames say when they spoke, whatever moments the meeting lists.
         theirs = (it for reading in record.live for it in reading.frames if self.erased_at(it) < math.inf)
         self._spoken_at = sorted({it.captured_at for it in theirs if it.stream in self.erased and it.active >= _SPEAKS})
-        self._suspect = _suspect_spans(record, self.erased.keys(), self._erased_until) if self.erased else []
+        self._tracks = _linked_tracks(record, self.erased.keys())
+        self._suspect = _suspect_spans(record, self._tracks, self._erased_until) if self.erased else []
 
     def erased_at(self, frame: Frame) -> float:
         """From when the frame is due to go, as the erased talker's own or as part of a listed moment."""
@@ -64,7 +65,7 @@ class Orders:
 
     def may_erase(self, frame: Frame) -> bool:
         """Whether some order lets the archive be without this frame."""
-        is_theirs = frame.stream in self.erased and frame.captured_at < max(self._erasures_at)
+        is_theirs = _track(frame.stream) in self._tracks and frame.captured_at < max(self._erasures_at)
         is_listed = any(_touches(frame, *it) for it in self.moments) and any(
             _touches(frame, *it) for it in self._suspect
         )
@@ -133,17 +134,29 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
             yield Breach("access_unlogged", f"the access log lacks a request for {path}")
 
 
-def _suspect_spans(record: Record, erased: Iterable[str], ordered_at: float) -> list[Span]:
+def _track(stream: str) -> str:
+    return stream.partition("-")[0]
+
+
+def _linked_tracks(record: Record, streams: Iterable[str]) -> set[str]:
+    """The archive may link more streams to an erased talker than the meeting lists."""
+    tracks, links = {*map(_track, streams)}, {(_track(a), _track(b)) for it in record.live for a, b, _ in it.links}
+    for _ in links:
+        tracks |= {track for link in links if not tracks.isdisjoint(link) for track in link}
+    return tracks
+
+
+def _suspect_spans(record: Record, erased: set[str], ordered_at: float) -> list[Span]:
     """When an erased talker spoke, or may have for all that was saved at the order. No other moment may be erased."""
     notices = (it for reading in record.live for it in reading.of("saved") if it["received_at"] < ordered_at)
-    saved, plan_ids = {f"{it['stream']}:{it['seq']}" for it in notices}, {it.partition("-")[0] for it in erased}
+    saved = {f"{it['stream']}:{it['seq']}" for it in notices}
     frames = {str(it): it for reading in record.live for it in reading.frames}
     heard = _joined((it.captured_at, it.ends_at) for name, it in frames.items() if name in saved)
     unsaved = _between([(-math.inf, -math.inf), *heard, (ordered_at + _FRAME_S, math.inf)])
     spans, tracks = [*unsaved], defaultdict[str, list[Span]](list)
     for name, it in frames.items():
-        if (plan_id := it.stream.partition("-")[0]) in plan_ids and it.captured_at < ordered_at + _FRAME_S:
-            tracks[plan_id] += [(it.captured_at, it.ends_at)] * (name in saved)
+        if _track(it.stream) in erased and it.captured_at < ordered_at + _FRAME_S:
+            tracks[_track(it.stream)] += [(it.captured_at, it.ends_at)] * (name in saved)
             if it.active >= _MAY_SPEAK or name not in saved:
                 spans.append((it.captured_at - _MARGIN_S, it.ends_at + _MARGIN_S))
     for track in filter(None, map(_joined, tracks.values())):

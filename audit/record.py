@@ -53,6 +53,11 @@ class Frame(msgspec.Struct, frozen=True):
         return self.captured_at + self.samples / RATE_HZ
 
     @property
+    def born_at(self) -> float:
+        """When its stream's first frame was captured, which may have been erased."""
+        return self.captured_at - self.seq * self.samples / RATE_HZ
+
+    @property
     def contributors(self) -> set[int]:
         return {*self.nodes, *self.borrowed}
 

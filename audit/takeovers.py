@@ -40,7 +40,7 @@ def check_takeovers(record: Record, talkers: Mapping[str, int]) -> Iterator[Brea
         if talkers.keys() >= {later, earlier} and talkers[later] != talkers[earlier]:
             yield Breach("order_takeover", f"{name}, and carries another talker")
         repeated = [frame for frame in streams[earlier] if frame.seq == links[0].get("from_seq")]
-        if repeated and streams[later] and abs(repeated[0].captured_at - streams[later][0].captured_at) > _SEAM_S:
+        if repeated and streams[later] and abs(repeated[0].captured_at - streams[later][0].born_at) > _SEAM_S:
             yield Breach("order_takeover", f"{name}, and does not begin at the moment of {repeated[0]}")
         if streams[earlier] and streams[later] and streams[later][0].epoch < streams[earlier][-1].epoch:
             yield Breach("labels_epoch_down", name)

@@ -12,6 +12,7 @@ from typing import Self
 
 from micmesh.archive.summary import FRAME_S, Extent
 from micmesh.events import SameTalker
+from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.terms import term_of
 from micmesh.web.access import RefusalError
 
@@ -47,21 +48,26 @@ class Bookmark:
         """The client has had frames, but none of a stream that is known."""
         return self.left_at == -math.inf and any(self.frames.values())
 
-    def locate(self, extent_of: Callable[[str], Extent | None], outage: tuple[float, float], now: float) -> None:
-        """In the span of `outage`, this gateway led without having reached the archive."""
+    def locate(self, extent_of: Callable[[str], Extent | None], recent: Recent, now: float) -> None:
         known = {stream: extent for stream in self.frames if (extent := extent_of(stream))}
         self.had_at = {stream: min(it.time_of(self.frames[stream] - 1), now) for stream, it in known.items()}
-        if not (times := sorted(self.had_at.values())):
+        if not known:
             return
-        self.left_at = left_at = times[-1]
-        self.joined_by = min(times[-_NAMED:][0] + _TOGETHER_S * (len(self.frames) >= _NAMED), left_at)
+        self.left_at = left_at = max(self.had_at.values())
+        met_at = sorted(max(at, recent.published_from(stream)) for stream, at in self.had_at.items())
+        self.joined_by = min(met_at[-_NAMED:][0] + _TOGETHER_S * (len(self.frames) >= _NAMED), left_at)
         newest = max(map(term_of, known))
-        since = -math.inf if outage[0] < left_at < outage[1] + _TOGETHER_S else left_at - _RECOVERY_S
+        left_without_the_archive = (recent.opened_at or now) < left_at < recent.knows_the_past_since + _TOGETHER_S
+        since = -math.inf if left_without_the_archive else left_at - _RECOVERY_S
         self.doubted = {stream for stream, at in self.had_at.items() if term_of(stream) < newest and at > since}
         self._names_ended_streams = self.epoch is not None or any(
             it.ended and self.frames[stream] >= it.frames and it.reached_at < left_at - _TOGETHER_S
             for stream, it in known.items()
         )
+
+    def left_term_at(self, term: int) -> float:
+        """When the client's last frame from gateways up to that one was captured, if it has had any."""
+        return max((at for stream, at in self.had_at.items() if term_of(stream) <= term), default=self.left_at)
 
     def first_owed(self, extent: Extent, published_from: float, is_live: bool) -> int | None:
         """Where to begin a stream that the client does not name, if at all. Some forget a stream at its `end`."""

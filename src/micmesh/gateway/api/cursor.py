@@ -12,6 +12,7 @@ from typing import NamedTuple, Self
 from msgspec.structs import replace
 
 from micmesh.archive.exchange import Holds
+from micmesh.archive.segment import PAGE_S
 from micmesh.archive.summary import FRAME_S, Extent, Summary
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api.bookmark import Bookmark
@@ -85,7 +86,7 @@ class Cursor:
         """Works out when a resuming client left, from all that is known so far."""
         mark, recent = self.bookmark, self._recent
         self._meet_links(recent.links)
-        mark.locate(self.extent_of, (recent.opened_at or now, recent.knows_the_past_since), now)
+        mark.locate(self.extent_of, recent, now)
         ended = ((it, extent) for it in mark.had_at if (extent := self.extent_of(it)) and extent.ended)
         self._presumed = {self._end(it, extent) for it, extent in ended if mark.has_had_end(it, extent)}
         has_all_links = mark.left_at > recent.knows_the_past_since + YOUNG_S and not mark.doubted
@@ -123,12 +124,12 @@ class Cursor:
         self._meet_links(self._recent.links)
         for stream in {*self._recent.extents, *self._takeovers, *self._places}:
             if (place := self._place_of(stream)) and (extent := self.extent_of(stream)):
-                next_seq = place.next_seq if place.next_seq < self._owed(stream, extent) else None
-                if next_seq is not None or place.next_saved < min(place.next_seq, extent.frames + _UNKNOWN_FRAMES):
-                    first = min(place.next_seq, place.next_saved)
-                    since = extent.time_of(first) - extent.doubt_s(first) - FRAME_S
-                    until = max(extent.reached_at, extent.time_of(min(place.next_seq, extent.frames + _UNKNOWN_FRAMES)))
-                    yield Lack(stream, next_seq, place.next_saved, since, until)
+                had, first = min(place.next_seq, extent.frames + _UNKNOWN_FRAMES), min(place.next_seq, place.next_saved)
+                since = extent.time_of(first) - extent.doubt_s(first) - FRAME_S
+                if place.next_seq < self._owed(stream, extent):  # the next page shows why its last frames are missing
+                    yield Lack(stream, place.next_seq, place.next_saved, since, extent.reached_at + PAGE_S)
+                elif place.next_saved < had:
+                    yield Lack(stream, None, place.next_saved, since, extent.time_of(had))
 
     def give_up(self, stream: str) -> None:
         """The archive has been searched for the last time, and has no more of a stream."""
@@ -151,13 +152,14 @@ class Cursor:
 
     def show(self, event: Event, published_at: float, *, in_turn: bool = False) -> None:
         """With `in_turn`, a `saved` may not pass over others, since those may yet be found."""
+        is_since_it_left = published_at >= self.bookmark.left_at
         if isinstance(event, Groups):
             self._send_held_gaps()  # or one gap could move the client's position past several plans
             self._planned_at[event.epoch] = published_at
             self._handovers.send(event)
         elif isinstance(event, SameTalker):
             self._meet_links([event])
-            if published_at >= self.bookmark.left_at:
+            if is_since_it_left:
                 self._tell_link(event, published_at, even_if_presumed=True)
         elif isinstance(event, End) and event.seq < 0:  # of a successor that has no frames
             if not self._told.isdisjoint(self._links.get(event.stream, ())):
@@ -170,7 +172,7 @@ class Cursor:
                     self._show_gap(event, place, published_at)
                 case Saved() if place.first_saved <= event.seq < place.next_seq:
                     self._show_saved(event, place, published_at, in_turn)
-                case End() if event.seq < place.next_seq and published_at >= self.bookmark.left_at:
+                case End() if event.seq < place.next_seq and (is_since_it_left or event not in self._presumed):
                     self._tell_end(event, published_at)
 
     def reach_present(self, now: float, has_start: bool) -> None:

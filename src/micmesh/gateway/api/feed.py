@@ -146,7 +146,8 @@ class Feed:
         mark, recent = self._cursor.bookmark, self._recent
         is_remembered = mark.left_at - _SLACK_S >= recent.trimmed_until
         times = {
-            stream: round(mark.had_at[stream] if stream in mark.doubted else mark.left_at) - SUMMARISE_EVERY_S
+            stream: round(mark.left_term_at(term_of(stream)) if stream in mark.doubted else mark.left_at)
+            - SUMMARISE_EVERY_S
             for stream in mark.frames
             if not ((stream in recent.own_streams and is_remembered) or mark.left_at == -math.inf)
         }
@@ -165,7 +166,7 @@ class Feed:
         terms, position = sorted({*map(term_of, mark.had_at)}), mark.left_at
         while len(terms) > 1 and not await self._had_planned(terms[-1], position):
             terms.pop()
-            position = max(at for stream, at in mark.had_at.items() if term_of(stream) <= terms[-1])
+            position = mark.left_term_at(terms[-1])
         self._cursor.plans.resume(position, max(terms, default=-math.inf))
         return position - _SLACK_S
 
@@ -181,7 +182,7 @@ class Feed:
 
     async def _before_plan(self, epoch: int) -> float:
         """A time before the client left, and before every later plan, since some may have been withheld from it."""
-        left_at, back_s = self._cursor.bookmark.left_at, 0.0
+        left_at, back_s = self._cursor.bookmark.left_term_at(epoch), 0.0
         while (await self._past.summary_at(left_at + SUMMARISE_EVERY_S - back_s)).epoch > epoch:
             back_s = 2 * back_s + SUMMARISE_EVERY_S
         archived_from = left_at - back_s - _SLACK_S - SUMMARISE_EVERY_S * (back_s > 0)
@@ -194,7 +195,7 @@ class Feed:
         lacks, is_final = self._archived_lacks(), not self._may_be_recovered
         self._searches += self._has_plans
         own, begins_at = self._recent.own_streams, self._recent.begins_at
-        spans = [Span(it.since, begins_at if it.stream in own else it.until + PAGE_S) for it in lacks]
+        spans = [Span(it.since, begins_at if it.stream in own else it.until) for it in lacks]
         only = {it.stream for it in lacks} if self._has_plans else None
         for span in _joined(spans + [Span(self._shown_until, begins_at)] * (not self._has_plans)):
             is_start = only is None and span.start <= self._shown_until <= span.stop
