@@ -45,7 +45,8 @@ Of 224 live frames that faults destroyed in 205 schedules, 137 came in the secon
 
 ## Gaps
 History shows a `gap` wherever the archive has a later frame, an `end`, a summary or a takeover's `from_seq`. It now does so also for a stream with no frame
-left (403419). What remains are runs in which the archive, the gateway and every node lose their disks and their memory together. Nothing that survives has
+left (403419). A frame is stored only once a frontier has passed it: before, the last saved ones could vanish behind the
+takeover (405026). That costs `saved` 60 ms, from 353 to 412 at the median in a stubbed room. What remains are runs in which the archive, the gateway and every node lose their disks and their memory together. Nothing that survives has
 heard of those frames, so no history can name them. The explorer counts them as `saved_destroyed_without_trace`, and fails on any other missing `gap`.
 
 ## What else the explorer found

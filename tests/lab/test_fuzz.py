@@ -163,6 +163,14 @@ def test_the_explorer_asks_for_saved_frames_that_only_keepers_still_have() -> No
         assert any(line.startswith("saved_not_archived") for line in trial(*wiped).run().broken)
 
 
+@pytest.mark.parametrize("at_s", [2.0, 2.1, 2.2])
+def test_history_has_a_gap_for_each_destroyed_saved_frame_if_one_node_outlives_them_all(at_s: float) -> None:
+    wiped = [fault_at(at_s, "kill", target, 0.3, disk="empty") for target in ("gateway", 1, 2, 3, 4, 5)]
+    verdict = trial(fault_at(at_s, "kill", "archive", 0.3, count=3, disk="empty"), *wiped).run()
+    assert not verdict.broken and verdict.counts["saved_destroyed"] > 50
+    assert not verdict.counts["saved_destroyed_without_trace"]
+
+
 @pytest.mark.parametrize("is_fetched_again", [True, False])
 def test_the_explorer_asks_for_the_sound_of_frames_that_faults_destroyed(is_fetched_again: bool) -> None:
     played = trial(

@@ -233,6 +233,7 @@ class Leader:
         is_news = self._keepers.is_news(now_s) or announcement.wants_air != last.wants_air
         context.link.send(Topic.NEWS if is_news else Topic.HEARTBEATS, self._announcement)
         self._lease.announced(self._announcement)
+        self.writer.announced(announcement.progress.frontiers, now_s)
         self._closed.announced(announcement.number)
         if self._is_waiting(now_s):
             self._replicator.poll(now_s)

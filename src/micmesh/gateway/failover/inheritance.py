@@ -15,7 +15,8 @@ from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.lease import WINDOW
 from micmesh.gateway.playout.absence import Absence
-from micmesh.gateway.playout.streams import Streams, rebased
+from micmesh.gateway.playout.position import rebased
+from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.terms import Names, term_of
 from micmesh.gateway.versions import events_of
@@ -40,7 +41,6 @@ class Inheritance:
         is_remembered: bool,
     ) -> None:
         """`is_remembered` says that most of the room remembered a leader."""
-        self._is_remembered = is_remembered
         self.rank = 0, 0  # of the newest announcement that it has gone on from
         self._context = context
         self._names = names
@@ -48,6 +48,7 @@ class Inheritance:
         self._closed = closed
         self._writer = writer
         self._journalled = summary_of(journal)
+        self._is_remembered = is_remembered
         self._progress = Progress()
         self._taken: dict[str, float] = {}  # with when each began
         self._unannounced: dict[str, float] = {}  # open in the archive, with since when nothing more has turned up
@@ -68,6 +69,12 @@ class Inheritance:
         if predecessor and predecessor.rank > self.rank:
             self.rank, self._progress = predecessor.rank, predecessor.progress
             self._take_announced(summary, closed, is_whole, now_s)
+        self._take_unannounced(summary, closed, is_whole, is_rescuing, now_s)
+
+    def _take_unannounced(
+        self, summary: Summary, closed: set[str], is_whole: bool, is_rescuing: bool, now_s: float
+    ) -> None:
+        """Streams that only the archive or the journal knows of. Each is followed up to its talker's next, if any."""
         newest = sorted(summary.streams, key=lambda it: summary.streams[it].reached_at)[-_STREAMS_CONSIDERED:]
         began_at = {it: summary.streams[it].began_at for it in newest if not self._names.is_own(it)} | self._taken
         self._unannounced = {
@@ -110,10 +117,8 @@ class Inheritance:
 
     def _wrote(self, frontier: Frontier) -> bool:
         """Whether this gateway's journal reaches that far. Its author wrote there whatever it published."""
-        return (
-            frontier.stream in self._journalled.streams
-            and self._journalled.streams[frontier.stream].frames > frontier.seq
-        )
+        extent = self._journalled.streams.get(frontier.stream)
+        return extent is not None and extent.frames > frontier.seq
 
     def _take(self, frontier: Frontier, is_sure: bool, now_s: float) -> None:
         """Nodes that began room time anew had forgotten every talker, so no talker is followed past that moment."""

@@ -7,7 +7,7 @@ published, so that a client that resumes can always be given them.
 import math
 import sys
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import islice, takewhile
 from typing import NamedTuple
 
@@ -15,11 +15,13 @@ from micmesh.archive.exchange import Answer, Known, Record, Request
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Event, Groups, Saved
 from micmesh.gateway.versions import COPIES, Unsaved, events_of
+from micmesh.protocol.messages import Frontier
 from micmesh.protocol.runs import joined, without
 from micmesh.tombstones import Tombstone
 
-_STORE_EVERY_S = 0.25
+_STORE_EVERY_S = 0.3  # at the least; announcements bring it forward
 _LOOK_EVERY_S = 2.0
+_STALLED_S = 0.7  # a frontier never passes the last frame of a stream that stands still
 _FRAMES_A_REQUEST = 256
 _KEEPERS_HOLD_S = 180.0  # after the archive has a frame, in case its servers lose their disks
 _STREAMS_REMEMBERED = 1024
@@ -45,6 +47,7 @@ class ArchiveWriter:
         self._notices: list[_Notice] = []
         self._stored: dict[str, list[range]] = {}  # by this writer; the archive lists only its last minutes
         self._untold_from: dict[str, int] = {}  # by inherited stream
+        self._announced: dict[str, int] = {}  # by open stream, its frontier
         self._tombstones: tuple[Tombstone, ...] = ()
         self._erased_until = -math.inf
         self._in_flight: dict[Unsaved, list[Event]] = {}
@@ -109,6 +112,12 @@ class ArchiveWriter:
     def lacks(self, stream: str, seqs: range) -> list[range]:
         return without(seqs, joined([*self._listed(stream), *self._stored.get(stream, [])]))
 
+    def announced(self, frontiers: Iterable[Frontier], now_s: float) -> None:
+        """A frame is stored just after the nodes are told of it, so it leaves a `gap` if every copy is destroyed."""
+        self._announced = {it.stream: it.seq for it in frontiers if it.is_open}
+        if self._own and now_s > self._requested_at_s + _STORE_EVERY_S / 2:
+            self._requested_at_s = now_s - _STORE_EVERY_S
+
     def due_at_s(self) -> float:
         is_idle = self.idle and self.known is not None and self.known.holds is not None
         return self._requested_at_s + (_LOOK_EVERY_S if is_idle else _STORE_EVERY_S)
@@ -116,7 +125,7 @@ class ArchiveWriter:
     def request(self, now_s: float) -> Request:
         """After a failure it only looks, since a request full of frames is costly to make."""
         self._requested_at_s = now_s
-        frames = self._ready() if self.is_answering else []
+        frames = self._ready(now_s) if self.is_answering else []
         self._in_flight = {frame: self._events_of(frame) for frame in frames}
         self._notices_in_flight = len(self._notices) if self.is_answering else 0
         records: list[Record] = [
@@ -147,10 +156,15 @@ class ArchiveWriter:
     def _listed(self, stream: str) -> list[range]:
         return self.known.holds.runs(stream) if self.known and self.known.holds else []
 
-    def _ready(self) -> list[Unsaved]:
+    def _ready(self, now_s: float) -> list[Unsaved]:
         """Every stream gets a share, and so do the rescued frames."""
+
+        def is_ready(frame: Unsaved) -> bool:
+            is_announced = frame.record.seq < self._announced.get(frame.record.stream, math.inf)
+            return not frame.needs_copies and (is_announced or now_s > frame.record.emitted_at + _STALLED_S)
+
         share = _FRAMES_A_REQUEST // (len(self._own) + 1)
-        in_order = (takewhile(lambda it: not it.needs_copies, frames) for frames in self._own.values())
+        in_order = (takewhile(is_ready, frames) for frames in self._own.values())
         own = [frame for frames in in_order for frame in islice(frames, share)]
         rescued = islice((it for it in self._rescued.values() if not it.needs_copies), _FRAMES_A_REQUEST - len(own))
         return own + sorted(rescued, key=lambda it: it.record.key)
