@@ -28,6 +28,7 @@ The scenarios only gained one file, and no figure of `micmesh check` that existe
 | Which fault explains a takeover, in the explorer | **Looser in one case.** A restarted gateway that leads only after another has is a rival, whose fault lasts until then. A fault is kept for the gateway that it started. | In 404110 four faults caused four takeovers, but the first one spent the last one's fault. |
 | The explorer's client | It reads history as the live API does, without waiting for a silent server, and passes over the gaps of such a page. | In 331831 it waited for ever, where no real client would. |
 | `test_outages.py`, a dead battery and a node that never answers | They asked for `lost` frames after the wait. They now ask for an `end`, and the first that no frame waits 8 s or is `lost`. | The wait is gone. |
+| `test_saving.py`, full keepers | The archive pauses for 1.5 s, not 0.1 s. The assertions are the same. | Saving now resumes sooner, so the run ended after 1 s, not 2.5 s, and no keeper had filled. |
 
 ## Weakened, and restored
 The system passed each of these in its stricter form.

@@ -50,7 +50,7 @@ def test_keepers_with_full_disks_are_replaced() -> None:
 def test_full_keepers_hold_on_to_their_frames_while_others_take_over(monkeypatch: pytest.MonkeyPatch) -> None:
     """Their copies once counted as lost, and making them again filled the next keepers at once, and so on."""
     monkeypatch.setattr(wal, "CAPACITY_BYTES", 45_000)
-    played = trial(fault_at(0, "pause", "archive", 0.1, count=3), nodes=16, loss=0)
+    played = trial(fault_at(0, "pause", "archive", 1.5, count=3), nodes=16, loss=0)
     frames = frames_of(played)
     stored = [
         len(list(wal_records.parse(played.world.keys.read_disk(node, bytes(data)))))
