@@ -21,7 +21,7 @@ The scenarios only gained one file, and no figure of `micmesh check` that existe
 |---|---|---|
 | The excuse for a missing live frame, in the explorer and `micmesh check` | Stricter. It covers the second before a fault, and the second after one that takes the keepers. The 3 s, and the whole of a fault and 2 s more, are gone. | The second after is the one before the gateway can tell. **It is still one reading wider than counting from the fault alone**, which no gateway that publishes at once can meet. |
 | The explorer's catch-up | The limit is unchanged, and seed 2014 is no longer expected to fail. New: sound that no node within reach had must be in a linked stream once one returns. | A stream may now end at a hole, so something must ask for the hole. |
-| The explorer's settling | Stricter. A missing `gap` fails, unless the last gateway came after the loss and no link or `end` shows the frame. A stream needs no `end` only if every node was struck. Moments are owed for 40 minutes, not 100 s. | What is still only counted is what nothing that survives has heard of. |
+| The explorer's settling | Stricter. A missing `gap` fails, unless the last gateway came after the loss, or has had no 3 s with every server up, and no link or `end` shows the frame. A stream needs no `end` only if every node was struck. Moments are owed for 40 minutes, not 100 s. | What is still only counted is what nothing that survives has heard of. |
 | The explorer's sabotage | The epoch rule is taken out again, at both of its places, as at f312ac6. | No drawn schedule of the first 100 reaches playout's half alone. A planted bug guards that. |
 | `test_captions.py`, babble | The old assertion is back, beside the new one. | Captions now drop a looping reading. |
 | One takeover for each fault, in the explorer and `micmesh check` | **Looser in one case.** It counts along a stream and its successors, no longer over the whole tree of links. | In 220 a gateway with no memory took over an old stream, and later learned of that stream's true successor. Each was taken over once, as promise 3 says. |

@@ -49,6 +49,17 @@ left (403419). A frame is stored only once a frontier has passed it: before, the
 takeover (405026). That costs `saved` 60 ms, from 353 to 412 at the median in a stubbed room. What remains are runs in which the archive, the gateway and every node lose their disks and their memory together. Nothing that survives has
 heard of those frames, so no history can name them. The explorer counts them as `saved_destroyed_without_trace`, and fails on any other missing `gap`.
 
+## Saving in a jam
+thin-radio ends in a jam of 450 kbps, and left up to 280 live frames unsaved. Frames were then 2 to 5 s late, so they went to the keepers whole, at about 35
+a second where three talkers make 47. But in a jam only references send, and keepers overhear those. A repeat is needed because the queue dropped
+a datagram, not because the audio was missed. Runs on virtual time, with the training voices:
+
+| In a jam | Unsaved at the end, seeds 9101 to 9103 |
+|---|---|
+| Late frames and all repeats go whole | 275; 0; not run |
+| Repeats go without audio, late frames whole | 0; 280; not run |
+| **Both go without audio, three times in four** | 0; 0; 0, all saved within 6 s |
+
 ## What else the explorer found
 
 | Seed | What was wrong |
@@ -59,4 +70,8 @@ heard of those frames, so no history can name them. The explorer counts them as 
 | 322391 | A stream was never taken over, since a new coordinator had drawn its plan id again. |
 | 332325 | A node had let go of a moment, and said that it had never recorded it. |
 | 413084 | A single stream 250 s behind was too few frames to be split, and took over 30 s to catch up. |
+| 404202, again | Room time changed while a successor waited for its first frame, and its slots were then of the old time base. |
+| 420204 | The one node that remembered the last announcement told it once, unheard, to a leader that was then replaced. It now tells it until it is heard. |
+| 422333 | A candidate raised its term after it had asked, so it had not shut out a rival that led in between. |
+| 431108 | A stream that opened before news of its predecessor came was never linked to it. |
 | 411140 | For 42 destroyed frames, 150 s were fetched again. Holes over 10 s apart now get a stream each. |

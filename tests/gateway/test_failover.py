@@ -16,6 +16,7 @@ from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
 from micmesh.node.keeper.witness import Witness
 from micmesh.protocol.messages import Takeover
+from micmesh.protocol.offers import Offers
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.stitching import Stitcher
 from micmesh.web.alarms import Alarm
@@ -322,3 +323,27 @@ def test_a_gateway_frozen_in_the_middle_of_a_step_does_not_then_publish_a_late_f
             room.run(1)
         assert any(frame.degraded for frame, at in room.frames if at > room.now - 1)
         assert all(delay_s(frame) < ON_TIME_S for frame, _ in room.frames if not frame.degraded)
+
+
+def test_a_node_that_alone_remembers_an_announcement_tells_it_until_a_leader_has_heard() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(1)
+        (old,) = streams(room)
+        room.strike(do="partition", target=3, for_s=6, one_way=True)
+        for target, count in (("archive", 3), ("gateway", 1), (0, 1), (1, 1), (2, 1)):
+            room.strike(do="kill", target=target, count=count, for_s=0.2, disk="empty")
+        with patch.object(Offers, "_offer", lambda _: None):
+            room.run(4)
+            room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
+            room.run(5)
+        assert any(link.takeover and link.earlier == old for link in links(room))
+
+
+def test_a_gateway_leads_only_under_a_term_with_which_it_has_shut_its_rivals_out() -> None:
+    with StubbedRoom() as room, patch.object(Witness, "answer", autospec=True, side_effect=Witness.answer) as answer:
+        room.run(1)
+        leader_of(room).names.last_epoch += 2**24  # as from a clock that is 16 s ahead
+        room.run(0.5)
+        room.strike(do="kill", target="gateway", for_s=0.1)
+        room.run(2)
+        assert room.gateway.term == max(call.args[1].term for call in answer.call_args_list)

@@ -10,6 +10,7 @@ from micmesh.events import Frame, Groups, Saved
 from micmesh.gateway.failover.lease import Lease
 from micmesh.gateway.replication import archive_writer
 from micmesh.gateway.replication.replica_set import KEEPERS
+from micmesh.gateway.versions import Unsaved
 from micmesh.lab.fuzz.gateways import ROOM
 from micmesh.lab.fuzz.schedule import ScheduledFault
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -139,3 +140,13 @@ def test_a_saved_frame_outlives_one_server_losing_a_third_of_a_second() -> None:
         servers.set_paused(0, False)
         room.run(1)
         assert not saved - {it.digest for it in room.archived() if isinstance(it, Frame)}
+
+
+@pytest.mark.parametrize(("rtt_s", "with_audio"), [(0.01, [1, 2, 3, 4]), (0.2, [3])])
+def test_in_a_jam_most_repeats_leave_out_the_audio_that_keepers_overheard(rtt_s: float, with_audio: list[int]) -> None:
+    with StubbedRoom(nodes=4) as room:
+        leader = leader_of(room)
+        record = next(it for stream in leader._journal.held() if (it := leader._journal.get(stream, 0)) and it.coded)
+        frame, leader._context.budget.rtt.median_s = Unsaved(record, overheard=True), rtt_s
+        sent = [leader._replicator._transmission(frame, room.now)[0] for _ in range(5)]
+        assert [turn for turn, it in enumerate(sent) if it.coded] == with_audio

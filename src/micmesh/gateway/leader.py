@@ -48,7 +48,7 @@ from micmesh.web.alarms import Alarm
 
 _HURRIED_S = 0.05  # between announcements, while something waits for one to be heard
 _NEWS_EVERY_S = 0.09
-_FRONTIERS_BYTES = 1070  # what an announcement's datagram has room for
+_FRONTIERS_BYTES = 1060  # what an announcement's datagram has room for
 _NODES_HEARD_S = 600.0
 _GONE_SHOWN_S = 3600.0
 
@@ -69,7 +69,6 @@ class Leader:
         self.writer = ArchiveWriter(room, term, archive)
         self._context = context
         self._journal = journal
-        self._predecessor = candidate.predecessor
         self._lease = Lease()
         self._keepers = ReplicaSetManager(context, random)
         self._replicator = Replicator(context, term)
@@ -79,7 +78,7 @@ class Leader:
         self._closed = ClosedStreams(room, self.writer, self._publisher.save_end, self._refetch)
         self._streams = Streams(context, self.names, self._end)
         self._inheritance = Inheritance(
-            context, self.names, self._streams, self._closed, self.writer, journal, candidate.is_remembered
+            context, self.names, self._streams, self._closed, self.writer, journal, candidate
         )
         self._announcement = ReplicaSet(term, 0, (), progress=Progress(at=-math.inf))
         self._notices: list[Event] = []
@@ -104,8 +103,8 @@ class Leader:
                 self.is_replaced |= term > self.term
             case ReplicaSet(term) | Takeover(term) if heard.sender == GATEWAY_ID:
                 self.is_replaced |= term > self.term
-            case TakeoverReply(replica_set=ReplicaSet() as last) if self._inheritance.rank < last.rank < (self.term, 0):
-                self._predecessor = max(last, self._predecessor or last, key=lambda it: it.rank)
+            case TakeoverReply(replica_set=ReplicaSet() as last) if last.term < self.term:
+                self._inheritance.hear_of(last)
                 self._keepers.review_at_s = heard.at_s  # before a stale frontier is taken over
             case _:
                 self._rescue.receive(heard)
@@ -170,7 +169,7 @@ class Leader:
 
     def _review(self, now_s: float) -> None:
         if self._context.time.locked:
-            self._inheritance.learn(self._predecessor, self._is_rescuing(now_s), now_s)
+            self._inheritance.learn(self._is_rescuing(now_s), now_s)
         if gone := self._keepers.review(now_s, self.writer.unsaved_since(now_s)):
             self._replicator.lose_copies(gone, self.writer.unsaved())
         if plan := self._context.plans.newest:
@@ -226,6 +225,7 @@ class Leader:
             wants_air=context.budget.is_short and is_behind,
             offer_round=self._rescue.round if self.writer.is_answering else 0,
             inherited=self._inheritance.rank,
+            origin=self._inheritance.origin,
             progress=self._progress(now_s),
             term_stamp=term_stamp(self.term, context.link.keys),
         )

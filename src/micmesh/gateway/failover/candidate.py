@@ -71,8 +71,10 @@ class Candidate:
         if not self._context.time.locked or now_s - self._answering_since_s < (_LEAST_S if has_enough else _UNSURE_S):
             return False
         highest = max(last.progress.epoch if last else 0, max(archive.term, archive.summary.epoch) if archive else 0)
-        if highest:
-            self.term = max(self.term, next_term(highest, self._context.link.boot, 0))
+        if highest and (term := next_term(highest, self._context.link.boot, 0)) > self.term:
+            # It asks again, since a rival may have led meanwhile under a term between the two.
+            self.term, self._answering_since_s, self._remembers, self._ask_at_s = term, math.inf, {}, now_s
+            return False
         return True
 
     def _consider(self, replica_set: ReplicaSet | None) -> None:

@@ -65,12 +65,8 @@ class ClosedStreams:
             notice = link_event(self._room, frontier.successor, frontier.stream, frontier.seq)
         self._closed[frontier.stream] = _Closed(frontier, notice)
 
-    def tell_link_again(self, frontier: Frontier, now_s: float) -> None:
-        """A plain link is part of its stream's first frame, which a predecessor may not have lived to save."""
-        if frontier.follows:
-            self._writer.store(
-                link_event(self._room, frontier.stream, frontier.follows, None), now_s, then_publish=True
-            )
+    def tell_link(self, stream: str, earlier: str, now_s: float) -> None:
+        self._writer.store(link_event(self._room, stream, earlier, None), now_s, then_publish=True)
 
     def announced(self, number: int) -> None:
         for closed in self._closed.values():

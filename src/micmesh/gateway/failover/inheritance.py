@@ -12,6 +12,7 @@ from micmesh.archive.summary import Extent, Summary
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import plan_id_of
 from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.failover.candidate import Candidate
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.lease import WINDOW
 from micmesh.gateway.playout.absence import Absence
@@ -38,17 +39,18 @@ class Inheritance:
         closed: ClosedStreams,
         writer: ArchiveWriter,
         journal: WriteAheadLog,
-        is_remembered: bool,
+        candidate: Candidate,
     ) -> None:
-        """`is_remembered` says that most of the room remembered a leader."""
         self.rank = 0, 0  # of the newest announcement that it has gone on from
+        self.origin = names.term  # see `ReplicaSet`
         self._context = context
         self._names = names
         self._streams = streams
         self._closed = closed
         self._writer = writer
         self._journalled = summary_of(journal)
-        self._is_remembered = is_remembered
+        self._is_remembered = candidate.is_remembered
+        self._news = [candidate.predecessor] if candidate.predecessor else []
         self._progress = Progress()
         self._taken: dict[str, float] = {}  # with when each began
         self._unannounced: dict[str, float] = {}  # open in the archive, with since when nothing more has turned up
@@ -59,16 +61,21 @@ class Inheritance:
     def idle(self) -> bool:
         return not self._unannounced
 
-    def learn(self, predecessor: ReplicaSet | None, is_rescuing: bool, now_s: float) -> None:
+    def hear_of(self, announcement: ReplicaSet) -> None:
+        if announcement.is_news_to(self.rank, self.origin) and announcement not in self._news:
+            self._news.append(announcement)
+
+    def learn(self, is_rescuing: bool, now_s: float) -> None:
         """Call it while the gateway has room time."""
         if known := self._writer.known:
             self._found = self._found or known.summary
         summary, is_whole = (known.summary.merged(self._journalled), known.is_whole) if known else (Summary(), False)
         closed = {link.earlier for link in summary.links if link.takeover}
         closed |= {stream for stream, extent in summary.streams.items() if extent.ended}
-        if predecessor and predecessor.rank > self.rank:
-            self.rank, self._progress = predecessor.rank, predecessor.progress
-            self._take_announced(summary, closed, is_whole, now_s)
+        news, self._news = self._news, []
+        for announcement in sorted(news, key=lambda it: it.rank, reverse=True):
+            if announcement.is_news_to(self.rank, self.origin):
+                self._take_announced(announcement, summary, closed, is_whole, now_s)
         self._take_unannounced(summary, closed, is_whole, is_rescuing, now_s)
 
     def _take_unannounced(
@@ -95,11 +102,16 @@ class Inheritance:
                 self._take(rebased(frontier, self._context.time), is_whole and self._wrote(frontier), now_s)
         self._is_first_look = False
 
-    def _take_announced(self, summary: Summary, closed: set[str], is_whole: bool, now_s: float) -> None:
-        progress, time = self._progress, self._context.time
+    def _take_announced(
+        self, announcement: ReplicaSet, summary: Summary, closed: set[str], is_whole: bool, now_s: float
+    ) -> None:
+        progress, time, is_newest = announcement.progress, self._context.time, announcement.rank > self.rank
+        self.origin = min(self.origin, announcement.origin)
+        if is_newest:
+            self.rank, self._progress = announcement.rank, progress
         is_of_this_time = progress.time_base == time.time_base
         self._context.link.epochs.vouch(progress.plan_epoch)
-        for stream in self._streams.withdraw_takeovers():
+        for stream in self._streams.withdraw_takeovers() if is_newest else ():
             del self._taken[stream]
         if is_of_this_time and not self._taken:
             self._streams.absence = Absence(progress.needed_from_slot)
@@ -109,7 +121,7 @@ class Inheritance:
                 ahead = extent.frames - announced.seq if extent and announced.is_open else 0
                 is_stale = ahead > (WINDOW if self._is_remembered else 1)  # or may be
                 frontier = _at_the_end_of(extent, announced) if extent and is_stale else announced
-                is_sure = ahead <= WINDOW and (self._is_remembered or is_whole)
+                is_sure = is_newest and ahead <= WINDOW and (self._is_remembered or is_whole)
                 is_sure |= is_whole and self._wrote(frontier)
                 self._take(frontier if is_of_this_time else rebased(frontier, time), is_sure, now_s)
         for owed in progress.owed:
@@ -123,13 +135,16 @@ class Inheritance:
     def _take(self, frontier: Frontier, is_sure: bool, now_s: float) -> None:
         """Nodes that began room time anew had forgotten every talker, so no talker is followed past that moment."""
         self._taken[frontier.stream] = frontier.captured_at - frontier.seq * SLOT_S
-        self._closed.tell_link_again(frontier, now_s)
+        if frontier.follows:  # the link is part of a first frame, which its author may not have lived to save
+            self._closed.tell_link(frontier.stream, frontier.follows, now_s)
         self._writer.save_again(frontier.stream, frontier.archived)
         before_s = self._context.time.began_at_s - frontier.captured_at
         if frontier.is_open and frontier.stop_slot is None and before_s > 0:
             unknown = 0 if is_sure else round((before_s - _BOOT_S) / SLOT_S)  # frames that it may have published since
             frontier = replace(frontier, stop_slot=frontier.slot + max(unknown, WINDOW))
         if frontier.is_open:
+            if (own := self._streams.current(plan_id_of(frontier.stream))) and own.earlier is None:
+                self._closed.tell_link(own.stream, frontier.stream, now_s)  # it opened before this news came
             self._streams.take_over(frontier, is_sure, now_s)
         else:
             self._closed.add(frontier)

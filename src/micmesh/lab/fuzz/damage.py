@@ -19,6 +19,7 @@ from micmesh.protocol.plan import GATEWAY_ID
 
 _UNKEPT_S = 1.0  # a frame may go this long without two keepers
 _BOOT_S = 2.0  # after a fault, until a gateway that it struck has been replaced
+_LOOKED_S = 3.0  # for a gateway to read a server that has come back
 _TIME_STEP_S = 0.2
 _KEEPER_S = 2.0  # a node that synced a frame this recently is a keeper
 _CUT_OFF_LOSS = 0.9
@@ -52,6 +53,7 @@ class Damage:
         self._held_by = defaultdict[int, set[str]](set)  # what each station has synced, and no fault has taken
         self._synced_s: dict[int, float] = {}
         self._restart = Span(math.inf, math.inf)  # the last kill of a gateway that comes back to lead
+        self._has_led_blind = False  # an archive server has been away since the last gateway came to lead
         self._gone: set[int] = set()  # dead or cut off for good
         self._exposed: list[Span] = []  # in which a frame may be emitted that never has two keepers
         self._clock_offset_s = self._time_stepped_s = -math.inf
@@ -70,6 +72,7 @@ class Damage:
             if self._led_s > self._restart.from_s:
                 self.see_rival_lead(self._restart)
         self._gateway_changed_s = self._led_s = self._world.now_s
+        self._has_led_blind = not all(server.answers for server in self._archive.servers)
 
     def see_rival(self, until_s: float) -> Span:
         self.gateway_faults.append(span := Span(self._world.now_s, until_s, is_pending=True))
@@ -125,7 +128,8 @@ class Damage:
 
     @contextmanager
     def harming_servers(self, servers: Iterable[int]) -> Iterator[None]:
-        before = self._segments(servers)
+        before, steady_since = self._segments(servers), STARTED_AT + self._world.now_s - _LOOKED_S
+        self._has_led_blind &= any(server.answers_from_s > steady_since for server in self._archive.servers)
         yield
         if before:
             self._archive_harmed_s = self._world.now_s
@@ -175,7 +179,9 @@ class Damage:
 
     def is_forgotten(self, frame: Frame, taken_over_s: float) -> bool:
         """Whether the gateway that knew of a frame went with it, and no later one has been told of it by the nodes."""
-        return taken_over_s < self._unarchived_s.get(frame.digest, math.inf) <= self._led_s
+        lost_s = self._unarchived_s.get(frame.digest, math.inf)
+        was_unseen = self._has_led_blind and frame.emitted_at - STARTED_AT < self._led_s
+        return taken_over_s < lost_s and (lost_s <= self._led_s or was_unseen)
 
     def struck_every_node_since(self, true_s: float) -> bool:
         faults = (it for it in self._world.faults.struck if (it.until_s or math.inf) > true_s)

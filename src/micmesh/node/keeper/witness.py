@@ -12,6 +12,7 @@ class Witness:
     def __init__(self, link: Link) -> None:
         self.replica_set: ReplicaSet | None = None
         self._link = link
+        self._missed: ReplicaSet | None = None  # by a leader; it is told again until one has gone on from it
         self._highest = Superseded(0, b"")
 
     @property
@@ -39,8 +40,13 @@ class Witness:
             return False
         if last and last.rank >= replica_set.rank:
             return False
-        if last and last.term < replica_set.term and last.rank > replica_set.inherited:
-            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, last))
+        is_new_term = last is not None and last.term < replica_set.term
+        known = (self._missed, last if is_new_term else None)
+        self._missed = next(
+            (it for it in known if it and it.is_news_to(replica_set.inherited, replica_set.origin)), None
+        )
+        if self._missed and (is_new_term or (self._link.me + replica_set.number) % _TURNS == 0):
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, self._missed))
         self.replica_set = replica_set
         return True
 
