@@ -2,6 +2,7 @@
 
 import asyncio
 import multiprocessing
+import random
 import socket
 import subprocess
 import sys
@@ -56,8 +57,8 @@ def export_archive(run: Path, room: str, folder: Path) -> None:
 
 
 def _free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return int(server.getsockname()[1])
+    """Below the ports that the system hands out, one of which any connection might take before the door binds it."""
+    return next(port for port in random.sample(range(9000, 10_000), 1000) if not _is_open(port))
 
 
 def _is_open(port: int) -> bool:

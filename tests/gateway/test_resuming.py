@@ -702,6 +702,26 @@ def test_a_client_that_went_live_without_the_archive_later_gets_a_whole_stream_a
     assert [*dict.fromkeys(map(repr, of_kind(got, Groups)))] == [*map(repr, of_kind(room.history, Groups))]
 
 
+def test_a_search_of_the_archive_for_an_earlier_gateways_frames_holds_up_no_live_one() -> None:
+    async def frozen(_: float) -> AsyncGenerator[Page, None]:
+        yield await asyncio.Future[Page]()
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.archive_is_up = room.recovers = False
+        room.advance(5)
+        room.archive_is_up = True
+        room.restart()
+        async with connected(room, {"from": "1:45", "saved": "1:40", "epoch": "1"}) as received:
+            with patch.object(room, "pages_since", frozen):
+                await live(room, 20)
+        assert seqs(received, "1-2") == [*range(20)]
+
+    asyncio.run(story())
+
+
 def test_a_client_that_joined_while_the_archive_was_away_gets_the_earlier_links_when_it_resumes() -> None:
     async def story() -> None:
         room = ScriptedRoom()

@@ -61,7 +61,6 @@ class Cursor:
         self._held_gaps: dict[str, Gap] = {}  # by stream: a long gap comes in many pieces, and goes out as one
         self._planned_at: dict[int, float] = {}  # by epoch, of the plans that have been shown since the last `take`
         self._greeting: list[Event] = []
-        self._is_at_present = False
 
     @classmethod
     def resuming(cls, query: Mapping[str, str]) -> Self:
@@ -175,21 +174,17 @@ class Cursor:
                 case End() if event.seq < place.next_seq and (is_since_it_left or event not in self._presumed):
                     self._tell_end(event, published_at)
 
-    def reach_present(self, now: float, has_start: bool) -> None:
-        """Says that all that has happened so far has been shown. Links and ends that no event has shown go out now."""
-        self._send_held_gaps()
-        self._is_at_present = True
-        for link in self._recent.links if has_start else ():
+    def tell_the_rest(self, now: float) -> None:
+        """Once all that has happened has been shown: the links and ends that only a summary has."""
+        for link in self._recent.links:
             self._tell_link(link, now)
-        for stream, place in self._places.items() if has_start else ():
+        for stream, place in self._places.items():
             self._end_if_whole(stream, place.next_seq)
 
-    def rewind(self) -> None:
-        """Before the client is shown history again."""
-        self._is_at_present = False
-
-    def take(self, *, is_present: bool = False, is_last: bool = False) -> list[Event]:
-        """What to send next."""
+    def take(self, *, is_live: bool = False, is_last: bool = False) -> list[Event]:
+        """What to send next. In history, a gap is held back since it may yet grow."""
+        if is_live:
+            self._send_held_gaps()
         run, self._greeting = self._greeting, []
         for event in self._handovers.take(is_last):
             if isinstance(event, Frame):
@@ -198,7 +193,7 @@ class Cursor:
                 run += self.plans.before_frame(term_of(event.stream), extent.time_of(event.last))
             run += self.plans.add(event, self._planned_at[event.epoch]) if isinstance(event, Groups) else [event]
         self._planned_at = {}
-        return run + (self.plans.due(passed_until=math.inf if is_last else -math.inf) if is_present else [])
+        return run + (self.plans.due(passed_until=math.inf if is_last else -math.inf) if is_live else [])
 
     def _meet_links(self, links: Iterable[SameTalker]) -> None:
         for link in links:
@@ -232,11 +227,10 @@ class Cursor:
         for link in self._links.get(stream, ()) if place.next_seq == 0 else ():
             self._tell_link(link, published_at)
         place.next_seq, held = stop, self._held_gaps.pop(stream, None)
-        run: list[Frame | Gap] = [held, event] if held else [event]
+        run: list[Event] = [held, event] if held else [event]
         if isinstance(event, Gap):
-            *whole, growing = held.followed_by(event) if held else [event]
-            run = [*whole, growing] if self._is_at_present else [*whole]
-            self._held_gaps |= {} if self._is_at_present else {stream: growing}
+            *whole, self._held_gaps[stream] = held.followed_by(event) if held else [event]
+            run = [*whole]
         for each in run:
             self._handovers.send(each, published_at)
 

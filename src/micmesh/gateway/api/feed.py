@@ -2,7 +2,7 @@
 
 The gateway's own streams come from memory, and wait for the archive only if the client lacks something older of them.
 What earlier gateways published comes from the archive, and first. If the archive is away, a client that had kept up
-with the last gateway goes on live, and is given the rest later.
+with the last gateway goes on live, and is given the rest later. Once it is live, no search holds up its frames.
 """
 
 import asyncio
@@ -24,12 +24,14 @@ from micmesh.gateway.terms import began_at, term_of
 
 _RETRY_S = 0.5
 _MOST_RETRIES_APART = 8  # times that
+_IDLE_SEARCHES_APART = 40  # likewise, while nothing suggests that a search would find more
 _ARCHIVE_AWAITED_S = 0.5  # by a new gateway's first clients
 _REFILLED_WITHIN_S = 10.0  # after a server's return, a hole may yet be filled from the gateway's spare segments
 _RECOVERED_WITHIN_S = 60.0  # after a takeover or the last recovered frame, keepers may yet fill it
 _KEEPERS_REACH_S = 1800.0  # but not if it is older than their disks can hold
 _KEPT_UP_FRAMES = 16  # a client that lacks no more of a stream was there when its gateway died
 _SLACK_S = 1.0
+_ENDED = object()
 
 
 class Past(Protocol):
@@ -55,25 +57,30 @@ class Feed:
         self._is_placed = cursor is None  # the gateway has worked out all that the query leaves unsaid
         self._shown_until = -math.inf  # the client has been shown every plan, link and end from before then
         self._is_behind = False  # it must not go live without its start
+        self._is_live = False  # it has been shown memory up to the present
         self._searches = 0  # in a row, that have left something lacking
+        self._searched_for: object = None
+        self._search_again_at = -math.inf
 
     async def runs(self) -> AsyncGenerator[list[Event], None]:
         recent, cursor = self._recent, await self._open()
         while True:
-            cursor.rewind()
-            if self._may_read and (not self._has_start or self._archived_lacks()):
-                with suppress(ArchiveUnreachableError):
-                    async for run in self._read():
-                        yield run
+            self._is_live = False
+            if self._may_read and (not self._has_start or (recent.closed and self._archived_lacks())):
+                async with aclosing(self._read()) as pages:
+                    async for _ in pages:
+                        yield cursor.take()
             left_at = max(cursor.bookmark.left_at, self._shown_until)
             if not self._has_start and (self._is_behind or recent.is_long_ago(left_at)):
                 await asyncio.sleep(_RETRY_S)  # the present is of no use to this client yet
                 continue
-            async with aclosing(self._follow()) as runs:
-                async for run in runs:
-                    yield run
-            if recent.closed and self._has_start and not self._archived_lacks():
-                yield cursor.take(is_present=True, is_last=True)
+            is_searching = self._has_start and self._may_read and not recent.closed and self._is_worth_a_search()
+            following = _together(self._follow(retries=False), self._read()) if is_searching else self._follow()
+            async with aclosing(following) as steps:
+                async for _ in steps:
+                    yield cursor.take(is_live=self._is_live)
+            if recent.closed and self._is_live and self._has_start and not self._archived_lacks():
+                yield cursor.take(is_live=True, is_last=True)
                 return
             await asyncio.sleep(_RETRY_S * recent.closed)
 
@@ -188,30 +195,46 @@ class Feed:
         archived_from = left_at - back_s - _SLACK_S - SUMMARISE_EVERY_S * (back_s > 0)
         return min(archived_from, self._recent.planned_at(epoch, own=True))
 
-    async def _read(self) -> AsyncGenerator[list[Event], None]:
-        """One search of the archive, for the client's start and for whatever else it lacks."""
-        if not self._is_placed:
-            await self._place()
-        lacks, is_final = self._archived_lacks(), not self._may_be_recovered
-        self._searches += self._has_plans
-        own, begins_at = self._recent.own_streams, self._recent.begins_at
-        spans = [Span(it.since, begins_at if it.stream in own else it.until) for it in lacks]
-        only = {it.stream for it in lacks} if self._has_plans else None
-        for span in _joined(spans + [Span(self._shown_until, begins_at)] * (not self._has_plans)):
-            is_start = only is None and span.start <= self._shown_until <= span.stop
-            async with aclosing(self._past.pages_since(span.start)) as pages:
-                async for page in pages:
-                    yield self._show_page(page, only)
-                    is_final &= page.is_sure or self._recent.closed
-                    self._shown_until = max(self._shown_until, page.start if is_start else -math.inf)
-                    if page.start + PAGE_S > max(span.stop, self._recent.begins_at if is_start else 0) + _SLACK_S:
-                        break
-            self._shown_until = self._recent.begins_at if is_start else self._shown_until
-        for lack in lacks if is_final else ():
-            if lack.stream not in own:
-                self._cursor.give_up(lack.stream)
+    def _is_worth_a_search(self) -> bool:
+        """What keepers recover comes through memory, so the archive is read again only for a reason, or seldom."""
+        reasons = self._reasons()
+        return bool(reasons[0]) and (reasons != self._searched_for or self._unix_s() > self._search_again_at)
 
-    def _show_page(self, page: Page, only: Collection[str] | None) -> list[Event]:
+    def _reasons(self) -> tuple[set[Lack], float, bool]:
+        return {*self._archived_lacks()}, self._past.steady_since, self._may_be_recovered
+
+    async def _read(self) -> AsyncGenerator[None, None]:
+        """Reads the archive for the client's start, or else for all that it lacks. Yields after each page."""
+        is_start, own = not self._has_start, self._recent.own_streams
+        reasons, self._searches = None if is_start else self._reasons(), self._searches + (not is_start)
+        with suppress(ArchiveUnreachableError):
+            if not self._is_placed:
+                await self._place()
+            lacks = [it for it in self._archived_lacks() if not (is_start and self._can_wait(it))]
+            is_final, begins_at, has_plans = not self._may_be_recovered, self._recent.begins_at, self._has_plans
+            spans = [Span(it.since, begins_at if it.stream in own else it.until) for it in lacks]
+            for span in _joined(spans + [Span(self._shown_until, begins_at)] * (not has_plans)):
+                has_the_start = not has_plans and span.start <= self._shown_until <= span.stop
+                async with aclosing(self._past.pages_since(span.start)) as pages:
+                    async for page in pages:
+                        self._show_page(page, {it.stream for it in lacks} if has_plans else None)
+                        is_final &= page.is_sure or self._recent.closed
+                        self._shown_until = max(self._shown_until, page.start if has_the_start else -math.inf)
+                        yield
+                        if page.start + PAGE_S > max(span.stop, self._recent.begins_at * has_the_start) + _SLACK_S:
+                            break
+                self._shown_until = self._recent.begins_at if has_the_start else self._shown_until
+            for lack in lacks if is_final else ():
+                if lack.stream not in own:
+                    self._cursor.give_up(lack.stream)
+            self._searched_for, self._search_again_at = reasons, self._unix_s() + _RETRY_S * _IDLE_SEARCHES_APART
+
+    def _can_wait(self, lack: Lack) -> bool:
+        """Whether the client may go live first. It lacks only `saved`, and would be sent those after any resume."""
+        mark = self._cursor.bookmark
+        return lack.next_seq is None and (mark.saves is not None or lack.stream in mark.doubted)
+
+    def _show_page(self, page: Page, only: Collection[str] | None) -> None:
         """`only` are the streams that it is read for, if memory has the rest."""
         cursor, recent = self._cursor, self._recent
         if cursor.meet(page.summary, self._unix_s()):
@@ -224,10 +247,9 @@ class Feed:
                 is_wanted &= not (may_be_found or recent.holds(event.stream, event.first))
             if is_wanted:
                 cursor.show(event, at, in_turn=may_be_found or self._is_own(event))
-        return cursor.take()
 
-    async def _follow(self) -> AsyncGenerator[list[Event], None]:
-        """Shows memory, and then what comes, until the room closes or it is time to read the archive again."""
+    async def _follow(self, *, retries: bool = True) -> AsyncGenerator[None, None]:
+        """Shows memory, and then what comes, until the room closes or it is time to look again for what is lacking."""
         recent, cursor = self._recent, self._cursor
         since = min([self._shown_until, *(lack.since for lack in cursor.lacks())])
         retry_at, news, is_owed = math.inf, recent.news, True
@@ -235,16 +257,18 @@ class Feed:
             async for entries in runs:
                 self._show_recent(entries)
                 if self._is_behind and not self._has_start:
-                    yield cursor.take()
+                    yield
                     return
-                if not entries or (news != recent.news and retry_at < math.inf):
-                    cursor.reach_present(self._unix_s(), self._has_start)
+                if not entries:
+                    self._is_live = True
+                    retry_at = self._unix_s() + _RETRY_S * min(2**self._searches, _MOST_RETRIES_APART)
+                if self._is_live and (not entries or news != recent.news):
+                    if self._has_start:
+                        cursor.tell_the_rest(self._unix_s())
                     news, is_owed = recent.news, not self._has_start or bool(self._archived_lacks())
                     self._searches *= is_owed
-                if not entries:
-                    retry_at = self._unix_s() + _RETRY_S * min(2**self._searches, _MOST_RETRIES_APART)
-                yield cursor.take(is_present=True)
-                if is_owed and self._unix_s() > retry_at and (self._may_read or self._has_start):
+                yield
+                if retries and is_owed and self._unix_s() > retry_at and (self._may_read or self._has_start):
                     return
 
     def _show_recent(self, entries: list[Record]) -> None:
@@ -271,6 +295,26 @@ class Feed:
         if isinstance(event, SameTalker):
             return cursor.frames_behind(event) <= _KEPT_UP_FRAMES * names_epoch
         return names_epoch or not isinstance(event, Groups) or cursor.plans.has_had(published_at)
+
+
+async def _together(*walks: AsyncGenerator[None, None]) -> AsyncGenerator[None, None]:
+    """Yields whenever one of them does, until one has ended."""
+    steps = {asyncio.ensure_future(anext(walk, _ENDED)): walk for walk in walks}
+    try:
+        while True:
+            done, _ = await asyncio.wait(steps, return_when=asyncio.FIRST_COMPLETED)
+            has_ended = _ENDED in [step.result() for step in done]
+            yield
+            if has_ended:
+                return
+            for walk in [steps.pop(step) for step in done]:
+                steps[asyncio.ensure_future(anext(walk, _ENDED))] = walk
+    finally:
+        for step in steps:
+            step.cancel()
+        await asyncio.wait(steps)
+        for walk in walks:
+            await walk.aclose()
 
 
 def _age(stream: str) -> tuple[int, str]:
