@@ -6,8 +6,11 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Set
 from itertools import pairwise
 
+from msgspec.structs import replace
+
 from audit.privacy import Orders
 from audit.record import Breach, Frame, Reading, Record
+from audit.truth import RATE_HZ
 
 _LONGEST_FRAME = 2048
 _NOTICE_S = 0.5  # from when a node adopts a plan until that plan is in force
@@ -28,19 +31,24 @@ def check_ledger(record: Record, orders: Orders, excused: Mapping[str, Frame]) -
         yield from _nothing_missed(reading, record, may_lack)
         yield from _gaps(reading, record, orders, excused.keys())
         yield from _links(reading, record)
-    yield from _order(record.archive, may_lack | _unheard(record))
+    yield from _order(record.archive, may_lack | _unheard(record, orders))
     yield from _finished(record)
     yield from _one_group_a_node(record)
     yield from _own_group(record)
     yield from _one_content(record, may_lack)
 
 
-def _unheard(record: Record) -> set[str]:
-    """Frames that died with their gateway before any client had them, though the archive has later ones."""
+def _unheard(record: Record, orders: Orders) -> set[str]:
+    """Frames that died with their gateway or were erased before any client had them. The archive has later ones."""
     heard = {str(frame) for reading in (*record.live, record.archive) for frame in reading.frames}
-    streams = record.archive.streams()
-    orphans = streams.keys() & record.takeovers.values()
-    return {f"{stream}:{seq}" for stream in orphans for seq in range(streams[stream][-1].seq)} - heard
+    lasts, orphans = [frames[-1] for frames in record.archive.streams().values()], {*record.takeovers.values()}
+    unheard = (
+        replace(last, seq=seq, captured_at=last.born_at + seq * last.samples / RATE_HZ)
+        for last in lasts
+        for seq in range(last.seq)
+        if f"{last.stream}:{seq}" not in heard
+    )
+    return {str(frame) for frame in unheard if frame.stream in orphans or orders.may_erase(frame)}
 
 
 def _finished(record: Record) -> Iterator[Breach]:

@@ -44,7 +44,7 @@ class Orders:
                 self._follow_talker(order)
         # The talker's own frames say when they spoke, whatever moments the meeting lists.
         theirs = (it for reading in record.live for it in reading.frames if self.erased_at(it) < math.inf)
-        self._spoken_at = sorted({it.captured_at for it in theirs if it.stream in self.erased and it.active >= _SPEAKS})
+        self._spoken_at = _spoken_at([it for it in theirs if it.stream in self.erased])
         self._tracks = _linked_tracks(record, self.erased.keys())
         self._suspect = _suspect_spans(record, self._tracks, self._erased_until) if self.erased else []
 
@@ -132,6 +132,16 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
     for path in {order["path"] for order in orders.given}:
         if sum(line.endswith(path) for line in logged) < sum(order["path"] == path for order in orders.given):
             yield Breach("access_unlogged", f"the access log lacks a request for {path}")
+
+
+def _spoken_at(frames: list[Frame]) -> list[float]:
+    """A frame that no head has judged says 0.5. It counts, unless one that was judged has the same moment."""
+    silent = _joined((it.captured_at, it.ends_at) for it in frames if it.active < _MAY_SPEAK)
+    unjudged = (it for it in frames if it.active == _SPEAKS)
+    doubtful = (
+        it for it in unjudged if not any(a - _STAMP_S < it.captured_at and it.ends_at < b + _STAMP_S for a, b in silent)
+    )
+    return sorted({it.captured_at for it in (*doubtful, *(it for it in frames if it.active > _SPEAKS))})
 
 
 def _track(stream: str) -> str:

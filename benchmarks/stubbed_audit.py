@@ -183,6 +183,7 @@ class Rig:
         self.archive = VirtualArchive(world, scenario)
         self.minutes: list[record.Json] = []
         self._leader: _Served | None = None
+        self._followed_term, self._unrivalled_at = 0, math.inf
         self.logs = logs = RoomLogs(folder, ROOM, STARTED_AT)
         world.after_sync.append(lambda node, data: logs.synced(node, data, world.now_s))
         world.before_effect.append(
@@ -197,8 +198,11 @@ class Rig:
             return it.core.term if it and it.answers else 0
 
         best = max(self.gateways.values(), key=term, default=None)
-        if term(best) > term(self._leader) or not self._room.standby_gateway:
-            self._leader = best
+        if term(best) <= term(self._leader):
+            self._unrivalled_at = time.time()
+        is_newest = term(best) > self._followed_term or time.time() > self._unrivalled_at + 2
+        if is_newest or not self._room.standby_gateway:
+            self._leader, self._followed_term = best, term(best)
         return self._leader
 
     def _make_station(self, boot: Boot) -> Station:

@@ -228,6 +228,17 @@ def test_a_moment_that_the_meeting_lists_as_erased_excuses_other_streams_only_if
     assert Orders(record).may_erase(replace(honest_frame(FRAMES // 2), stream="8")) == is_right
 
 
+@pytest.mark.parametrize(("judged", "is_overheard"), [(0.0, False), (0.5, True), (0.9, True)])
+def test_an_unjudged_frame_of_an_erased_talker_is_speech_unless_a_judged_one_has_its_moment(
+    judged: float, is_overheard: bool
+) -> None:
+    record = record_with({})
+    for reading, active in zip(record.live, (judged, 0.5), strict=True):
+        reading.frames[:] = [replace(frame, active=active) for frame in reading.frames]
+    _order(record, "erase", 10)
+    assert Orders(record).overhears(replace(honest_frame(FRAMES // 2), stream="8")) == is_overheard
+
+
 def test_a_second_link_by_voice_is_counted_and_a_second_takeover_is_a_breach() -> None:
     record = record_with({})
     for reading, earlier in product(record.live, "56"):

@@ -722,6 +722,24 @@ def test_a_search_of_the_archive_for_an_earlier_gateways_frames_holds_up_no_live
     asyncio.run(story())
 
 
+def test_a_plan_of_which_a_failed_write_left_an_earlier_copy_is_still_sent() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(20)
+        plan = Groups("aspen", 2, {"1": (1,)})
+        at_once(Writer(room.archive.open("aspen")).exchange(Request(1, ((room.now, plan),))))
+        room.advance(80)
+        room.regroup()  # the same plan, which is published only now
+        room.advance(20)
+        room.restart()
+        async with connected(room, {"from": "1:60"}) as received:
+            await live(room, 8)
+        assert plan in received
+
+    asyncio.run(story())
+
+
 def test_a_client_that_joined_while_the_archive_was_away_gets_the_earlier_links_when_it_resumes() -> None:
     async def story() -> None:
         room = ScriptedRoom()

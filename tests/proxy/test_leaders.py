@@ -41,6 +41,13 @@ def test_when_a_standby_takes_over_the_proxy_cuts_its_clients_off_from_the_froze
             terms[0] = 5  # it wakes, and does not know yet
             await asyncio.sleep(0.3)
             assert gateways.url("aspen").port == second.port
+            terms[1] = 0  # its successor has restarted, and no node remembers that one
+            await asyncio.sleep(0.4)
+            is_followed_at_once = gateways.url("aspen").port == first.port
+            async with asyncio.timeout(30):
+                while gateways.url("aspen").port != first.port:
+                    await asyncio.sleep(0.01)
+            assert not is_followed_at_once
             following.cancel()
 
     uvloop.run(story())

@@ -25,6 +25,7 @@ class Collator:
 
     room: str
     since: float
+    repeats_plans: bool = False  # one that was stored twice was published only the second time, which a resume needs
     next_seqs: dict[str, int] = field(default_factory=dict)
     told: dict[End | SameTalker, None] = field(default_factory=dict)  # an ordered set
     epoch: int = -1
@@ -46,7 +47,7 @@ class Collator:
         ends = [(it.reached_at, End(self.room, s, it.frames - 1)) for s, it in extents.items() if it.ended]
         # The summary's ends stand in for those whose own segments are lost.
         for at, event in [*sorted(records, key=itemgetter(0)), *(it for it in ends if it[1].stream in next_seqs)]:
-            if isinstance(event, Groups) and event.epoch > epoch:
+            if isinstance(event, Groups) and event.epoch + self.repeats_plans > epoch:
                 epoch = event.epoch
                 keyed.append((at, (at, event)))
             elif isinstance(event, End | SameTalker) and event not in told:

@@ -45,7 +45,7 @@ class History:
         self._union = union
         self._since = since - FRAME_S
         self._next_page = page_of(self._since)
-        self._collator = Collator(room, since)
+        self._collator = Collator(room, since, repeats_plans=mends)
         self._summary = Summary()
 
     async def pages(self) -> AsyncGenerator[Page, None]:

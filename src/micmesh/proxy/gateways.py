@@ -16,6 +16,7 @@ T = TypeVar("T")
 _ANSWER_WITHIN = aiohttp.ClientTimeout(total=0.8)
 _CHANGE_WITHIN = aiohttp.ClientTimeout(total=10)
 _POLL_EVERY_S = 0.15
+_STEPS_DOWN_S = 2.0
 
 
 class Gateways:
@@ -24,6 +25,7 @@ class Gateways:
         self._urls = {room: [URL(url) for url in joined.split(",")] for room, joined in urls.items()}
         self._leaders = dict.fromkeys(urls, 0)
         self._terms = {room: [0] * len(its) for room, its in self._urls.items()}  # 0 if it stands by or is away
+        self._followed_terms = dict.fromkeys(urls, 0)
         self._absent: set[tuple[str, int]] = set()
         self._connections: dict[str, list[asyncio.Transport]] = {room: [] for room in urls}
         self._secret = secret
@@ -79,12 +81,17 @@ class Gateways:
         return await self._ask(method, room, self.url(room).joinpath("v1", "rooms", room, resource), kind, body)
 
     async def _poll(self, room: str, index: int) -> None:
+        """A gateway that wakes after it was replaced soon steps down, so it is followed again only if it does not."""
         terms, url = self._terms[room], self._urls[room][index].joinpath("v1", "rooms", room, "term")
+        alone_polls = 0
         while True:
             term = await self._ask("GET", room, url, int)
             terms[index] = term or 0
             (self._absent.add if term is None else self._absent.discard)((room, index))
-            if terms[index] > terms[self._leaders[room]]:
+            alone_polls = (alone_polls + 1) * (terms[index] > terms[self._leaders[room]])
+            is_newest = terms[index] > self._followed_terms[room] or alone_polls > _STEPS_DOWN_S / _POLL_EVERY_S
+            self._followed_terms[room] = terms[index] if is_newest else self._followed_terms[room]
+            if is_newest and index != self._leaders[room]:
                 self._leaders[room] = index
                 while self._connections[room]:
                     self._connections[room].pop().abort()
