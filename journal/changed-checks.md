@@ -27,6 +27,7 @@ The scenarios only gained one file, and no figure of `micmesh check` that existe
 | One takeover for each fault, in the explorer and `micmesh check` | **Looser in one case.** It counts along a stream and its successors, no longer over the whole tree of links. | In 220 a gateway with no memory took over an old stream, and later learned of that stream's true successor. Each was taken over once, as promise 3 says. |
 | Which fault explains a takeover, in the explorer | **Looser in one case.** A restarted gateway that leads only after another has is a rival, whose fault lasts until then. A fault is kept for the gateway that it started. | In 404110 four faults caused four takeovers, but the first one spent the last one's fault. |
 | The explorer's client | It reads history as the live API does, without waiting for a silent server, and passes over the gaps of such a page. | In 331831 it waited for ever, where no real client would. |
+| `saved_never_said`, in the explorer | **Looser in one case.** No `saved` is owed for a frame whose only copy is on a server that is dead for good, if promise 2 excuses its loss. | In 505355 the explorer started that server after the run, and found four frames that no gateway could have reached. |
 | `test_outages.py`, a dead battery and a node that never answers | They asked for `lost` frames after the wait. They now ask for an `end`, and the first that no frame waits 8 s or is `lost`. | The wait is gone. |
 | `test_saving.py`, full keepers | The archive pauses for 1.5 s, not 0.1 s. The assertions are the same. | Saving now resumes sooner, so the run ended after 1 s, not 2.5 s, and no keeper had filled. |
 

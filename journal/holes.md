@@ -75,3 +75,17 @@ a datagram, not because the audio was missed. Runs on virtual time, with the tra
 | 422333 | A candidate raised its term after it had asked, so it had not shut out a rival that led in between. |
 | 431108 | A stream that opened before news of its predecessor came was never linked to it. |
 | 411140 | For 42 destroyed frames, 150 s were fetched again. Holes over 10 s apart now get a stream each. |
+
+## Every run
+All on virtual time, with the checks as they stood then. Every seed that failed was played again after the mends.
+
+| Code | Seeds | Brief; lasting | Failed | What they were |
+|---|---|---|---|---|
+| Drafts | From 400000 and 410000, twice | 104; 101 at most | 0; 2 | The first form of the new check on holes also asked for moments in which no plan named the talker. |
+| A draft of a60f420 | From each thousand of 401000 to 404000, and of 411000 to 414000 | 1,733; 1,714 | 10; 13 | 13 failed that form of the check, and some of them rightly (401076). Three had no `gap` and no trace. The rest are above, and in [changed-checks.md](changed-checks.md). |
+| a60f420 | From 405000 and 415000 | 83; 79 | 0; 0 | |
+| A draft of bab3f94 | From each thousand of 420000 to 423000, and of 430000 to 433000 | 1,940; 1,917 | 2; 2 | 420204, 422333 and 431108. In 430123 the check asked for a `gap` that no gateway could know of. |
+| A later draft | From 440000 and 450000, with those four | 65; 63 | 0; 0 | |
+| A later draft | From 500000, only schedules that strike the gateway and most nodes | 1,568; 516 | 1; 2 | All three were the check's mistakes: 500954, 506600 and 505355. |
+
+**The judged run** is of brief seeds 600000 to 602499 and lasting seeds 610000 to 612499, written down before any was played.

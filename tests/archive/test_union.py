@@ -252,3 +252,9 @@ def test_what_has_expired_is_a_gap_and_history_goes_on() -> None:
     assert [seq for gap in gaps for seq in range(gap.first, gap.last + 1)] + seqs == list(range(700))
     assert Gap("fir", "2", 0, 99, "expired") in rig.events() and End("fir", "2", 99) in rig.events()
     assert at_once(read_summary(rig.union)).streams["2"].ended
+
+
+def test_a_stream_whose_end_is_stored_before_its_frames_is_known_to_have_ended() -> None:
+    rig, frame = Rig(), next(event for event in EVENTS if isinstance(event, Frame))
+    rig.store([Request(1, ((rig.now, End("fir", frame.stream, frame.seq)),)), Request(1, ((rig.now, frame),))])
+    assert (known := rig.exchange(Request(1)).known) and known.summary.streams[frame.stream].ended

@@ -10,8 +10,9 @@ from micmesh.archive.exchange import Answer, Holds, Known, Request
 from micmesh.archive.history import read_summary
 from micmesh.archive.replica import Rules, State, View
 from micmesh.archive.segment import Label, Run, Segment, cut, page_of
-from micmesh.archive.summary import Record, Summary
+from micmesh.archive.summary import REMEMBERED, Record, Summary
 from micmesh.archive.union import ArchiveUnreachableError, Union
+from micmesh.events import End
 
 RECENT_PAGES = 20  # longer than keepers hold a frame that is saved
 SUMMARISE_EVERY_S = 2.0
@@ -33,6 +34,7 @@ class Writer:
         self._spared_at = deque[float]()  # of each spare
         self._spare_bytes = 0
         self._summary: Summary | None = None
+        self._early_ends: list[End] = []  # of streams whose frames are yet to be rescued, so that no summary shows them
         self._summarised_at = -math.inf
         self._has_news = False  # since then
         self._returns = 0
@@ -118,7 +120,10 @@ class Writer:
         if is_due:
             self._summarised_at, self._has_news = now, False
         if records:
-            self._summary, self._has_news = summary.after(event for _, event in records), True
+            events = [*self._early_ends, *(event for _, event in records)]
+            self._summary, self._has_news = summary.after(events), True
+            ends = (it for it in events if isinstance(it, End) and it.seq >= 0)
+            self._early_ends = [it for it in ends if it.stream not in self._summary.streams][-REMEMBERED:]
 
     def _spare(self, segment: Segment) -> None:
         if segment.label.name in self.spares:

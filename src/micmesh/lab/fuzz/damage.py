@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from micmesh.archive.segment import Segment, page_of
 from micmesh.events import Frame
 from micmesh.lab.emulation.faults import InjectedFault
-from micmesh.lab.emulation.memory_archive import MemoryArchive
+from micmesh.lab.emulation.memory_archive import MemoryArchive, MemoryServer
 from micmesh.lab.simulator.world import STARTED_AT, World
 from micmesh.protocol import wal_records
 from micmesh.protocol.plan import GATEWAY_ID
@@ -141,14 +141,14 @@ class Damage:
     def synced_by(self, digest: str) -> set[int]:
         return {station for station in self._synced_by.get(digest, ()) if station < GATEWAY_ID}
 
-    def servers_with(self, frame: Frame) -> int:
+    def servers_with(self, frame: Frame, servers: Iterable[MemoryServer] | None = None) -> int:
         return sum(
             any(
                 run.stream == frame.stream and run.first <= frame.seq <= run.last
                 for segment in server.segments(self._room, page_of(frame.captured_at))
                 for run in segment.label.settled
             )
-            for server in self._archive.servers
+            for server in (self._archive.servers if servers is None else servers)
         )
 
     def harmed_the_archive_since(self, unix_s: float) -> bool:
@@ -178,10 +178,10 @@ class Damage:
         return self.surely_recorded(true_s) and self.calm_from_s - true_s < _AUDIO_KEPT_S
 
     def is_forgotten(self, frame: Frame, taken_over_s: float) -> bool:
-        """Whether the gateway that knew of a frame went with it, and no later one has been told of it by the nodes."""
+        """Whether the gateway that knew of a frame went with it, and the last one has not been told of it."""
         lost_s = self._unarchived_s.get(frame.digest, math.inf)
         was_unseen = self._has_led_blind and frame.emitted_at - STARTED_AT < self._led_s
-        return taken_over_s < lost_s and (lost_s <= self._led_s or was_unseen)
+        return taken_over_s < self._led_s and (lost_s <= self._led_s or was_unseen)
 
     def struck_every_node_since(self, true_s: float) -> bool:
         faults = (it for it in self._world.faults.struck if (it.until_s or math.inf) > true_s)

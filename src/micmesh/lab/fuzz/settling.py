@@ -8,6 +8,7 @@ import numpy as np
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved, plan_id_of
+from micmesh.lab.emulation.memory_archive import MemoryServer
 from micmesh.lab.fuzz.promises import Chains, Promises, name
 from micmesh.lab.simulator.world import STARTED_AT
 
@@ -15,13 +16,13 @@ _LONGEST_REPEAT_S = 1.0
 _Streams = Mapping[str, Sequence[Frame]]
 
 
-def settle(promises: Promises, history: Sequence[Event]) -> None:
-    """`history` is what a reader of the archive gets."""
+def settle(promises: Promises, history: Sequence[Event], living: Sequence[MemoryServer]) -> None:
+    """`history` is what a reader of the archive gets once even the servers that were not `living` have been started."""
     archived = _read(promises, history)
     links = [*promises.links, *(event for event in history if isinstance(event, SameTalker))]
     linked = Chains(links)
     _check_ends(promises)
-    _check_kept(promises, archived, history, linked)
+    _check_kept(promises, archived, history, linked, living)
     for chain in Chains(link for link in promises.links if link.takeover).all():
         for hole in _check_joins(promises, chain, promises.heard, "live"):
             promises.require(False, "order_gap", f"live, {chain} lack the sound of {hole:.2f} s")
@@ -75,7 +76,9 @@ def _check_ends(promises: Promises) -> None:
         promises.require(not frames or seq == frames[-1].seq, "order_gap", f"{stream} does not end with its last frame")
 
 
-def _check_kept(promises: Promises, archived: _Streams, history: Sequence[Event], linked: Chains) -> None:
+def _check_kept(
+    promises: Promises, archived: _Streams, history: Sequence[Event], linked: Chains, living: Sequence[MemoryServer]
+) -> None:
     gaps = [event for event in history if isinstance(event, Gap)]
     lengths = Counter({it.earlier: it.from_seq or 0 for it in history if isinstance(it, SameTalker) and it.takeover})
     lengths |= Counter({it.stream: it.seq + 1 for it in history if isinstance(it, End)})
@@ -89,7 +92,8 @@ def _check_kept(promises: Promises, archived: _Streams, history: Sequence[Event]
         promises.counts.update(saved_destroyed=1, saved_destroyed_without_trace=not has_gap)
     for key, frame in promises.unsaved.items():
         if key in kept:
-            promises.require(False, "saved_never_said", f"{name(frame)} is archived, and the client was not told")
+            is_cut_off = not promises.damage.servers_with(frame, living) and promises.damage.excuses_unsaved(frame)
+            promises.require(is_cut_off, "saved_never_said", f"{name(frame)} is archived, and the client was not told")
         elif key not in promises.saved_s:
             promises.require(promises.is_excused(frame), "saved_live_not_archived", name(frame))
             is_made_good = _has_moment(archived, linked.of(frame.stream), frame.captured_at)

@@ -87,7 +87,8 @@ class Trial:
                 machine.close(self._sound_ends_s)
             self._wait("closing", _CLOSING_S, lambda: self._leader.finished and not promises.is_behind(math.inf))
         if not promises.broken:
-            settle(promises, [event for page in self.archive.memory.read_back(ROOM) for event in page.events])
+            living = [server for server in self.archive.memory.servers if server.answers]
+            settle(promises, [event for page in self.archive.memory.read_back(ROOM) for event in page.events], living)
         promises.counts.update(seconds=round(world.now_s))
         return Verdict(self._schedule.seed, promises.broken, promises.counts, self._trace)
 
