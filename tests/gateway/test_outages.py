@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Talkers, plan_id_of
+from micmesh.events import End, Saved, Talkers, plan_id_of
 from micmesh.gateway.playout import streams as playouts
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
@@ -132,6 +132,16 @@ def test_after_a_long_outage_talkers_are_live_at_once_and_the_past_follows(monke
         room.run(4)
         assert all(max(it.captured_at for it, _ in room.frames if it.stream == each) > back for each in old)
         assert not any(frame.lost for frame, _ in room.frames)
+
+
+def test_frames_that_the_keepers_miss_while_the_gateway_catches_up_are_sent_again_within_a_second() -> None:
+    with StubbedRoom(nodes=8, talkers=4, seed=3, loss=0.1) as room:
+        room.run(3)
+        room.strike(do="pause", target="gateway", for_s=12)
+        room.run(17)
+        emitted_at = {(frame.stream, frame.seq): frame.emitted_at for frame, _ in room.frames}
+        waits_s = [at - emitted_at[it.stream, it.seq] for it, at in room.notices if isinstance(it, Saved)]
+        assert max(wait_s for wait_s in waits_s if wait_s < 11) < 1.25  # those from before the pause wait it out
 
 
 def test_catching_up_through_a_jam_does_not_stop_repairs_once_the_channel_is_clear() -> None:
