@@ -740,6 +740,22 @@ def test_a_plan_of_which_a_failed_write_left_an_earlier_copy_is_still_sent() -> 
     asyncio.run(story())
 
 
+def test_a_client_needs_no_archive_after_a_silence_that_is_longer_than_memory() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        async with connected(room, {"from": ""}) as received:
+            await live(room, 8)
+            room.end("1")
+            await live(room, 8)
+            room.now, room.pages_read = room.now + 100, 0
+            room.begin("2")
+            await live(room, 8)
+        assert seqs(received, "2") == [*range(8)] and not room.pages_read
+
+    asyncio.run(story())
+
+
 def test_a_client_that_joined_while_the_archive_was_away_gets_the_earlier_links_when_it_resumes() -> None:
     async def story() -> None:
         room = ScriptedRoom()

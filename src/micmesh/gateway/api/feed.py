@@ -252,9 +252,11 @@ class Feed:
         """Shows memory, and then what comes, until the room closes or it is time to look again for what is lacking."""
         recent, cursor = self._recent, self._cursor
         since = min([self._shown_until, *(lack.since for lack in cursor.lacks())])
-        retry_at, news, is_owed = math.inf, recent.news, True
+        retry_at, news, is_owed, has_plans = math.inf, recent.news, True, self._has_plans
         async with aclosing(recent.follow(recent.position_at(since))) as runs:
             async for entries in runs:
+                if has_plans:  # memory may have been trimmed past a long silence
+                    self._shown_until = max(self._shown_until, recent.begins_at)
                 self._show_recent(entries)
                 if self._is_behind and not self._has_start:
                     yield
