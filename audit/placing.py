@@ -76,7 +76,7 @@ def place(frames: list[Frame], truth: Truth, started_at: float) -> list[Placed]:
     )
     sure = ~np.isnan(found)
     starts, drift = claimed, 0.0
-    if sure.sum() > 1:
+    if sure.any():
         leads = (found - firsts)[sure]
         starts = firsts + np.interp(firsts, firsts[sure], leads)
         # A change of reference shifts the stream, so a frame's own reference places it wherever that is possible.
@@ -86,8 +86,8 @@ def place(frames: list[Frame], truth: Truth, started_at: float) -> list[Placed]:
             first, last = firsts[sure][anchors][[0, -1]]
             near = inside & (firsts > first - _NEAR) & (firsts < last + _NEAR)
             starts[near] = firsts[near] + np.interp(firsts[near], firsts[sure][anchors], leads[anchors])
-        apart = min(30, len(leads) - 1)
-        drift = float(np.median((leads[apart:] - leads[:-apart]) / (firsts[sure][apart:] - firsts[sure][:-apart])))
+        if apart := min(30, len(leads) - 1):
+            drift = float(np.median((leads[apart:] - leads[:-apart]) / (firsts[sure][apart:] - firsts[sure][:-apart])))
     step = 1 + float(np.clip(drift, -3e-4, 3e-4))
     # A filter rings where a stream is cut. The truth is not cut, so the stream is carried on by its microphone.
     before = _recorded(frames[0], starts[0] + step * np.arange(-_SETTLED, 0), truth)

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 from scipy import signal
 
-from audit.placing import _find
+from audit.placing import _find, place
 from audit.privacy import Orders
 from audit.record import Frame, Reading, Record
 from audit.truth import RATE_HZ, Sound, Truth, in_band
@@ -248,6 +248,12 @@ def test_a_second_link_by_voice_is_counted_and_a_second_takeover_is_a_breach() -
     for link in (link for reading in record.live for link in reading.of("same_talker")):
         link["takeover"] = True
     assert "labels_same_talker" in broken(record)
+
+
+def test_a_stream_of_one_frame_is_placed_by_its_sound_and_not_by_its_stamp() -> None:
+    frame = honest_frame(5)
+    (placed,) = place([replace(frame, captured_at=frame.captured_at + 0.005)], TRUTH, 0.0)
+    assert placed.start == pytest.approx(frame.captured_at * RATE_HZ, abs=1)
 
 
 def test_a_held_note_is_not_found_at_the_edge_of_the_search() -> None:

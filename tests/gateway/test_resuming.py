@@ -756,6 +756,25 @@ def test_a_client_needs_no_archive_after_a_silence_that_is_longer_than_memory() 
     asyncio.run(story())
 
 
+def test_a_client_whose_last_stream_is_unsaved_is_not_taken_back_past_its_last_plan() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(20)
+        room.end("1")
+        for _ in range(2):
+            room.now += 2
+            room.regroup()
+            room.store()
+        room.restart(after_s=5)
+        async with connected(room, {"from": "1:20,2:5"}) as received:
+            room.begin("3")
+            await live(room, 8)
+        assert [event.epoch for event in received if isinstance(event, Groups)] == [4, 5]
+
+    asyncio.run(story())
+
+
 def test_a_client_that_joined_while_the_archive_was_away_gets_the_earlier_links_when_it_resumes() -> None:
     async def story() -> None:
         room = ScriptedRoom()

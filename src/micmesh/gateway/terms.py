@@ -22,7 +22,9 @@ def next_term(after: int, boot: int, now_s: float) -> int:
 
 
 def term_of(stream: str) -> int:
-    return int([*stream.split("-"), "0"][1], 36)
+    """0 if the id has none, as one that a client has made up may not."""
+    term = [*stream.split("-"), ""][1]
+    return int(term, 36) if term.isascii() and term.isalnum() else 0
 
 
 def began_at(term: int) -> float:

@@ -138,10 +138,10 @@ class Feed:
         cursor, recent = self._cursor, self._recent
         cursor.locate(self._unix_s())
         mark = cursor.bookmark
-        newest = max([*recent.extents, *mark.frames], key=_age, default="")
+        newest = max([*recent.extents, *mark.frames], key=term_of, default="")
         may_be_forgotten = len(recent.extents) >= REMEMBERED and newest in recent.extents
         if mark.is_lost and not may_be_forgotten:  # its streams are unsaved, and may yet be recovered
-            mark.left_at = mark.joined_by = recent.predecessors_reach
+            mark.left_at = mark.joined_by = max(recent.predecessors_reach, began_at(min(map(term_of, mark.frames))))
         if mark.saves is None:
             cursor.assume_saved(await self._surely_told())
         if not self._has_plans:
@@ -153,8 +153,7 @@ class Feed:
         mark, recent = self._cursor.bookmark, self._recent
         is_remembered = mark.left_at - _SLACK_S >= recent.trimmed_until
         times = {
-            stream: round(mark.left_term_at(term_of(stream)) if stream in mark.doubted else mark.left_at)
-            - SUMMARISE_EVERY_S
+            stream: round(mark.doubted.get(stream, mark.left_at)) - SUMMARISE_EVERY_S
             for stream in mark.frames
             if not ((stream in recent.own_streams and is_remembered) or mark.left_at == -math.inf)
         }
@@ -174,7 +173,8 @@ class Feed:
         while len(terms) > 1 and not await self._had_planned(terms[-1], position):
             terms.pop()
             position = mark.left_term_at(terms[-1])
-        self._cursor.plans.resume(position, max(terms, default=-math.inf))
+        is_further = any(term_of(it) >= max(terms, default=0) for it in mark.frames.keys() - mark.had_at.keys())
+        self._cursor.plans.resume(position, max(terms, default=-math.inf), may_be_further=is_further)
         return position - _SLACK_S
 
     async def _had_planned(self, term: int, by: float) -> bool:
@@ -317,12 +317,6 @@ async def _together(*walks: AsyncGenerator[None, None]) -> AsyncGenerator[None, 
         await asyncio.wait(steps)
         for walk in walks:
             await walk.aclose()
-
-
-def _age(stream: str) -> tuple[int, str]:
-    """Orders streams by the terms in their ids, whatever a client has written there."""
-    term = [*stream.split("-"), ""][1]
-    return len(term), term
 
 
 def _joined(spans: list[Span]) -> list[Span]:

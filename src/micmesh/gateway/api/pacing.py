@@ -22,12 +22,13 @@ class PlanPacer:
         self._had_until = self._position = self._sent_at = -math.inf
         self._planned_term = -math.inf  # the frames of gateways up to this one move the position
         self._unpassed: list[tuple[float, int]] = []  # the time and epoch of each plan that no frame has followed
-        self._is_blank = self._is_paced  # it has had no frame, and so may have had any plan so far
+        self._is_blank = self._is_paced  # its frames do not show where it is, so it may have had any plan so far
 
-    def resume(self, position: float, term: float) -> None:
+    def resume(self, position: float, term: float, *, may_be_further: bool = False) -> None:
+        """With `may_be_further`, the client names frames whose time is not known."""
         self._position, self._planned_term = max(position, self._position), max(term, self._planned_term)
         self._had_until = position - _STORED_WITHIN_S if self._is_paced else -math.inf
-        self._is_blank &= position == term == -math.inf
+        self._is_blank &= may_be_further or position == term == -math.inf
 
     def has_had(self, published_at: float) -> bool:
         return published_at < self._had_until
