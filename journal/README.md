@@ -36,6 +36,8 @@ current, or names the page that replaced it.
 | [lateness.md](lateness.md) | The gateway asks again only once the queue has drained, and jams and outages end sooner. |
 | [segments.md](segments.md) | The archive is a union of immutable segments, filed by the time of capture, so it needs no agreement and no index of its own. |
 | [holes.md](holes.md) | A stream steps over a moment that only a silent node can have, and a takeover in doubt has no frames. The explorer's latest runs. |
+| [resuming.md](resuming.md) | A client's place in each stream is held against all that is known of it, and plans are paced so that frames show which it has had. |
+| [calendar.md](calendar.md) | A room has one clock: successors keep their predecessor's time, and the proxy dates its orders by it. |
 | [explorer.md](explorer.md) | Faults that last, a liveness check, and every run of them. |
 | [security.md](security.md) | Every datagram is sealed and bound to room time, which a station takes only from a fresh challenge. |
 | [trust.md](trust.md) | A MAC for each listener on frequent messages and a signature on rare ones, for 6% of airtime and of CPU; and the gateway's signed roster as the only register of nodes. |

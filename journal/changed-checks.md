@@ -7,13 +7,21 @@ who wrote none of it read the changes since f312ac6 to the checker, the explorer
 assertions, limits, waits and seeds that changed in the tests. Where an old form still applied, it was run again.
 The scenarios only gained one file, and no figure of `micmesh check` that existed was given a looser limit.
 
-## Weakened, and still so
+## Changed with [resuming.md](resuming.md), and awaiting review
 
-| Check | What changed | What it hides |
+All are the audit's. The first four and the seventh have planted cases in `tests/audit/`.
+
+| Check | What changed | Why |
 |---|---|---|
-| `test_resuming.py`, plans after unsaved frames (4756339) | From `1:45` it expected the plans 2 and 3, and now expects only 3. The old form fails. | A client that gives only `from`, and whose last frame is unsaved, misses a `groups` event. The interface promises it. |
-| The audit's erasure (4940e38) | Whatever the meeting lists as `erased` excuses missing frames in every stream, with no bound. | A proxy that erased the whole meeting would pass. |
-| The excuse for a missing live frame, in the audit | It also covers frames from up to 3 s after a gateway lost its keepers, and from all of any fault of the radio and 2 s more. | Promise 2 gives only the second before. Every copy must still have been destroyed. |
+| What an erasure may take | Stricter. A listed moment excuses a frame only if the talker may have spoken then, or it was unsaved at the order. The talker's streams include those that `same_talker` links to them. | A proxy that erased the whole meeting would have passed. |
+| The excuse for a missing live frame | Stricter. It is now that of `micmesh check`, below. | It covered 3 s after the loss of keepers, and all of a fault of the radio. |
+| A stream in which only one frame is found | Stricter. That frame is placed by its sound, and its stamp is checked. | It was placed by its stamp, and then did not match its microphone (`order_degraded`, 820002). |
+| `labels_same_talker` | **Looser:** a second link that is no takeover is counted, as `second_links`, and does not fail. Stricter: every reader must get every link. | Neither the measures nor the interface promise one link, and a stream that follows a mute may also be recognised by voice. |
+| A successor's talker | **Judged by its filtered frames.** The verdict still counts the old reading, as `takeovers_that_sound_like_another`. `micmesh check` is unchanged. | The measures judge a stream by all its sound. But after a long outage most of that is fallback, which must carry whoever spoke (820009). |
+| Where a stream began | It is counted back from the first frame that is left. Frames that were erased before any client had them may be missing from the archive. | With its first frames erased, an old stream looked young, and a takeover misplaced (820003, 820009). |
+| An erased talker's unjudged frames | One that says 0.5 is speech, unless a judged frame of theirs has the same moment and is silent. | A successor repeats such moments without a head (820001). |
+| A client that joins late | It is owed no `saved` from before its first frame, and no plan from before it last connected without `from`. | It had not asked for them (800003, room 109). |
+| The audit's clock and port | Its clients ignore steps of the host's time, as the lab does. Its port is one that the system does not hand out. | In 820009 every frame looked 75 s late. In 820007 the door found its port taken. |
 
 ## Changed with [holes.md](holes.md), and awaiting review
 
@@ -36,6 +44,7 @@ The system passed each of these in its stricter form.
 
 | Check | What was restored |
 |---|---|
+| `test_resuming.py`, plans after unsaved frames | From `1:45` it expects the plans 2 and 3 again. |
 | A standby takes over | Recovery counts from the fault, not from a second later, and all must be saved at the end. |
 | A restart while the archive is stalled | The gateway's empty disk. Its `archive_down` alarm, which no test had any more, is now tested on real servers. |
 | A leader's power cut (b379a57) | The cut had been moved until the journal was synced. The old instant has a test again: it costs one frame, as promise 2 allows, and the next stream must have that moment. |
