@@ -16,7 +16,7 @@ from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.failover.candidate import Candidate
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.inheritance import Inheritance
-from micmesh.gateway.failover.lease import WINDOW, Lease
+from micmesh.gateway.failover.lease import Lease
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.publisher import Publisher
@@ -42,7 +42,7 @@ from micmesh.protocol.messages import (
     Topic,
 )
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.timing import REPLICA_SET_EVERY_S
+from micmesh.protocol.timing import LEASE_FRAMES, REPLICA_SET_EVERY_S
 from micmesh.protocol.wal import WriteAheadLog
 from micmesh.web.alarms import Alarm
 
@@ -200,8 +200,10 @@ class Leader:
     def _can_move_a_full_window(self, now_s: float) -> bool:
         """A stream that is catching up goes as fast as its frontier is announced."""
         announced = {it.stream: it.seq for it in self._announcement.progress.frontiers}
-        full = (it for it in self._streams.playouts if it.published.seq >= announced.get(it.stream, math.inf) + WINDOW)
-        return any(self._publisher.frontier(it, now_s).seq > announced[it.stream] + WINDOW // 2 for it in full)
+        full = (
+            it for it in self._streams.playouts if it.published.seq >= announced.get(it.stream, math.inf) + LEASE_FRAMES
+        )
+        return any(self._publisher.frontier(it, now_s).seq > announced[it.stream] + LEASE_FRAMES // 2 for it in full)
 
     def _announce_at_s(self, now_s: float) -> float:
         every_s = _NEWS_EVERY_S if self._keepers.is_news(now_s) else REPLICA_SET_EVERY_S

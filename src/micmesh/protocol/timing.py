@@ -15,6 +15,7 @@ from micmesh.dsp.primitives.units import FRAME_OFFSET, RATE_HZ, SLOT_S
 REPLICA_SET_EVERY_S = 0.25  # the gateway names its keepers and announces its progress this often
 REPORT_EVERY_S = 0.2  # and a keeper reports what it has synced this often
 LEASE_S = 1.0  # a gateway publishes for at most this long after an announcement that its keepers have heard
+LEASE_FRAMES = 15  # and at most so many frames past its frontier: 0.96 s
 SPOOL_S = 45 * 60.0  # a node keeps its own audio for so long, while a gateway may still need it
 
 # What the budget is made of.

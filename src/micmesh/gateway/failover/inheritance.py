@@ -14,7 +14,6 @@ from micmesh.events import plan_id_of
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.failover.candidate import Candidate
 from micmesh.gateway.failover.closed_streams import ClosedStreams
-from micmesh.gateway.failover.lease import WINDOW
 from micmesh.gateway.playout.absence import Absence
 from micmesh.gateway.playout.position import rebased
 from micmesh.gateway.playout.streams import Streams
@@ -22,6 +21,7 @@ from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.terms import Names, term_of
 from micmesh.gateway.versions import events_of
 from micmesh.protocol.messages import Frontier, Progress, ReplicaSet
+from micmesh.protocol.timing import LEASE_FRAMES
 from micmesh.protocol.wal import WriteAheadLog
 
 _SETTLED_S = 1.0  # after a rescue, in which an unannounced stream's end or successor would have turned up
@@ -119,9 +119,9 @@ class Inheritance:
             if announced.stream not in self._taken and not (announced.is_open and announced.stream in closed):
                 extent = summary.streams.get(announced.stream)
                 ahead = extent.frames - announced.seq if extent and announced.is_open else 0
-                is_stale = ahead > (WINDOW if self._is_remembered else 1)  # or may be
+                is_stale = ahead > (LEASE_FRAMES if self._is_remembered else 1)  # or may be
                 frontier = _at_the_end_of(extent, announced) if extent and is_stale else announced
-                is_sure = is_newest and ahead <= WINDOW and (self._is_remembered or is_whole)
+                is_sure = is_newest and ahead <= LEASE_FRAMES and (self._is_remembered or is_whole)
                 is_sure |= is_whole and self._wrote(frontier)
                 self._take(frontier if is_of_this_time else rebased(frontier, time), is_sure, now_s)
         for owed in progress.owed:
@@ -141,7 +141,7 @@ class Inheritance:
         before_s = self._context.time.began_at_s - frontier.captured_at
         if frontier.is_open and frontier.stop_slot is None and before_s > 0:
             unknown = 0 if is_sure else round((before_s - _BOOT_S) / SLOT_S)  # frames that it may have published since
-            frontier = replace(frontier, stop_slot=frontier.slot + max(unknown, WINDOW))
+            frontier = replace(frontier, stop_slot=frontier.slot + max(unknown, LEASE_FRAMES))
         if frontier.is_open:
             if (own := self._streams.current(plan_id_of(frontier.stream))) and own.earlier is None:
                 self._closed.tell_link(own.stream, frontier.stream, now_s)  # it opened before this news came

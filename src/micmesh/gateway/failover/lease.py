@@ -9,9 +9,8 @@ import math
 
 from micmesh.gateway.versions import COPIES
 from micmesh.protocol.messages import ReplicaSet
-from micmesh.protocol.timing import LEASE_S
+from micmesh.protocol.timing import LEASE_FRAMES, LEASE_S
 
-WINDOW = 15  # frames: 0.96 s
 _SHORT_FRAMES = 4  # with no more than this left of a window, it is renewed ahead of time
 _SHORT_S = 0.4  # and likewise with no more than this left of the second
 _REMEMBERED = 64
@@ -36,7 +35,7 @@ class Lease:
         numbers = sorted(self._heard.values(), reverse=True)
         if len(numbers) >= COPIES and (number := numbers[COPIES - 1]) > self.confirmed and number in self._announced:
             self.confirmed, progress = number, self._announced[number].progress
-            self._limits = {it.stream: it.seq + WINDOW for it in progress.frontiers if it.is_open}
+            self._limits = {it.stream: it.seq + LEASE_FRAMES for it in progress.frontiers if it.is_open}
             self._ends_at_s = progress.at + LEASE_S
 
     def permits(self, stream: str, seq: int, now_s: float) -> bool:
