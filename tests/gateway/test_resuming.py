@@ -775,6 +775,19 @@ def test_a_client_whose_last_stream_is_unsaved_is_not_taken_back_past_its_last_p
     asyncio.run(story())
 
 
+def test_a_client_that_was_far_behind_in_one_stream_gets_the_saves_of_its_last_frames_of_that() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.begin("2")
+        room.advance(200)
+        async with connected(room, {"from": "1:50,2:200"}) as received:
+            pass
+        assert set(saves(received, "1")) >= set(range(45, 196))
+
+    asyncio.run(story())
+
+
 def test_a_client_that_joined_while_the_archive_was_away_gets_the_earlier_links_when_it_resumes() -> None:
     async def story() -> None:
         room = ScriptedRoom()

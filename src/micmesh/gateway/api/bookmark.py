@@ -33,7 +33,8 @@ class Bookmark:
     had_at: dict[str, float] = field(default_factory=dict)  # by known stream, when its last frame was captured
     left_at: float = -math.inf  # the latest of those
     joined_by: float = -math.inf  # it is owed every stream from then on
-    doubted: dict[str, float] = field(default_factory=dict)  # it may have gone on live without their events since then
+    doubted: set[str] = field(default_factory=set)  # it may have gone on live without their last events
+    saves_had_at: dict[str, float] = field(default_factory=dict)  # it has a stream's `saved` from before then
     _names_ended_streams: bool = False
 
     @classmethod
@@ -59,10 +60,11 @@ class Bookmark:
         newest = max(map(term_of, known))
         left_without_the_archive = (recent.opened_at or now) < left_at < recent.knows_the_past_since + _TOGETHER_S
         since = -math.inf if left_without_the_archive else left_at - _RECOVERY_S
-        self.doubted = {
+        self.doubted = {stream for stream, at in self.had_at.items() if term_of(stream) < newest and at > since}
+        self.saves_had_at = {
             stream: self.left_term_at(term_of(stream)) if it.ended and self.frames[stream] >= it.frames else at
             for stream, it in known.items()
-            if term_of(stream) < newest and (at := self.had_at[stream]) > since
+            if (at := self.had_at[stream]) > since and (stream in self.doubted or at < left_at - _TOGETHER_S)
         }
         self._names_ended_streams = self.epoch is not None or any(
             it.ended and self.frames[stream] >= it.frames and it.reached_at < left_at - _TOGETHER_S

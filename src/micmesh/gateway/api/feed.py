@@ -129,7 +129,8 @@ class Feed:
             cursor.plans.resume(mark.left_at, math.inf)
             self._shown_until = max(since, recent.opened_at)
         if mark.saves is None and since >= recent.trimmed_until:
-            cursor.assume_saved(recent.saved_by(since, own))
+            times = {stream: mark.saves_had_at.get(stream, mark.left_at) - _SLACK_S for stream in own}
+            cursor.assume_saved(recent.saved_by(times))
         self._is_placed = is_known and self._has_plans and (mark.saves is not None or not mark.doubted)
         return cursor
 
@@ -153,7 +154,7 @@ class Feed:
         mark, recent = self._cursor.bookmark, self._recent
         is_remembered = mark.left_at - _SLACK_S >= recent.trimmed_until
         times = {
-            stream: round(mark.doubted.get(stream, mark.left_at)) - SUMMARISE_EVERY_S
+            stream: round(mark.saves_had_at.get(stream, mark.left_at)) - SUMMARISE_EVERY_S
             for stream in mark.frames
             if not ((stream in recent.own_streams and is_remembered) or mark.left_at == -math.inf)
         }

@@ -4,7 +4,7 @@ import asyncio
 import math
 from bisect import bisect_left
 from collections import deque
-from collections.abc import AsyncGenerator, Iterable, Sequence
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from operator import itemgetter
 
 from msgspec.structs import replace
@@ -160,11 +160,11 @@ class Recent:
         )
         return has_frames and (next_saved is None or self.holds_saved(stream, next_saved))
 
-    def saved_by(self, at: float, streams: Iterable[str]) -> dict[str, int]:
-        """How many frames of each of the gateway's own streams had been called saved by then."""
-        earlier = self._entries[: self.position_at(at) - self._trimmed]
-        told = self._saves_trimmed | {it.stream: it.seq + 1 for _, it in earlier if isinstance(it, Saved)}
-        return {stream: told.get(stream, 0) for stream in streams}
+    def saved_by(self, times: Mapping[str, float]) -> dict[str, int]:
+        """How many frames of those of the gateway's own streams had been called saved, each by its own time."""
+        saves = (it for at, it in self._entries if isinstance(it, Saved) and at < times.get(it.stream, -math.inf))
+        told = self._saves_trimmed | {it.stream: it.seq + 1 for it in saves}
+        return {stream: told.get(stream, 0) for stream in times}
 
     def published_from(self, stream: str) -> float:
         """A time by which none of that stream had been published, to within a frame's age."""
