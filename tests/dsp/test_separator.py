@@ -90,13 +90,11 @@ def test_one_node_alone_is_never_filtered() -> None:
     assert estimate.outlook is None
 
 
-def moved_to(node: int, from_slot: int, heard_before: bool = True) -> Estimate:
+def moved_to(node: int, from_slot: int) -> Estimate:
     """Talker 0's frame that slot 150 completes, in a run in which its reference changes to that node."""
 
-    def move(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
+    def move(separator: Separator, slot: int, _: dict[Channel, Samples]) -> None:
         separator.arrange(channels(6), references(3) | {100: (node if slot >= from_slot else 0, 0)}, [100])
-        if slot == 148 and not heard_before:
-            del blocks[node, 0]
 
     return run(room().mics[:, :151], meddle=move)[-1]
 
@@ -107,8 +105,14 @@ def test_a_frame_that_straddles_a_change_of_reference_is_filtered_all_the_same()
     assert (straddling.voice - settled.voice).var() < 0.2 * (settled.reference - settled.voice).var()
 
 
-def test_a_new_reference_that_the_last_window_lacked_is_not_filtered_at_once() -> None:
-    assert moved_to(3, 150, heard_before=False).outlook is None
+def test_the_first_frame_after_a_spell_of_loss_is_filtered_without_a_tail() -> None:
+    def deafen(_: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
+        for channel in channels(6)[1:] if slot == 148 else ():
+            del blocks[channel]
+
+    *_, lost, after = run(room().mics[:, :151], meddle=deafen)
+    assert lost.outlook is None and after.outlook and after.reference is not None
+    assert (after.voice - room().voice[149]).var() < 0.2 * (after.reference - room().voice[149]).var()
 
 
 @pytest.mark.parametrize("scale", [2**-12, 2**15])

@@ -60,7 +60,7 @@ def test_clear_frames_follow_the_promised_ones_while_the_talker_speaks_and_chang
     assert len(clear_slots(messages)) > 15 and not clear_slots(messages) & {*RESTING}
     frames = [message for message in messages if isinstance(message, ClearFrame)]
     promised = {it.slot: at for at, it in enumerate(messages) if isinstance(it, Frame)}
-    assert all(promised.get(clear.slot, 0) < messages.index(clear) for clear in frames)
+    assert all(promised.get(clear.slot, -1) < messages.index(clear) for clear in frames)
     heard = np.array([codec.decode(clear.coded) for clear in frames if clear.coded])
     truth = room(TALKERS, NODES).voice[[clear.slot for clear in frames if clear.coded]]
     assert np.square(heard - truth).sum() < 0.2 * np.square(truth).sum()

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from micmesh.dsp.codec.framing import passthrough_frame
 from micmesh.dsp.danse import GROUP_APERTURE
-from micmesh.dsp.mwf.covariances import power_of
 from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel, Estimate, Outlook
 from micmesh.dsp.mwf.filter import Separation, WienerFilter
 from micmesh.dsp.mwf.grid import analyse, synthesise
@@ -17,7 +16,7 @@ from micmesh.dsp.mwf.network import Network
 from micmesh.dsp.mwf.normaliser import GainNormaliser
 from micmesh.dsp.mwf.risk_features import Images, RiskFeatures
 from micmesh.dsp.mwf.windows import Windows
-from micmesh.dsp.primitives.stft import OVERLAP
+from micmesh.dsp.primitives.stft import FIRST_SHARES, OVERLAP
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples, Spectra
 
 Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream, then node: delay and strength
@@ -33,7 +32,6 @@ class _Output:
     features: RiskFeatures = field(default_factory=RiskFeatures)
     tail: Samples | None = None  # what the last window gives to the next frame; None if it was not filtered
     channels: frozenset[Channel] = frozenset()  # that shaped the tail
-    mask: Floats | float = 0.0  # the talker's share of each bin of the reference, in the last window
 
 
 class Separator:
@@ -56,7 +54,8 @@ class Separator:
 
         Any of them may change at any slot, and what was learned is kept.
         """
-        self._outputs = {stream: self._output_at(stream, at) for stream, at in talkers.items() if stream in wanted}
+        kept = {stream: it for stream, it in self._outputs.items() if talkers.get(stream) == self._talkers[stream]}
+        self._outputs = {stream: kept.get(stream) or _Output() for stream in talkers if stream in wanted}
         channels = list(dict.fromkeys([*channels, *talkers.values()]))
         if channels != self._channels or talkers != self._talkers:
             self._rearrange(channels, dict(talkers))
@@ -89,9 +88,6 @@ class Separator:
             for row, output in enumerate(self._outputs.values())
         ]
         outlooks = map(Outlook.read, *self.filter.network.risks(sources, *map(np.array, zip(*inputs, strict=True))))
-        kept, removed = power_of(np.stack([found.voices, found.references - found.voices]))
-        for output, mask in zip(self._outputs.values(), kept / (kept + removed + 1e-22), strict=True):
-            output.mask = mask
         parts = zip(self._outputs, synthesise(found.voices), outlooks, strict=True)
         return {stream: self._filtered(stream, samples, outlook, used) for stream, samples, outlook in parts}
 
@@ -140,16 +136,6 @@ class Separator:
         learned = self.filter.model.learned_frames
         return stream in self._talkers and bool(learned[self._source_of(stream)] >= _MATURE_FRAMES)
 
-    def _output_at(self, stream: int, reference: Channel) -> _Output:
-        """A new reference gets its tail from the old one's mask, so that the change costs no unfiltered frame."""
-        output = self._outputs.get(stream)
-        if output and reference == self._talkers[stream]:
-            return output
-        if not output or output.tail is None or reference not in output.channels:
-            return _Output()
-        masked = output.mask * analyse(self._windows.samples[self._channels.index(reference)])
-        return _Output(tail=synthesise(masked)[BLOCK:], channels=output.channels)
-
     def _rearrange(self, channels: list[Channel], talkers: dict[int, Channel]) -> None:
         rows = {channel: row for row, channel in enumerate(self._channels)}
         sources = {stream: index for index, stream in enumerate(self._talkers)}
@@ -197,11 +183,13 @@ class Separator:
 
     def _filtered(self, stream: int, samples: Samples, outlook: Outlook, used: frozenset[Channel]) -> Estimate:
         output = self._outputs[stream]
-        tail, channels = output.tail, tuple(sorted({self._talkers[stream], *output.channels, *used}))
+        tail, earlier = output.tail, () if output.tail is None else output.channels
+        channels = tuple(sorted({self._talkers[stream], *earlier, *used}))
         output.tail, output.channels = samples[BLOCK:], used
-        if tail is None or channels[0][0] == channels[-1][0]:  # a frame that names one node must be that node's signal
+        if channels[0][0] == channels[-1][0]:  # a frame that names one node must be that node's signal
             return self._unfiltered(stream, self.speaking_chance(stream))
-        samples[:OVERLAP] += tail
+        # The window spans its whole frame. So after a gap, or with a new reference, it does without the last one.
+        samples[:OVERLAP] = samples[:OVERLAP] / FIRST_SHARES if tail is None else samples[:OVERLAP] + tail
         active, usual_energy = self.speaking_chance(stream), output.features.usual_energy
         missing = len(self._channels) - len(used)
         return Estimate(samples[:BLOCK], self._plain(stream), channels, active, usual_energy, outlook, missing)

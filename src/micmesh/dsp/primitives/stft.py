@@ -21,6 +21,7 @@ def _rise(samples: int) -> Samples:
 
 _ANALYSIS = np.concatenate([_rise(WINDOW - OVERLAP), _rise(OVERLAP)[::-1]]) / np.float32(BLOCK**0.5)
 _SHARES = np.concatenate([_rise(OVERLAP), np.ones(BLOCK - OVERLAP, np.float32), _rise(OVERLAP)[::-1]]) ** 2
+FIRST_SHARES = _SHARES[:OVERLAP]  # of those samples that come from the frame's own window
 SYNTHESIS = _SHARES / _ANALYSIS[FRAME_OFFSET:]
 
 
