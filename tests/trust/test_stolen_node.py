@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from random import Random
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from micmesh.events import Groups, Saved
 from micmesh.gateway.vetting import is_credible
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
+    BackfillFrame,
     Beacon,
     Frame,
     Heartbeat,
@@ -84,13 +86,14 @@ def thief() -> Iterator[Thief]:
 
 def test_a_nodes_key_cannot_act_as_a_gateway(thief: Thief) -> None:
     room, since, victim = thief.room, thief.room.now, thief.group.reference
-    answers: list[Send] = []
-    room.world.before_effect.append(lambda me, it: answers.append(it) if me == victim and type(it) is Send else None)
+    link, slot = room.node(victim).link, thief.slot
     for name in (GATEWAY_ID, thief.me):
         thief.say(Topic.NEWS, ReplicaSet(2**52, 1, (), (), (), 0.0), name)
         thief.say(inbox_topic(victim), SignalsRequest(tuple(range(thief.slot - 30, thief.slot - 20))), name)
-    room.run(2)
-    assert [it for it in answers if it.topic == inbox_topic(GATEWAY_ID)] == []
+    with patch.object(link, "send", wraps=link.send) as send:
+        room.run(2)
+    answers = [message for (topic, message), _ in send.call_args_list if topic == inbox_topic(GATEWAY_ID)]
+    assert all(type(it) is BackfillFrame and it.slot >= slot - 2 for it in answers), "but the true gateway's live ones"
     assert len(frames := room.frames_since(since)) > 25 and not any(frame.degraded for frame in frames)
     assert room.status.troubles == ["someone with the room key poses as a gateway"]
 
