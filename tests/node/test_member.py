@@ -83,8 +83,8 @@ def test_a_signal_keeps_to_its_bitrate_profile_and_congestion_silences_the_last_
         assert 0.8 * profile.signal_bytes < len(signal.coded) <= profile.signal_bytes
     sixteen = tuple(range(10, 26))
     assert Harness((*sixteen, ME), 10).hear(10, VOICE)
-    assert not Harness((*sixteen, ME), 10, congestion_level=2).hear(10, VOICE)
-    assert Harness((*sixteen[:-1], ME), 10, congestion_level=2).hear(10, VOICE)
+    assert not Harness((*sixteen, ME), 10, congestion_level=1).hear(10, VOICE)
+    assert Harness((*sixteen[:-1], ME), 10, congestion_level=1).hear(10, VOICE)
     assert not Harness((1, ME), 1, congestion_level=3).hear(10, VOICE)
 
 

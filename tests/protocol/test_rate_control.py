@@ -104,10 +104,10 @@ def test_a_channel_with_no_room_for_repairs_is_given_some() -> None:
     assert BITRATE_PROFILES[max(levels)].sketches
 
 
-def test_many_repairs_call_for_fewer_senders_while_they_last() -> None:
+def test_many_repairs_call_for_one_level_while_they_last() -> None:
     room = Room()
     assert room.play(10, 4000, repairs=4)[-1][0] == 0
-    assert room.play(10, 4000, repairs=12)[-1][0] == 2
+    assert room.play(10, 4000, repairs=12)[-1][0] == 1
     assert room.play(3, 4000, repairs=2)[-1][0] == 0
 
 

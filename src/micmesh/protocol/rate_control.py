@@ -28,8 +28,8 @@ class BitrateProfile(NamedTuple):
 
 BITRATE_PROFILES = (
     BitrateProfile(320, None, 2.0, fine_references=True),
-    BitrateProfile(220, None, 1.5, fine_references=True),  # for the same air, many coarse signals beat a few finer ones
-    BitrateProfile(220, 2, 1.0, fine_references=True),
+    BitrateProfile(280, 2, 1.0, fine_references=True),
+    BitrateProfile(200, 2, 0.5),
     BitrateProfile(200, 1, 0.25),
     BitrateProfile(200, 1, 0.25, sketches=False),
     BitrateProfile(200, 1, 0.0, sketches=False, frames=False),
@@ -48,7 +48,6 @@ _TRANSIT_RISE = 1e-3  # a second: the radio's own delay may grow, and must not b
 _LONGEST_TRANSIT_S = 0.045  # or a controller that has only ever known a jam would take it for the radio's delay
 _LOSSES_A_SECOND = (70, 140)  # signals missed or repeated: loss is heavy from the second rate down to the first
 _LOSSES_MEMORY_S = 1.5
-_LOSSY_LEVEL = 2
 _CATCH_UP_LEVEL = 4
 _CATCH_UP_LAPSES_S = 0.8
 _ORPHAN_LEVEL = 3
@@ -66,7 +65,7 @@ class _Probe(NamedTuple):
 class RateController:
     """Picks the congestion level from the queueing delay, since on a radio loss is no sign of congestion.
 
-    Heavy loss calls for fewer signals all the same, which leaves airtime for retransmissions.
+    Heavy loss calls for one level all the same: fewer signals leave airtime for retransmissions.
     """
 
     def __init__(self, now_s: float, level: int = 0) -> None:
@@ -117,7 +116,7 @@ class RateController:
         self._lossy = self._losses_a_second > _LOSSES_A_SECOND[not self._lossy]
         self._updated_at_s, self._delays_s = now_s, []
         # While the gateway is behind, every frame is late however good it is, so backfill gets the airtime.
-        self.level = max(self.needed, _LOSSY_LEVEL * self._lossy, _CATCH_UP_LEVEL * (now_s < self._catch_up_until_s))
+        self.level = max(self.needed, int(self._lossy), _CATCH_UP_LEVEL * (now_s < self._catch_up_until_s))
         # Nodes that have lost the gateway make frames for nobody, on a channel that its side of a partition needs.
         if gateway_heard_at_s is not None and now_s - gateway_heard_at_s > _ORPHANED_AFTER_S:
             self._orphaned_until_s = now_s + _CATCH_UP_LAPSES_S  # and one that is back soon finds that it is behind
