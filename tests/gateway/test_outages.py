@@ -63,10 +63,11 @@ def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched() ->
         for node in range(3):
             room.strike(do="pause", target=node, for_s=3)
         room.run(9)
-        assert leader_of(room)._streams.owed
-        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 1, STARTED_AT + 4)])
+        (hole,) = leader_of(room)._streams.owed
+        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 1, hole.captured_at + 0.5)])
         room.run(2.5)
-        assert not leader_of(room)._streams.owed
+        (rest,) = leader_of(room)._streams.owed
+        assert 0.5 <= rest.captured_at - hole.captured_at < 0.6 and rest.stop_slot == hole.stop_slot
 
 
 def test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost(monkeypatch: pytest.MonkeyPatch) -> None:

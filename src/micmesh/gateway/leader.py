@@ -178,7 +178,7 @@ class Leader:
         if self.writer.known:
             self._erasure.update(self.writer.known.tombstones)
         self._erasure.step(now_s)
-        self._streams.forgo(self.writer.is_erased)
+        self._streams.forgo(self.writer.unerased, now_s)
         if self._rescue.idle:
             self._journal.release(self.writer.release_before, kept={})
         if not self._journal.is_healthy(now_s):

@@ -10,7 +10,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.versions import link_event
@@ -106,6 +105,5 @@ class ClosedStreams:
         closed.frontier = replace(frontier, archived=archived)
 
     def _give_up(self, frontier: Frontier, gone: range, now_s: float) -> None:
-        start, stop = (frontier.captured_at - (frontier.seq - seq) * SLOT_S for seq in (gone.start, gone.stop))
-        if not self._writer.is_erased(frontier.stream, start, stop):
-            self._refetch(frontier, gone, now_s)
+        for seqs in self._writer.unerased(frontier, gone):
+            self._refetch(frontier, seqs, now_s)

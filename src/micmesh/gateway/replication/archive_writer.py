@@ -16,7 +16,7 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Event, Groups, Saved
 from micmesh.gateway.versions import COPIES, Unsaved, events_of
 from micmesh.protocol.messages import Frontier
-from micmesh.protocol.runs import joined, without
+from micmesh.protocol.runs import joined, runs_of, without
 from micmesh.tombstones import Tombstone
 
 _STORE_EVERY_S = 0.3  # at the least; announcements bring it forward
@@ -195,6 +195,17 @@ class ArchiveWriter:
             self._erased_until = max((it.stop for it in known.tombstones), default=-math.inf)
             for frame in self.unsaved():
                 frame.is_erased = self._is_erased(frame)
+
+    def unerased(self, frontier: Frontier, seqs: range) -> list[range]:
+        """Of that stream's frames, those whose sound has not been deleted."""
+
+        def is_erased(first: int, stop: int) -> bool:
+            start_at, stop_at = (frontier.captured_at + (it - frontier.seq) * SLOT_S for it in (first, stop))
+            return self.is_erased(frontier.stream, start_at, stop_at)
+
+        if not is_erased(seqs.start, seqs.stop):
+            return [seqs]
+        return list(runs_of(seq for seq in seqs if not is_erased(seq, seq + 1)))
 
     def is_erased(self, stream: str, start: float, stop: float) -> bool:
         """Whether any of that stream's sound between two Unix times has been deleted."""
