@@ -32,7 +32,7 @@ To learn which frames are at risk, every checked frame of seed 7101 was given a 
 its end. That spoiled 556 of 4,068 plain frames, and 15 of 5,307 filtered ones. The power of the last 8 ms over the noise
 predicts it: 99% of the spoiled plain frames were above 16 dB, as half of all plain frames were, and every spoiled
 filtered frame was above 26 dB. Weighting towards the band's edges was little better. The head marks such an end
-*fragile* (`dsp/guard/fragility.py`), by the guard's estimate of the noise.
+*fragile* (`dsp/guard/decision.py`), by the guard's estimate of the noise.
 
 A fragile start is easy, since the gateway knows what came before: it sends a degraded frame in its place. A fragile end
 is not, since the commonest cut is a node's death. Considered and not built:

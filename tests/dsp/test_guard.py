@@ -8,8 +8,8 @@ from scipy import signal
 from scipy.special import logit
 
 from micmesh.common import to_pcm16
-from micmesh.dsp.guard import Guard, GuardDecision
-from micmesh.dsp.guard.fragility import fragile_ends, is_faint
+from micmesh.dsp.guard import Guard
+from micmesh.dsp.guard.decision import GuardDecision, fragile_ends, is_faint
 from micmesh.dsp.mwf.estimate import Estimate, Outlook
 from micmesh.dsp.primitives.highpass import highpass
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ
@@ -82,6 +82,34 @@ def test_a_passthrough_that_is_mostly_other_sound_is_muted_if_that_is_safe(
 ) -> None:
     estimate = replace(estimate_at(0.1, 0), outlook=outlook_of([0.02, 1 - others, others], [0.5, risk]))
     assert Guard(1).decide(estimate).samples is (None if is_muted else estimate.reference)
+
+
+def knocked() -> Estimate:
+    """Something strikes the reference's table. Node 2 hardly hears it, and node 3 is of another group."""
+    estimate = replace(estimate_at(0.1, 0), outlook=outlook_of([0.01, 0.4, 0.6], [0.9, 0.05]))
+    return replace(estimate, clearer={(2, 0): 0.01, (3, 0): 0.001, (4, 0): 0.3})
+
+
+def test_a_knock_beside_the_reference_is_left_to_the_clearest_member() -> None:
+    assert Guard(1).decide(knocked(), members=[2, 4]).substitute == 2
+    assert Guard(1).decide(knocked()).substitute is None
+
+
+def test_no_member_replaces_a_safe_estimate_or_a_reference_that_is_nearly_as_good() -> None:
+    assert Guard(1).decide(replace(estimate_at(0.1, 0), clearer={(2, 0): 0.01}), members=[2]).filtered
+    assert Guard(1).decide(replace(knocked(), clearer={(2, 0): 0.8}), members=[2]).substitute is None
+
+
+def test_no_member_cuts_into_a_fragile_end() -> None:
+    guard, clean = Guard(1), replace(estimate_at(0.1, 0), outlook=outlook_of([0.01, 1, 1e-3], [0.9, 0.99]))
+    assert fragile_ends(guard.decide(clean))[1]
+    assert [guard.decide(knocked(), members=[2]).substitute for _ in range(2)] == [None, 2]
+
+
+def test_members_replace_only_one_frame_of_speech_in_a_hundred() -> None:
+    guard, estimate = Guard(1), knocked()
+    substituted = [guard.decide(estimate, members=[2]).substitute == 2 for _ in range(1060)]
+    assert (sum(substituted[:60]), sum(substituted[60:])) == (10, 10)
 
 
 def test_a_frame_with_no_reference_is_muted_only_between_turns() -> None:

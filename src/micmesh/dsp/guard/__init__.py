@@ -2,17 +2,19 @@
 
 No blind filter is never worse than its best microphone, so the 1 dB promise is kept by a decision on every frame.
 `policy.py` makes it, from the outlook of the network's risk head.
+A knock beside the reference puts other microphones so far ahead that no estimate is safe. Then one of them is sent.
 """
 
 import math
-from dataclasses import dataclass
+from collections.abc import Collection
 
 import numpy as np
 
 from micmesh.dsp.codec import NoiseFloor
+from micmesh.dsp.guard.decision import GuardDecision, fragile_ends
 from micmesh.dsp.guard.policy import Policy
 from micmesh.dsp.mwf.estimate import Estimate
-from micmesh.dsp.mwf.network import PASSTHROUGH, SILENCE
+from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE
 from micmesh.dsp.primitives.units import BLOCK, Samples
 
 _STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
@@ -22,19 +24,12 @@ _FADE = np.sin(np.pi / 2 * np.minimum(np.arange(BLOCK, dtype=np.float32) / 64, 1
 _FADE_PER_ERROR = 0.25  # the most that fading from or to silence may add to a frame's error
 
 
-@dataclass(frozen=True)
-class GuardDecision:
-    samples: Samples | None  # None is silence
-    step: float = 0.0  # the coarsest quantiser step that does the block no harm
-    filtered: bool = False  # if not, the block is the reference's own signal, or silence
-    noise_power: float = math.inf  # of all at the reference but the talker; infinite if nothing is promised
-
-
 class Guard:
     def __init__(self, caution: float, silent_rests: bool = False) -> None:
         self._policy = Policy(caution, silent_rests)
         self._floor = NoiseFloor()
         self._blocks = 0
+        self._last = GuardDecision(None)
 
     @property
     def floor_rms(self) -> float:
@@ -48,15 +43,28 @@ class Guard:
         """For a frame whose reference was lost. A fallback would let other voices into a stream that is at rest."""
         return self._policy.choose(None, estimate.active, energy=0) == SILENCE
 
-    def decide(self, estimate: Estimate, elsewhere: bool = False) -> GuardDecision:
-        """`elsewhere` says that the talker may be speaking from a place that the filter takes for another's."""
+    def decide(self, estimate: Estimate, elsewhere: bool = False, members: Collection[int] = ()) -> GuardDecision:
+        """`elsewhere` says that the talker may be speaking from a place that the filter takes for another's.
+
+        `members` are the nodes whose signals could be sent in the reference's place.
+        """
+        decision = self._at_the_reference(estimate, elsewhere)
+        clearer = [(noise, node) for (node, mic), noise in estimate.clearer.items() if node in members and mic == 0]
+        if clearer and estimate.outlook and not fragile_ends(self._last)[1]:
+            noise, node = min(clearer)
+            if self._policy.substitutes(estimate.outlook, _energy(estimate), noise):
+                decision = GuardDecision(None, substitute=node)
+        self._last = decision
+        return decision
+
+    def _at_the_reference(self, estimate: Estimate, elsewhere: bool) -> GuardDecision:
         reference, outlook = estimate.reference, estimate.outlook
         assert reference is not None
         self._floor.update(reference)
         self._blocks += 1
         power = float(np.dot(reference, reference)) / BLOCK
-        before = self._policy.option
-        option = self._policy.choose(outlook, estimate.active, power * BLOCK / estimate.usual_energy, elsewhere)
+        before = self._policy.option if self._last.substitute is None else FILTERED  # so it has nothing to fade from
+        option = self._policy.choose(outlook, estimate.active, _energy(estimate), elsewhere)
         errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
         step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])
         if option == SILENCE:
@@ -72,3 +80,9 @@ class Guard:
         faded = samples * (_FADE if before == SILENCE else 1) * (_FADE[::-1] if self._policy.is_closing else 1)
         # Fading a voice that is already loud would break the promise. The gateway mends such a fragile end.
         return faded if np.square(samples - faded).mean() < _FADE_PER_ERROR * error_power else samples
+
+
+def _energy(estimate: Estimate) -> float:
+    """The reference's, over the talker's usual energy there."""
+    assert estimate.reference is not None
+    return float(np.dot(estimate.reference, estimate.reference)) / estimate.usual_energy

@@ -1,6 +1,7 @@
 """What the filter hands to the guard: one frame of one talker, and the network's outlook on it."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from typing import NamedTuple, Self, TypeAlias
 
 from micmesh.dsp.mwf.network import MARGINS_DB, PASSTHROUGH, Tensor
@@ -34,3 +35,4 @@ class Estimate:
     usual_energy: float  # of a frame of the talker's speech, at the reference
     outlook: Outlook | None  # None unless both of the frame's windows were filtered, for this same reference
     missing_channels: int = 0
+    clearer: Mapping[Channel, float] = field(default_factory=dict)  # than the reference: its noise over that one's

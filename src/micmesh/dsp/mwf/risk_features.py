@@ -23,6 +23,7 @@ _KEEP = 0.995  # of a talker's loudness and spectrum, for each frame in which it
 _RECENT_KEEP = 0.9  # of the best microphone's lead, likewise
 _DECIMATION = 4  # of the low band, which is synthesised for every microphone
 _TOP_OF_LOW = slice(LOW_BINS - 64, LOW_BINS)  # stands in for the high band, where few microphones are modelled
+_CLEAR_LEAD = 2.0  # in SNR, of a microphone that may replace the reference
 _TINY = 1e-22
 
 
@@ -56,6 +57,7 @@ class RiskFeatures:
         self._mics: list[int] = []
         self._tails: Floats | float = 0.0
         self.usual_energy = 1.0  # of a frame of the talker's speech
+        self.clearer: dict[int, float] = {}  # each microphone that leads in this frame: its noise, over the reference's
 
     def of(self, wiener: WienerFilter, images: Images, found: Separation, row: int, source: int) -> RiskInputs:
         voice, reference = synthesise(np.stack([found.voices[row], found.references[row]]) * JUDGED)
@@ -95,6 +97,8 @@ class RiskFeatures:
         usual = covariances.levels[source] @ (self._spectrum / self._spectrum.sum())
         snrs = np.stack([own / rest, (own + high_own) / (rest + high - high_own), usual / rest, usual / (heard + high)])
         snrs = np.where(present, snrs, 0) + _TINY
+        leading = np.flatnonzero(snrs[1] > _CLEAR_LEAD * snrs[1, reference]).tolist()
+        self.clearer = {images.mics[row]: float(rest[row] / rest[reference]) for row in leading}
         leads = np.sort(snrs / snrs[:, reference, None]).clip(0.05, 300)
         self._lead += speaking * (1 - _RECENT_KEEP) * (np.log(leads[0, -1]) - self._lead)
         others = [*leads[:, -1], *leads[:2, -2], *np.square(leads[:2]).sum(1) ** 0.5, np.exp(self._lead)]

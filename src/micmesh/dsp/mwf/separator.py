@@ -192,7 +192,10 @@ class Separator:
         samples[:OVERLAP] = samples[:OVERLAP] / FIRST_SHARES if tail is None else samples[:OVERLAP] + tail
         active, usual_energy = self.speaking_chance(stream), output.features.usual_energy
         missing = len(self._channels) - len(used)
-        return Estimate(samples[:BLOCK], self._plain(stream), channels, active, usual_energy, outlook, missing)
+        assert self._channel_gains is not None
+        undo = np.square(self.gains[self._source_of(stream)] / self._channel_gains)
+        clearer = {self._channels[mic]: noise * float(undo[mic]) for mic, noise in output.features.clearer.items()}
+        return Estimate(samples[:BLOCK], self._plain(stream), channels, active, usual_energy, outlook, missing, clearer)
 
     def _unfiltered(self, stream: int, active: float) -> Estimate:
         plain, usual_energy = self._plain(stream), self._outputs[stream].features.usual_energy

@@ -8,7 +8,7 @@ import numpy as np
 
 from micmesh.dsp import codec
 from micmesh.dsp.clear.dereverberator import Dereverberator
-from micmesh.dsp.codec.framing import frame_start_s
+from micmesh.dsp.codec.framing import decode_frame, frame_start_s
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import BLOCK, Samples
@@ -94,7 +94,7 @@ class ClearEmitter:
         """None if the promised frame is as near to these samples as their share of the air could get."""
         share, step = self._wish.frame_bytes, _STEP_PER_RMS * math.sqrt(usual_energy / BLOCK)
         coded = codec.encode(samples, step, share - min(self._debt_bytes, share) // 3)
-        errors = [np.square(codec.decode(each) - samples).sum() for each in (coded, promised) if each]
+        errors = [np.square(decode_frame(each) - samples).sum() for each in (coded, promised) if each]
         is_worth_sending = errors[0] <= errors[-1]
         self._debt_bytes = max(self._debt_bytes + is_worth_sending * len(coded) - share, 0)
         return coded if is_worth_sending else None

@@ -3,8 +3,8 @@
 from dataclasses import replace
 
 from micmesh.dsp import codec
-from micmesh.dsp.guard import PLAIN_STEP_PER_FLOOR, Guard, GuardDecision
-from micmesh.dsp.guard.fragility import fragile_ends, is_faint
+from micmesh.dsp.guard import PLAIN_STEP_PER_FLOOR, Guard
+from micmesh.dsp.guard.decision import GuardDecision, fragile_ends, is_faint
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.node.head.assignment import Assignment
@@ -63,12 +63,10 @@ class Emitter:
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
                 active = max(self._separator.speaking_chance(it.track) for it in plan.groups if it.nodes)
                 estimate = replace(estimate, outlook=None, active=active)
-            if (decision := self._decide(group, estimate)) is None:  # the gateway will send a degraded frame
+            if (decision := self._decide(group, slot, estimate)) is None:  # the gateway will send a degraded frame
                 continue
             if emits and not (on_probation or group.is_candidate) and self._may_send(group, slot, decision):
-                decision = self._fine_enough(group, slot, decision)
-                coarse = self._is_coarse(group, slot, decision)
-                self._emitted[group.stream, slot] = frame = _frame(plan, group, slot, estimate, decision, coarse)
+                self._emitted[group.stream, slot] = frame = self._frame(plan, group, slot, estimate, decision)
                 self._link.send(Topic.FRAMES, frame)
             elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
@@ -88,13 +86,14 @@ class Emitter:
         # With DANSE, other heads depend on this one's members even while its own talker is silent.
         self._jitter_buffer.note_speech(self._settings.danse or any(it.has_speech for it in self._emitted.values()))
 
-    def _decide(self, group: Group, estimate: Estimate) -> GuardDecision | None:
+    def _decide(self, group: Group, slot: int, estimate: Estimate) -> GuardDecision | None:
         guard = self._guards[group.track]
         if estimate.reference is None:
             return GuardDecision(None) if guard.may_mute(estimate) else None
         if self._is_too_thin(group, estimate):
             estimate = replace(estimate, outlook=None)
-        return guard.decide(estimate, self._may_be_elsewhere(group.stream))
+        members = [node for node in group.nodes if estimate.clearer and self._jitter_buffer.fallback(node, slot)]
+        return guard.decide(estimate, self._may_be_elsewhere(group.stream), members)
 
     def _ask_for_detail(self, reference: int, slot: int) -> None:
         """Only for a talker who may be speaking: in a crowd, fine signals from all references would jam the air."""
@@ -144,11 +143,15 @@ class Emitter:
         is_smeared = any(signal.smeared for signal in self._secondhand(group, slot, decision))
         return BITRATE_PROFILES[self._plans.congestion_level].frames and not is_smeared
 
-
-def _frame(plan: Plan, group: Group, slot: int, estimate: Estimate, decision: GuardDecision, coarse: bool) -> Frame:
-    coded = b"" if decision.samples is None else codec.encode(decision.samples, decision.step)
-    used = {group.reference, *(node for node, _ in estimate.channels if decision.filtered)}
-    nodes = tuple(node for node in group.nodes if node in used)
-    borrowed = tuple(sorted(used - {*nodes}))
-    hints = *fragile_ends(decision), coarse, round(100 * estimate.active)
-    return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *hints)
+    def _frame(self, plan: Plan, group: Group, slot: int, estimate: Estimate, decision: GuardDecision) -> Frame:
+        active_percent = round(100 * estimate.active)
+        if (node := decision.substitute) is not None:
+            coded = self._jitter_buffer.fallback(node, slot)
+            return Frame(group.stream, slot, plan.epoch, node, (node,), (), coded, False, False, True, active_percent)
+        decision = self._fine_enough(group, slot, decision)
+        coded = b"" if decision.samples is None else codec.encode(decision.samples, decision.step)
+        used = {group.reference, *(node for node, _ in estimate.channels if decision.filtered)}
+        nodes = tuple(node for node in group.nodes if node in used)
+        borrowed = tuple(sorted(used - {*nodes}))
+        hints = *fragile_ends(decision), self._is_coarse(group, slot, decision), active_percent
+        return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *hints)

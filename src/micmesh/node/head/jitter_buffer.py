@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence, Set
 
 from micmesh.dsp import codec
+from micmesh.dsp.codec.framing import pair
 from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.protocol.link import Heard, Link
@@ -162,6 +163,11 @@ class JitterBuffer:
     def signals(self, node: int, slot: int) -> list[Signal]:
         """Those of a node's signals that have come, of the two that make the frame of a slot."""
         return [self._signals[each][node] for each in (slot, slot + 1) if node in self._signals[each]]
+
+    def fallback(self, node: int, slot: int) -> bytes:
+        """A node's own frame as its signals have it, coded. Empty if they make none."""
+        blocks = [it.coded for it in self.signals(node, slot) if not (it.fused or it.smeared)]
+        return coded if len(blocks) == 2 and len(coded := pair(*blocks)) <= codec.MAX_BYTES else b""
 
     def take(self, slot: int, references: Collection[int] = ()) -> dict[Channel, Samples]:
         """The blocks of a slot that have come since they were last taken. A reference's counts only if it is plain."""

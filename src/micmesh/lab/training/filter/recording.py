@@ -16,7 +16,7 @@ import numpy as np
 
 from micmesh.common import RATE_HZ, Floats
 from micmesh.dsp.codec.framing import frame_start_s
-from micmesh.dsp.guard import GuardDecision
+from micmesh.dsp.guard.decision import GuardDecision
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.network import EVIDENCE, PASSTHROUGH, SILENCE
 from micmesh.dsp.primitives.units import BLOCK, Samples
@@ -33,7 +33,7 @@ from micmesh.lab.training.filter.recipe import Calibration
 from micmesh.lab.training.filter.scoring import Recorded, save_room
 from micmesh.node.head.emitter import Emitter
 from micmesh.node.settings import NodeSettings
-from micmesh.protocol.plan import Group, Plan
+from micmesh.protocol.plan import Group
 
 _LEAST_SHARE = 1 / 3  # of a stream's energy that its talker must explain
 _LEAST_MATCH_DB = 12  # between a head's reference and the microphone; under it, the frame's true time is in doubt
@@ -73,15 +73,11 @@ def _run(job: Job) -> list[list[_Seen]]:
     streams: defaultdict[int, dict[int, _Seen]] = defaultdict(dict)
 
     class Tapped(Emitter):
-        def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
-            self.slot = slot
-            super().deliver(plan, slot, estimates, on_probation)
-
-        def _decide(self, group: Group, estimate: Estimate) -> GuardDecision | None:
+        def _decide(self, group: Group, slot: int, estimate: Estimate) -> GuardDecision | None:
             if group.head == self._link.me and estimate.reference is not None and not group.is_candidate:
                 elsewhere = self._may_be_elsewhere(group.stream)
-                streams[group.stream][self.slot] = _Seen(self.slot, group.reference, estimate, elsewhere)
-            return super()._decide(group, estimate)
+                streams[group.stream][slot] = _Seen(slot, group.reference, estimate, elsewhere)
+            return super()._decide(group, slot, estimate)
 
     with patch("micmesh.node.head.head.Emitter", Tapped):
         run_virtual(job)

@@ -1,14 +1,26 @@
-"""What could still make a frame break the 1 dB promise once the guard has passed it: a cut beside it, or rounding."""
+"""What the guard decided, and what could still make that frame break the 1 dB promise: a cut beside it, or rounding."""
+
+import math
+from dataclasses import dataclass
 
 import numpy as np
 
-from micmesh.dsp.guard import GuardDecision
+from micmesh.dsp.primitives.units import Samples
 
 _EDGE = 128  # samples
 # In simulated cuts, 99 in 100 of the frames that were spoiled had an end this far above the noise.
 _PLAIN_LOUD, _FILTERED_LOUD = 10 ** (15 / 10), 10 ** (24 / 10)
 _ROUNDING_RMS = 2.0**-15 / 12**0.5  # of a stream's 16 bits: -101 dBFS
 _FAINT_RMS = 2.8 * _ROUNDING_RMS  # at which rounding takes half of the 1 dB
+
+
+@dataclass(frozen=True)
+class GuardDecision:
+    samples: Samples | None  # None is silence
+    step: float = 0.0  # the coarsest quantiser step that does the block no harm
+    filtered: bool = False  # if not, the block is the reference's own signal, or silence
+    noise_power: float = math.inf  # of all at the reference but the talker; infinite if nothing is promised
+    substitute: int | None = None  # a node whose own signal is to be sent in the block's place, degraded
 
 
 def fragile_ends(decision: GuardDecision) -> tuple[bool, bool]:
