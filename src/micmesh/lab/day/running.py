@@ -67,7 +67,8 @@ class Day:
     def conditions(self) -> Conditions:
         speech, noises = (folder.resolve().name if folder else None for folder in (self.speech, self.noises))
         settings = self.settings
-        return Conditions(self.real, speech, noises, self.words, settings.caution, self.room_keys, settings.danse)
+        mesh = settings.caution, self.room_keys, settings.danse, settings.silent_rests
+        return Conditions(self.real, speech, noises, self.words, *mesh)
 
 
 def run_day(day: Day, rooms: Sequence[DrawnRoom], jobs: int) -> dict[str, str]:
