@@ -87,7 +87,7 @@ def test_a_passthrough_that_is_mostly_other_sound_is_muted_if_that_is_safe(
 def knocked() -> Estimate:
     """Something strikes the reference's table. Node 2 hardly hears it, and node 3 is of another group."""
     estimate = replace(estimate_at(0.1, 0), outlook=outlook_of([0.01, 0.4, 0.6], [0.9, 0.05]))
-    return replace(estimate, clearer={(2, 0): 0.01, (3, 0): 0.001, (4, 0): 0.3})
+    return replace(estimate, usual_energy=estimate.usual_energy / 4, clearer={(2, 0): 0.01, (3, 0): 0.001, (4, 0): 0.3})
 
 
 def test_a_knock_beside_the_reference_is_left_to_the_clearest_member() -> None:
@@ -97,7 +97,7 @@ def test_a_knock_beside_the_reference_is_left_to_the_clearest_member() -> None:
 
 def test_no_member_replaces_a_safe_estimate_or_a_reference_that_is_nearly_as_good() -> None:
     assert Guard(1).decide(replace(estimate_at(0.1, 0), clearer={(2, 0): 0.01}), members=[2]).filtered
-    assert Guard(1).decide(replace(knocked(), clearer={(2, 0): 0.8}), members=[2]).substitute is None
+    assert Guard(1).decide(replace(knocked(), clearer={(2, 0): 0.9}), members=[2]).substitute is None
 
 
 def test_no_member_cuts_into_a_fragile_end() -> None:
@@ -107,7 +107,7 @@ def test_no_member_cuts_into_a_fragile_end() -> None:
 
 
 def test_members_replace_only_one_frame_of_speech_in_a_hundred() -> None:
-    guard, estimate = Guard(1), knocked()
+    guard, estimate = Guard(1), replace(knocked(), outlook=outlook_of([0.001, 0.4, 0.6], [0.9, 0.05]))
     substituted = [guard.decide(estimate, members=[2]).substitute == 2 for _ in range(1060)]
     assert (sum(substituted[:60]), sum(substituted[60:])) == (10, 10)
 
