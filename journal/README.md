@@ -22,6 +22,7 @@ current, or names the page that replaced it.
 | [learned-filter.md](learned-filter.md) | One recurrent network mixes long, short and diffuse covariances, and foretells its own risk. It replaces the filter and guard of 0.2. |
 | [filter-in-wide-rooms.md](filter-in-wide-rooms.md) | Training the filter on in wider rooms made it worse in ordinary ones; the mean of the old and new weights beats both. |
 | [guard-on-the-mesh.md](guard-on-the-mesh.md) | The risk head is calibrated on what real heads saw, blends go, drowned frames are muted, and rests stay open by default. |
+| [clearer-member.md](clearer-member.md) | Most of the filter's risk is that another microphone leads, so a knock at the reference is left to a clearer member. The guard's other prices are at their limit. |
 | [clear.md](clear.md) | Predicted late echoes go through the frame's own filter, so the clear signal needs no second filter and no more delay. |
 | [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
 | [seams.md](seams.md) | A frame with no margin waits for its microphone's next, and room time runs at the mean of the crystals. |

@@ -1,4 +1,4 @@
-*Current.*
+*Current, but [clearer-member.md](clearer-member.md) has newer prices and a fourth option.*
 
 # A guard that is calibrated on the mesh
 

@@ -53,6 +53,7 @@ before the mend). Three `labels_single_node` in two runs of the real day's room 
 | `labels_single_node`, twice in `sixteen.toml` at seed 2002 | A plain frame just before a change of reference, beside a plosive. 98% of its error is under 100 Hz: rumble that the node takes out. Cut at the change, that rang in band, and the frames matched by 3.9 and 7.4 dB. | The checker's. It now filters such a frame alone (08ac534), and the room's worst frame is at 0.45 of the limit. |
 | `order_degraded` in the audit, after nodes reboot | A node that has just found room time slews by up to 0.1%, which is a sample in a frame. The audit allowed 0.03%. Three quiet frames that matched by 9 to 12 dB match by 15 to 16 on the slewing clock. | The audit's (619b094). One frame in ten later audits still matched by only 2.2 dB, and was not traced. |
 | `order_degraded` on the days | **Not reproduced.** A likely cause: beside a change of reference, a loud neighbour's ringing made frames that match their recording by 30 dB seem 2.1 and 2.5 dB cleaner than it, and 3 dB is a breach. | The checker's. A frame now counts as cleaned only if it also differs from its recording by as much as that takes (e5f7de2). |
+| `order_degraded` beside a knock (seed 1102, a board) | A lone frame from another node matched its recording by 27 dB, yet seemed 3 dB cleaner than it: the knock in the frame before rang into the one sum and not the other. | The checker's. Beside a change of reference, both sums are now of the frame alone. |
 | `order_jump` on the days | **Not reproduced.** | |
 
 Room 2025 of the real day, with each set of voices, and room 1021 showed none of the three at f312ac6. Nor did 39 further real

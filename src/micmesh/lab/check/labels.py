@@ -52,7 +52,7 @@ def differs_from_recording(sound: Sound, truth: Truth) -> Mask:
     for node in np.unique(frames["reference"][single]):
         mine = single & (frames["reference"] == node)
         allowed[mine] += _CODING_SHARE_OF_QUIET * truth.quiet_power(int(node)) * frames["samples"][mine]
-    cleaned = sound.in_turn & (decibels(sums["mic_noise"], sums["error"]) > _MOST_CLEANING_DB)
+    cleaned = sound.in_turn & (decibels(sums["mic_noise"], sums["plain_error"]) > _MOST_CLEANING_DB)
     # A loud neighbour's ringing can feign that. To be so much cleaner, a frame must differ from the recording.
     cleaned &= sums["mic_error"] > (1 - 10 ** (-_MOST_CLEANING_DB / 20)) ** 2 * sums["mic_noise"]
     return np.asarray(single & ((sums["mic_error"] > allowed) | cleaned))

@@ -35,7 +35,8 @@ _LONGEST_BACKFILL_S = 3.0
 
 # `product` and `delivered` count only what arrived on time; `all_product` and `energy` count everything.
 CELL_SUMS = np.dtype([(name, "f4") for name in ("product", "delivered", "image", "all_product", "energy", "samples")])
-_FRAME_SUMS = np.dtype([(name, "f8") for name in ("energy", "image", "error", "mic", "mic_noise", "mic_error")])
+_OF_ONE_NODE = "mic_noise", "mic_error", "plain_error"  # zero in a frame that is silent or names several
+_FRAME_SUMS = np.dtype([(name, "f8") for name in ("energy", "image", "error", "mic", *_OF_ONE_NODE)])
 
 
 @dataclass
@@ -162,17 +163,16 @@ def _sum_chunk(sound: Sound, truth: Truth, chunk: slice) -> None:
     single = np.repeat(stream.single[rows] & ~silent, lengths)
     mic = on_stream_clock(sound, truth.mic, rows, np.convolve(stream.single[rows], [1, 1, 1])[1:-1] > 0)
     image = np.zeros_like(audio) if sound.talker is None else on_stream_clock(sound, truth.image(sound.talker), rows)
-    difference = audio - mic
-    mic_noise, mic_error = less_rumble(np.stack([mic - image, difference])) * single
-    audio, image, mic, mic_noise, mic_error = in_band(np.stack([audio, image, mic, mic_noise, mic_error]))
+    differences = np.stack([mic - image, audio - mic, audio - image])
+    of_one_node = in_band(less_rumble(differences) * single)
+    audio, image, mic = in_band(np.stack([audio, image, mic]))
     # Nodes take out rumble. Where the reference changes or the stream stops, what they took is cut, and rings in band.
     cuts = np.diff(stream.frames["reference"][rows], prepend=-1, append=-1) != 0
     for row in np.flatnonzero((cuts[:-1] | cuts[1:]) & single[edges[:-1]]):
-        mic_error[edges[row] : edges[row + 1]] = in_band_alone(difference[edges[row] : edges[row + 1]])
+        frame = slice(edges[row], edges[row + 1])
+        of_one_node[:, frame] = [in_band_alone(each) for each in differences[:, frame]]
     sound.silent[chunk] = silent[kept]
-    for name, samples in zip(
-        _FRAME_SUMS.names or (), (audio, image, audio - image, mic, mic_noise, mic_error), strict=True
-    ):
+    for name, samples in zip(_FRAME_SUMS.names or (), (audio, image, audio - image, mic, *of_one_node), strict=True):
         sound.sums[name][chunk] = np.add.reduceat(np.square(samples), edges[:-1])[kept]
 
     own = slice(edges[kept.start], edges[kept.stop])
