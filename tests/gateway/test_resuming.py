@@ -788,6 +788,26 @@ def test_a_client_that_was_far_behind_in_one_stream_gets_the_saves_of_its_last_f
     asyncio.run(story())
 
 
+def test_a_hole_at_a_clients_place_in_an_old_stream_costs_it_none_of_the_frames_behind() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(100)
+        lost = room.archive.servers[0].segments("aspen")[5:10]
+        for server, segment in product(room.archive.servers, lost):
+            server.rot("aspen", segment.label.name)
+        room.restart()
+        room.advance(1200)
+        first, last = lost[0].label.settled[0].first, lost[-1].label.settled[0].last
+        query = {"from": f"1:{first},1-2:1200", "saved": f"1:{first},1-2:1200", "epoch": "2"}
+        async with connected(room, query) as received:
+            await live(room, 8)
+        assert of_kind(received, Gap) == [Gap("aspen", "1", first, last, "damaged")]
+        assert seqs(received, "1") == [*range(last + 1, 100)]
+
+    asyncio.run(story())
+
+
 def test_a_client_that_joined_while_the_archive_was_away_gets_the_earlier_links_when_it_resumes() -> None:
     async def story() -> None:
         room = ScriptedRoom()

@@ -235,8 +235,9 @@ class Cursor:
             self._handovers.send(each, published_at)
 
     def _show_gap(self, gap: Gap, place: _Place, published_at: float) -> None:
+        if gap.why != "damaged":  # a damaged frame that the client has may yet be saved
+            self._told_saves.add(gap.stream, range(gap.first, gap.last + 1))
         if gap.first <= place.next_seq <= gap.last:
-            self._told_saves.add(gap.stream, range(place.next_seq, gap.last + 1))
             self._send_frames(replace(gap, first=place.next_seq), place, gap.last + 1, published_at)
         if gap.first <= place.next_saved <= gap.last:
             place.next_saved = gap.last + 1

@@ -30,7 +30,7 @@ _REFILLED_WITHIN_S = 10.0  # after a server's return, a hole may yet be filled f
 _RECOVERED_WITHIN_S = 60.0  # after a takeover or the last recovered frame, keepers may yet fill it
 _KEEPERS_REACH_S = 1800.0  # but not if it is older than their disks can hold
 _KEPT_UP_FRAMES = 16  # a client that lacks no more of a stream was there when its gateway died
-_SLACK_S = 1.0
+_SLACK_S = 1.0  # a reading names no hole in its first half second
 _ENDED = object()
 
 
@@ -213,7 +213,7 @@ class Feed:
                 await self._place()
             lacks = [it for it in self._archived_lacks() if not (is_start and self._can_wait(it))]
             is_final, begins_at, has_plans = not self._may_be_recovered, self._recent.begins_at, self._has_plans
-            spans = [Span(it.since, begins_at if it.stream in own else it.until) for it in lacks]
+            spans = [Span(it.since - _SLACK_S, begins_at if it.stream in own else it.until) for it in lacks]
             for span in _joined(spans + [Span(self._shown_until, begins_at)] * (not has_plans)):
                 has_the_start = not has_plans and span.start <= self._shown_until <= span.stop
                 async with aclosing(self._past.pages_since(span.start)) as pages:
