@@ -12,7 +12,7 @@ current, or names the page that replaced it.
 | [time.md](time.md) | Room time comes from radio beacons alone, by a filter that follows the quickest of them. |
 | [tracker.md](tracker.md) | Two small nets and a textbook tracker replace the hand-written rules for finding and following talkers. |
 | [identity.md](identity.md) | A track is a place and a talker is a person. Heads embed the voices that they filter, and one module on the coordinator maps the one to the other. |
-| [voices.md](voices.md) | A small net, distilled from CAM++, tells voices apart. |
+| [hypotheses.md](hypotheses.md) | The coordinator keeps rival accounts of who spoke where, so a mistake does not last, and heads run CAM++ itself. |
 | [wide-rooms.md](wide-rooms.md) | One wide sampler draws every training room, and the association net learns by playing the real tracker. |
 | [loudspeakers.md](loudspeakers.md) | Loudspeakers are one source, and their holder is the mouth that is heard before them. The filter needs no source for them. |
 | [first-words.md](first-words.md) | A stream opens with backfill, fetched before it is published; captions show each phrase once. |
@@ -89,6 +89,7 @@ These designs are gone. Their pages still say what was tried, and why.
 | File | What was decided |
 |---|---|
 | [grouping.md](replaced/grouping.md) | Talkers are found by lasting fingerprints of coherence in 60-byte sketches, not by factoring a matrix. |
+| [voices.md](replaced/voices.md) | A small net, distilled from CAM++, tells voices apart. |
 | [walking.md](replaced/walking.md) | Who a new place is, is a matter of chances; a stream whose talker may be speaking elsewhere is not muted. |
 | [filter.md](replaced/filter.md) | Small nets, told each talker's direct path, take the place of EM in a time-varying Wiener filter. |
 | [guard.md](replaced/guard.md) | A learned estimate of each frame's risk picks between the filter, a blend, the plain microphone and silence. |

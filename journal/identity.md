@@ -1,4 +1,4 @@
-*Current.*
+*Current* for tracks, talkers and crowds. How the evidence is weighed, and the speaker net, are replaced by [hypotheses.md](hypotheses.md). The rig named here is in 424c0d6.
 
 # Identity gets one owner
 
@@ -73,7 +73,7 @@ examples (8,400 steps). Its readers were coded again at 22 kbps, to reach the GP
 | The larger one | 11.6% | 8.0% | 4.4% | 2.4% | 4.5 ms |
 | The mean of the two | 10.3% | 6.9% | 3.6% | 1.9% | |
 
-Its teacher has half these errors ([voices.md](voices.md)), so the 500 readers are the likely limit. Whitening the
+Its teacher has half these errors ([voices.md](replaced/voices.md)), so the 500 readers are the likely limit. Whitening the
 embeddings by their scatter within a reader gained little: 3.8% became 3.4% at 3 s, and nothing changed at 1 s.
 
 ## Many people

@@ -1,8 +1,7 @@
-"""Plays a recording to `Talkers`, and estimates what its answers would have cost."""
+"""Plays a recording to `Talkers`, and scores its answers much as the checker would. Backfill is left out."""
 
 from collections import defaultdict
 from collections.abc import Mapping
-from dataclasses import dataclass
 from itertools import combinations, count
 from typing import NamedTuple
 
@@ -11,82 +10,126 @@ from scipy.optimize import linear_sum_assignment
 
 from benchmarks.identity.recording import Recording
 from micmesh.dsp.identity.talkers import Talkers
-from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.dsp.speaker.embedding import DIMENSIONS
+from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE
+from micmesh.dsp.primitives.units import SLOT_S, Floats
 from micmesh.dsp.tracking.places import TrackNews
 
-_AUDIBLE = 0.05
-_UNSCORED_FRAMES, _DOUBLE_FRAMES = round(5 / SLOT_S), round(2 / SLOT_S)  # as in the checker
-_USUAL_SNR = 25  # of a stream that has all of its talker's speech
+_ONE_DB = 10**0.1
+_PIECE_FRAMES, _DOUBLE_FRAMES, _FOUND_FRAMES = 4, round(2 / SLOT_S), round(5 / SLOT_S)
+_NO_TRACK = -1
 
 
 class Score(NamedTuple):
-    misses: float  # frames in which a stream is silent while its talker is in some track
-    loss_db: float  # of gain, for the speech that is in some track and not in its talker's stream
+    misses: float  # of the 1 dB promise, while the talker is at another track or the frame is not mostly theirs
     wrong_percent: float  # of speech, under another talker
-    leak_s: float  # through doubts
-    doubles: float
+    intrusion_s: float
+    ghosts: float
     unlinked: float
+    wrong_links: float
+    unfound: float  # talkers
 
 
-@dataclass
 class _Stream:
-    carries: np.ndarray  # (talker, frame)
-    is_open: np.ndarray  # (frame), through a doubt
-    is_live: np.ndarray  # (frame)
+    """Arrays are (talker, frame)."""
+
+    def __init__(self, recording: Recording, rows: np.ndarray, is_doubted: np.ndarray) -> None:
+        frames = np.arange(len(rows))
+        self.rows, self.is_live = rows, (rows != _NO_TRACK) & np.isfinite(recording.active[rows, frames])
+        options = np.where(self.is_live, recording.options[rows, frames], SILENCE)
+        is_opened = is_doubted & self.is_live & ((options == SILENCE) | (recording.active[rows, frames] < 0.5))
+        self.options = options = np.where(is_opened, PASSTHROUGH, options)
+        self.energies, self.products = (
+            recording.energies[options, rows, frames],
+            recording.products[options, rows, :, frames].T,
+        )
+        self.images = recording.images[rows, :, frames].T * self.is_live
+        explained = _share(self.products.sum(axis=1), self.images.sum(axis=1), self.energies.sum())
+        self.talker = int(explained.argmax()) if explained.max() > 1 / 3 else None
 
 
-def replay(recording: Recording, settings: Mapping[str, float], true_voices: bool) -> Score:
-    talkers, shape, random = Talkers(count(1).__next__), recording.energies.shape, np.random.default_rng(0)
-    talkers.odds = talkers.odds._replace(**{k: it for k, it in settings.items() if k in talkers.odds._fields})
-    talkers.thresholds = talkers.thresholds._replace(
-        **{k: it for k, it in settings.items() if k not in talkers.odds._fields}
-    )
-    streams = defaultdict[int, _Stream](lambda: _Stream(np.zeros(shape, bool), *np.zeros((2, shape[1]), bool)))
-    nobody, links = np.zeros(shape, bool), set[tuple[int, int]]()
-    stops = [frame for frame, _ in recording.told[1:]] + [shape[1]]
+def play(recording: Recording, talkers: Talkers) -> tuple[dict[int, _Stream], set[tuple[int, int]]]:
+    """The streams and the links."""
+    frames, links = recording.in_turn.shape[1], set[tuple[int, int]]()
+    rows = defaultdict[int, np.ndarray](lambda: np.full(frames, _NO_TRACK))
+    is_doubted = defaultdict[int, np.ndarray](lambda: np.zeros(frames, bool))
+    stops = [frame for frame, _ in recording.told[1:]] + [frames]
     for (frame, told), stop in zip(recording.told, stops, strict=True):
-        if isinstance(told, TrackNews):  # the tracker has the tracks that this replay kept, not the recorded run
-            talkers.follow(told._replace(tracks=frozenset({*talkers.seats, *told.heard} - told.merged.keys())))
-        elif true_voices:
-            vector = random.normal(0, 0.035, DIMENSIONS)
-            vector[-1 if (talker := recording.talker_in(*told)) is None else talker] += 1
-            talkers.hear(told[0], told[1]._replace(vector=vector / np.linalg.norm(vector)))
+        if isinstance(told, TrackNews):  # the tracker forgets the tracks that this replay forgets
+            talkers.follow(told._replace(tracks=told.tracks & {*talkers.seats, *told.heard}))
         else:
             talkers.hear(*told)
         span, links = slice(frame + 1, stop + 1), links | {*talkers.links}
         for track, talker in talkers.speakers.items():
-            stream = streams[talker.last_stream]
-            stream.carries[:, span], stream.is_live[span] = recording.carried.get(track, nobody)[:, span], True
-        for doubted, track in talkers.doubts:
-            streams[doubted].is_open[span] |= recording.carried.get(track, nobody)[:, span].any(axis=0)
-    names = {stream: stream for stream in streams}
+            rows[talker.last_stream][span] = recording.rows.get(track, _NO_TRACK)
+        for stream, track in (doubt for doubt in talkers.doubts if doubt[1] in recording.rows):
+            is_doubted[stream][span] |= recording.active[recording.rows[track], span] > 0.1
+    return {stream: _Stream(recording, its, is_doubted[stream]) for stream, its in rows.items()}, links
+
+
+def replay(recording: Recording, settings: Mapping[str, float]) -> Score:
+    talkers = Talkers(count(1).__next__)
+    odds = {name: it for name, it in settings.items() if name in talkers.odds._fields}
+    talkers.odds = talkers.odds._replace(**odds)
+    talkers.thresholds = talkers.thresholds._replace(**{name: settings[name] for name in settings.keys() - odds.keys()})
+    streams, links = play(recording, talkers)
+    names, links = {key: key for key in streams}, {link for link in links if {*link} <= streams.keys()}
     for later, earlier in links:
-        names = {stream: names[earlier] if name == names[later] else name for stream, name in names.items()}
-    return _score(recording, streams, names)
+        names = {key: names[earlier] if name == names[later] else name for key, name in names.items()}
+    theirs = [[key for key, it in streams.items() if it.talker == talker] for talker in range(len(recording.in_turn))]
+    pairs = [(streams[one], streams[other]) for keys in theirs for one, other in combinations(keys, 2)]
+    doubles = sum(np.sum(one.is_live & other.is_live) > _DOUBLE_FRAMES for one, other in pairs)
+    return Score(
+        sum(_misses(recording, stream) for stream in streams.values()),
+        *_confusion(recording, streams, names),
+        doubles + sum(stream.talker is None for stream in streams.values()),
+        sum(len({names[key] for key in keys}) - 1 for keys in theirs if keys),
+        sum(len({streams[key].talker for key in link} - {None}) > 1 for link in links),
+        sum(not keys and its.sum() > _FOUND_FRAMES for keys, its in zip(theirs, recording.in_turn, strict=True)),
+    )
 
 
-def _score(recording: Recording, streams: Mapping[int, _Stream], names: Mapping[int, int]) -> Score:
-    energies, is_tracked = recording.energies, np.any([*recording.carried.values()], axis=0)
-    owners = {key: int((it.carries * energies).sum(axis=1).argmax()) for key, it in streams.items()}
-    misses, leak_s, doubles, unlinked, losses_db = 0, 0.0, 0, 0, []
-    for talker, its in enumerate(energies):
-        theirs = {key: it for key, it in streams.items() if owners[key] == talker and it.carries.any()}
-        served, is_taken = np.zeros(len(its)), np.zeros(len(its), bool)
-        for stream in sorted(theirs.values(), key=lambda it: -float(it.carries[talker] @ its)):
-            is_silent = stream.is_live & ~stream.carries[talker] & ~stream.is_open
-            misses += np.sum(is_silent & is_tracked[talker] & (its > _AUDIBLE))
-            leak_s += SLOT_S * np.sum(stream.is_open & (its == 0))
-            served += ~is_taken * np.maximum(stream.carries[talker], stream.is_open / 2)
-            is_taken |= stream.is_live
-        doubles += sum(np.sum(a.is_live & b.is_live) > _DOUBLE_FRAMES for a, b in combinations(theirs.values(), 2))
-        unlinked += max(len({names[key] for key in theirs}) - 1, 0)
-        if np.count_nonzero(scored := its * (np.cumsum(its > 0) > _UNSCORED_FRAMES)) > _UNSCORED_FRAMES:
-            losses_db.append(
-                10 * np.log10(1 + _USUAL_SNR * scored @ (is_tracked[talker] * (1 - served)) / scored.sum())
-            )
-    spoken = np.zeros((len(streams), len(energies)))  # by name, then talker
-    for key, stream in streams.items():
-        spoken[[*streams].index(names[key])] += np.sum(stream.carries & (energies > _AUDIBLE), axis=1)
-    wrong = (spoken.sum() - spoken[linear_sum_assignment(-spoken)].sum()) / np.sum(energies > _AUDIBLE)
-    return Score(misses, float(np.mean(losses_db or [0])), 100 * wrong, leak_s, doubles, unlinked)
+def _share(products: Floats, images: Floats, energies: Floats) -> Floats:
+    """Of a sound's energy, that an image explains."""
+    return np.asarray(products.clip(min=0) ** 2 / (images * energies + 1e-20))
+
+
+def _misses(recording: Recording, stream: _Stream) -> int:
+    if (talker := stream.talker) is None:
+        return 0
+    at = stream.rows, np.arange(len(stream.rows))
+    image, product, is_silent = stream.images[talker], stream.products[talker], stream.options == SILENCE
+    mic_error = recording.energies[PASSTHROUGH][at] - 2 * recording.products[PASSTHROUGH, :, talker][at] + image
+    is_worse = _ONE_DB * image < recording.best_snrs[talker] * (stream.energies - 2 * product + image)
+    is_other = (stream.options == FILTERED) & is_worse & (_share(product, image, stream.energies) < 0.5)
+    shares = _share(recording.products[FILTERED, :, talker], recording.images[:, talker], recording.energies[FILTERED])
+    is_carried = (shares > 0.5) & (recording.active > 0.5)
+    is_carried[at] = False
+    is_elsewhere = np.convolve(is_carried.any(axis=0), np.ones(5), "same") > 0
+    is_muted = is_silent & is_elsewhere & (image > _ONE_DB * mic_error)
+    return int(np.sum((is_muted | is_other) & stream.is_live & recording.is_audible[:, talker][at]))
+
+
+def _confusion(recording: Recording, streams: Mapping[int, _Stream], names: Mapping[int, int]) -> tuple[float, float]:
+    """The percentage of speech that is under the wrong talker, and the seconds of intrusion."""
+    is_speech, intrusions = _by_piece(recording.is_speech) >= 2, 0
+    claims = np.zeros((len(streams), *is_speech.shape))
+    for claim, stream in zip(claims, streams.values(), strict=True):
+        products, images, energies = map(_by_piece, (stream.products, stream.images, stream.energies))
+        is_usual = (energies > 0) & (stream.talker is None or _by_piece(recording.in_turn[stream.talker]) >= 2)
+        is_loud, shares = (
+            energies * is_usual.sum() > 10**-1.5 * (energies @ is_usual),
+            _share(products, images, energies),
+        )
+        claim[:] = shares.clip(max=1) * ((shares > 0.5) & (products > 0.4 * images) & is_loud)
+        if stream.talker is not None:
+            intrusions += np.delete(claim, stream.talker, axis=0).any(axis=0).sum()
+            claim[stream.talker] = (products > 0.5 * images)[stream.talker] * (2 + stream.is_live.mean())
+    carries = (claims > 0) & (claims.argmax(axis=0) == np.arange(len(streams))[:, None, None]) & is_speech
+    spoken = np.zeros((len(streams), len(is_speech)))  # by name, then talker
+    np.add.at(spoken, [[*streams].index(names[key]) for key in streams], carries.sum(axis=2))
+    wrong = spoken.sum() - spoken[linear_sum_assignment(-spoken)].sum()
+    return 100 * wrong / is_speech.sum(), SLOT_S * _PIECE_FRAMES * intrusions
+
+
+def _by_piece(values: np.ndarray) -> Floats:
+    return np.add.reduceat(values.astype(float), range(0, values.shape[-1], _PIECE_FRAMES), axis=-1)

@@ -81,6 +81,7 @@ def test_a_stream_follows_a_likely_talker_before_any_voice_is_heard_and_doubts_i
 def test_a_voice_finds_its_stream_against_the_trackers_odds_and_the_old_place_is_forgotten(room: Room) -> None:
     room.kin = {(3, 1): -3}
     room.talk({3: ANN})
+    room.talk({2: BOB}, 1)
     assert (room.talkers.streams, list(room.talkers.links)) == ({3: FIRST, 2: SECOND}, [])
 
 
@@ -104,6 +105,19 @@ def test_two_who_swap_seats_keep_their_streams(room: Room) -> None:
     assert (room.streams, room.talkers.doubts, list(room.talkers.links)) == ({2: FIRST, 1: SECOND}, (), [])
 
 
+def test_two_who_swap_seats_and_then_begin_together_keep_their_streams(room: Room) -> None:
+    room.talk({1: BOB, 2: ANN}, 1)
+    assert room.streams == {2: FIRST, 1: SECOND}
+
+
+def test_a_stream_that_was_lent_for_a_whole_turn_goes_back_when_its_talker_speaks_at_home(room: Room) -> None:
+    room.kin = {(3, 1): 3}
+    room.talk({3: ANN}, 2)  # a stranger who sounds like her
+    assert room.streams == {3: FIRST, 2: SECOND}
+    room.talk({1: ANN, 3: CAT}, 3)
+    assert (room.streams, list(room.talkers.links)) == ({1: FIRST, 2: SECOND, 3: THIRD}, [])
+
+
 def test_a_leak_changes_nothing(room: Room) -> None:
     room.talk({1: ANN, 2: ANN}, 3)
     assert room.streams == {1: FIRST, 2: SECOND}
@@ -121,13 +135,15 @@ def test_a_double_is_ended_and_linked_once_its_voice_is_known(room: Room) -> Non
     room.talk({3: ANN}, 3, reported=False)
     assert room.streams == {1: FIRST, 2: SECOND, 3: THIRD}
     room.talk({3: ANN})
+    assert room.streams == {2: SECOND, 3: THIRD}
+    room.talk({2: BOB}, 1)
     assert (room.streams, list(room.talkers.links)) == ({2: SECOND, 3: THIRD}, [(THIRD, FIRST)])
 
 
 def test_when_the_tracker_joins_two_voices_one_stream_ends_and_they_are_not_linked(room: Room) -> None:
     room.merged = {2: 1}
-    room.talk({1: ANN}, 0.5)
-    assert (room.streams, list(room.talkers.links)) == ({1: FIRST}, [])
+    room.talk({1: BOB}, 0.5)
+    assert (room.streams, list(room.talkers.links)) == ({1: SECOND}, [])
 
 
 def test_forty_are_known_but_only_so_many_are_filtered_and_the_longest_silent_comes_back_linked() -> None:
@@ -165,11 +181,20 @@ def test_a_successor_knows_the_voices(room: Room) -> None:
     assert room.streams == {2: FIRST, 1: SECOND}
 
 
+def test_a_talker_who_is_recalled_late_is_linked_as_the_earlier_whatever_their_serial(room: Room) -> None:
+    ann = room.talkers.snapshot(room.talkers.known[0])
+    room.talkers.recall(Snapshot(9000, 9001, 0, ann.voiceprint))
+    room.talk({1: ANN})
+    room.talk({2: BOB}, 1)
+    assert (room.streams, list(room.talkers.links)) == ({1: FIRST, 2: SECOND}, [(FIRST, 9001)])
+
+
 def test_a_turns_first_segment_is_short_and_survives_the_radio() -> None:
     segmenter, random, segments = Segmenter(trained_net()), np.random.default_rng(0), []
     for slot in range(60):
         segmenter.push(slot, random.standard_normal(BLOCK, np.float32), active=float(not 16 <= slot < 40))
-        segments += [segment] if (segment := segmenter.take()) else []
+        while segmenter.has_work:
+            segments += [segment] if (segment := segmenter.take()) else []
     assert [segment[:4] for segment in segments] == [
         (0, 5, 6, True),
         (6, 13, 8, False),

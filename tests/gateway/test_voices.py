@@ -50,4 +50,4 @@ def test_the_shipped_net_tells_a_man_from_a_woman_and_speech_from_knocks() -> No
 def test_the_shipped_weights_say_how_they_were_made() -> None:
     with resources.files("micmesh.dsp.speaker").joinpath("weights.npz").open("rb") as file:
         provenance = json.loads(str(np.load(file)["provenance"]))
-    assert provenance["commit"] and provenance["readers"] and "seed" in provenance["config"]
+    assert provenance["commit"] and provenance["readers"] and provenance["checkpoint"]

@@ -83,8 +83,9 @@ class Stages:
         estimates = self._filter.push(devices)
         for track, estimate in estimates.items():
             self._segmenters[track].push(self._slot - 2, estimate.voice, estimate.active)
-            if segment := self._segmenters[track].take():
-                self._talkers.hear(track, segment)
+            while self._segmenters[track].has_work:
+                if segment := self._segmenters[track].take():
+                    self._talkers.hear(track, segment)
         return self._frames(self._filter, estimates)
 
     def push_between(self, devices: Sequence[Samples]) -> dict[int, Heard]:

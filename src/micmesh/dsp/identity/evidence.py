@@ -1,148 +1,134 @@
-"""The chance that each known talker, or a stranger, is the one who is speaking at a place.
+"""Whose a turn is, in each hypothesis: a prior from place and time, and a likelihood ratio from the voice.
 
-An explanation says that the place's last so many segments are somebody's, and those before them its holder's, as in
-CUSUM (Page 1954). Its log odds are those of such a change at that moment, plus the log-likelihood ratios of the voices.
+The prior is a conditional logit model (McFadden 1974). Arrays are (hypothesis, person), and the results also have the
+columns `NOBODY` and `STRANGER`.
 """
 
 import math
-from collections import deque
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from micmesh.dsp.identity.segments import Segment
-from micmesh.dsp.primitives.units import Floats
-from micmesh.dsp.speaker.scoring import Voiceprint
-from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS
+from micmesh.dsp.identity.hypotheses import NOBODY, STRANGER, VACANT, Hypotheses
+from micmesh.dsp.identity.seats import Turn
+from micmesh.dsp.primitives.units import SLOT_S, Floats
 
-_OPEN_SEGMENTS = 16  # how far back a change of talker is looked for
-_HEARINGS_KEPT = 32
-_LEAST_ENROLLED_S = 0.3
-_USUAL_OTHERS = 7  # the odds were chosen in rooms of up to eight people
+_USUAL_PERSONS = 8  # in a larger room, each is the less likely to be the one who has moved
+_AT_ONCE_S = 1.0  # a walker's two tracks may overlap this long
+
+
+Mask = NDArray[np.bool_]
 
 
 class Odds(NamedTuple):
-    """Prior log odds, and two weights. `benchmarks/identity` replays rooms with others."""
+    """Log odds, against whoever sits there or else against a stranger. `benchmarks/identity` fits the first lot."""
 
-    change: float = -4.5  # that another person begins a turn in a seat
-    mid_turn: float = -9.0  # or takes over within a turn
-    after_jump: float = -2.0  # or that a track has jumped to another person
-    unswapped: float = -1.5  # that whoever lost their seat has not taken the other's
-    stranger: float = 0.0  # that such a person is new, against their being any of the known
-    swap: float = -2.0  # that whoever lost their seat has taken the other's
-    leak: float = -3.0  # that a seat's sound is only that of another, who is speaking at the time
-    unplaced: float = -2.0  # that a new track is a certain talker's who has no place
-    least_kin: float = -8.0  # the tracker's odds for any other talker count as no lower than this
-    crowd: float = -6.0  # times the log of how crowded the room is: the more voices, the likelier that one is alike
-    kin_weight: float = 1.4  # by which the tracker's log odds are multiplied
-    return_trip: float = -3.0  # that a talker was here, and has been heard at their own place since
-    at_once: float = -1.5  # for each hearing there while they were speaking here
-    voice_weight: float = 1.5  # and the voices'
+    change: float = -4.3  # that a seat has changed hands
+    pause: float = 0.8  # times the log of how long it was silent
+    jump: float = 1.8  # if its track has jumped
+    mover: float = -0.9  # that a certain known person has taken it
+    mover_kin: float = 0.16  # times the tracker's log odds for that person's place
+    mover_silence: float = 0.6  # times the log of how long they were silent
+    returner: float = 0.2  # that a certain known person is speaking at a place where nobody sits
+    kin: float = 0.6  # times the tracker's log odds for that person's place
+    unplaced: float = -0.7  # if they have no place
+    homeless: float = 0.6  # if another has taken theirs
+    swap: float = 5.7  # if that other has left this seat
+    back: float = 1.7  # if they have left this seat themselves
+    left: float = -1.5  # that a stranger is speaking at a seat that was left
+    nobody: float = -0.9  # that the sound is a noise, or too little to tell
+    nobody_taken: float = -1.5  # if somebody sits there
+    unheard: float = 2.1  # times the share of it that the tracker missed
+    speech: float = -0.8  # times the speaker net's log odds of speech
+    voiceless: float = -1.1  # times the log of its hearings, while no head has reported on it
+    length: float = -3.1  # times the log of its seconds of speech
 
-
-@dataclass(eq=False)
-class Talker:
-    """A person, or whoever is speaking at a new place."""
-
-    born_slot: int
-    voiceprint: Voiceprint = field(default_factory=Voiceprint)
-    heard_slots: deque[int] = field(default_factory=lambda: deque(maxlen=_HEARINGS_KEPT))  # at their own place
-    first_stream: int = 0  # 0 until they have had one
-    last_stream: int = 0
-    is_live: bool = False  # the last stream has not ended
-
-
-class Belief(NamedTuple):
-    chance: float
-    segments: int | None  # how many of the last are most likely theirs; None if the holder never was anybody else
+    # These are too rare in the lab to be fitted.
+    at_once: float = -3.0  # for each second in which one person would be speaking at two places
+    deserted: float = -1.5  # that there is a turn at all at a seat that was left, but for a swap
+    leak: float = -4.0  # that a seat's sound is that of another, who is speaking at the time
+    twin: float = -1.0  # that a new place's is, if the tracker takes the two for one
+    alike: float = -5.0  # that a stranger sounds just like a known person
+    unlike: float = -7.0  # that a person sounds like a stranger for one turn
 
 
-@dataclass(eq=False)
-class Seat:
-    """A track, and what has been heard there."""
+class _Seating(NamedTuple):
+    """How each person stands to a turn's place."""
 
-    holder: Talker  # every segment goes into their voiceprint, until it proves to be another's
-    heard_slot: int = 0
-    turn_slot: int = 0  # when the last run of hearings began
-    # The last segments of speech, newest first: their first and last slots, and the prior log odds of a change there.
-    segments: Floats = field(default_factory=lambda: np.zeros((0, 3)))
-    voices: Voiceprint = field(default_factory=lambda: Voiceprint.stack([]))  # of each of those
-    next_change: float = -math.inf  # the log odds of another talker from the next segment on, if something says so
-    reported_slot: int = -1  # the end of the last segment, of speech or not
-    speech_log_odds: float = 0.0  # a fading sum
-    kin: Mapping[Talker, float] = field(default_factory=dict)  # the tracker's log odds that the holder is each of them
-    beliefs: Mapping[Talker | None, Belief] = field(default_factory=dict)  # of who spoke last; None is a stranger
+    kin: Floats  # the tracker's log odds for their place, or NaN if they have none
+    is_sitting: Mask
+    is_taken: Mask  # (hypothesis, 1): somebody sits there
+    is_left: Mask  # (hypothesis, 1): whoever spoke there last has since spoken elsewhere
+    is_homeless: Mask
+    is_swapping: Mask
+    has_sat: Mask
+    silence_s: Floats  # before the turn began; below 0 if they were speaking then
 
-    def chance_of(self, talker: Talker) -> float:
-        return self.beliefs[talker].chance if talker in self.beliefs else float(talker is self.holder)
-
-    def add(self, segment: Segment, usual_change: float) -> None:
-        row = segment.first_slot, segment.last_slot, max(usual_change, self.next_change)
-        self.segments, self.next_change = np.vstack([row, self.segments])[:_OPEN_SEGMENTS], -math.inf
-        self.voices = Voiceprint(np.vstack([segment.voiceprint.sums, self.voices.sums])[:_OPEN_SEGMENTS])
-        self.holder.voiceprint += segment.voiceprint
-
-    def tail(self, segments: int | None) -> Voiceprint:
-        return self.holder.voiceprint if segments is None else Voiceprint(self.voices.sums[:segments].sum(axis=0))
-
-    def since(self, slots: Floats) -> Floats:
-        """For each of those slots, the sums of the voiceprint of what has been heard here since."""
-        return np.asarray((self.segments[:, 1] >= slots[:, None]) @ self.voices.sums)
-
-    def hand_to(self, holder: Talker, next_change: float = -math.inf) -> None:
-        self.holder, self.next_change, self.beliefs = holder, next_change, {}
-        self.segments, self.voices = self.segments[:0], Voiceprint.stack([])
+    @classmethod
+    def of(cls, turn: Turn, among: Hypotheses) -> "_Seating":
+        places, homes, occupant = among.persons["home"], among.homes(), among.occupant(turn.track)[:, None]
+        is_taken = np.any(homes == turn.track, axis=1, keepdims=True)
+        is_left = (occupant != VACANT) & ~is_taken
+        kin = np.full(places.shape, np.nan)
+        for track, log_odds in turn.kin.items():
+            kin[homes == track] = min(max(log_odds, -10), 6)
+        return cls(
+            kin,
+            homes == turn.track,
+            is_taken,
+            is_left,
+            homes == 0,
+            is_left & (homes == 0) & (places == places[among.rows[:, None], occupant]),
+            (np.arange(places.shape[1]) == occupant) | (places == turn.track),
+            SLOT_S * (turn.first_slot - np.minimum(among.persons["spoke_slot"], turn.last_slot)),
+        )
 
 
-def weigh(seat: Seat, others: Mapping[Talker, Seat | None], odds: Odds) -> dict[Talker | None, Belief]:
-    """`others` has each other talker's own seat."""
-    voices = Voiceprint.stack([other.voiceprint for other in others])
-    heard = np.full((len(others), _HEARINGS_KEPT), -np.inf)
-    for row, other in zip(heard, others, strict=True):
-        row[: len(other.heard_slots)] = np.array(other.heard_slots) - WINDOW_SLOTS / 2
-    changes = _changes(seat, voices, heard, [*others.values()], odds)
-    log_odds = np.vstack([[0, -np.inf, *_returns(seat, [*others], voices, heard, odds)], changes])
-    weights = np.exp(log_odds - log_odds.max())
-    chances, counts = weights.sum(axis=0) / weights.sum(), weights.argmax(axis=0)
-    beliefs = map(Belief, chances.tolist(), [count or None for count in counts.tolist()])
-    return dict(zip([seat.holder, None, *others], beliefs, strict=True))
+def weigh(turn: Turn, among: Hypotheses, odds: Odds) -> Floats:
+    """The log of each column's prior chance, times the likelihood ratio of the voice against a stranger's."""
+    seating = _Seating.of(turn, among)
+    logits = _prior_logits(turn, among, seating, odds)
+    logits[:, :NOBODY][among.persons["turns"] == 0] = -np.inf
+    logits -= np.log(np.exp(logits).sum(axis=1, keepdims=True))
+    if turn.voiceprint.seconds:
+        ratios = among.voiceprints.log_likelihood_ratio(turn.voiceprint)
+        leaks = np.where(seating.is_taken, odds.leak, odds.twin + odds.kin * np.fmin(seating.kin, 0))
+        is_leaking = ~seating.is_sitting & (seating.silence_s < -_AT_ONCE_S / 2)
+        leak = np.max(leaks + ratios, axis=1, where=is_leaking, initial=-np.inf)
+        logits[:, :NOBODY] += np.logaddexp(ratios, odds.unlike)
+        logits[:, NOBODY] = np.logaddexp(logits[:, NOBODY], leak)
+        logits[:, STRANGER] += np.logaddexp(0, odds.alike + ratios.max(axis=1))
+    logits += odds.deserted * seating.is_left
+    logits[:, :NOBODY] -= odds.deserted * seating.is_swapping
+    return logits
 
 
-def _returns(seat: Seat, others: Sequence[Talker], voices: Voiceprint, heard: Floats, odds: Odds) -> Floats:
-    """For each of the others: that the holder is no newcomer, but they."""
-    holder = seat.holder
-    kin = np.array([odds.kin_weight * seat.kin.get(it, odds.unplaced) for it in others]).clip(min=odds.least_kin)
-    hearings_since = np.sum(heard > holder.born_slot + WINDOW_SLOTS, axis=1)
-    kin += odds.crowd * math.log(max(len(others) / _USUAL_OTHERS, 1))
-    log_odds = kin + odds.return_trip * np.minimum(hearings_since / 4, 4) + _ratio(voices, holder.voiceprint, odds)
-    return np.where([it.born_slot < holder.born_slot for it in others], log_odds, -np.inf)
+def prior_logits(turn: Turn, among: Hypotheses, odds: Odds) -> Floats:
+    """They are linear in `odds`, which is how those are fitted."""
+    return _prior_logits(turn, among, _Seating.of(turn, among), odds)
 
 
-def _ratio(one: Voiceprint, other: Voiceprint, odds: Odds) -> Floats:
-    return np.asarray(odds.voice_weight * one.log_likelihood_ratio(other))
+def _prior_logits(turn: Turn, among: Hypotheses, seating: _Seating, odds: Odds) -> Floats:
+    kin = seating.kin
+    pause = math.log(min(SLOT_S * turn.pause_slots + 0.5, 30) / 10)
+    change = odds.change + odds.pause * pause + odds.jump * turn.has_jumped
+    movers = change + odds.mover + odds.mover_kin * np.where(np.isnan(kin), 0, kin + 8)
+    movers += odds.mover_silence * np.log(seating.silence_s.clip(0.5, 20) / 20)
+    returners = odds.returner + np.where(np.isnan(kin), odds.unplaced, odds.kin * kin)
+    known = np.where(seating.is_taken, movers, returners)
+    known += odds.homeless * seating.is_homeless + odds.swap * seating.is_swapping + odds.back * seating.has_sat
+    known += odds.at_once * (-seating.silence_s - _AT_ONCE_S).clip(0, 2)
+    known -= np.log(np.maximum(np.count_nonzero(among.persons["turns"], axis=1, keepdims=True) / _USUAL_PERSONS, 1))
+    nobody = _nobody(turn, odds) + odds.nobody_taken * seating.is_taken
+    return np.hstack([known * ~seating.is_sitting, nobody, change * seating.is_taken + odds.left * seating.is_left])
 
 
-def _changes(seat: Seat, voices: Voiceprint, heard: Floats, homes: Sequence[Seat | None], odds: Odds) -> Floats:
-    """By how many of the last segments, from 1: that they are a leak, a stranger's, or each of the others'."""
-    firsts, lasts, priors = seat.segments.T[..., None]
-    tails = Voiceprint(seat.voices.sums.cumsum(axis=0)[:, None])
-    befores = seat.holder.voiceprint - tails
-    not_holder = np.where(befores.seconds > _LEAST_ENROLLED_S, -_ratio(befores, tails, odds), -np.inf)
-    theirs = not_holder + _ratio(voices, tails, odds)
-
-    at_once = np.sum((heard >= firsts[..., None]) & (heard <= lasts[..., None]), axis=2).cumsum(axis=0)
-    is_back = np.any(heard > firsts[..., None] + REFRESH_SLOTS, axis=2)
-    movers = theirs + odds.return_trip * is_back + odds.at_once * at_once
-    for other in np.flatnonzero(is_back.any(axis=0)).tolist():  # but it may be this holder who was heard there
-        if home := homes[other]:
-            there = Voiceprint(home.since(firsts[:, 0])[:, None])
-            its_before = home.holder.voiceprint - there
-            swapped = _ratio(befores, there, odds) - _ratio(its_before, there, odds) + _ratio(its_before, tails, odds)
-            movers[:, other] = np.logaddexp(movers[:, other], (odds.swap + not_holder + swapped)[:, 0])
-
-    is_leaking = 2 * REFRESH_SLOTS * at_once >= (lasts - firsts + 1).cumsum(axis=0)
-    leaks = np.max(theirs, axis=1, keepdims=True, where=is_leaking, initial=-np.inf) - tails.seconds
-    anyone = -np.log(max(len(homes), 1)) / 2
-    return np.hstack([odds.leak + leaks, priors + odds.stranger + not_holder, priors + anyone + movers])
+def _nobody(turn: Turn, odds: Odds) -> float:
+    return (
+        odds.nobody
+        + odds.unheard * max(1 - turn.hearings / (turn.segments + 0.5), 0)
+        + odds.speech * min(max(turn.speech_log_odds / (turn.segments + 1), -4), 4)
+        + odds.voiceless * (turn.segments == 0) * math.log1p(turn.hearings)
+        + odds.length * math.log1p(float(turn.voiceprint.seconds))
+    )

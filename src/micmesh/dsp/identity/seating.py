@@ -1,33 +1,96 @@
-"""Whose stream each track feeds just now. It follows from the seats' beliefs alone, so it changes back when they do."""
+"""Whose stream each track feeds just now. It follows from the beliefs, so it changes back when they do."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
-from micmesh.dsp.identity.evidence import Seat, Talker
-from micmesh.dsp.tracking.track import REFRESH_SLOTS
+from micmesh.dsp.identity.beliefs import Beliefs, Talker
+from micmesh.dsp.identity.seats import Seat, Turn
+from micmesh.dsp.primitives.units import SLOT_S
+
+_UNREPORTED_HEARINGS = 8  # after which a candidate is believed, though no head has reported on it
+_MOST_DOUBTS = 8  # so that a heartbeat fits its datagram
+
+
+class Thresholds(NamedTuple):
+    """The chances at which something is done."""
+
+    doubt: float = 0.1  # a stream is opened while another place sounds
+    follow: float = 0.5  # it goes to that place
+    stay: float = 0.3  # and stays there
+    revive: float = 0.95  # a talker whose stream has ended gets a linked one, at another place
+    newcomer: float = 0.9  # a candidate gets a stream
+    wait_s: float = 1.6  # from the start of its turn. Later, backfill would not reach its first words.
+    late_newcomer: float = 0.5  # so from then on this is enough
+    stranger: float = 0.7  # a stranger gets a stream at a talker's seat, and the talker's ends
+    stranger_s: float = 0.3  # of their speech, at least
+    real: float = 0.1  # a stream that is less likely to be anybody's ends
+    double: float = 0.7  # and so does one that is this likely to be the same person's as another
+    link: float = 0.98  # and then the two are linked
+    purity: float = 0.7  # the share of an ended stream that must be one person's, or nothing is linked to it
+    link_s: float = 2.0  # if each has carried this much of that person
 
 
 def seat_everyone(
-    seats: Mapping[int, Seat], homes: Mapping[Talker, int], before: Mapping[int, Talker], follow: float, stay: float
+    seats: Mapping[int, Seat], talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds
 ) -> dict[int, Talker]:
-    """A track for each talker who has a home. The first of `seats` have the first choice.
-
-    A talker goes to another track at the chance `follow`, and remains there down to the chance `stay`.
-    """
+    """The first of `seats` and of `talkers` have the first choice. A newcomer is given as a `Talker` with no stream."""
     speakers: dict[int, Talker] = {}
     for track, seat in seats.items():
-        for talker, (chance, segments) in seat.beliefs.items():
-            if talker is None or talker is seat.holder or talker not in homes or talker in speakers.values():
-                continue
-            home, was_here = seats[homes[talker]], before.get(track) is talker
-            was_heard_last = home.heard_slot < seat.heard_slot - REFRESH_SLOTS * (not was_here)
-            is_away = was_heard_last or home.chance_of(talker) < 0.5
-            can_be_undone = talker.is_live and (segments or seat.holder not in homes)
-            if is_away and can_be_undone and chance > (stay if was_here else follow):
-                speakers.setdefault(track, talker)
-    for talker, home_track in homes.items():
-        if talker not in speakers.values():
-            track = home_track
-            while track in speakers:  # to the seat of whoever has taken theirs
-                track = homes[speakers[track]]
+        if seat.turn and (
+            talker := _speaker(seat.turn, [it for it in talkers if it not in speakers.values()], beliefs, limits)
+        ):
             speakers[track] = talker
+        elif seat.turn and _is_newcomer(seat.turn, talkers, beliefs, limits):
+            speakers[track] = Talker(track)
+
+    def offer(talker: Talker, track: int) -> None:
+        is_seated = any(beliefs.is_same[talker].get(it, 0) > limits.double or it is talker for it in speakers.values())
+        if track in seats and track not in speakers and not is_seated:
+            speakers[track] = talker
+
+    silent = [talker for talker in talkers if talker.is_live and beliefs.is_real[talker] > limits.real]
+    homes = {it: track for track, chances in beliefs.sits_at.items() for it in silent if chances[it] > 0.5}
+    for talker in sorted(homes, key=lambda it: it.track != homes[it]):
+        offer(talker, homes[talker])
+    for talker in silent:
+        offer(talker, talker.track)
+    for talker in silent:
+        track = talker.track
+        for _ in speakers:  # to the seat of whoever has taken theirs
+            track = speakers[track].track if track in speakers else track
+        offer(talker, track)
     return speakers
+
+
+def doubts(
+    tracks: Sequence[int], speakers: Mapping[int, Talker], beliefs: Beliefs, least: float
+) -> tuple[tuple[int, int], ...]:
+    """Each is a stream, and another track where its talker may be speaking, or may speak next."""
+    found = []
+    for own, talker in speakers.items():
+        for track in tracks:
+            sits = beliefs.sits_at.get(track, {}).get(talker, 0)
+            if track != own and (chance := beliefs.speaks_at.get(track, {}).get(talker, sits)) > least:
+                found.append((chance, talker.last_stream, track))
+    return tuple(sorted(doubt[1:] for doubt in sorted(found)[-_MOST_DOUBTS:]))
+
+
+def _speaker(turn: Turn, talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds) -> Talker | None:
+    def claim(talker: Talker) -> float:
+        here, elsewhere = (limits.stay, limits.follow) if talker.is_live else (limits.follow, limits.revive)
+        return beliefs.speaks_at[turn.track][talker] / (here if talker.track == turn.track else elsewhere)
+
+    return max((talker for talker in talkers if claim(talker) > 1), key=claim, default=None)
+
+
+def _is_newcomer(turn: Turn, talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds) -> bool:
+    chance, theirs = beliefs.is_unserved[turn.track], beliefs.speaks_at[turn.track]
+    if any(talker.is_live and talker.track == turn.track for talker in talkers):
+        is_heard = turn.hearings >= turn.segments and float(turn.voiceprint.seconds) > limits.stranger_s
+        return is_heard and chance > limits.stranger
+    if SLOT_S * (turn.last_slot - turn.first_slot) <= limits.wait_s:
+        return turn.speech_log_odds > 0 and chance > limits.newcomer
+    # Speech must not go unpublished for want of a name. If it proves to be a known talker's, it is linked later.
+    chance += sum(theirs.values()) - max((theirs[talker] for talker in talkers if talker.is_live), default=0)
+    is_speech = turn.speech_log_odds > 0 if turn.segments else turn.hearings >= _UNREPORTED_HEARINGS
+    return is_speech and chance > limits.late_newcomer

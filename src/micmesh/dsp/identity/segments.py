@@ -1,6 +1,7 @@
 """Cuts a track's filtered sound into segments of speech, and gives each a speaker embedding. A head does this."""
 
 from collections import deque
+from collections.abc import Iterator
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -56,6 +57,12 @@ class Segmenter:
         self._frames = deque[Samples](maxlen=_WINDOW_FRAMES)
         self._fresh_slots: list[int] = []
         self._spoke_slot = -_PAUSE_SLOTS - 1
+        self._work: Iterator[Segment | None] | None = None
+
+    @property
+    def has_work(self) -> bool:
+        starts_turn = len(self._fresh_slots) == len(self._frames)
+        return self._work is not None or len(self._fresh_slots) >= (_FIRST_FRAMES if starts_turn else _HOP_FRAMES)
 
     def push(self, slot: int, voice: Samples, active: float) -> None:
         if active >= _LEAST_ACTIVE and voice.any():
@@ -66,9 +73,14 @@ class Segmenter:
             self._fresh_slots, self._spoke_slot = [*self._fresh_slots, slot][-_WINDOW_FRAMES:], slot
 
     def take(self) -> Segment | None:
-        slots, starts_turn = self._fresh_slots, len(self._fresh_slots) == len(self._frames)
-        if len(slots) < (_FIRST_FRAMES if starts_turn else _HOP_FRAMES):
-            return None
-        self._fresh_slots = []
-        vector, speech_log_odds = self._net.embed(np.concatenate(self._frames))
-        return Segment(slots[0], slots[-1], len(slots), starts_turn, speech_log_odds, vector)
+        """Does a slice of the work, if there is any. The last slice gives a segment."""
+        if self._work is None and self.has_work:
+            slots, self._fresh_slots = self._fresh_slots, []
+            self._work = self._embed(slots, len(slots) == len(self._frames), np.concatenate(self._frames))
+        if segment := next(self._work) if self._work else None:
+            self._work = None
+        return segment
+
+    def _embed(self, slots: list[int], starts_turn: bool, sound: Samples) -> Iterator[Segment | None]:
+        for it in self._net.in_slices(sound):
+            yield it and Segment(slots[0], slots[-1], len(slots), starts_turn, it.speech_log_odds, it.vector)

@@ -1,7 +1,4 @@
-"""Log-mel spectrogram, normalised for level. The long-term spectrum is kept, as it helps to tell voices apart.
-
-Sound is (..., sample). Features are (..., BANDS, step), with a step every 16 ms.
-"""
+"""Kaldi's log-mel filterbank, less each band's mean, which is what the speaker net was trained on."""
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -9,25 +6,27 @@ from numpy.lib.stride_tricks import sliding_window_view
 from micmesh.dsp.primitives.fft import rfft
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
 
-BANDS = 64
-_WINDOW, _HOP = 512, 256
-_TAPER = np.hanning(_WINDOW + 1)[:-1].astype(np.float32)
-_FLOOR = 1e-3  # of the mean power, so that coding noise and digital silence look alike
+_BANDS, _LOW_HZ = 80, 20
+_WINDOW, _HOP, _TRANSFORM = 400, 160, 512
+_TAPER = (np.hanning(_WINDOW) ** 0.85).astype(np.float32)
+_PRE_EMPHASIS = 0.97
+_FLOOR = 1e-5  # for a sound whose rms is 1
 
 
-def mel_filters(bands: int, low_hz: float, high_hz: float) -> Samples:
-    """Triangular filters, (bin, band), for a transform of 512 samples."""
-    mels = np.log1p(np.fft.rfftfreq(_WINDOW, 1 / RATE_HZ) / 700)
-    edges, spacing = np.linspace(np.log1p(low_hz / 700), np.log1p(high_hz / 700), bands + 2, retstep=True)
+def _mel_filters() -> Samples:
+    """Triangles, (bin, band)."""
+    mels = np.log1p(np.fft.rfftfreq(_TRANSFORM, 1 / RATE_HZ) / 700)
+    edges, spacing = np.linspace(np.log1p(_LOW_HZ / 700), mels[-1], _BANDS + 2, retstep=True)
     return np.asarray(np.maximum(1 - abs(mels[:, None] - edges[1:-1]) / spacing, 0), np.float32)
 
 
-_PRE_EMPHASIS = 1 + (np.fft.rfftfreq(_WINDOW, 1 / RATE_HZ) / 1500) ** 2
-_FILTERS = (mel_filters(BANDS, 80, 7000) * _PRE_EMPHASIS[:, None]).astype(np.float32)
+_FILTERS = _mel_filters()
 
 
 def log_mel(sound: Samples) -> Samples:
-    spectra = rfft(sliding_window_view(sound, _WINDOW, axis=-1)[..., ::_HOP, :] * _TAPER)
-    power = (spectra.real**2 + spectra.imag**2) @ _FILTERS
-    power /= power.mean(axis=(-2, -1), keepdims=True) + 1e-20
-    return np.asarray(np.log(power + _FLOOR).swapaxes(-2, -1) / 2 + 1.5, np.float32)
+    """(step, band), with a step every 10 ms."""
+    emphasised = (sound[1:] - _PRE_EMPHASIS * sound[:-1]) / (sound.std() + 1e-12)
+    frames = sliding_window_view(emphasised.astype(np.float32), _WINDOW)[::_HOP] * _TAPER
+    spectra = rfft(np.pad(frames, ((0, 0), (0, _TRANSFORM - _WINDOW))))
+    logs = np.log((spectra.real**2 + spectra.imag**2) @ _FILTERS + _FLOOR)
+    return np.asarray(logs - logs.mean(axis=0), np.float32)

@@ -42,6 +42,7 @@ class TrackNews(NamedTuple):
     moved: frozenset[int] = frozenset()  # those that were found somewhere else
     merged: Mapping[int, int] = {}  # those that were joined to others, and to which
     are_nodes_together: bool = False  # in one spot, as far as the tracks show
+    began: Mapping[int, int] = {}  # those that were heard: when that run of hearings began, perhaps before confirmation
 
 
 class PlaceFinder:
@@ -81,8 +82,9 @@ class PlaceFinder:
         self.tracker.update(self._hear(window), until_slot, may_confirm=not is_cut_off)
         self._publish()
         moved, merged = frozenset(self.tracker.moved), self.tracker.merged
+        began = {serial: it.began_slot for serial, it in self.tracker.confirmed.items() if serial in self.tracker.kin}
         self.news = TrackNews(
-            until_slot, frozenset(self.places), self.tracker.kin, moved, merged, self._are_nodes_together()
+            until_slot, frozenset(self.places), self.tracker.kin, moved, merged, self._are_nodes_together(), began
         )
 
     def snapshot(self, serial: int) -> bytes:

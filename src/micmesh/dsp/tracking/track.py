@@ -77,6 +77,11 @@ class Track:
         """Whether it had the loudspeakers' microphone when it was last heard."""
         return self.held_hearings > 0 and self.heard_slot - self.held_slot < _LET_GO_SLOTS
 
+    @property
+    def began_slot(self) -> int:
+        """The first hearing of its last run. A run goes on through two refreshes that missed it."""
+        return self.heard_slot - REFRESH_SLOTS * (f"000{self.history | 1:b}"[::-1].index("000") - 1)
+
     def history_at(self, slot: int) -> int:
         refreshes = min(max(slot - self.heard_slot, 0) // REFRESH_SLOTS, _REMEMBERED_REFRESHES)
         return (self.history << refreshes) % (1 << _REMEMBERED_REFRESHES)

@@ -16,6 +16,7 @@ from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
 from micmesh.devices.protocols import Devices, Microphone
 from micmesh.dsp.mwf.network import trained_weights
+from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.gateway.process import serve
 from micmesh.lab.emulation.channel import Channel
 from micmesh.lab.emulation.clocks import Clock
@@ -42,7 +43,7 @@ from micmesh.web.access import Access
 
 _GATEWAY_BUFFER_BYTES = 10 * RECEIVE_BUFFER_BYTES
 _NODE_NICENESS = 4  # on a full machine a late head costs a degraded frame, but a late relay or gateway a late one
-_WEIGHTS = trained_weights()  # loaded before the fork, so that all heads share one copy
+_WEIGHTS = trained_weights(), trained_net()  # loaded before the fork, so that all heads share one copy
 
 
 @dataclass(frozen=True)

@@ -7,7 +7,7 @@ If no node has one, nothing says where its talker is, so its stream is ended.
 from collections.abc import Iterable
 from itertools import starmap
 
-from micmesh.dsp.identity.evidence import Talker
+from micmesh.dsp.identity.beliefs import Talker
 from micmesh.dsp.identity.snapshot import Snapshot
 from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.tracking.places import PlaceFinder

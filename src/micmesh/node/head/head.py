@@ -102,7 +102,7 @@ class Head:
             slot = min(self._own)
             sent_bytes = self._link.sent_bytes
             if (look_at_s := self._wait(slot, room_s)) is not None:
-                return self._time.local_s(look_at_s)
+                return now_s if self._voices.work() else self._time.local_s(look_at_s)
             if self._danse and self._link.sent_bytes > sent_bytes:
                 return now_s  # other heads are waiting for the fused signal
             self._filter(slot, self._own.pop(slot))
@@ -113,11 +113,10 @@ class Head:
             self._clear.learn()
             self._fuser.learn()
             self._aim()
-        return math.inf
+        return now_s if self._voices.work() else math.inf
 
     def take_voice_reports(self) -> list[VoiceReport]:
-        """None in the step that made a frame, which must go out first."""
-        return self._voices.take() if self._due_s is None else []
+        return self._voices.take()
 
     def resign(self) -> None:
         self._link.listen(self)

@@ -14,6 +14,7 @@ class VoiceReporter:
         self._net = trained_net()
         self._segmenters: dict[int, Segmenter] = {}  # by track
         self._last: dict[int, bytes] = {}
+        self._reports: list[VoiceReport] = []
 
     def push(self, slot: int, assignment: Assignment, estimates: Mapping[int, Estimate]) -> None:
         tracks = [group.track for group in assignment.emits]
@@ -22,10 +23,14 @@ class VoiceReporter:
         for track, segmenter in self._segmenters.items():
             segmenter.push(slot, estimates[track].voice, estimates[track].active)
 
+    def work(self) -> bool:
+        """Does a slice of two milliseconds or so. Returns whether there was any to do."""
+        track = next((track for track, segmenter in self._segmenters.items() if segmenter.has_work), None)
+        if track is not None and (segment := self._segmenters[track].take()):
+            before, self._last[track] = self._last.get(track), segment.encode()
+            self._reports.append(VoiceReport(track, (before, self._last[track]) if before else (self._last[track],)))
+        return track is not None
+
     def take(self) -> list[VoiceReport]:
-        reports = []
-        for track, segmenter in self._segmenters.items():
-            if segment := segmenter.take():
-                before, self._last[track] = self._last.get(track), segment.encode()
-                reports.append(VoiceReport(track, (before, self._last[track]) if before else (self._last[track],)))
+        reports, self._reports = self._reports, []
         return reports

@@ -1,1 +1,1 @@
-"""Trains the speaker embedding by knowledge distillation: a large model hears a clean voice, ours a degraded one."""
+"""Makes the speaker net's weights: converts those of CAM++, and fits its last layer to sound as streams carry it."""

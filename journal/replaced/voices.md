@@ -1,4 +1,4 @@
-*Current* for the speaker net. The gateway's verdicts are replaced by [identity.md](identity.md), and the rigs named here are in f312ac6.
+*Replaced by [hypotheses.md](../hypotheses.md) and [identity.md](../identity.md).* The rigs named here are in f312ac6, and the small net's training in 424c0d6.
 
 # Identity by voice
 
