@@ -45,6 +45,9 @@ In 43 of those rooms, each at an equal number of filtered misses (140):
 **So 30 switches a minute would cost about 1.7 dB**, and was not bought. Trees that gave a second opinion on the risk, from the head's outputs and
 its inputs, gained nothing at equal misses. So the head was not calibrated again, though on these rooms it overstates the risk about 2.6 times.
 
+A head that hears no other node opens a resting stream if its talker had a chance of 3% just before. It was 10%, and the test of the whole mesh
+missed an onset at 4%. In those rooms that takes such misses from 23 to 21, and costs 0.9 dB of leak; 0.5% would leave 15, and cost 7 dB.
+
 ## Wrong guesses
 - **That the first row's feedback was worth 0.35 dB.** It was in 23 rooms, and 0.08 in 43.
 - **That the reference is usually the wrong microphone.** One that followed the filter's own SNRs was 0.1 to 0.6 dB better. Only some presenters on
