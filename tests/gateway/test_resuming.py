@@ -798,7 +798,7 @@ def test_a_hole_at_a_clients_place_in_an_old_stream_costs_it_none_of_the_frames_
             server.rot("aspen", segment.label.name)
         room.restart()
         room.advance(1200)
-        first, last = lost[0].label.settled[0].first, lost[-1].label.settled[0].last
+        first, last = lost[1].label.settled[0].first, lost[-1].label.settled[0].last
         query = {"from": f"1:{first},1-2:1200", "saved": f"1:{first},1-2:1200", "epoch": "2"}
         async with connected(room, query) as received:
             await live(room, 8)
