@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Saved, Talkers, plan_id_of
+from micmesh.gateway.failover.lease import Lease
 from micmesh.gateway.playout import streams as playouts
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
@@ -243,3 +244,14 @@ def test_no_stream_goes_on_across_a_step_of_room_time() -> None:
             times = [frame.captured_at for frame, _ in room.frames if frame.stream == stream]
             assert all(abs(later - earlier - SLOT_S) < 0.02 for earlier, later in pairwise(times))
         assert len(links(room)) == 2
+
+
+def test_a_talker_who_is_found_just_as_the_sound_ends_gets_one_stream() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(1)
+        room.gateway.close(end := room.now + 0.7)
+        room.cast.append(ScriptedTalker(room.world.now_s, math.inf, math.inf))
+        permits = Lease.permits
+        with patch.object(Lease, "permits", lambda *it: it[-1] > end and permits(*it)):  # the keepers answer late
+            room.run(4)
+        assert len({frame.stream for frame, _ in room.frames}) == 2
