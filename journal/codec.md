@@ -1,4 +1,4 @@
-*Current.*
+*Current, but for what [lost-gain.md](lost-gain.md) says of fine references.*
 
 # The codec: one DCT, one step, and how few bytes will do
 

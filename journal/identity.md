@@ -114,7 +114,7 @@ On fresh seeds, two rooms with all nodes on one table went to one stream after 1
 ## What is left
 
 - A better speaker net: more readers, or the teacher itself on a machine that can afford it.
-- A silent talker among the 20 still costs a source in the first solve, a sender and a head. One beyond them loses their covariances and
-  the start of their next turn. The filter could hold such sources asleep, and wake them by their steering vectors.
+- A silent talker among the 20 still costs a sender. One beyond them loses their covariances and
+  the start of their next turn. Quiet rivals now sleep ([lost-gain.md](lost-gain.md)).
 - A stream that is wrongly lent for longer than its owner has spoken becomes the other person's in the checker's eyes, and then misses by the hundred.
 - Roving microphones were not tuned for, and `Track.is_amplified` is not used.
