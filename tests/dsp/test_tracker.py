@@ -37,7 +37,8 @@ class TableTracker(Tracker):
 
 def detection(place: int, evidence: float, slot: int) -> Track:
     paths = TdoaVector(20.0 * place * np.arange(NODES), np.full(NODES, 0.5))
-    return Track(paths, 1, np.zeros(NODES), np.ones(NODES), np.zeros(NODES), np.ones(1), evidence, 1, slot, slot)
+    scores_db = -3.0 * np.arange(NODES)
+    return Track(paths, 1, scores_db, np.ones(NODES), np.zeros(NODES), np.ones(1), evidence, 1, slot, slot)
 
 
 def place_of(track: Track) -> int:
@@ -89,3 +90,26 @@ def test_in_a_full_room_whoever_has_said_least_gives_way_and_not_the_longest_sil
     tracker.hear(2, times=2)
     tracker.hear(*range(3, MOST_TRACKS + 2), times=3)
     assert set(tracker.places.values()) == {1, *range(3, MOST_TRACKS + 2)}
+
+
+def after_a_leap(hearings: int, delays: float, *, is_amplified: bool = False, is_far: bool = False) -> Tracker:
+    """The table is sure that all is one talker. Then their paths change at once, by `delays` from node to node."""
+    tracker = TableTracker()
+    for refresh in range(hearings + 8):
+        heard = detection(1, 8, slot := REFRESH_SLOTS * (refresh + 1))
+        heard.paths.delays[2:] += delays * np.arange(2, NODES) * (refresh >= hearings)
+        heard.scores_db *= not is_far
+        heard.held_hearings, heard.held_slot = int(is_amplified), slot
+        tracker.odds = {(1, 1): 100}
+        tracker.update([heard], slot)
+    return tracker
+
+
+@pytest.mark.parametrize(("is_far", "tracks"), [(False, 1), (True, 2)])
+def test_a_few_samples_are_a_lean_near_the_nodes_and_another_person_far_from_them(is_far: bool, tracks: int) -> None:
+    assert len(after_a_leap(12, 3, is_far=is_far).confirmed) == tracks
+
+
+@pytest.mark.parametrize(("hearings", "holder"), [(12, 2), (60, 1)], ids=["a holder", "a presenter"])
+def test_only_a_presenters_track_leaps_to_another_mouth_behind_the_loudspeakers(hearings: int, holder: int) -> None:
+    assert after_a_leap(hearings, 30, is_amplified=True).holder == holder

@@ -265,9 +265,7 @@ def test_the_map_keeps_near_nodes_near() -> None:
 
 
 @pytest.mark.parametrize("desk", [None, 19], ids=["no desk", "a desk"])
-def test_each_holder_of_a_roving_microphone_has_one_track_and_the_desk_is_the_holders_best_node(
-    desk: int | None,
-) -> None:
+def test_each_holder_of_a_roving_microphone_has_one_track_and_the_desk_is_no_places_node(desk: int | None) -> None:
     room, tracker = ToyRoom(12), new_tracker()
     turns = [(0.5, 4, LEFT, 0), (4.3, 8, RIGHT, 1), (8.3, 11.8, LEFT, 0)]
     for start_s, stop_s, place, voice in turns:
@@ -277,4 +275,5 @@ def test_each_holder_of_a_roving_microphone_has_one_track_and_the_desk_is_the_ho
         assert room.feed(tracker, start_s, stop_s)[-1] == tracks
         assert max(tracks, key=lambda track: tracker.places[track].last_heard_slot) == holder
         assert tracker.desk == desk
-        assert [track for track, node in best_nodes(tracker).items() if node == desk] == [holder] * (desk is not None)
+        assert desk is None or tracker.holder == holder
+        assert not any(desk in place.ranking for place in tracker.places.values())

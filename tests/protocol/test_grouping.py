@@ -8,7 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from micmesh.node.head.assignment import assignment_of
-from micmesh.protocol.grouping import SENDERS, Situation, follow, improve, mend
+from micmesh.protocol.grouping import SENDERS, Situation, follow, improve, mend, with_desk, without_desk
 from micmesh.protocol.plan import Group, Plan
 
 NODES = range(40)
@@ -38,6 +38,19 @@ def test_groups_are_disjoint_living_and_settled(seats: list[float], dead: set[in
 
 def test_two_neighbours_who_share_a_best_node_both_get_a_reference() -> None:
     assert {group.reference for group in founded(along_a_table({1: 10.0, 2: 10.2}))} == {10, 11}
+
+
+def test_the_desk_is_the_holders_reference_and_a_handover_changes_nothing_else() -> None:
+    desk, situation = 39, along_a_table({1: 10, 2: 30}, dead=[39])
+    groups = mend([Group(track, 0, (), None, track=track) for track in (1, 2)], situation)
+    for holder in 1, 2:
+        plan = Plan(0, 0, 0, with_desk(groups, desk, holder))
+        assert plan.feed == (desk, holder)
+        assert [it.track for it in plan.groups if desk in it.nodes] == [holder]
+        assert [it.room_reference for it in plan.groups] == [10, 30]
+        assert all({desk, 10, 30} <= {head, *assignment_of(head, plan, light=True).nodes} for head in plan.filterers)
+        assert without_desk(plan.groups) == groups
+    assert with_desk(groups, groups[0].nodes[-1], 2) == groups  # no node is in two groups
 
 
 def test_a_slightly_better_node_changes_nothing() -> None:

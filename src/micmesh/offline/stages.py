@@ -10,6 +10,7 @@ import numpy as np
 from micmesh.dsp.guard import Guard
 from micmesh.dsp.identity.segments import Segmenter
 from micmesh.dsp.identity.talkers import Talkers
+from micmesh.dsp.mwf.desk import DeskFeed
 from micmesh.dsp.mwf.estimate import Channel, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
@@ -37,10 +38,13 @@ class _Filter:
 
     def __init__(self, caution: float) -> None:
         self._separator = Separator()
+        self._feed = DeskFeed(self._separator)
         self._caution = caution
         self._guards: dict[int, Guard] = {}
 
-    def arrange(self, channels: Sequence[Channel], references: Mapping[int, Channel], finder: PlaceFinder) -> None:
+    def arrange(self, channels: Sequence[Channel], plan: Plan, finder: PlaceFinder) -> None:
+        references = {group.track: (group.room_reference, 0) for group in plan.groups}
+        self._feed.arrange(*plan.feed)
         for track in finder.news.moved:
             self._separator.forget(track)
         self._separator.arrange(channels, references, references)
@@ -49,7 +53,7 @@ class _Filter:
 
     def push(self, devices: Sequence[Samples]) -> dict[int, Estimate]:
         blocks = {(device, mic): block for device, its in enumerate(devices) for mic, block in enumerate(its)}
-        return self._separator.push(blocks, {}) if self._guards else {}
+        return self._feed.push(blocks, {}) if self._guards else {}
 
     def guarded(self, track: int, estimate: Estimate) -> Samples | None:
         return None if estimate.reference is None else self._guards[track].decide(estimate).samples
@@ -106,23 +110,24 @@ class Stages:
         return frames
 
     def _regroup(self, devices: int) -> None:
-        tracks, known = sorted(self._talkers.streams), {group.track: group for group in self._groups}
+        tracks, known = sorted(self._talkers.streams), {it.track: it for it in grouping.without_desk(self._groups)}
         groups = tuple(known.get(track, Group(track, 0, (), None, track=track)) for track in tracks)
         # There is one filter for all groups, so a standby head has nothing to learn.
         ready = {(group.stream, group.standby) for group in groups if group.standby is not None}
         scores_db = {track: self._finder.places[track].scores for track in tracks}
-        situation = grouping.Situation(scores_db, {*range(devices)} - self._finder.faulty, ready)
+        situation = grouping.Situation(scores_db, {*range(devices)} - self._finder.faulty - {self._finder.desk}, ready)
         revise = grouping.improve if self._slot >= self._regrouped_slot + _IMPROVE_EVERY_SLOTS else grouping.follow
         groups = tuple(group for group in grouping.mend(revise(groups, situation), situation) if group.nodes)
-        if groups != self._groups:
-            self._groups, self._regrouped_slot = groups, self._slot
+        if groups != tuple(known.values()):
+            self._regrouped_slot = self._slot
+        self._groups = grouping.with_desk(groups, self._finder.desk, self._finder.holder)
 
     def _arrange(self, devices: Sequence[Samples]) -> None:
-        references = {group.track: (group.reference, 0) for group in self._groups}
-        ranked = by_rank(Plan(0, 0, 0, self._groups))
+        plan = Plan(0, 0, 0, self._groups)
+        ranked = [device for device in by_rank(plan) if device != plan.feed[0]]
         channels = sorted(
             ((device, mic) for device in ranked for mic in range(len(devices[device]))), key=lambda it: it[1]
         )
         for each in filter(None, (self._filter, self._filter_between)):
-            each.arrange(channels[: grouping.SENDERS], references, self._finder)
-        self._segmenters = {track: self._segmenters.get(track) or Segmenter(trained_net()) for track in references}
+            each.arrange(channels[: grouping.SENDERS], plan, self._finder)
+        self._segmenters = {it.track: self._segmenters.get(it.track) or Segmenter(trained_net()) for it in plan.groups}

@@ -7,7 +7,7 @@ its filter already knows every talker.
 
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -56,6 +56,21 @@ def follow(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
         if group.head in group.nodes and (group.stream, group.standby) not in studying
         else group
         for group in improve(groups, situation)
+    )
+
+
+def without_desk(groups: Iterable[Group]) -> tuple[Group, ...]:
+    """Nodes and heads are chosen without the desk, so a microphone that changes hands disturbs no filter."""
+    return tuple(replace(it, nodes=it.nodes[1:], has_desk=False) if it.has_desk else it for it in groups)
+
+
+def with_desk(groups: Iterable[Group], desk: int | None, holder: int | None) -> tuple[Group, ...]:
+    """Puts the desk first in the group of the track `holder`, unless it is still an ordinary node of some group."""
+    groups = tuple(groups)
+    if desk is None or any(desk in it.nodes for it in groups):
+        return groups
+    return tuple(
+        replace(it, nodes=(desk, *it.nodes), has_desk=True) if it.track == holder and it.nodes else it for it in groups
     )
 
 

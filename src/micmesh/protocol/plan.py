@@ -36,6 +36,7 @@ class Group(Struct, array_like=True, frozen=True):
     moves: Annotated[int, Meta(ge=0, le=255)] = 0  # changes when its track jumps, and must be relearned
     lead_slots: Annotated[int, Meta(ge=0, le=255)] = 0  # how long before `born_slot` its talker began to speak
     track: Serial = 0  # the place, by which the heads know its source
+    has_desk: bool = False  # its first node is plugged into the mixing desk, since its talker holds the microphone
 
     @property
     def is_candidate(self) -> bool:
@@ -45,6 +46,11 @@ class Group(Struct, array_like=True, frozen=True):
     def reference(self) -> int:
         """The node at whose first microphone the voice is estimated."""
         return self.nodes[0]
+
+    @property
+    def room_reference(self) -> int:
+        """The filter's reference, which is never the desk."""
+        return self.nodes[self.has_desk and len(self.nodes) > 1]
 
 
 class Plan(Struct, array_like=True, frozen=True, dict=True):
@@ -60,6 +66,11 @@ class Plan(Struct, array_like=True, frozen=True, dict=True):
     def published(self) -> tuple[Group, ...]:
         """The groups that make streams."""
         return tuple(group for group in self.groups if not group.is_candidate)
+
+    @cached_property
+    def feed(self) -> tuple[int, int] | tuple[None, None]:
+        """The node that is plugged into the mixing desk, and the track that it serves."""
+        return next(((it.reference, it.track) for it in self.groups if it.has_desk and it.nodes), (None, None))
 
     @cached_property
     def senders(self) -> frozenset[int]:

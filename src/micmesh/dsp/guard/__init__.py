@@ -67,7 +67,7 @@ class Guard:
         option = self._policy.choose(outlook, estimate.active, _energy(estimate), elsewhere)
         errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
         step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])
-        if option == SILENCE:
+        if option == SILENCE or (estimate.is_anothers and not elsewhere):
             return GuardDecision(None)
         if option == PASSTHROUGH:
             plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)

@@ -36,3 +36,4 @@ class Estimate:
     outlook: Outlook | None  # None unless both of the frame's windows were filtered, for this same reference
     missing_channels: int = 0
     clearer: Mapping[Channel, float] = field(default_factory=dict)  # than the reference: its noise over that one's
+    is_anothers: bool = False  # the reference is a mixing desk, and somebody else has taken its microphone

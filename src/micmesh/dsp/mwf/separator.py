@@ -131,6 +131,10 @@ class Separator:
     def speaking_chance(self, stream: int) -> float:
         return self.filter.speaking_chance(self._source_of(stream)) if stream in self._talkers else 1.0
 
+    def rivals_chance(self, stream: int) -> float:
+        """The greatest chance that another talker is speaking."""
+        return max((self.speaking_chance(other) for other in self._talkers if other != stream), default=0.0)
+
     def is_mature(self, stream: int) -> bool:
         """Whether this talker has been heard for long enough to be filtered well."""
         learned = self.filter.model.learned_frames

@@ -16,7 +16,7 @@ import numpy as np
 
 from micmesh.dsp.primitives.units import Floats, Spectra
 from micmesh.dsp.tracking.gcc_phat import LAGS, correlations, pair_peaks, peaks
-from micmesh.dsp.tracking.precursor import CHANCE_HEIGHT, Precursor, find_precursor
+from micmesh.dsp.tracking.precursor import CHANCE_HEIGHT, Leads, find_precursor
 from micmesh.dsp.tracking.sketch import BINS
 from micmesh.dsp.tracking.tdoa import TdoaVector, chance, power, steering, wrapped
 
@@ -125,9 +125,8 @@ class _Residual:
         is_first = not self.found
         self._take_out(TdoaVector(delays, strengths), np.abs(signed), origin)
         if is_first and self.found:
-            paths, heights, _ = find_precursor(
-                self.phasors * self._bin_weights, self.found[0].beam, self.found[0].paths
-            )
+            first = self.found[0]
+            paths, heights, _ = find_precursor(Leads.of(self.phasors * self._bin_weights, first.beam, first.paths))
             if np.count_nonzero(paths.strengths) > 1:
                 self._take_out(paths, heights + (_CHANCE_PATH - CHANCE_HEIGHT), Origin.PRECURSOR)
 
@@ -156,11 +155,11 @@ class _Residual:
             self.phasors = _without(self.phasors, paths, levels)
 
 
-def behind(phasors: Spectra, weights: Floats, loudspeakers: TdoaVector, mouths: Sequence[TdoaVector]) -> Precursor:
-    """The mouth whose voice is coming from the loudspeakers, which is likely to be one of `mouths`."""
+def ahead_of(phasors: Spectra, weights: Floats, loudspeakers: TdoaVector) -> Leads:
+    """Where the voice that is coming from the loudspeakers was heard before them."""
     beam, levels = steer(phasors, loudspeakers)
     beam *= _by_bin(_by_cell(weights).max(axis=2))
-    return find_precursor(_without(phasors, loudspeakers, levels) * weights, beam, loudspeakers, mouths)
+    return Leads.of(_without(phasors, loudspeakers, levels), beam, loudspeakers)
 
 
 def _without(phasors: Spectra, paths: TdoaVector, levels: Floats) -> Spectra:

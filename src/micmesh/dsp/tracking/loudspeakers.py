@@ -4,31 +4,33 @@ Their paths are the same for every holder, so they are no talker's place. A hold
 looked for behind them. If none is found, their sound is a hearing of whoever the association net thinks is holding on.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 from scipy.special import expit
 
 from micmesh.dsp.primitives.units import Floats
-from micmesh.dsp.tracking.detection import behind
+from micmesh.dsp.tracking.detection import ahead_of
 from micmesh.dsp.tracking.levels import Window
-from micmesh.dsp.tracking.precursor import Precursor
-from micmesh.dsp.tracking.tdoa import TdoaVector, followed
+from micmesh.dsp.tracking.precursor import EVEN_SUPPORT, MouthSearch, Precursor
+from micmesh.dsp.tracking.tdoa import TdoaVector, aligned, followed
 from micmesh.dsp.tracking.track import Track
 
 _DESK_KEPT, _MOST_DESK_ODDS = 0.9, 3.0  # of the evidence at each hearing; and the log odds that one hearing can add
 _DESK_EVIDENCE = 7.0  # from which a node is taken to be plugged into the desk
 _USE_KEPT, _IN_USE = 0.95, 2.8  # three amplified windows in a row: one alone may be the net's mistake
-_EVEN_SUPPORT, _SUPPORT_PER_LOG_ODDS = 26.0, 8.0  # that a precursor is a mouth
+_SUPPORT_PER_LOG_ODDS = 8.0  # that a precursor is a mouth
 _FULL_SUPPORT = 400.0
 _NEARNESS_DB = 12.0  # added to a node's score for a precursor of strength 1, where the net has scored only loudspeakers
 _UNPLACED_WEIGHT = 0.3  # of those scores
 _SAME_MOUTH_SAMPLES = 15.0
+_PRESENTING, _PRESENTERS_SHARE = 40, 0.9  # amplified hearings, which is 10 s; and of all that there have been
 
 
 class Loudspeakers:
     def __init__(self) -> None:
         self.paths: TdoaVector | None = None  # once they have been heard
+        self._search = MouthSearch()
         self._use = 0.0  # a fading count of the windows of speech in which they were
         self._desk_evidence: Floats = np.zeros(0, np.float32)  # (node): a fading sum of log odds
 
@@ -38,7 +40,7 @@ class Loudspeakers:
         return int(self._desk_evidence.argmax()) if (self._desk_evidence > _DESK_EVIDENCE).any() else None
 
     def widen(self, nodes: int) -> None:
-        self.paths = self.paths and self.paths.widened(nodes)
+        self.paths, self._search = self.paths and self.paths.widened(nodes), MouthSearch()
         self._desk_evidence = np.pad(self._desk_evidence, (0, nodes - len(self._desk_evidence)))
 
     def sift(self, speech: list[Track], desk_odds: Floats, window: Window, known: Sequence[TdoaVector]) -> list[Track]:
@@ -57,13 +59,14 @@ class Loudspeakers:
         for each in speech:
             each.paths.strengths[~in_room] = each.score_weights[~in_room] = 0
         if loudest:
-            self.paths = followed(self.paths or loudest.paths, loudest.paths, loudest.weight)
+            before = self.paths or loudest.paths  # the search adds windows up, so their delays must share one origin
+            self.paths = aligned(followed(before, loudest.paths, loudest.weight), before)
         if speech:
             self._use = _USE_KEPT * self._use + bool(holder)
         if not holder:
             return others
         if self.paths and self._use > _IN_USE:
-            mouth = behind(window.sketched.phasors * in_room, window.weights(), self.paths, known)
+            mouth = self._search.find(ahead_of(window.sketched.phasors * in_room, window.weights(), self.paths), known)
             holder = _placed(holder, loudest or holder, mouth)
             others = [each for each in others if not holder.has_mouth or each.move_to(holder) > _SAME_MOUTH_SAMPLES]
         holder.held_hearings, holder.held_slot = 1, holder.heard_slot
@@ -78,15 +81,21 @@ def _fed_by(desk: int, paths: TdoaVector) -> float:
 
 def _placed(holder: Track, loudest: Track, mouth: Precursor) -> Track:
     """The holder's hearing. A mouth's own detection has many of the loudspeakers' paths, and a precursor has none."""
-    if mouth.support < _EVEN_SUPPORT or np.count_nonzero(mouth.paths.strengths) < 2:
+    if mouth.support < EVEN_SUPPORT or np.count_nonzero(mouth.paths.strengths) < 2:
         return min(holder, loudest, key=lambda it: it.rank)
     if not holder.has_mouth:
         holder.scores_db = holder.scores_db + _NEARNESS_DB * np.abs(mouth.paths.strengths)
         holder.score_weights = _UNPLACED_WEIGHT * holder.score_weights
     holder.paths, holder.mouthless_hearings, holder.evidence = mouth.paths, 0, max(holder.evidence, loudest.evidence)
-    holder.directness = float(expit((mouth.support - _EVEN_SUPPORT) / _SUPPORT_PER_LOG_ODDS))
+    holder.directness = float(expit((mouth.support - EVEN_SUPPORT) / _SUPPORT_PER_LOG_ODDS))
     holder.weight = min(mouth.support / _FULL_SUPPORT, 1) ** 0.5
     return holder
+
+
+def presenter_among(tracks: Collection[Track]) -> Track | None:
+    """Who has held the loudspeakers' microphone for some time, if nobody else has."""
+    least = max(_PRESENTING, _PRESENTERS_SHARE * sum(track.held_hearings for track in tracks))
+    return next((track for track in tracks if track.held_hearings > least), None)
 
 
 def holder_among(tracks: Iterable[Track]) -> Track | None:

@@ -11,7 +11,7 @@ from micmesh.dsp.tracking.detection import Detection, detect
 from micmesh.dsp.tracking.features import describe
 from micmesh.dsp.tracking.health import Health
 from micmesh.dsp.tracking.levels import LevelHistory, Window
-from micmesh.dsp.tracking.loudspeakers import Loudspeakers, holder_among
+from micmesh.dsp.tracking.loudspeakers import Loudspeakers
 from micmesh.dsp.tracking.nets import Judgement, Weights, judge, load_weights
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, Sketched, unpack
 from micmesh.dsp.tracking.snapshot import Snapshot, encode
@@ -23,7 +23,6 @@ _HELD_SLOTS = 8 * WINDOW_SLOTS
 _FEW_NODES = 8
 _UNRIVALLED_SHARE = 0.7  # of what a detection's log odds of speech would gain if it had no fainter twins
 _ONE_SPOT_M, _MOST_NODES = 2.0, 0.85  # the share of the nodes that makes it theirs
-_DESK_DB = 6.0  # enough to outbid any margin by which a node keeps its place in a group
 
 
 class Place(NamedTuple):
@@ -50,6 +49,7 @@ class PlaceFinder:
         self.places: Mapping[int, Place] = {}  # by the serials of the confirmed tracks
         self.faulty: frozenset[int] = frozenset()
         self.desk: int | None = None  # the node that is plugged into the mixing desk
+        self.holder: int | None = None  # the track that has the loudspeakers' microphone
         self.news = TrackNews(0)
         self._weights = weights or load_weights()
         self.tracker = Tracker(new_serial, self._weights)
@@ -175,21 +175,13 @@ class PlaceFinder:
     def _publish(self) -> None:
         confirmed, desk = self.tracker.confirmed, self._loudspeakers.desk
         self.desk = None if desk is None else list(self._columns)[desk]
-        holder = holder_among(confirmed.values())
-        self.places = {serial: self._describe(track, track is holder) for serial, track in confirmed.items()}
+        self.holder = self.tracker.holder
+        self.places = {serial: self._describe(track) for serial, track in confirmed.items()}
 
-    def _describe(self, track: Track, is_holder: bool) -> Place:
-        """The desk is the best node of whoever holds the microphone, and the worst of everyone else."""
-        scores_db = track.scores_at(self._slot)
-        if (desk := self._loudspeakers.desk) is not None:
-            scores_db[desk] = scores_db.max() + _DESK_DB if is_holder else scores_db.min() - _DESK_DB
-        by_node = zip(self._columns, scores_db.tolist(), strict=False)
-        scores = {node: score_db for node, score_db in by_node if node not in self.faulty}
-        return Place(
-            tuple(sorted(scores, key=lambda node: -scores[node])),
-            scores,
-            track.heard_slot,
-        )
+    def _describe(self, track: Track) -> Place:
+        by_node = zip(self._columns, track.scores_at(self._slot).tolist(), strict=False)
+        scores = {node: score_db for node, score_db in by_node if node not in self.faulty and node != self.desk}
+        return Place(tuple(sorted(scores, key=lambda node: -scores[node])), scores, track.heard_slot)
 
 
 def _break_ties(judgement: Judgement, unrivalled: Judgement) -> None:

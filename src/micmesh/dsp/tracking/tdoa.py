@@ -45,6 +45,14 @@ def changes(before: TdoaVector, after: TdoaVector) -> Floats:
     return wrapped(growths - np.take_along_axis(growths, support.argmax(axis=-2), axis=-1))
 
 
+def aligned(paths: TdoaVector, to: TdoaVector) -> TdoaVector:
+    """The same paths, with their delays counted from the same moment as those of `to`."""
+    growths = changes(to, paths)
+    weights = (paths.strengths * to.strengths) ** 2 / (1 + growths**4)
+    delays = to.delays + growths - weights @ growths / (weights.sum() + 1e-12)
+    return TdoaVector(wrapped(delays), paths.strengths)
+
+
 def spread(growths: Floats, before: TdoaVector, after: TdoaVector) -> Floats:
     """The size that most of those `changes` stay within. It is about 25 samples for a move of a metre."""
     sizes, weights = np.abs(growths), (before.strengths * after.strengths) ** 2
@@ -53,6 +61,17 @@ def spread(growths: Floats, before: TdoaVector, after: TdoaVector) -> Floats:
     within = np.take_along_axis(order, (sums > 0.7 * sums[..., -1:]).argmax(axis=-1, keepdims=True), axis=-1)
     return np.where(
         np.count_nonzero(weights, axis=-1) > 1, np.take_along_axis(sizes, within, axis=-1)[..., 0], BLOCK / 2
+    )
+
+
+def overlap(one: TdoaVector, other: TdoaVector, sway: float) -> float:
+    """From 0 to nearly 1: the cosine of two sets of paths, where delays within `sway` samples count as equal.
+
+    The best path is left out, since any one can be aligned.
+    """
+    shared = np.abs(one.strengths * other.strengths) * np.exp(-((changes(one, other) / sway) ** 2) / 2)
+    return float(
+        (shared.sum() - shared.max()) / (np.linalg.norm(one.strengths) * np.linalg.norm(other.strengths) + 1e-9)
     )
 
 

@@ -23,6 +23,7 @@ _MOUTH_KEPT = 0.985  # at each hearing in which only the loudspeakers were heard
 _MOUTHLESS_WEIGHT = 0.1  # of such a hearing's scores, which know nothing of where the mouth is
 _LET_GO_SLOTS = 16  # a holder who is heard unamplified for this long has put the microphone down
 _SHORTFALL_SLOTS, _UNKNOWN_DB = 16, -30.0
+_FEW_NODES = 8
 _STALE_SCORES = 5.0  # samples: a move of this much outdates them
 
 
@@ -81,6 +82,17 @@ class Track:
     def began_slot(self) -> int:
         """The first hearing of its last run. A run goes on through two refreshes that missed it."""
         return self.heard_slot - REFRESH_SLOTS * (f"000{self.history | 1:b}"[::-1].index("000") - 1)
+
+    @property
+    def is_steady(self) -> bool:
+        """Whether it had been heard in three of the last eight refreshes, when it was last heard."""
+        return (self.history & 0xFF).bit_count() >= 3
+
+    @property
+    def nearness_db(self) -> float:
+        """How much better its second-best node hears it than most do. Infinite if few nodes have heard it."""
+        scores_db = np.sort(self.scores_db[self.score_weights > 0])
+        return float(scores_db[-2] - scores_db[len(scores_db) // 2]) if len(scores_db) >= _FEW_NODES else np.inf
 
     def history_at(self, slot: int) -> int:
         refreshes = min(max(slot - self.heard_slot, 0) // REFRESH_SLOTS, _REMEMBERED_REFRESHES)

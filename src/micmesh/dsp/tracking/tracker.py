@@ -16,15 +16,31 @@ from scipy.optimize import linear_sum_assignment
 from scipy.special import log_expit, softmax
 
 from micmesh.dsp.primitives.units import SLOT_S, Floats
+from micmesh.dsp.tracking.loudspeakers import holder_among, presenter_among
 from micmesh.dsp.tracking.nets import Weights, same_talker
 from micmesh.dsp.tracking.pairs import pair_features
-from micmesh.dsp.tracking.tdoa import TdoaVector
+from micmesh.dsp.tracking.tdoa import TdoaVector, overlap
 from micmesh.dsp.tracking.track import Track
 
 MOST_TRACKS = 48  # that are confirmed
 FAREWELL_S = 15 * 60.0  # a talker who is silent this long has left
 _MOST_TENTATIVE = 12
 _TENTATIVE_S = 4.0  # how long a track that is not confirmed is kept unheard
+
+
+class Likeness(NamedTuple):
+    """Log odds that two mouths are one, from the overlap of their paths."""
+
+    sway: float  # samples by which one talker's paths may differ
+    even: float  # the overlap that says nothing either way
+    slope: float
+
+    def log_odds(self, one: Track, other: Track) -> float:
+        return self.slope * (overlap(one.paths, other.paths, self.sway) - self.even)
+
+
+_AMPLIFIED = Likeness(5.0, 0.4, 9.0)  # a mouth behind loudspeakers has few paths, and may share only one with another
+_FAR = Likeness(1.5, 0.65, 12.0)  # a talker far from every node changes their paths very little by leaning
 
 
 class Thresholds(NamedTuple):
@@ -40,6 +56,8 @@ class Thresholds(NamedTuple):
     merging: float = 0.95  # and at which any two tracks of one place are
     stride_s: float = 1.0  # a track that falls silent this shortly before another begins may have walked there
     jump: float = 15.0  # samples of `spread`: a mouth that is this far off is at another place
+    far_db: float = 4.0  # a talker is far if their `nearness_db` is less
+    another_mouth: float = -2.25  # a `Likeness` below which no track is joined to a confirmed one
 
 
 class Tracker:
@@ -61,6 +79,17 @@ class Tracker:
     def mouths(self) -> list[TdoaVector]:
         """Where to listen first."""
         return [track.paths for track in self.tracks if track.has_mouth]
+
+    @property
+    def presenter(self) -> Track | None:
+        return presenter_among(self.tracks)
+
+    @property
+    def holder(self) -> int | None:
+        """The track that has the loudspeakers' microphone. A stray hearing does not take it from a presenter."""
+        presenter, steady = self.presenter, [it for it in self.confirmed.values() if it.is_steady]
+        holder = holder_among([presenter, *steady] if presenter else self.tracks)
+        return holder.serial if holder else None
 
     def update(self, hearings: Sequence[Track], slot: int, may_confirm: bool = True) -> None:
         """`hearings` are a window's detections of speech, one for each talker."""
@@ -87,10 +116,22 @@ class Tracker:
         log_odds: Floats = same_talker(self._weights, *pair_features(heard, known))
         return log_odds
 
+    def _likeness(self, heard: Track, known: Track) -> float:
+        """Added to the net's log odds of one place, for the two kinds of mouth that it confuses. It is not in `kin`."""
+        if not (heard.has_mouth and known.has_mouth):
+            return 0.0
+        if heard.is_amplified and known is self.presenter:  # who may have walked anywhere
+            return 0.0
+        if heard.is_amplified or known.is_amplified:
+            return _AMPLIFIED.log_odds(heard, known)
+        is_far = all(track.nearness_db < self.thresholds.far_db for track in (heard, known))
+        return _FAR.log_odds(heard, known) if is_far else 0.0
+
     def _assign(self, detections: list[Track]) -> None:
         unassigned, limits = list(detections), self.thresholds
         if detections and self.tracks:
             margins = self._log_odds(detections, self.tracks) - limits.assignment
+            margins += [[self._likeness(each, track) for track in self.tracks] for each in detections]
             margins += log_expit([each.evidence for each in detections])[:, None]
             for row, column in zip(*linear_sum_assignment(margins.clip(min=0), maximize=True), strict=True):
                 if margins[row, column] > 0:
@@ -109,7 +150,8 @@ class Tracker:
 
     def _rivals(self, track: Track, log_odds: Mapping[Track, float]) -> dict[Track, float]:
         """The tracks that one may yet be joined to, with the chance of each."""
-        chances = zip(log_odds, softmax([*log_odds.values(), 0]).tolist(), strict=False)
+        placed = [it + self._likeness(track, other) for other, it in log_odds.items()]
+        chances = zip(log_odds, softmax([*placed, 0]).tolist(), strict=False)
         return {other: it for other, it in chances if it > self.thresholds.doubt and not self._is_apart(other, track)}
 
     def _join_one(self, rows: Mapping[Track, Mapping[Track, float]]) -> bool:
@@ -135,13 +177,16 @@ class Tracker:
     def _is_ready(self, track: Track, log_odds: Mapping[Track, float]) -> bool:
         """To be confirmed."""
         limits, is_in_doubt = self.thresholds, any(it.serial is not None for it in self._rivals(track, log_odds))
+        is_in_doubt |= track.is_amplified and self.presenter is not None
         return track.evidence > limits.confirmation and (track.hearings >= limits.patience or not is_in_doubt)
 
     def _is_apart(self, other: Track, heard: Track) -> bool:
-        """Whether, to be one talker's, a confirmed track must have been left in silence for the other."""
+        """Whether, to be one talker's, a confirmed track must have been left for the other, in silence or at a leap."""
         is_silent = (
             other.serial is not None and SLOT_S * (heard.born_slot - other.heard_slot) > self.thresholds.stride_s
         )
+        if other.serial is not None and self._likeness(heard, other) < self.thresholds.another_mouth:
+            return True
         return is_silent and self._has_jumped(other, heard)
 
     def _has_jumped(self, before: Track, after: Track) -> bool:

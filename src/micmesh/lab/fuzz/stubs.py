@@ -68,7 +68,7 @@ class _ScriptedFinder:
         self, cast: Sequence[ScriptedTalker], true_s: Callable[[], float], new_serial: Callable[[], int]
     ) -> None:
         self.places: Mapping[int, Place] = {}
-        self.faulty, self.desk = frozenset[int](), None
+        self.faulty, self.desk, self.holder = frozenset[int](), None, None
         self.news = TrackNews(0)
         self._cast = cast
         self._true_s = true_s

@@ -148,18 +148,23 @@ class Coordinator:
                 self._ended.append(group.stream)
                 continue
             clashes = not taken.isdisjoint(group.nodes)
-            self._groups[group.track] = replace(group, nodes=(), head=None, standby=None) if clashes else group
+            self._groups[group.track] = (
+                replace(group, nodes=(), head=None, standby=None, has_desk=False) if clashes else group
+            )
             self._handover.inherit(group, now_s)
 
     def _replan(self, slot: int, now_s: float) -> None:
         groups = self._follow_talkers(slot + _NOTICE_SLOTS)
         if self._members.is_taken(now_s):
+            groups = grouping.without_desk(groups)
             situation = self._situation(groups, now_s)
             if now_s >= self._improve_at_s:
                 groups, self._improve_at_s = grouping.improve(groups, situation), now_s + 1
             elif self._has_new_scores:
                 groups = grouping.follow(groups, situation)
             groups, self._has_new_scores = grouping.mend(groups, situation), False
+            if self._finder.desk in (self._members.alive(now_s) | {self._link.me}) - self._finder.faulty:
+                groups = grouping.with_desk(groups, self._finder.desk, self._finder.holder)
         if self._outbid or groups != tuple(self._groups.values()):
             self._publish(groups, slot + _NOTICE_SLOTS, now_s)
 
@@ -191,10 +196,12 @@ class Coordinator:
         }
         usable = self._members.alive(now_s) - self._finder.faulty - {self._link.me}
         # Tracking delays this node's signal, so it is used only where it cannot be spared.
-        if len(usable) < 3 * len(scores_db) or self._finder.desk == self._link.me:
+        if len(usable) < 3 * len(scores_db):
             usable |= {self._link.me} - self._finder.faulty
         unsteady = {node for node, report in self._members.reports.items() if not report.steady}
-        return grouping.Situation(scores_db, usable, self._ready, unsteady, self._load_shedder.limits)
+        return grouping.Situation(
+            scores_db, usable - {self._finder.desk}, self._ready, unsteady, self._load_shedder.limits
+        )
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
         before, self._groups = self._groups, {group.track: group for group in groups}

@@ -29,6 +29,7 @@ def assignment_of(me: int, plan: Plan, light: bool = False, danse: bool = False)
         return Assignment()
     # Every talker's reference, then this node's own group, then the other groups a rank at a time.
     references = [group.reference for group in (*emits, *standby_for, *staffed)]
+    references += [group.room_reference for group in staffed if group.has_desk]
     own = [node for group in staffed if me in group.nodes for node in group.nodes]
     own += [node for group in emits for node in group.nodes[1:2]]
     wanted = list(dict.fromkeys([me, *references, *own, *by_rank(plan)]))
@@ -36,4 +37,6 @@ def assignment_of(me: int, plan: Plan, light: bool = False, danse: bool = False)
         members = {me, *(node for group in (*emits, *standby_for) for node in group.nodes)}
         wanted = [node for node in wanted if node in members or node in references]
         wanted = [group_source(it) if it in group_offsets_s(plan).keys() - members else it for it in wanted]
-    return Assignment(emits, standby_for, tuple(wanted[1 : max(_LIGHT_NODES if light else _NODES, 1 + len(staffed))]))
+    return Assignment(
+        emits, standby_for, tuple(wanted[1 : max(_LIGHT_NODES if light else _NODES, 1 + len({*references}))])
+    )

@@ -6,6 +6,7 @@ from dataclasses import replace
 from random import Random
 
 from micmesh.dsp.codec import NoiseFloor
+from micmesh.dsp.mwf.desk import DeskFeed
 from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
@@ -61,6 +62,7 @@ class Head:
         self._danse = settings.danse
         self._separator = Separator()
         self._fuser = GroupFuser(link, plans, self._jitter_buffer, self._separator)
+        self._feed = DeskFeed(self._separator)
         self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator, floor)
         self._clear = ClearEmitter(link, self._separator)
         self._voices = VoiceReporter()
@@ -179,11 +181,11 @@ class Head:
         if self._rearranged:
             self._arrange(plan, microphones=len(own))
         if self._pushed_slot is not None and slot > self._pushed_slot + 1:
-            self._separator.skip(slot - self._pushed_slot - 1)
+            self._feed.skip(slot - self._pushed_slot - 1)
         self._pushed_slot = slot
 
         blocks = self._blocks(slot) | {(self._link.me, microphone): block for microphone, block in enumerate(own)}
-        estimates = self._separator.push(blocks, self._blocks(slot - 1))
+        estimates = self._feed.push(blocks, self._blocks(slot - 1))
         self._jitter_buffer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
         self._emitter.move_on(slot)
         if self._danse:
@@ -208,11 +210,13 @@ class Head:
         me = self._link.me
         self._plan, self._assignment, self._tuned_epoch = plan, assignment_of(me, plan, self._light, self._danse), -1
         self._emitter.arrange(plan, self._assignment)
+        self._feed.arrange(*plan.feed)
         if wanted := [group.track for group in self._assignment.groups]:
             channels = [*((me, mic) for mic in range(microphones)), *map(channel_of, self._assignment.nodes)]
             fused = {node for node, microphone in channels if microphone == GROUP_MIC}
-            talkers = {it.track: (it.reference, GROUP_MIC * (it.reference in fused)) for it in plan.groups if it.nodes}
-            self._separator.arrange(channels, talkers, wanted)
+            references = {group.track: group.room_reference for group in plan.groups if group.nodes}
+            talkers = {track: (node, GROUP_MIC * (node in fused)) for track, node in references.items()}
+            self._separator.arrange([it for it in channels if it[0] != plan.feed[0]], talkers, wanted)
             self._aim()
 
     def _aim(self) -> None:

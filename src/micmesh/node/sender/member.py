@@ -29,6 +29,7 @@ from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
 
 _STEP_PER_FLOOR = 0.7
 _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
+_FINE_SLACK = 2  # on that step, for a block too loud to fit a datagram, as a mixing desk's often are: adds 8%
 _FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has no estimate of its floor yet
 _UNSETTLED_STEP_PER_RMS = 0.2
 _FLOOR_SETTLING_SLOTS = round(12 / SLOT_S)  # nobody talks for so long without a breath
@@ -162,7 +163,7 @@ class Member:
         if self._slots_captured < _FLOOR_SETTLING_SLOTS:
             step = min(step, _FINE_STEP_PER_RMS * float(block.std()))
         coded = codec.encode(block, step)
-        return Signal(slot, coded, fine=codec.step_of(coded) <= step and self._capture.steady)
+        return Signal(slot, coded, fine=codec.step_of(coded) <= _FINE_SLACK * step and self._capture.steady)
 
     def _code(self, slot: int, block: Samples) -> Signal:
         target_bytes = BITRATE_PROFILES[self._plans.congestion_level].signal_bytes
