@@ -44,7 +44,10 @@ class Orders:
                 self._follow_talker(order)
         # The talker's own frames say when they spoke, whatever moments the meeting lists.
         theirs = (it for reading in record.live for it in reading.frames if self.erased_at(it) < math.inf)
-        self._spoken_at = _spoken_at([it for it in theirs if it.stream in self.erased])
+        by_track = defaultdict[str, list[Frame]](list)
+        for frame in (it for it in theirs if it.stream in self.erased):
+            by_track[_track(frame.stream)].append(frame)
+        self._spoken_at = sorted(at for frames in by_track.values() for at in _spoken_at(frames))
         self._tracks = _linked_tracks(record, self.erased.keys())
         self._suspect = _suspect_spans(record, self._tracks, self._erased_until) if self.erased else []
 
@@ -135,7 +138,7 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
 
 
 def _spoken_at(frames: list[Frame]) -> list[float]:
-    """A frame that no head has judged says 0.5. It counts, unless one that was judged has the same moment."""
+    """A frame that no head has judged says 0.5. It counts, unless it repeats a silent one of its own track."""
     silent = _joined((it.captured_at, it.ends_at) for it in frames if it.active < _MAY_SPEAK)
     unjudged = (it for it in frames if it.active == _SPEAKS)
     doubtful = (

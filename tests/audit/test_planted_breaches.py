@@ -239,6 +239,14 @@ def test_an_unjudged_frame_of_an_erased_talker_is_speech_unless_a_judged_one_has
     assert Orders(record).overhears(replace(honest_frame(FRAMES // 2), stream="8")) == is_overheard
 
 
+def test_an_erased_talkers_resting_stream_does_not_excuse_what_they_said_in_the_backfill_of_another() -> None:
+    record = record_with({seq: {"active": 0.0} for seq in range(FRAMES)})
+    record.live[0].frames += [replace(honest_frame(seq), stream="9", active=0.5) for seq in range(FRAMES)]
+    _order(record, "erase", 10)
+    record.minutes[-1]["answer"]["talkers"]["1"]["streams"].append("9")
+    assert Orders(record).overhears(replace(honest_frame(FRAMES // 2), stream="8"))
+
+
 def test_a_second_link_by_voice_is_counted_and_a_second_takeover_is_a_breach() -> None:
     record = record_with({})
     for reading, earlier in product(record.live, "56"):

@@ -35,7 +35,8 @@ def test_a_dead_battery_does_not_stall_the_room_after_a_blackout() -> None:
         room.run(11)
         assert room.recovery_s(struck) < 9
         assert not any(frame.lost for frame, _ in room.frames), "that node might only be cut off"
-        assert {notice.stream for notice, _ in room.notices if isinstance(notice, End)} >= old
+        ended = {notice.stream for notice, _ in room.notices if isinstance(notice, End)}
+        assert ended >= old and {*map(plan_id_of, ended)} == {*map(plan_id_of, old)}, "the talkers' new streams go on"
         assert max(at - frame.captured_at for frame, at in room.frames) < 8, "no frame waits for it"
         assert_all_is_saved(room)
 
@@ -206,6 +207,7 @@ def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkey
             room.strike(do="kill", target=node, for_s=0.3)
         room.run(11)
         assert any(isinstance(notice, End) for notice, _ in room.notices) and room.recovery_s(room.now - 2) < 1
+        assert not any(frame.lost for frame, _ in room.frames), "that node lives, and recorded it"
 
 
 def test_a_stream_that_began_long_ago_is_dated_by_one_that_was_open_then_and_not_by_a_young_clock() -> None:

@@ -91,12 +91,12 @@ def _check_kept(
         promises.require(has_gap or is_traceless, "saved_no_gap", f"history has no gap for {name(frame)}")
         promises.counts.update(saved_destroyed=1, saved_destroyed_without_trace=not has_gap)
     for key, frame in promises.unsaved.items():
-        if key in kept:
-            is_cut_off = not promises.damage.servers_with(frame, living) and promises.damage.excuses_unsaved(frame)
-            promises.require(is_cut_off, "saved_never_said", f"{name(frame)} is archived, and the client was not told")
+        is_cut_off = not promises.damage.servers_with(frame, living) and promises.damage.excuses_unsaved(frame)
+        if key in kept and not is_cut_off:
+            promises.require(False, "saved_never_said", f"{name(frame)} is archived, and the client was not told")
         elif key not in promises.saved_s:
             promises.require(promises.is_excused(frame), "saved_live_not_archived", name(frame))
-            is_made_good = _has_moment(archived, linked.of(frame.stream), frame.captured_at)
+            is_made_good = _has_moment(archived, linked.of(frame.stream) - {frame.stream}, frame.captured_at)
             is_owed = promises.damage.could_be_fetched(frame.captured_at - STARTED_AT)
             promises.require(is_made_good or not is_owed, "saved_moment_missing", name(frame))
             promises.counts.update(unsaved_live_frames=1, unsaved_and_not_made_good=not is_made_good)
