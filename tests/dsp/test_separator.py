@@ -90,17 +90,20 @@ def test_one_node_alone_is_never_filtered() -> None:
     assert estimate.outlook is None
 
 
-def moved_to(node: int, from_slot: int) -> Estimate:
+def moved_to(node: int, from_slot: int, heard_before: bool = True) -> Estimate:
     """Talker 0's frame that slot 150 completes, in a run in which its reference changes to that node."""
 
-    def move(separator: Separator, slot: int, _: dict[Channel, Samples]) -> None:
+    def move(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
         separator.arrange(channels(6), references(3) | {100: (node if slot >= from_slot else 0, 0)}, [100])
+        if slot == 148 and not heard_before:
+            del blocks[node, 0]
 
     return run(room().mics[:, :151], meddle=move)[-1]
 
 
-def test_a_frame_that_straddles_a_change_of_reference_is_filtered_all_the_same() -> None:
-    settled, straddling = moved_to(3, 140), moved_to(3, 150)
+@pytest.mark.parametrize("heard_before", [True, False])
+def test_a_frame_that_straddles_a_change_of_reference_is_filtered_all_the_same(heard_before: bool) -> None:
+    settled, straddling = moved_to(3, 140), moved_to(3, 150, heard_before)
     assert straddling.outlook and settled.reference is not None
     assert (straddling.voice - settled.voice).var() < 0.2 * (settled.reference - settled.voice).var()
 

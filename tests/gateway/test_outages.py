@@ -58,7 +58,8 @@ def test_sound_that_only_a_silent_node_recorded_gets_a_linked_stream_when_it_ret
         assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
 
 
-def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched() -> None:
+@pytest.mark.parametrize("wholly", [True, False])
+def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched(wholly: bool) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(1)
         room.strike(do="partition", target=3, for_s=12)
@@ -66,10 +67,11 @@ def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched() ->
             room.strike(do="pause", target=node, for_s=3)
         room.run(9)
         (hole,) = leader_of(room)._streams.owed
-        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 1, hole.captured_at + 0.5)])
+        stop_at = STARTED_AT + 4 if wholly else hole.captured_at + 0.5
+        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 1, stop_at)])
         room.run(2.5)
-        (rest,) = leader_of(room)._streams.owed
-        assert 0.5 <= rest.captured_at - hole.captured_at < 0.6 and rest.stop_slot == hole.stop_slot
+        assert len(owed := leader_of(room)._streams.owed) == (0 if wholly else 1)
+        assert all(0.5 <= it.captured_at - hole.captured_at < 0.6 and it.stop_slot == hole.stop_slot for it in owed)
 
 
 def test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -104,7 +104,7 @@ def test_a_random_schedule_of_brief_faults_breaks_no_promise(seed: int) -> None:
     assert verdict.counts["frames"] > 30
 
 
-@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, 2014, 312454, 330907])
+@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, 2014, 312454, 220, 330907])
 def test_a_random_schedule_of_lasting_faults_breaks_no_promise(seed: int) -> None:
     """The later ones once found needless or stale takeovers, a `saved` left out, and a wait for a dead node."""
     verdict = play(lasting.draw(seed))
