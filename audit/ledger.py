@@ -215,7 +215,8 @@ def _nothing_missed(reading: Reading, record: Record, may_lack: set[str]) -> Ite
     ends = {(event["stream"], event["seq"]) for event in reading.of("end")}
     takeovers = (link for link in record.live[0].of("same_talker") if link.get("takeover"))
     repeated_from = {link["as"]: link.get("from_seq", math.inf) for link in takeovers}
-    joined_at = min((frame.received_at for frame in reading.frames), default=math.inf)
+    connected_at = max((it["received_at"] for it in reading.of("connected")), default=0)
+    joined_at = min((frame.received_at for frame in reading.frames), default=connected_at)
     for stream, archived in record.archive.streams().items():
         frames, skipped = streams.get(stream, []), reading.skipped(stream)
         whole = archived + [f for f in steady.get(stream, []) if f.seq > archived[-1].seq and str(f) in may_lack]

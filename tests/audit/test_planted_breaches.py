@@ -206,6 +206,14 @@ def test_a_frame_whose_epoch_had_no_groups_event_is_held_against_the_plans_in_fo
     assert broken(record) == (set() if is_right else {"labels_other_group"})
 
 
+@pytest.mark.parametrize(("connected_at", "is_right"), [(1, False), (9, True)])
+def test_a_late_client_may_get_no_frame_only_if_none_came_after_it(connected_at: float, is_right: bool) -> None:
+    record = record_with({})
+    events = [{"type": "connected", "received_at": connected_at}, *record.live[1].of("groups")]
+    record.live[1] = Reading("latecomer", [], events, from_start=False)
+    assert broken(record) == (set() if is_right else {"resume_incomplete"})
+
+
 def test_the_archive_may_lack_only_what_was_erased() -> None:
     record = record_with({})
     record.access_log.append({"path": "/mute"})
