@@ -1,45 +1,58 @@
 *Current.*
 
-# The checks that changed with the new saving and failover
+# The checks that changed
 
 A failing check is mended in the system, and a test that is itself wrong may be replaced only by one as strict. So someone
-who wrote none of it read the changes since f312ac6 to the checker, the explorer, the audit and the scenarios, and the
-assertions, limits, waits and seeds that changed in the tests. Where an old form still applied, it was run again.
-The scenarios only gained one file, and no figure of `micmesh check` that existed was given a looser limit.
+who wrote none of it read the changes to the checker, the explorer and the audit, and the assertions, limits, waits,
+workloads and seeds that changed in the tests. Where an old form still applied, it was run again.
+The second review covers 424c0d6 to **8242c21**.
 
-## Changed with [resuming.md](resuming.md), and awaiting review
+## Weakened, and still so
 
-All are the audit's. The first four and the seventh have planted cases in `tests/audit/`.
-
-| Check | What changed | Why |
+| Check | What changed | What it hides |
 |---|---|---|
-| What an erasure may take | Stricter. A listed moment excuses a frame only if the talker may have spoken then, or it was unsaved at the order. The talker's streams include those that `same_talker` links to them. | A proxy that erased the whole meeting would have passed. |
-| The excuse for a missing live frame | Stricter. It is now that of `micmesh check`, below. | It covered 3 s after the loss of keepers, and all of a fault of the radio. |
-| A stream in which only one frame is found | Stricter. That frame is placed by its sound, and its stamp is checked. | It was placed by its stamp, and then did not match its microphone (`order_degraded`, 820002). |
-| `labels_same_talker` | **Looser:** a second link that is no takeover is counted, as `second_links`, and does not fail. Stricter: every reader must get every link. | Neither the measures nor the interface promise one link, and a stream that follows a mute may also be recognised by voice. |
-| A successor's talker | **Judged by its filtered frames.** The verdict still counts the old reading, as `takeovers_that_sound_like_another`. `micmesh check` is unchanged. | The measures judge a stream by all its sound. But after a long outage most of that is fallback, which must carry whoever spoke (820009). |
-| Where a stream began | It is counted back from the first frame that is left. Frames that were erased before any client had them may be missing from the archive. | With its first frames erased, an old stream looked young, and a takeover misplaced (820003, 820009). |
-| An erased talker's unjudged frames | One that says 0.5 is speech, unless a judged frame of theirs has the same moment and is silent. | A successor repeats such moments without a head (820001). |
-| A client that joins late | It is owed no `saved` from before its first frame, and no plan from before it last connected without `from`. | It had not asked for them (800003, room 109). |
-| The audit's clock and port | Its clients ignore steps of the host's time, as the lab does. Its port is one that the system does not hand out. | In 820009 every frame looked 75 s late. In 820007 the door found its port taken. |
+| A successor's talker, in the audit (9bbd93b) | Only filtered frames decide it. The measures' reading, by all of a stream's sound, is just counted, as `takeovers_that_sound_like_another`. `micmesh check` is unchanged. | Seven takeovers in the audits 800002, 820001, 820002 and 820009. After a long outage most of a successor is fallback, which carries whoever spoke. |
+| The excuse for a missing live frame, in all three checkers | Narrowed: the 3 s, and the whole of a fault and 2 s more, are gone. It still covers the second *after* a cut of the keepers, or after any fault of the radio begins. | Promise 2 says the second before. Counted from the fault, brief seed 35 fails. A gateway that publishes at once cannot tell sooner ([holes.md](holes.md)). |
+| `test_talkers.py`, two voices that the tracker joins (f53bf3d) | The other person now speaks. The old form fails. | The first one gets a new, linked stream, where she kept hers. |
+| `test_talkers.py`, a double and an old place (f53bf3d) | Each has one more turn before its assertion. The old forms fail. | The link, and the end of filtering, now wait for the turn to end. |
 
-## Changed with [holes.md](holes.md), and awaiting review
+## The second review
 
-| Check | What changed | Why |
+Of the six that were weakened at 424c0d6, the excuse is above. The other five are restored:
+
+| Check | Evidence |
+|---|---|
+| Plans after unsaved frames; babble; the epoch rule's sabotage | The old assertions are back, and pass. |
+| The audit's erasure | Listing the whole meeting as erased would now fail in each of 12 recorded rooms, on 74 to 1,207 frames. |
+| The explorer's catch-up and settling | Seed 2014 passes, a hole is owed once its node returns, and moments are owed for 40 minutes. A missing `gap` or `end` is excused only where nothing that survives can know of the frame. |
+
+These were weakened since, and the review restored them:
+
+| Check | What it had let pass |
+|---|---|
+| An erased talker's unjudged frames, in the audit | Any silent stream of theirs excused speech in the backfill of another. Now only a repeat within one track is excused (820001). The planted case is kept. |
+| A late client, in the audit (2cfada0) | One that was sent no frame at all was owed none. The planted case is kept. |
+| `saved_never_said`, in the explorer | A frame that only a dead server has (505355) needed no linked stream with its moment. |
+| `test_outages.py` | After a dead battery, the talkers' new streams could end too. A hole that is wholly erased was no longer tried. |
+| `test_separator.py`; lasting seed 220 | A new reference that the last window lacked, and that seed, had been dropped. Both pass. |
+
+| Check | Verdict | Why |
 |---|---|---|
-| The excuse for a missing live frame, in the explorer and `micmesh check` | Stricter. It covers the second before a fault, and the second after one that takes the keepers. The 3 s, and the whole of a fault and 2 s more, are gone. | The second after is the one before the gateway can tell. **It is still one reading wider than counting from the fault alone**, which no gateway that publishes at once can meet. |
-| The explorer's catch-up | The limit is unchanged, and seed 2014 is no longer expected to fail. New: sound that no node within reach had must be in a linked stream once one returns. | A stream may now end at a hole, so something must ask for the hole. |
-| The explorer's settling | Stricter. A missing `gap` fails, unless the last gateway came after the loss, or has had no 3 s with every server up, and no link or `end` shows the frame. A stream needs no `end` only if every node was struck. Moments are owed for 40 minutes, not 100 s. | What is still only counted is what nothing that survives has heard of. |
-| The explorer's sabotage | The epoch rule is taken out again, at both of its places, as at f312ac6. | No drawn schedule of the first 100 reaches playout's half alone. A planted bug guards that. |
-| `test_captions.py`, babble | The old assertion is back, beside the new one. | Captions now drop a looping reading. |
-| One takeover for each fault, in the explorer and `micmesh check` | **Looser in one case.** It counts along a stream and its successors, no longer over the whole tree of links. | In 220 a gateway with no memory took over an old stream, and later learned of that stream's true successor. Each was taken over once, as promise 3 says. |
-| Which fault explains a takeover, in the explorer | **Looser in one case.** A restarted gateway that leads only after another has is a rival, whose fault lasts until then. A fault is kept for the gateway that it started. | In 404110 four faults caused four takeovers, but the first one spent the last one's fault. |
-| The explorer's client | It reads history as the live API does, without waiting for a silent server, and passes over the gaps of such a page. | In 331831 it waited for ever, where no real client would. |
-| `saved_never_said`, in the explorer | **Looser in one case.** No `saved` is owed for a frame whose only copy is on a server that is dead for good, if promise 2 excuses its loss. | In 505355 the explorer started that server after the run, and found four frames that no gateway could have reached. |
-| `test_outages.py`, a dead battery and a node that never answers | They asked for `lost` frames after the wait. They now ask for an `end`, and the first that no frame waits 8 s or is `lost`. | The wait is gone. |
-| `test_saving.py`, full keepers | The archive pauses for 1.5 s, not 0.1 s. The assertions are the same. | Saving now resumes sooner, so the run ended after 1 s, not 2.5 s, and no keeper had filled. |
+| Erased first frames, in the audit | Justified | A stream's start is counted back by seq. An unheard frame is excused only within the bounds of an erasure. |
+| An erased talker's linked streams | Justified | [Meetings](../docs/meetings.md) erase a stream that is recognised later. |
+| The audit's clock and port | As strict | No limit moved. A stamp that followed a step of the host's clock would now fail. |
+| A second plain link; what a late client is owed from before it joined | Justified | Nothing promises either. A second takeover still fails, and every reader must get every link. |
+| A stream of one frame, in the audit | Stricter | Its sound places it, so its stamp is checked. |
+| One takeover for each fault (220), and which fault explains it (404110) | Justified | Promise 3 counts for each stream. A stream and its successors still cannot spend a fault twice. |
+| The explorer's client (331831) | Justified | The live API also holds back a `gap` that a silent server may fill. |
+| "Cleaned" frames beside a change of reference (9099ca2) | As strict | Of 49 lone frames, planted 3.5 and again 6 dB cleaner, both forms catch 48. |
+| Full keepers: a pause of 1.5 s, not 0.1 s | Justified | The old run now ends before a keeper fills. The new one catches a gateway that forgets a full keeper's copies, and the old one does not. |
+| `lost` frames in `test_outages.py` | Justified | They were false where a living node had the sound. Both tests now forbid them. |
+| A stolen key; a coarse passthrough | As strict | A planted answer to the forged request is caught, and so is the planted bug `guard-4`. |
+| Detail on request; `test_clear.py`; captions' `Talker 1`; segments in slices; the student's test | Justified | They follow the design. The default of 0 failed only a clear frame that came first of all. |
+| The tests' ports, order, spline and priorities | Justified | No limit moved. Most tests no longer run the proxy's children at low priority, so they cannot show that those starve. |
 
-## Weakened, and restored
+## The first review, f312ac6 to 424c0d6: weakened, and restored
 The system passed each of these in its stricter form.
 
 | Check | What was restored |
@@ -56,7 +69,7 @@ The system passed each of these in its stricter form.
 | The test of the host's clock (2bffe07) | The old form was wrong: the sound after a takeover follows where the archive's pages fall. With pages of 15 s, a shift of 12,345,675 s changed nothing, and one of 4 s did. With pages of 37 s, a shift of 37 s changed nothing, and one of 15 s did. But its replacement shifted a takeover by whole pages, and passed a planted keeper that, after a takeover, set its gain by the stamps' seconds modulo 5. The shift is again that of f312ac6, with pages that divide it, and that keeper is caught. Streams and epochs, which the digests had covered, are compared by their order. |
 | The guard's planted bug of fading (9582b47) | It had narrowed to the fade from a passthrough. The fades from and to silence, the fade of a loud voice and an unsafe mute now have a bug each. |
 
-## As strict, or justified
+## The first review: as strict, or justified
 
 | Check | Verdict | Why |
 |---|---|---|
