@@ -85,8 +85,9 @@ class Listener:
             elif event["type"] == "groups":
                 self._epoch = event["epoch"]
             elif event["type"] == "gap":
-                for positions in (self._next_seq, self._next_saved):
-                    positions[event["stream"]] = max(positions.get(event["stream"], 0), event["last"] + 1)
+                self._next_seq[event["stream"]] = event["last"] + 1
+                if self._next_saved.get(event["stream"], 0) >= event["first"]:  # or it still lacks earlier ones
+                    self._next_saved[event["stream"]] = event["last"] + 1
         elif isinstance(data, bytes):
             header, _, audio = data.partition(b"\n")
             frame = json.loads(header)

@@ -63,7 +63,8 @@ def judge(record: Record, truth: Truth) -> Verdict:
         breaches += hearing.check_lost(stream, record, truth, orders)
         breaches += hearing.check_marks(stream, record)
         breaches += hearing.check_never_worse(margins)
-    breaches += [*check_takeovers(record, filtered_for), *check_joins(record, orders, taken, len(truth.mics))]
+    breaches += dict.fromkeys([*check_takeovers(record, told), *check_takeovers(record, filtered_for)])
+    breaches += check_joins(record, orders, taken, len(truth.mics))
     if not snr_checked:
         breaches.append(Breach("nothing_checked", "no talker got a frame that was not degraded"))
 
@@ -101,9 +102,6 @@ def judge(record: Record, truth: Truth) -> Verdict:
         "lost": sum(frame.lost for frame in steady.frames),
         "unsaved_live_frames": sum(not orders.may_erase(frame) for frame in taken.values()),
         "takeovers": len(successors),
-        "takeovers_that_sound_like_another": sum(
-            len({told.get(it) for it in pair} - {None}) > 1 for pair in successors.items()
-        ),
         "backfill": sum(_backfill(frames) for name, frames in steady.streams().items() if name not in successors),
         "links": len(links),
         "second_links": len(plain := [stream for stream, _, is_takeover in steady.links if not is_takeover])

@@ -93,8 +93,8 @@ which had no lease, deletion or bound on what a takeover repeats.
 ## Known limits
 - [holes.md](holes.md) has since mended the wait for a dead node, false `lost` frames and takeovers that repeated over 1 s.
 - When every node reboots at once, the tracks are new, and only their voices can link them to the old ones. If the gateway
-  loses power with them, as in power-cuts, no voiceprint is left either, since none is ever on a disk. The cure is to embed
-  each open stream's last seconds again, from the saved frames, and give those to the coordinator as `TalkerSnapshot`s. It is not built.
+  loses power with them, as in power-cuts, no voiceprint is left either, since none is ever on a disk. So it embeds each talker's last seconds
+  again, from its journal ([resuming.md](resuming.md#voices-after-a-power-cut)).
 - A stand-in for the time master may be up to 16 ms out, and later times of capture with it.
 - When every node reboots into a jam that lasts over 5 s, room time may begin anew although the gateway lives, and the
   streams then end where they were.

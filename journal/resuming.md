@@ -36,6 +36,19 @@ published a plan, since until then its client may lack the archive.
 | Audit 820002 | An erased talker was served until the archive had been searched. The proxy now has the gateway withhold them at once. |
 | `test_outages.py` | Nine more bytes in an announcement made catching up through a jam take 12 s for 9. One queue had cut the repairs' rate four times, so it now regains it by slow start. Of 11 seeds, 3 took over 11 s before, and one still does. |
 
+## Voices after a power cut
+When the gateway and every node lose power together, no voiceprint is left, so no talker was linked to their earlier stream. To keep voiceprints
+on the gateway's disk would break the promise that none is stored. `failover/voices.py` embeds the journal's sound again. One run each, on virtual time:
+
+| Without, and with | `unlinked_stream_changes` | `wrong_talker_share` | `gain_db` | `wrong_same_talker` |
+|---|---|---|---|---|
+| power-cuts | 14, 5 | 0.64, 0.33 | -4.1, -4.6 | 0, 0 |
+| power-cuts with seed 301 and the training voices | 15, 6 | 0.67, 0.14 | -4.8, -5.1 | 0, 0 |
+| stale-quorum-wiped | 3, 0 | 0.41, 0.00 | 2.6, 2.3 | 0, 0 |
+
+Before identity kept rival hypotheses, the same change cost 6.7 dB in power-cuts, since a candidate waited for its voice to be known.
+A gateway whose disk is empty has no journal, and links nobody.
+
 ## Wrong guesses
 - *A replaced gateway's `saved` can be trusted to come in order from the archive, if memory holds them too.* Only a replay of memory may skip one.
 - *The last summary shows whether a client lacks a plan.* A gateway that dies within 2 s of a plan has written none.

@@ -767,10 +767,12 @@ def test_a_client_whose_last_stream_is_unsaved_is_not_taken_back_past_its_last_p
             room.regroup()
             room.store()
         room.restart(after_s=5)
+        room.regroup()
+        room.store()
         async with connected(room, {"from": "1:20,2:5"}) as received:
             room.begin("3")
-            await live(room, 8)
-        assert [event.epoch for event in received if isinstance(event, Groups)] == [4, 5]
+            await live(room, 16)
+        assert [event.epoch for event in received if isinstance(event, Groups)] == [4, 5, 6]
 
     asyncio.run(story())
 

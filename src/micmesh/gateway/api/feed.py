@@ -175,7 +175,8 @@ class Feed:
             terms.pop()
             position = mark.left_term_at(terms[-1])
         is_further = any(term_of(it) >= max(terms, default=0) for it in mark.frames.keys() - mark.had_at.keys())
-        self._cursor.plans.resume(position, max(terms, default=-math.inf), may_be_further=is_further)
+        unsure_until = (self._recent.opened_at or math.inf) if is_further else -math.inf
+        self._cursor.plans.resume(position, max(terms, default=-math.inf), unsure_until)
         return position - _SLACK_S
 
     async def _had_planned(self, term: int, by: float) -> bool:

@@ -22,13 +22,14 @@ class PlanPacer:
         self._had_until = self._position = self._sent_at = -math.inf
         self._planned_term = -math.inf  # the frames of gateways up to this one move the position
         self._unpassed: list[tuple[float, int]] = []  # the time and epoch of each plan that no frame has followed
-        self._is_blank = self._is_paced  # its frames do not show where it is, so it may have had any plan so far
+        self._unsure_until = math.inf if self._is_paced else -math.inf  # it may have had any plan from before then
 
-    def resume(self, position: float, term: float, *, may_be_further: bool = False) -> None:
-        """With `may_be_further`, the client names frames whose time is not known."""
+    def resume(self, position: float, term: float, unsure_until: float = -math.inf) -> None:
+        """A client may name frames whose time is not known, but which were published by `unsure_until`."""
         self._position, self._planned_term = max(position, self._position), max(term, self._planned_term)
         self._had_until = position - _STORED_WITHIN_S if self._is_paced else -math.inf
-        self._is_blank &= may_be_further or position == term == -math.inf
+        if max(position, term) > -math.inf:
+            self._unsure_until = min(self._unsure_until, unsure_until)
 
     def has_had(self, published_at: float) -> bool:
         return published_at < self._had_until
@@ -37,9 +38,9 @@ class PlanPacer:
         """Returns the plans that may go now."""
         if plan.epoch > self._epoch and not self.has_had(published_at):
             self._epoch = plan.epoch
-            self._waiting = [*self._waiting * (not self._is_blank), (published_at, plan)]
+            self._waiting = [*self._waiting * (published_at >= self._unsure_until), (published_at, plan)]
             self._unpassed.append((published_at, plan.epoch))
-        return [] if self._is_blank else self.due()
+        return [] if published_at < self._unsure_until else self.due()
 
     def before_frame(self, term: int, captured_at: float) -> list[Groups]:
         """The plans that go before a frame, which is then taken to have gone out."""
@@ -47,7 +48,7 @@ class PlanPacer:
             self._planned_term = max(self._planned_term, self._unpassed.pop(0)[1])
         position = captured_at if term <= self._planned_term else -math.inf
         plans = self.due(passed_until=position - _STORED_WITHIN_S + _JITTER_S)
-        self._position, self._is_blank = max(self._position, position), False
+        self._position, self._unsure_until = max(self._position, position), -math.inf
         return plans
 
     def due(self, passed_until: float = -math.inf) -> list[Groups]:

@@ -5,10 +5,13 @@ import json
 import secrets
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from tqdm import tqdm
 
+from micmesh.client import Client
+from micmesh.common import InputError
 from micmesh.lab.emulation.equipment import CLOSING_S
 from micmesh.lab.emulation.faults import WATCHDOG_S, InjectedFault
 from micmesh.lab.realtime.fault_injector import FaultInjector
@@ -20,6 +23,7 @@ from micmesh.lab.runs.run_folder import Crash, Manifest
 
 _TEND_EVERY_S = 0.25
 _SET_CLOCK_EVERY_S = 3.0
+_OTHER_CLIENTS_S = 5.0
 _RECORDER_GRACE_S = 10.0  # to finish its files, after its deadline
 
 
@@ -59,6 +63,7 @@ class Session:
                 chores += [group.create_task(self._keep_time()), group.create_task(self._await_the_close())]
             await self._measure()
             await self._await_the_recording()
+            await self._await_other_clients()
             for chore in chores:
                 chore.cancel()
         return not self._recording_failed
@@ -85,6 +90,16 @@ class Session:
                 await self._recording_ended.wait()
         except TimeoutError:
             self._recording_failed = self._site.placement.me == 0
+
+    async def _await_other_clients(self) -> None:
+        """One that is still being given the last of history would otherwise be cut off with the gateways."""
+        placement = self._site.placement
+        if placement.me == 0:
+            with suppress(InputError, TimeoutError):
+                async with asyncio.timeout(_OTHER_CLIENTS_S):
+                    client = Client(placement.proxy_url, placement.token)
+                    while any(room["clients"] for room in (await client.request("GET", "rooms"))["rooms"]):
+                        await asyncio.sleep(_TEND_EVERY_S)
 
     async def _tend(self) -> None:
         total_s = round(self._duration_s)
