@@ -112,6 +112,15 @@ def test_members_replace_only_one_frame_of_speech_in_a_hundred() -> None:
     assert (sum(substituted[:60]), sum(substituted[60:])) == (10, 10)
 
 
+@pytest.mark.parametrize("silent_rests", [False, True])
+def test_an_open_rest_ends_for_all_of_an_onset_that_a_deaf_head_cannot_tell_from_others(silent_rests: bool) -> None:
+    guard, lull = Guard(1, silent_rests), replace(between_turns(), reference=estimate_at(0.01, 1).reference)
+    for estimate in [between_turns()] * 20 + [lull] * 4:
+        guard.decide(estimate)
+    onset = replace(estimate_at(0.1, 0), outlook=None, active=0.5)
+    assert [guard.decide(onset).samples is None for _ in range(3)] == [silent_rests] * 3
+
+
 def test_a_frame_with_no_reference_is_muted_only_between_turns() -> None:
     guard, lost = Guard(1), replace(between_turns(), reference=None, outlook=None)
     guard.decide(estimate_at(0.1, 0))
