@@ -20,7 +20,7 @@ from micmesh.node.sender.sketcher import Sketcher
 from micmesh.node.sender.spool import AudioSpool
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link, Role
-from micmesh.protocol.messages import Beacon, Message, Signal, Topic, inbox_topic
+from micmesh.protocol.messages import Beacon, CardDelays, Message, Signal, Topic, inbox_topic
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.security.disk_cipher import DiskCipher
 from micmesh.protocol.security.keyring import Keyring
@@ -69,6 +69,9 @@ class Node:
         wakes_s.append(self._process_audio(now_s) if self._time.locked else now_s + _UNTIMED_STEP_S)
         if self._coordinator:
             wakes_s.append(self._coordinator.step(now_s))
+            if news := self._coordinator.cards.take_news():
+                self._link.send(Topic.HEARTBEATS, news)
+                self._allow_for_the_card(self._link.me, news)
         self._unattended.step(now_s)
         self.wake_at_s = min(wakes_s)
         self._reduce_wakeups(now_s)
@@ -89,8 +92,14 @@ class Node:
         self._generation = self._time.generation
         self._capture.start_over()
         self._member = Member(self._link, self._plans, self._capture, self._spool)
-        self._sketcher = Sketcher(self._link, self._plans, self._time)
+        self._sketcher = Sketcher(self._link, self._plans, self._time, self._capture)
         self._leave_head()
+
+    def _allow_for_the_card(self, sender: int, news: CardDelays) -> None:
+        """Once a boot. From then on each slot's block is cut that much later."""
+        is_from_coordinator = self._plans.newest and sender == self._plans.newest.coordinator
+        if is_from_coordinator and self._capture.delay_ms is None and self._link.me in news.delays_ms:
+            self._capture.allow_for(news.delays_ms[self._link.me])
 
     def _dispatch(self, happened: Input) -> None:
         match happened:
@@ -110,6 +119,9 @@ class Node:
             roles: Sequence[Role | None] = self._time, self._head
         elif isinstance(message, Signal):
             roles = self._coordinator, self._keeper, self._member, self._head
+        elif isinstance(message, CardDelays):
+            self._allow_for_the_card(heard.sender, message)
+            return
         else:
             roles = self._gate, self._coordinator, self._plans, self._time, self._keeper, self._member, self._head
             self._spool.receive(heard)

@@ -9,6 +9,7 @@ from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
+from micmesh.node.coordinator.card_survey import CardSurvey
 from micmesh.node.coordinator.handover import Handover
 from micmesh.node.coordinator.load_shedding import LoadShedder
 from micmesh.node.coordinator.membership import Membership
@@ -43,6 +44,8 @@ _REPORT_EVERY_S = 2.0
 _RANKED_NODES = 40  # so many that some are left on either side of a partition
 _RANKED_IN_ALL = 480  # so that they fit a datagram
 _ENDED_REMEMBERED = 12
+_LATEST_SENDER_MS = 70  # every head would wait for a later card, and leave no time for repairs
+_LATEST_REFERENCE_MS = 55  # a later card's next block misses the gateway's wait at a fragile end
 
 
 class Coordinator:
@@ -51,6 +54,7 @@ class Coordinator:
         self._plans = plans
         self._time = time
         self._members = Membership(now_s)
+        self.cards = CardSurvey()
         self._rate_control = RateController(now_s, plans.congestion_level)
         self._load_shedder = LoadShedder(plans.newest, now_s)
         self._finder, self._talkers = PlaceFinder(self._new_serial), Talkers(self._new_serial)
@@ -74,8 +78,10 @@ class Coordinator:
             self._load_shedder.note(heard)
             self._rate_control.note(heard, self._time.room_s(heard.at_s))
         match heard.message:
-            case Sketches(first_slot=first_slot, sketches=sketches):
-                for slot, sketch in enumerate(sketches, first_slot):
+            case Sketches(first_slot=first_slot, sketches=sketches, card_delay_ms=delay_ms):
+                self.cards.note(heard.sender, heard.message)
+                is_withheld = delay_ms is None and self.cards.has_late_cards
+                for slot, sketch in enumerate(() if is_withheld else sketches, first_slot):
                     self._finder.add(heard.sender, slot, sketch)
             case Heartbeat(plan=plan) | Outdated(plan=plan):
                 self._inherit(plan, heard.at_s)
@@ -115,8 +121,12 @@ class Coordinator:
         self._link.listen(self)
 
     def _refresh(self, now_s: float) -> None:
+        if self.cards.refresh(self._tracked_slot):
+            self._finder.keep(())
         self._finder.refresh(self._tracked_slot)
         news = self._finder.news
+        if self.cards.has_late_cards:  # the survey takes some of the sound's travel for delay
+            news = news._replace(are_nodes_together=False)
         self._talkers.follow(news)
         self._finder.keep(self._talkers.seats)
         self._handover.tell(Topic.PATHS, (track for track in news.heard if track in self._groups), now_s)
@@ -198,9 +208,13 @@ class Coordinator:
         # Tracking delays this node's signal, so it is used only where it cannot be spared.
         if len(usable) < 3 * len(scores_db):
             usable |= {self._link.me} - self._finder.faulty
+        usable -= self.cards.withheld
+        if len(punctual := usable - self.cards.later_than(_LATEST_SENDER_MS)) >= grouping.SENDERS:
+            usable = punctual
+        late = self.cards.later_than(_LATEST_REFERENCE_MS)
         unsteady = {node for node, report in self._members.reports.items() if not report.steady}
         return grouping.Situation(
-            scores_db, usable - {self._finder.desk}, self._ready, unsteady, self._load_shedder.limits
+            scores_db, usable - {self._finder.desk}, self._ready, unsteady, self._load_shedder.limits, late
         )
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:

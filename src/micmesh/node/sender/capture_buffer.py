@@ -43,6 +43,8 @@ class CaptureBuffer:
         self._partial_blocks: deque[tuple[int, Samples]] = deque(maxlen=_PARTIAL_BLOCKS_KEPT)
         self._next_slot: int | None = None
         self._forgotten = math.inf, -math.inf  # the span of samples that it has had no more room for
+        self.delay_ms: int | None = None  # by which the sound card is late, once the coordinator has said
+        self.delay_s = 0.0  # the same, and 0 until then
         self.overdue_slot: int | None = None  # the last one whose sound the card did not have in time
 
     @property
@@ -68,7 +70,7 @@ class CaptureBuffer:
         if not self._uncut.size or (self._next_slot is not None and self._uncut_to < self._whole_at):
             return
         self._join()
-        first_whole = math.ceil(self._time.room_s((self._uncut_from + REACH) / RATE_HZ) / SLOT_S)
+        first_whole = math.ceil(self._time.room_s((self._uncut_from + REACH) / RATE_HZ - self.delay_s) / SLOT_S)
         slot = max(first_whole, self._next_slot or 0)
         start = self._sample_at(slot)
         while (stop := self._sample_at(slot + 1)) + REACH <= self._uncut_to:
@@ -86,6 +88,12 @@ class CaptureBuffer:
         self._partial_blocks.clear()
         self._next_slot = None
 
+    def allow_for(self, delay_ms: int) -> None:
+        """The blocks so far are cut again if they are asked for."""
+        self.delay_ms, self.delay_s = delay_ms, delay_ms / 1000
+        if delay_ms:
+            self.start_over()
+
     def erase(self, start_s: float, stop_s: float) -> None:
         """Forgets the audio of a span of the node's own clock."""
         start, stop = start_s * RATE_HZ, stop_s * RATE_HZ
@@ -98,7 +106,8 @@ class CaptureBuffer:
 
     def next_block_at_s(self, now_s: float, send_offset_s: float) -> float:
         """When to cut again. A sound card that is a little late is tried again soon, not a whole slot later."""
-        slot = int(self._time.room_s(now_s) / SLOT_S)
+        slot = int(self._time.room_s(now_s - self.delay_s) / SLOT_S)
+        send_offset_s = max(send_offset_s - self.delay_s, 0)  # a late card has already waited for some of its turn
         awaited = self._next_slot if self._next_slot is not None and slot - 2 <= self._next_slot < slot else slot
         due_s = (self._sample_at(awaited + 1) + REACH + 2) / RATE_HZ
         if now_s >= due_s:
@@ -138,7 +147,7 @@ class CaptureBuffer:
             self._uncut, self._fresh = np.concatenate([self._uncut, *self._fresh], axis=1), []
 
     def _sample_at(self, slot: int) -> float:
-        return self._time.local_s(slot * SLOT_S) * RATE_HZ
+        return (self._time.local_s(slot * SLOT_S) + self.delay_s) * RATE_HZ
 
     def _keep(self, slot: int, cut: _Cut) -> None:
         self._kept[slot] = cut

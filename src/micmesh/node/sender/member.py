@@ -77,7 +77,7 @@ class Member:
         if room_s / SLOT_S < slot + 1 + _FRESH_SLOTS and self.sends(slot):
             fused = self.fuser.fuse(slot, block) if self.fuser else None
             signal = self._code_live(slot, block[0]) if fused is None else replace(self._code(slot, fused), fused=True)
-            if slot == self._capture.overdue_slot:  # the wait must not be taken for a queue on the radio
+            if slot == self._capture.overdue_slot or self._capture.delay_s:  # or the wait would be taken for a queue
                 held_s = room_s - (slot + 1) * SLOT_S - self.send_offset_s
                 signal = replace(signal, held_ms=max(round(1000 * held_s), 0))
             self._sent[slot], self._retransmitted_at_s[slot] = signal, -math.inf
@@ -100,7 +100,7 @@ class Member:
 
         Returns when the next frame that was asked for ahead will be recorded, on the node's own clock.
         """
-        now_slot, recorded = int(room_s / SLOT_S), int((room_s - frame_start_s(1)) / SLOT_S)
+        now_slot, recorded = int(room_s / SLOT_S), int((room_s - self._capture.delay_s - frame_start_s(1)) / SLOT_S)
         for requester, request in self._requests:
             if requester == GATEWAY_ID:
                 self._backfilled_at_s = room_s

@@ -4,6 +4,7 @@ import numpy as np
 
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.dsp.tracking.sketch import sketch
+from micmesh.node.sender.capture_buffer import CaptureBuffer
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Sketches, Topic
 from micmesh.protocol.plan_follower import PlanFollower
@@ -16,7 +17,9 @@ _EARLY_S = 0.002  # a node that is awake this soon before its send time saves it
 
 
 class Sketcher:
-    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper) -> None:
+    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, capture: CaptureBuffer) -> None:
+        self._capture = capture
+        self._card_delay_ms = capture.delay_ms  # that the blocks allow for
         self._link = link
         self._plans = plans
         self._time = time
@@ -28,7 +31,9 @@ class Sketcher:
         self._sent_bytes = link.sent_bytes
 
     def push_block(self, slot: int, block: Samples) -> None:
-        earlier = self._blocks[1 - 2 * BATCH_SLOTS :] if slot == self._next_slot else []
+        has_jumped = (self._card_delay_ms or 0) != (self._capture.delay_ms or 0)
+        earlier = self._blocks[1 - 2 * BATCH_SLOTS :] if slot == self._next_slot and not has_jumped else []
+        self._card_delay_ms = self._capture.delay_ms
         self._blocks, self._next_slot = [*earlier, block[0]], slot + 1
 
     def step(self, now_s: float) -> tuple[float, Sketches | None]:
@@ -48,6 +53,7 @@ class Sketcher:
             drift_ppm=round(1e6 * (1 / (self._time.room_s(now_s + 1) - self._time.room_s(now_s)) - 1)),
             sent_kbps=round((self._link.sent_bytes - self._sent_bytes) * 8e-3 / span_s),
             steady=self._time.steady,
+            card_delay_ms=self._card_delay_ms,
         )
         self._blocks, self._sent_bytes = [], self._link.sent_bytes
         self._link.send(Topic.SKETCHES, message)

@@ -9,7 +9,10 @@ from micmesh.protocol.messages.wire import Wire
 from micmesh.protocol.plan import GATEWAY_ID, NodeId, Plan, Serial, Slot
 
 MAX_CONGESTION_LEVEL = 5  # how far senders can be told to cut their rates, to fit a shrunken channel
+# What a node can allow for. Any later, and its signal would miss every frame. Errors put some before the earliest card.
+LEAST_CARD_DELAY_MS, MOST_CARD_DELAY_MS = -20, 90
 
+CardDelayMs: TypeAlias = Annotated[int, Meta(ge=LEAST_CARD_DELAY_MS, le=MOST_CARD_DELAY_MS)]
 Ppm: TypeAlias = Annotated[int, Meta(ge=-(10**6), le=10**6)]
 Kbps: TypeAlias = Annotated[int, Meta(ge=0, le=10**7)]
 MapCoordinate: TypeAlias = Annotated[int, Meta(ge=-100, le=100)]
@@ -33,6 +36,13 @@ class Sketches(Wire, frozen=True, tag=11):
     drift_ppm: Ppm
     sent_kbps: Kbps
     steady: bool = True  # see `Timekeeper.steady`
+    card_delay_ms: CardDelayMs | None = None  # that these sketches allow for; None until the node has been told
+
+
+class CardDelays(Wire, frozen=True, tag=75):
+    """How late these nodes' sound cards are, as the coordinator has found from the sound."""
+
+    delays_ms: dict[NodeId, CardDelayMs]
 
 
 class TrackSnapshot(Wire, frozen=True, tag=12):

@@ -4,7 +4,7 @@ import { notify } from "./parts.js";
 
 const RECONNECT_MS = 1000;
 
-export class Refused extends Error {
+class Refused extends Error {
   constructor(status, message) {
     super(message);
     this.status = status;

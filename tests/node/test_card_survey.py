@@ -1,0 +1,73 @@
+"""The survey finds late sound cards from the sound, and leaves prompt ones alone."""
+
+from collections.abc import Iterable
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats
+from micmesh.dsp.tracking.sketch import sketch
+from micmesh.node.coordinator.card_survey import CardSurvey
+from micmesh.protocol.messages import Sketches
+from tests.node.toy_room import ToyRoom
+
+NODES = range(20)
+LATE_MS = np.random.default_rng(0).integers(0, 80, len(NODES))
+
+
+@cache
+def sound() -> Floats:
+    """Two seconds of quiet, and then two talkers."""
+    room = ToyRoom(14)
+    room.talk(2, 13, (0.3, 0.4))
+    room.talk(2.5, 13, (4.5, 3.4), voice=1)
+    return room.sound
+
+
+class Cards:
+    def __init__(self, delays_ms: NDArray[np.int64]) -> None:
+        self.survey, self.told_ms = CardSurvey(), dict[int, int]()
+        self.suspicions = 0
+        self._delays_ms, self._slot = delays_ms, 2
+
+    def play(self, batches: int, nodes: Iterable[int] = NODES) -> None:
+        for _ in range(batches):
+            for node in nodes:
+                start = self._slot * BLOCK + (self.told_ms.get(node, 0) - self._delays_ms[node]) * RATE_HZ // 1000
+                sketches = tuple(sketch(sound()[node, start:][: 4 * BLOCK].reshape(4, BLOCK).astype(np.float32)))
+                self.survey.note(node, Sketches(self._slot, sketches, None, 0, 0, True, self.told_ms.get(node)))
+            self._slot += 4
+            self.suspicions += self.survey.refresh(self._slot)
+            if news := self.survey.take_news():
+                self.told_ms |= news.delays_ms
+
+    def worst_error_ms(self) -> float:
+        errors_ms = [self._delays_ms[node] - self.told_ms[node] for node in NODES]
+        return float(np.abs(errors_ms - np.median(errors_ms)).max())
+
+
+def test_prompt_cards_are_told_so_and_nothing_waits_for_it() -> None:
+    (cards := Cards(0 * LATE_MS)).play(28)
+    assert cards.told_ms == dict.fromkeys(NODES, 0)
+    assert not cards.suspicions and not cards.survey.has_late_cards
+
+
+def test_late_cards_are_withheld_until_each_knows_its_delay_to_within_the_rooms_travel_time() -> None:
+    cards = Cards(LATE_MS)
+    while not cards.suspicions:
+        cards.play(1)
+    assert cards.survey.withheld == set(NODES) and not cards.told_ms
+    cards.play(16)
+    assert cards.worst_error_ms() < 12 and not cards.survey.withheld and cards.suspicions == 1
+
+
+def test_a_successor_surveys_only_a_node_that_joins_and_a_node_that_reboots_is_told_again() -> None:
+    cards, joiner = Cards(LATE_MS), int(np.argsort(LATE_MS)[-3])
+    cards.play(28, [node for node in NODES if node != joiner])
+    before, cards.survey = dict(cards.told_ms), CardSurvey()
+    cards.play(2)
+    assert cards.survey.withheld == {joiner}
+    del cards.told_ms[0]
+    cards.play(17)
+    assert cards.worst_error_ms() < 12 and before.items() <= cards.told_ms.items() and cards.suspicions == 1
