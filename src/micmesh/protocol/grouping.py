@@ -22,7 +22,6 @@ _STREAMS_PER_HEAD = 3
 _MOST_HEADS = 12  # standby heads included. Each models every talker, so in a crowd more would only repeat that work.
 _UNRANKED_DB = -100.0
 _UNSTEADY_DB = 10.0  # off the bid of a node whose clock still slews: no filter can use it, nor any frame be its signal
-_LATE_DB = 4.0  # off a bid to be the reference, if its card is so late that some frames would be degraded
 
 
 class Limits(NamedTuple):
@@ -39,7 +38,6 @@ class Situation:
     ready: Collection[tuple[int, int]] = field(default=())  # (stream, standby head) that have learned enough
     unsteady: Collection[int] = ()
     limits: Limits = field(default_factory=Limits)
-    late: Collection[int] = ()
 
 
 def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
@@ -107,7 +105,6 @@ class _Seating:
             for node in self._free:
                 bonus_db = margin_db * (node in incumbents[index]) + margin_db / 2 * (size > 1 and node in group.nodes)
                 bonus_db -= _UNSTEADY_DB * (node in self._situation.unsteady)
-                bonus_db -= _LATE_DB * (size == 1 and node in self._situation.late)
                 bids.append((best_db - scores_db.get(node, _UNRANKED_DB) - bonus_db, index, node))
         for _, index, node in sorted(bids):
             has_airtime = size == 1 or len(self._situation.usable) - len(self._free) < self._situation.limits.senders

@@ -44,9 +44,6 @@ class CardSurvey:
         unsettled = {node for node, delay_ms in self._reported_ms.items() if delay_ms is None}
         return unsettled if unsettled and self.has_late_cards else set()
 
-    def later_than(self, limit_ms: float) -> set[int]:
-        return {node for node, delay_ms in self._found_ms.items() if delay_ms > limit_ms}
-
     def note(self, node: int, report: Sketches) -> None:
         self._reported_ms[node] = report.card_delay_ms
         if report.card_delay_ms is not None:

@@ -44,8 +44,6 @@ _REPORT_EVERY_S = 2.0
 _RANKED_NODES = 40  # so many that some are left on either side of a partition
 _RANKED_IN_ALL = 480  # so that they fit a datagram
 _ENDED_REMEMBERED = 12
-_LATEST_SENDER_MS = 70  # every head would wait for a later card, and leave no time for repairs
-_LATEST_REFERENCE_MS = 55  # a later card's next block misses the gateway's wait at a fragile end
 
 
 class Coordinator:
@@ -209,12 +207,9 @@ class Coordinator:
         if len(usable) < 3 * len(scores_db):
             usable |= {self._link.me} - self._finder.faulty
         usable -= self.cards.withheld
-        if len(punctual := usable - self.cards.later_than(_LATEST_SENDER_MS)) >= grouping.SENDERS:
-            usable = punctual
-        late = self.cards.later_than(_LATEST_REFERENCE_MS)
         unsteady = {node for node, report in self._members.reports.items() if not report.steady}
         return grouping.Situation(
-            scores_db, usable - {self._finder.desk}, self._ready, unsteady, self._load_shedder.limits, late
+            scores_db, usable - {self._finder.desk}, self._ready, unsteady, self._load_shedder.limits
         )
 
     def _publish(self, groups: tuple[Group, ...], from_slot: int, now_s: float) -> None:
