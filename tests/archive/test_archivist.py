@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import aclosing
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
 import nats
@@ -22,6 +23,8 @@ from micmesh.archive.copy import write_copy
 from micmesh.archive.exchange import Request
 from micmesh.archive.history import Page
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.scrub import Findings
+from micmesh.archive.stores import Servers
 from micmesh.commands.cli import main
 from micmesh.events import Event, Frame
 from micmesh.proxy.meetings import Meeting, Talker
@@ -203,6 +206,17 @@ def test_a_deleted_span_is_gone_and_the_rest_still_reads(
     assert "0 damaged, 2 holes" in capsys.readouterr().out
     assert archive("delete", server, room, "--all", "--yes") == 0
     assert archive("list", server) == 0 and f"{room}\tno audio" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(("later", "status"), [(b"next", 0), (b"newest", 1)])
+def test_verifying_tells_a_segment_on_its_way_from_one_that_stays_away(
+    later: bytes, status: int, server: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    passes = [Findings(3, 9, {("b", name)}) for name in (b"newest", later)]
+    monkeypatch.setattr(Servers, "scrub", AsyncMock(side_effect=passes))
+    monkeypatch.setattr("micmesh.commands.archive._ON_ITS_WAY_S", 0)
+    store(server, room := f"live-{status}", meeting(room).requests)
+    assert archive("verify", server, room) == status
 
 
 def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(server: str) -> None:

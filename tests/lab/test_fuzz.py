@@ -79,14 +79,14 @@ def _epoch_from_one(names: Names) -> int:
 
 SABOTAGE = {
     "stream ids from the term": Sabotage(Names, "_suffix", "same", "two contents"),
-    "epochs from the term": Sabotage(Names, "_next_epoch", _epoch_from_one, "labels_epoch_down", likely_seed=95),
+    "epochs from the term": Sabotage(Names, "_next_epoch", _epoch_from_one, "labels_epoch_down", likely_seed=76),
     "the author in a plan's epoch": Sabotage(
         coordinator, "next_serial", lambda old, *_: old + 1, "two groups", likely_seed=6
     ),
     "the second keeper": Sabotage(Unsaved, "needs_copies", property(lambda it: not it.synced_by), "saved_not_synced"),
     "the second server": Sabotage(Union, "store", _store_on_one_server, "before two servers have it"),
     "the deadline": Sabotage(StreamPlayout, "_is_overdue", lambda *_: False, "order_late"),
-    "the lease": Sabotage(Lease, "permits", lambda *_: True, "no catching up"),
+    "the lease": Sabotage(Lease, "permits", lambda *_: True, "no catching up", likely_seed=5),
     "a frontier that is not ahead": Sabotage(Publisher, "frontier", _frontier_out_by(16), "order_gap: live"),
     "a frontier that is not behind": Sabotage(Publisher, "frontier", _frontier_out_by(-16), "share over 1 s"),
     "successors": Sabotage(Streams, "take_over", _nothing, "no catching up"),

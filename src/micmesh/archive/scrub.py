@@ -138,7 +138,12 @@ class Scrubber:
 class Findings:
     servers: int = 0  # that answered throughout
     segments: int = 0
-    flawed: Counter[str] = field(default_factory=Counter)  # by server, copies that were absent, stale or damaged
+    lacking: set[tuple[str, bytes]] = field(default_factory=set)  # servers, and segments with no good copy there
+
+    @property
+    def flawed(self) -> Counter[str]:
+        """How many each server lacks."""
+        return Counter(server for server, _ in self.lacking)
 
 
 async def scrub(union: Union, *, repair: bool) -> Findings:
@@ -150,7 +155,7 @@ async def scrub(union: Union, *, repair: bool) -> Findings:
         await union.look_if_due()
         diagnosis = await (mend if repair else diagnose)(union, page, deep=True)
         findings.segments += len(diagnosis.labels)
-        findings.flawed.update(union.replicas[server].name for server in diagnosis.flaws().elements())
+        findings.lacking |= {(union.replicas[server].name, it.label.name) for server, it in diagnosis.lacking}
         if not boots.keys() <= diagnosis.servers:
             raise ArchiveUnreachableError("an archive server stopped answering, or refused its repairs")
     if repair:

@@ -36,6 +36,8 @@ from micmesh.tombstones import Tombstone
 
 _DAY_S = 86_400
 
+_ON_ITS_WAY_S = 3.0
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_subparsers(metavar="ACTION", required=True)
@@ -116,12 +118,21 @@ async def _verify(store: Store, arguments: argparse.Namespace) -> int:
         print(f"DAMAGED: {frame}")
     flawed = Counter[str]()
     if isinstance(store, Servers) and arguments.start is None and arguments.stop is None:
-        flawed = (await store.scrub(arguments.room, repair=False)).flawed
+        flawed = await _lasting_flaws(store, arguments.room)
     for server, segments in flawed.items():
         print(f"DAMAGED: {server} has no good copy of {segments} segments; `micmesh archive scrub` repairs them")
     damaged = verdict.damaged_frames
     print(f"{verdict.frames} frames checked, {damaged} damaged, {len(verdict.gaps)} holes")
     return int(bool(damaged or flawed))
+
+
+async def _lasting_flaws(servers: Servers, room: str) -> Counter[str]:
+    """In a live room a segment reaches one server before the others, so only what is still lacking later counts."""
+    findings = await servers.scrub(room, repair=False)
+    if findings.lacking:
+        await asyncio.sleep(_ON_ITS_WAY_S)
+        findings.lacking &= (await servers.scrub(room, repair=False)).lacking
+    return findings.flawed
 
 
 async def _scrub(store: Store, arguments: argparse.Namespace) -> int:
