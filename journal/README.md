@@ -52,10 +52,10 @@ current, or names the page that replaced it.
 | [scale.md](scale.md) | 1,800 nodes on 16 machines: rooms share only the door and the archive, and what would break first at 300. |
 | [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
-| [front-door-attack.md](front-door-attack.md) | Roles, codes, floods and mute held under an independent attack. Two holes were mended, and five lesser findings are open. |
+| [front-door-attack.md](front-door-attack.md) | Roles, codes, floods and mute held under two independent attacks. What they found is mended, but for two small things. |
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
 | [library.md](library.md) | `micmesh.separate` runs the mesh's stages in a plain loop, with no radio and no lab. |
-| [late-cards.md](late-cards.md) | Uneven sound was taken for a slipping clock and a congested radio. A fixed delay is not yet found from the sound. |
+| [late-cards.md](late-cards.md) | Uneven sound was taken for a slipping clock and a congested radio. A fixed delay is found from the first seconds of sound, and still costs 2 dB. |
 | [gate.md](gate.md) | One gate mutes a resting stream for captions, outputs and exports, and adds no delay to the mix. |
 | [meetings.md](meetings.md) | The proxy owns the meetings, nodes listen under a lease, and a gateway's secrets open only its own room. |
 | [audience.md](audience.md) | 500 readers and all the outputs cost a room under a millisecond, because the heavy work is in child processes. |
