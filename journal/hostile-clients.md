@@ -38,8 +38,23 @@ every node had a revocation within 3 s. The access log grew to 23 kB.
 
 The late frames came from the garbage collector. Each refused connection left a cycle of references, and every 7 s or so a full
 collection of them stopped the proxy for 100 to 140 ms. We had first blamed a shortage of cores, and giving the nodes their own changed
-nothing. **The delay still rises**, by 7 to 10 ms at the median and 5 to 19 at the 99th percentile. In one spell of each attack
-alone, the median rose by 1 to 4 ms, most for the lobby's. The cause of the rest was not traced.
+nothing.
+
+**The delay still rises**, so the rig now splits it where the gateway emits the frame. With spells of 40 s:
+
+| Three spells each | Median, ms | 99th percentile, ms | Of the gateway to the client alone, at 99% | Late |
+|---|--:|--:|--:|--:|
+| Calm | 122 to 125 | 173 to 174 | 3 to 4 | none |
+| Siege | 130 to 132 | 175 to 177 | 10 to 11 | none |
+
+All 1,100 readers were served, and 20 mutes of 20 were confirmed by every node within 0.11 s. Two shorter spells of each attack alone
+show where the rise comes from:
+
+- **The lobby adds 6 ms to the median, before the gateway.** Every node checks the signature of 300 false parts a second, at
+  0.12 ms each, and the rig's 12 nodes share four cores. A node with a core of its own should feel less, but none was tried.
+  A budget of checks would let the same flood hold up a revocation, so there is none.
+- **The attendees' flood and the staff port's each add 1 to 3 ms.** They run on the three cores of the gateway, the proxy and the
+  timing client. Together they add 7 ms to the slowest hundredth of the hops from the gateway to the client.
 
 ## What is left
 

@@ -99,7 +99,7 @@ So a few late cards among prompt ones are not found, nor are small delays.
 
 ### Wrong guesses
 - **That late cards must be kept from being references and senders.** It cuts the degraded frames but costs 0.9 dB, since some
-  talkers lose their best microphone. It is in LOSER.
+  talkers lose their best microphone. It is in 42d26dc.
 - **That delays could be clipped at zero.** The earliest node of a table was then 10 ms off its neighbours, and was taken for the nearest to their talker.
 
 What is left: keep the delays on the nodes' disks, so that only the first meeting waits; refine them between meetings; and send a
