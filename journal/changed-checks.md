@@ -12,13 +12,12 @@ The second review covers 424c0d6 to **8242c21**.
 | Check | What changed | What it hides |
 |---|---|---|
 | The excuse for a missing live frame, in all three checkers | Narrowed: the 3 s, and the whole of a fault and 2 s more, are gone. It still covers the second *after* a cut of the keepers, or after any fault of the radio begins. | Promise 2 says the second before. Counted from the fault, brief seed 35 fails. A gateway that publishes at once cannot tell sooner ([holes.md](holes.md)). |
-| `test_talkers.py`, two voices that the tracker joins (f53bf3d) | The other person now speaks. The old form fails. | The first one gets a new, linked stream, where she kept hers. |
-| `test_talkers.py`, a double and an old place (f53bf3d) | Each has one more turn before its assertion. The old forms fail. | The link, and the end of filtering, now wait for the turn to end. |
 
 ## Changed since, and awaiting review
 
 | Check | What changed | Why |
 |---|---|---|
+| Three tests of `test_talkers.py`, whose workloads f53bf3d had changed | Restored, and they pass. | The code was mended: whole voiceprints are compared during a turn too, and joined tracks go to whoever is being heard. |
 | A successor's talker, in the audit | Restored: all of a stream's sound decides it. Its filtered frames alone may also fail it. | The review found that 9bbd93b, which kept only the second, hid seven takeovers. |
 | The audit's exact client | After a `gap` it still asks for the `saved` of earlier frames that it lacks. | It had said that it had them, and was then found to lack them (825003). |
 

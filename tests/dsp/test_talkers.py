@@ -81,7 +81,6 @@ def test_a_stream_follows_a_likely_talker_before_any_voice_is_heard_and_doubts_i
 def test_a_voice_finds_its_stream_against_the_trackers_odds_and_the_old_place_is_forgotten(room: Room) -> None:
     room.kin = {(3, 1): -3}
     room.talk({3: ANN})
-    room.talk({2: BOB}, 1)
     assert (room.talkers.streams, list(room.talkers.links)) == ({3: FIRST, 2: SECOND}, [])
 
 
@@ -135,13 +134,17 @@ def test_a_double_is_ended_and_linked_once_its_voice_is_known(room: Room) -> Non
     room.talk({3: ANN}, 3, reported=False)
     assert room.streams == {1: FIRST, 2: SECOND, 3: THIRD}
     room.talk({3: ANN})
-    assert room.streams == {2: SECOND, 3: THIRD}
-    room.talk({2: BOB}, 1)
     assert (room.streams, list(room.talkers.links)) == ({2: SECOND, 3: THIRD}, [(THIRD, FIRST)])
 
 
 def test_when_the_tracker_joins_two_voices_one_stream_ends_and_they_are_not_linked(room: Room) -> None:
     room.merged = {2: 1}
+    room.talk({1: ANN}, 0.5)
+    assert (room.streams, list(room.talkers.links)) == ({1: FIRST}, [])
+
+
+def test_whoever_is_speaking_as_two_tracks_are_joined_keeps_their_stream(room: Room) -> None:
+    room.talkers.follow(TrackNews(room.slot + 4, frozenset({1}), {1: {}}, merged={2: 1}))
     room.talk({1: BOB}, 0.5)
     assert (room.streams, list(room.talkers.links)) == ({1: SECOND}, [])
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from micmesh.dsp.identity.evidence import Odds, weigh
-from micmesh.dsp.identity.hypotheses import VACANT, Hypotheses
+from micmesh.dsp.identity.hypotheses import LEAST_COMPARED_S, VACANT, Hypotheses
 from micmesh.dsp.identity.seats import Turn
 from micmesh.dsp.primitives.units import Floats
 
@@ -32,6 +32,8 @@ class Beliefs:
         hypotheses = finished.fork()
         for turn in sorted(turns, key=lambda it: it.first_slot):
             hypotheses.branch(turn, weigh(turn, hypotheses, odds), is_finished=False)
+            if turn.voiceprint.seconds > LEAST_COMPARED_S:
+                hypotheses.reunite(turn.track)
         weights = np.exp(hypotheses.log_weights) / np.exp(hypotheses.log_weights).sum()
         owners = np.array([*map(hypotheses.owners, talkers)], int).reshape(len(talkers), len(weights))
         is_owned = owners != VACANT
@@ -41,6 +43,7 @@ class Beliefs:
 
         homes = hypotheses.homes()[hypotheses.rows, owners]
         self.is_real = chances(is_owned)  # that the talker is anybody at all
+        self.carried_s = {talker: float(np.max(hypotheses.carried_s.get(talker, [0])[0])) for talker in talkers}
         self.is_same = {talker: chances(owners == its) for talker, its in zip(talkers, owners, strict=True)}
         self.sits_at = {track: chances(homes == track) for track in np.unique(homes[is_owned]).tolist() if track}
         # By the track of each unfinished turn: that it is each talker's, and that it is somebody else's.

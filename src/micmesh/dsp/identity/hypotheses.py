@@ -10,6 +10,7 @@ from collections.abc import Collection, Hashable
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.special import log_expit
 
 from micmesh.dsp.identity.seats import Turn
 from micmesh.dsp.primitives.units import Floats
@@ -23,7 +24,7 @@ _MOST_HYPOTHESES = 16
 _LEAST_LOG_WEIGHT = -16.0
 _ONE_PLACE = 5.0  # log odds that two tracks which prove to be one place were one person's
 _LEAST_ASSUMED_S = 5.0  # for which a stream that was taken over counts as having carried its talker
-_LEAST_COMPARED_S = 3.0
+LEAST_COMPARED_S = 3.0  # of speech, in a voiceprint that is compared as a whole
 _HANDOVER_SLOTS = 32  # for which two tracks of one walker may both be heard
 _WHOLE_WEIGHT = 2.0  # whole voiceprints are surer than the calibration on turns says
 _REUNION = -2.0  # a log-likelihood ratio that hardly any two real people reach
@@ -113,11 +114,10 @@ class Hypotheses:
         speakers[speakers == VACANT] = self._make_room(np.flatnonzero(speakers == VACANT))
         self._give(Turn(track, _LONG_AGO, _LONG_AGO, voiceprint=voiceprint, fed_s={talker: fed_s}), self.rows, speakers)
 
-    def join(self, gone: int, kept: int) -> None:
+    def join(self, gone: int, kept: int, was_heard_at_gone: bool) -> None:
         """Two tracks have proved to be one place, so their occupants are probably one person."""
-        pairs = np.column_stack([self.occupant(kept), self.occupant(gone)])
-        spoke_slots = np.where(pairs == VACANT, -np.inf, self.persons["spoke_slot"][self.rows[:, None], pairs])
-        later, earlier = np.take_along_axis(pairs, np.argsort(-spoke_slots, kind="stable"), 1).T
+        pairs = np.column_stack([self.occupant(kept), self.occupant(gone)][:: -1 if was_heard_at_gone else 1])
+        later, earlier = np.take_along_axis(pairs, np.argsort(pairs == VACANT, kind="stable"), 1).T
         self.occupants.pop(gone, None)
         self.occupants[kept], self.persons["home"][self.persons["home"] == gone] = later, kept
         two = np.flatnonzero((earlier != VACANT) & (earlier != later))
@@ -134,7 +134,7 @@ class Hypotheses:
         persons, speakers = self.persons, self.occupant(track)
         theirs = persons[self.rows, speakers, None]
         ratios = self.voiceprints.log_likelihood_ratio(Voiceprint(theirs["voice"]))
-        is_heard = np.minimum(self.voiceprints.seconds, theirs["voice"][..., -1]) > _LEAST_COMPARED_S
+        is_heard = np.minimum(self.voiceprints.seconds, theirs["voice"][..., -1]) > LEAST_COMPARED_S
         ratios[~is_heard | (persons["spoke_slot"] > theirs["first_slot"] + _HANDOVER_SLOTS)] = -np.inf
         ratios[self.rows, speakers] = -np.inf
         ratios += _STILL_SEATED * (self.homes() != 0)
@@ -172,11 +172,13 @@ class Hypotheses:
             self.carried_s.setdefault(talker, np.zeros(self.persons.shape))[rows, speakers] += seconds
 
     def _fuse(self, rows: Numbers, kept: Numbers, gone: Numbers, log_odds: Floats) -> None:
-        """Adds a rival to each of those hypotheses, in which two of its persons are one."""
-        self._keep(np.append(self.rows, rows), np.append(self.log_weights, self.log_weights[rows] + log_odds))
+        """Each of those hypotheses shares its weight with a new rival, in which two of its persons are one."""
+        log_weights = np.append(self.log_weights, self.log_weights[rows] + log_expit(log_odds))
+        log_weights[rows] += log_expit(-log_odds)
+        self._keep(np.append(self.rows, rows), log_weights)
         rows, firsts = self.rows[len(self.persons) - len(rows) :], self.persons["first_slot"]
         firsts[rows, kept] = np.minimum(firsts[rows, kept], firsts[rows, gone])
-        for occupants in self.occupants.values():
+        for occupants in *self.occupants.values(), *self.speakers.values():
             occupants[rows] = np.where(occupants[rows] == gone, kept, occupants[rows])
         for sums in self.persons["voice"], self.persons["turns"], *self.carried_s.values():
             sums[rows, kept] += sums[rows, gone]

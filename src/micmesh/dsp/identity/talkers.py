@@ -145,9 +145,12 @@ class Talkers:
                 table[heir] = table.get(heir, 0) + seconds
 
     def _join(self, gone: int, kept: int) -> None:
-        self.finish(self.seats.pop(gone).end_turn())
+        seat = self.seats.pop(gone)
+        self.finish(seat.wait(self._slot))
+        was_heard_at_gone = seat.turn is not None and seat.heard_slot > self.seats[kept].heard_slot
+        self.finish(seat.end_turn())
         self.finish(self.seats[kept].end_turn())
-        self.hypotheses.join(gone, kept)
+        self.hypotheses.join(gone, kept, was_heard_at_gone)
         for talker in self.known:
             talker.track = kept if talker.track == gone else talker.track
 
@@ -158,8 +161,7 @@ class Talkers:
 
     def _link_two(self, beliefs: Beliefs) -> bool:
         """Returns whether one person has proved to be two talkers. By then at least one of their streams has ended."""
-        carried_s = self.hypotheses.carried_s
-        heard = [it for it in self.known if it in carried_s and carried_s[it][0].max() >= self.thresholds.link_s]
+        heard = [talker for talker in self.known if beliefs.carried_s[talker] >= self.thresholds.link_s]
         for older, younger in combinations(heard, 2):
             if beliefs.is_same[older][younger] > self.thresholds.link and not (older.is_live and younger.is_live):
                 self._forget(younger, heir=older)
