@@ -5,21 +5,13 @@
 A failing check is mended in the system, and a test that is itself wrong may be replaced only by one as strict. So someone
 who wrote none of it read the changes to the checker, the explorer and the audit, and the assertions, limits, waits,
 workloads and seeds that changed in the tests. Where an old form still applied, it was run again.
-The second review covers 424c0d6 to **8242c21**.
+The second review covers 424c0d6 to **43d9417**.
 
 ## Weakened, and still so
 
 | Check | What changed | What it hides |
 |---|---|---|
 | The excuse for a missing live frame, in all three checkers | Narrowed: the 3 s, and the whole of a fault and 2 s more, are gone. It still covers the second *after* a cut of the keepers, or after any fault of the radio begins. | Promise 2 says the second before. Counted from the fault, brief seed 35 fails. A gateway that publishes at once cannot tell sooner ([holes.md](holes.md)). |
-
-## Changed since, and awaiting review
-
-| Check | What changed | Why |
-|---|---|---|
-| Three tests of `test_talkers.py`, whose workloads f53bf3d had changed | Restored, and they pass. | The code was mended: whole voiceprints are compared during a turn too, and joined tracks go to whoever is being heard. |
-| A successor's talker, in the audit | Restored: all of a stream's sound decides it. Its filtered frames alone may also fail it. | The review found that 9bbd93b, which kept only the second, hid seven takeovers. |
-| The audit's exact client | After a `gap` it still asks for the `saved` of earlier frames that it lacks. | It had said that it had them, and was then found to lack them (825003). |
 
 ## The second review
 
@@ -31,10 +23,11 @@ Of the six that were weakened at 424c0d6, the excuse is above. The other five ar
 | The audit's erasure | Listing the whole meeting as erased would now fail in each of 12 recorded rooms, on 74 to 1,207 frames. |
 | The explorer's catch-up and settling | Seed 2014 passes, a hole is owed once its node returns, and moments are owed for 40 minutes. A missing `gap` or `end` is excused only where nothing that survives can know of the frame. |
 
-These were weakened since, and the review restored them:
+These were weakened since, and are restored:
 
 | Check | What it had let pass |
 |---|---|
+| A successor's talker, in the audit (9bbd93b) | Judged by filtered frames alone, it hid seven takeovers in 800002, 820001, 820002 and 820009. All of a stream's sound decides it again. The cause is not mended, so audits may fail on it. |
 | An erased talker's unjudged frames, in the audit | Any silent stream of theirs excused speech in the backfill of another. Now only a repeat within one track is excused (820001). The planted case is kept. |
 | A late client, in the audit (2cfada0) | One that was sent no frame at all was owed none. The planted case is kept. |
 | `saved_never_said`, in the explorer | A frame that only a dead server has (505355) needed no linked stream with its moment. |
@@ -47,6 +40,8 @@ These were weakened since, and the review restored them:
 | An erased talker's linked streams | Justified | [Meetings](../docs/meetings.md) erase a stream that is recognised later. |
 | The audit's clock and port | As strict | No limit moved. A stamp that followed a step of the host's clock would now fail. |
 | A second plain link; what a late client is owed from before it joined | Justified | Nothing promises either. A second takeover still fails, and every reader must get every link. |
+| The audit's exact client (825003); the lab's wait of up to 5 s for other clients | Justified | The client had claimed `saved` events that it lacked. The wait begins after the run's own recording has ended. |
+| A desk in `test_places.py` (a0810fc) | Justified | It now goes round the filter, so it is no place's node. Its holder is still asserted. |
 | A stream of one frame, in the audit | Stricter | Its sound places it, so its stamp is checked. |
 | One takeover for each fault (220), and which fault explains it (404110) | Justified | Promise 3 counts for each stream. A stream and its successors still cannot spend a fault twice. |
 | The explorer's client (331831) | Justified | The live API also holds back a `gap` that a silent server may fill. |
