@@ -5,7 +5,7 @@
 A failing check is mended in the system, and a test that is itself wrong may be replaced only by one as strict. So someone
 who wrote none of it read the changes to the checker, the explorer and the audit, and the assertions, limits, waits,
 workloads and seeds that changed in the tests. Where an old form still applied, it was run again.
-The second review covers 424c0d6 to **43d9417**.
+The second review covers 424c0d6 to **6007541**.
 
 ## Weakened, and still so
 
@@ -32,6 +32,7 @@ These were weakened since, and are restored:
 | A late client, in the audit (2cfada0) | One that was sent no frame at all was owed none. The planted case is kept. |
 | `saved_never_said`, in the explorer | A frame that only a dead server has (505355) needed no linked stream with its moment. |
 | `test_outages.py` | After a dead battery, the talkers' new streams could end too. A hole that is wholly erased was no longer tried. |
+| Three tests of `test_talkers.py` (f53bf3d) | Changed workloads hid a needless new stream and a late link. The code is mended (6007541), and the old forms pass. |
 | `test_separator.py`; lasting seed 220 | A new reference that the last window lacked, and that seed, had been dropped. Both pass. |
 
 | Check | Verdict | Why |
