@@ -19,8 +19,8 @@ import msgspec
 import numpy as np
 import torch
 
-from micmesh.common import InputError, log_as_json
-from micmesh.dsp.mwf.network import WEIGHTS_FILE, load_weights
+from micmesh.common import log_as_json
+from micmesh.dsp.mwf.network import DANSE_WEIGHTS_FILE, WEIGHTS_FILE, load_weights
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.scenario import random_for
 from micmesh.lab.training.filter.calibration import calibrate, record_rooms
@@ -54,7 +54,8 @@ def run(arguments: argparse.Namespace) -> int:
     torch.set_num_threads(1)
     recipe = load_recipe(arguments.recipe)
     weights, history = first_weights(recipe.seed), []
-    if resumed := WEIGHTS_FILE if arguments.calibrate else arguments.resume:
+    in_use = DANSE_WEIGHTS_FILE if recipe.calibration.danse else WEIGHTS_FILE
+    if resumed := in_use if arguments.calibrate else arguments.resume:
         history = load_history(resumed)
         weights = {name: torch.tensor(array) for name, array in load_weights(resumed).items()}
     # Read now: the file may be missing, or be the one that `save` overwrites.
@@ -69,8 +70,6 @@ def run(arguments: argparse.Namespace) -> int:
 
     readers = sorted(path.name for path in sounds.speech.iterdir() if path.is_dir()) if sounds.speech else []
     if arguments.calibrate:
-        if not recipe.calibration:
-            raise InputError(f"{arguments.recipe} has no calibration")
         if rooms := record_rooms(arguments.examples, sounds, recipe.calibration, machines):
             calibrate(weights, [each for room in rooms for each in room], recipe.calibration, random_for(recipe.seed))
             history.append({"commit": arguments.commit, "seed": recipe.seed} | msgspec.to_builtins(recipe.calibration))

@@ -23,6 +23,7 @@ from micmesh.dsp.primitives.units import Floats
 Tensor: TypeAlias = Any  # numpy's or PyTorch's
 
 WEIGHTS_FILE = Path(__file__).with_name("weights.npz")
+DANSE_WEIGHTS_FILE = WEIGHTS_FILE.with_name("danse.npz")
 FILTERED, SILENCE, PASSTHROUGH = OPTIONS = range(3)  # the ways to send a frame
 MARGINS_DB = (-1.0, 0.5, 2.0, 4.0, 7.0)  # over the best microphone; under the first, the promise is broken
 POWER_FEATURES, MIC_FEATURES, GAIN_FEATURES, RISK_FEATURES = 33, 8, 16, 55
@@ -89,8 +90,9 @@ def load_weights(file: Path) -> dict[str, Floats]:
 _load_once = cache(load_weights)
 
 
-def trained_weights() -> Mapping[str, Floats]:
-    return _load_once(WEIGHTS_FILE)
+def trained_weights(danse: bool = False) -> Mapping[str, Floats]:
+    """With `danse`, those for a head that has one fused signal from each other group."""
+    return _load_once(DANSE_WEIGHTS_FILE if danse else WEIGHTS_FILE)
 
 
 class Network:

@@ -8,6 +8,7 @@ from random import Random
 from micmesh.dsp.codec import NoiseFloor
 from micmesh.dsp.mwf.desk import DeskFeed
 from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel, Estimate
+from micmesh.dsp.mwf.network import Network, trained_weights
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.dsp.tracking.snapshot import paths_in
@@ -60,7 +61,7 @@ class Head:
         self._snapshots = snapshots
         self._jitter_buffer = JitterBuffer(link)
         self._danse = settings.danse
-        self._separator = Separator()
+        self._separator = Separator(Network(trained_weights(self._danse)))
         self._fuser = GroupFuser(link, plans, self._jitter_buffer, self._separator)
         self._feed = DeskFeed(self._separator)
         self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator, floor)

@@ -48,12 +48,13 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     learning_rate: float
     weight_decay: float
     noise: float  # on the evidence, drawn once a span, so that the head cannot tell the rooms apart
+    danse: bool = False  # the mesh runs with `--danse`, and with the weights for it
 
 
 class Recipe(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     seed: int
     stage: list[Stage]
-    calibration: Calibration | None = None
+    calibration: Calibration
 
 
 def load_recipe(path: Path) -> Recipe:

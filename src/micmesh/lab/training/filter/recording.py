@@ -54,7 +54,7 @@ def record_seed(folder: Path, sounds: Sounds, recipe: Calibration, seed: int) ->
     if not file.exists() and (room := sounds.render(seed, recipe.duration_s, recipe.tidy_share)):
         scenario, rendered = room
         with TemporaryDirectory(dir=folder) as run:
-            job = Job(scenario, {scenario.rooms[0].name: rendered}, NodeSettings(), Path(run) / "run")
+            job = Job(scenario, {scenario.rooms[0].name: rendered}, NodeSettings(danse=recipe.danse), Path(run) / "run")
             save_room(file, record_room(job))
         shutil.rmtree(rendered)
     return file if file.exists() else None
