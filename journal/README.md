@@ -25,6 +25,7 @@ current, or names the page that replaced it.
 | [guard-on-the-mesh.md](guard-on-the-mesh.md) | The risk head is calibrated on what real heads saw, blends go, drowned frames are muted, and rests stay open by default. |
 | [clearer-member.md](clearer-member.md) | Most of the filter's risk is that another microphone leads, so a knock at the reference is left to a clearer member. The guard's other prices are at their limit. |
 | [clear.md](clear.md) | Predicted late echoes go through the frame's own filter, so the clear signal needs no second filter and no more delay. |
+| [lone-talker.md](lone-talker.md) | A lone talker loses 4.5 dB to the guard, under 3 to the filter and 0.1 to the codec. No cheap change to the filter helps. |
 | [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
 | [seams.md](seams.md) | A frame with no margin waits for its microphone's next, and room time runs at the mean of the crystals. |
 

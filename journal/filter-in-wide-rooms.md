@@ -43,5 +43,5 @@ A fresh run of the recipe will not give these bytes: its rooms were tracked at c
 
 ## What is left
 - Weight the rooms, so that hopeless ones teach less. Give the network rooms from the whole mesh, as the risk head has.
-- A lone talker. Unguarded, the filter improves a frame by 5 dB at a reference SNR of 15 to 20 dB, and by 2 dB above 25. The ceiling has not been found.
-- Members are still chosen by one talker's SNR, and there are still 24. The brief's literal DANSE has no setting and no network.
+- A lone talker. Unguarded, the filter improves a frame by 5 dB at a reference SNR of 15 to 20 dB, and by 2 dB above 25. [lone-talker.md](lone-talker.md) has the ceiling.
+- Members are still chosen by one talker's SNR, and there are still 24.

@@ -111,7 +111,6 @@ workshops were within 0.4 dB, and the other three differed by mistakes of identi
 
 ## What is left
 - Members still send the whole band, and are chosen by their SNR for one talker, not by their use to all heads.
-- The brief's literal form, a group's own signals and one from each other group, has no trained network and no row in `bench`.
 - The network was trained on the first version of the new tracker, and its risk head on replays, not on the whole mesh.
 - Training holds the post-filter's innovation term fixed. With the shipped weights that leaves out 6 to 8% of the slope in
   the gradient's test, which now holds the term fixed too.
