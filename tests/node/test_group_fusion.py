@@ -4,6 +4,7 @@ from functools import cache
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from micmesh.dsp import codec
 from micmesh.dsp.danse import GROUP_APERTURE
@@ -81,6 +82,11 @@ def test_a_head_listens_to_its_own_group_and_to_one_signal_of_each_other() -> No
     assert assignment_of(0, PLAN, danse=True).nodes == (group_source(1), group_source(2), 3, 6)
     stands_in = Plan(1, 0, 1, (GROUPS[0], Group(101, 0, (1, 4, 7), 0, track=1), Group(102, 0, (2, 5, 8), 5, track=2)))
     assert {*assignment_of(0, stands_in, danse=True).nodes} == {3, 6, 1, 4, 7, 2}
+
+
+def test_a_group_with_a_mixing_desk_fuses_nothing() -> None:
+    plan = Plan(1, 0, 1, (*GROUPS[:2], replace(GROUPS[2], has_desk=True)))
+    assert {*assignment_of(0, plan, danse=True).nodes} == {group_source(1), 2, 5, 3, 6}
 
 
 def test_it_separates_its_talker_with_those_signals() -> None:

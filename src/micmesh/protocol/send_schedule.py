@@ -45,9 +45,11 @@ def signal_offsets_s(plan: Plan) -> Mapping[int, float]:
 def group_offsets_s(plan: Plan) -> Mapping[int, float]:
     """With DANSE between groups: when each reference sends its group's fused signal, once its members' have come.
 
-    A reference that filters nothing has no estimate to adapt to, so other heads use its own signal.
+    A reference that filters nothing has no estimate to adapt to, so other heads use its own signal. A mixing desk
+    goes round the filter, and fuses nothing either.
     """
-    fusing = [it.reference for it in plan.groups if it.nodes and it.reference in (it.head, it.standby)]
+    staffed = [group for group in plan.groups if group.nodes and not group.has_desk]
+    fusing = [group.reference for group in staffed if group.reference in (group.head, group.standby)]
     first_s = max(signal_offsets_s(plan).values(), default=0) + RTT_S / 2
     turn_s = (_SIGNAL_BYTES + _MAC_BYTES * len(plan.filterers)) / _BYTES_A_SECOND
     return {node: first_s + turn * turn_s for turn, node in enumerate(fusing) if len(plan.filterers) > 1}

@@ -104,10 +104,11 @@ class Head:
         if self._own:
             slot = min(self._own)
             sent_bytes = self._link.sent_bytes
-            if (look_at_s := self._wait(slot, room_s)) is not None:
-                return now_s if self._voices.work() else self._time.local_s(look_at_s)
+            look_at_s = self._wait(slot, room_s)
             if self._danse and self._link.sent_bytes > sent_bytes:
                 return now_s  # other heads are waiting for the fused signal
+            if look_at_s is not None:
+                return now_s if self._voices.work() else self._time.local_s(look_at_s)
             self._filter(slot, self._own.pop(slot))
             self._began_s, self._due_s = room_s, (slot + 1) * SLOT_S + HEAD_DUE_S
             return now_s  # the frames go out before the filter learns from them
