@@ -27,6 +27,7 @@ current, or names the page that replaced it.
 | [clear.md](clear.md) | Predicted late echoes go through the frame's own filter, so the clear signal needs no second filter and no more delay. |
 | [lone-talker.md](lone-talker.md) | A lone talker loses 4.5 dB to the guard, under 3 to the filter and 0.1 to the codec. No cheap change to the filter helps. |
 | [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
+| [danse-between-groups.md](danse-between-groups.md) | One fused signal from each other group is a setting, with its own weights. It converges, and is 1.4 dB behind using every sender. |
 | [seams.md](seams.md) | A frame with no margin waits for its microphone's next, and room time runs at the mean of the crystals. |
 
 ## Faults

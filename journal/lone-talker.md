@@ -39,8 +39,8 @@ memory as the shipped filter has, and their powers are those of the frame itself
 - **More to filter with is worth little**: 0.2 dB without the codec, 0.1 for a longer filter, and 0.7 for all 40 to 60 nodes.
 
 ## Cheap changes
-The same frames and weights, with one constant changed. Figures are changes in dB, with standard errors over the nine rooms. The script that
-patched the constants was not kept, nor was the one behind the shares of frames above.
+The same frames and weights, with one constant changed. Figures are changes in dB, with standard errors over the nine rooms. Commit RIGS has
+the script in `benchmarks/once/`, with those behind the shares of frames above.
 
 | | Unguarded | The median frame | Guarded |
 |---|--:|--:|--:|
@@ -63,5 +63,5 @@ A room of the whole mesh varies by 1 to 2 dB from run to run, so none of these c
 
 ## What is left
 - A guard that is surer of clean frames. With the truth it would gain 3.6 dB, and break no promise.
-- A passthrough of another microphone, in the 6% of frames where one leads the reference by over 6 dB. With the truth that is worth 1.2 dB. It needs a
-  reference that changes for one frame, and a finely coded signal from that node.
+- A passthrough of another microphone, in the 6% of frames where one leads the reference by over 6 dB. With the truth that is worth 1.2 dB. The guard has
+  since learned to do this within the group ([docs/filter.md](../docs/filter.md)), and its price has changed. The guarded figures above are from before both.
