@@ -57,7 +57,7 @@ misses, and the day is still far from one miss in 2,000. `--rests silent` is the
 
 ## What is left
 - The shipped head was fitted by a script that calls `record_seed` and `calibrate`, on 250 of the seeds 50000 to 50363, which the weights list.
-  `train filter --calibrate`, `--average-with` and the rig's `--record` have not been run from end to end.
+  `train filter --calibrate` and `--average-with` have since run from end to end ([danse-between-groups.md](danse-between-groups.md)); the rig's `--record` has not.
 - Switches are about 75 a minute, where the aim is 30. A switch cost of 2 gave 50 for 0.3 dB, before drowned frames were muted.
 - A passthrough still begins abruptly, since it must be its node's signal.
 - Under loudspeakers, most of a presenter's frames are passthroughs.
