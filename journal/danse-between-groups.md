@@ -22,7 +22,7 @@ the Wiener filter only gets other channels. [docs/filter.md](../docs/filter.md#d
 
 ## Choosing the fusion
 Replays of one minute with the real tracker, the default's weights and no loss (seeds 8300 to 8314, training voices, each room's three main talkers). Each fusion
-adapts to the true voice. Figures are changes in dB from the bold row. Commit RIGS has the scripts of this section and the next, in `benchmarks/once/`.
+adapts to the true voice. Figures are changes in dB from the bold row. Commit f6a1d9d has the scripts of this section and the next, in `benchmarks/once/`.
 
 | From each other group | Rooms | Unguarded | Guarded |
 |---|--:|--:|--:|

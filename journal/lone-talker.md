@@ -39,7 +39,7 @@ memory as the shipped filter has, and their powers are those of the frame itself
 - **More to filter with is worth little**: 0.2 dB without the codec, 0.1 for a longer filter, and 0.7 for all 40 to 60 nodes.
 
 ## Cheap changes
-The same frames and weights, with one constant changed. Figures are changes in dB, with standard errors over the nine rooms. Commit RIGS has
+The same frames and weights, with one constant changed. Figures are changes in dB, with standard errors over the nine rooms. Commit f6a1d9d has
 the script in `benchmarks/once/`, with those behind the shares of frames above.
 
 | | Unguarded | The median frame | Guarded |
