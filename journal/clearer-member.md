@@ -23,6 +23,7 @@ Learned rules are boosted trees, tested on rooms that they had not seen. The gai
 | And at most 1 frame of a talker's 100 | 10.12 | 0.28% | |
 | **And only for twice the saving** | **10.09** | **0.18%** | |
 
+A blend, by band or whole, cannot mend this: it names every microphone too, and is further from the leader than the estimate is.
 An estimate at another microphone is a clean frame there, and so as risky as any clean frame. A member's signal is coded too coarsely
 for the promise in one case of five, and it is a cut in the stream. So it goes out **degraded**, which is what that label means: one node's
 signal, the best that could be had. The learned rule would have been a second network for 0.2 dB, part of which came from choosing quieter microphones.
