@@ -13,6 +13,7 @@ were brought up to the new promises from the requirements alone, before that cod
 | For finding bugs, as often as need be | 0 to 9999 | 0 to 9999 | 800001 to 800009 |
 | First | 300000 to 302499 | 310000 to 312499 | 810001 to 810010 |
 | Second, after the last fixes | 320000 to 322499 | 330000 to 332499 | 820001 to 820010 |
+| Closing, by someone who wrote none of the system or the audit: once each | | | 830001 to 830010 |
 
 ## Where it stands
 
