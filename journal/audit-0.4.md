@@ -19,8 +19,8 @@ were brought up to the new promises from the requirements alone, before that cod
 
 **Neither the explorer nor the audit is clean.** In the second round, at b35bec1, 12 of 5,000 schedules failed, and 29 of
 the audit's 40 rooms had a breach other than of the 1 dB promise. In both rounds no frame had two contents, no node was in two
-groups, and no muted sound was heard. No audit lost a saved frame, but one schedule did. Later commits have had only
-[a short third round](#a-third-round-of-audits), which is not clean either.
+groups, and no muted sound was heard. No audit lost a saved frame, but one schedule did. Later commits have had
+[a short third round](#a-third-round-of-audits) and [a fourth](#a-fourth-round-of-audits), in which 14 of 40 fresh rooms had a breach.
 
 ## The explorer
 
@@ -96,8 +96,6 @@ counts once for each reader that saw it. A trial on seed 800001 came first: its 
 | `labels_same_talker`: in the case that was traced, a stream has two plain links, after a mute and by voice. api.md no longer promises only one, so this check needs a decision. | 820005 to 820007 |
 | Not traced: a takeover with no fault, holes in the archive, a stream with no end, and a few live frames that the archive lacks. | 820001, 820002, 820008 |
 
-The audit believes the meeting's own list of erased moments, so it would not notice a proxy that erased too much.
-
 ## A third round of audits
 
 **These seeds had been run before, and the machine was shared** (a load of 8 to 19 on 32 cores), so this round shows less than
@@ -133,6 +131,56 @@ then 1,500 kbps (one run each, on virtual time; `tests/gateway/test_outages.py` 
 
 Mended, no stream of that room stopped for over 0.4 s after the pause, in one run that had five streams.
 With both changes, brief schedules 0 to 59 and lasting ones 0 to 19 pass. The other breaches above were not traced.
+
+## A fourth round of audits
+
+Each had an 8-core machine to itself, and every run is listed. The first eight served to find the causes in [resuming.md](resuming.md) and
+[calendar.md](calendar.md). The last ten seeds were fresh, and **14 of their 40 rooms had a breach**: none of labels, saving, mutes or erasure.
+At the drafts and at 7b8f183 the audit failed a takeover only by its filtered frames. "By all sound" is what the restored check also fails, and the 14 include it.
+
+| Seed | At | Frames | Unsaved live frames | Missed 1 dB | Another talker, by all sound | Other breaches |
+|---|---|--:|--:|---|--:|---|
+| 800002 | 424c0d6 | 34,084 | 0 | 99 of 5,599 | | `order_jump` 1, `order_takeover` 2, `progress` 1 |
+| 800003 | 424c0d6 | 32,140 | 556 | 106 of 6,034 | | `erased_but_served` 6, `progress` 1, `resume_incomplete` 5, `saved_out_of_order` 4 |
+| 820009, with the host's time stepped by +75, -150 and +75 s | first draft | 34,458 | 1 | 89 of 6,880 | | `order_takeover` 3 |
+| 820007 | first draft | 39,802 | 3 | 96 of 6,964 | | `crashed` 4 (a port was taken), `order_degraded` 1, `order_emitted_at` 1, `progress` 1, `resume_incomplete` 1 |
+| 820001 | first draft | 32,467 | 0 | 159 of 9,178 | | `erased_but_kept` 18 (the audit's mistake), `order_gap` 4, `order_takeover` 1, `resume_repeat` 2 |
+| 820002 | second draft | 33,996 | 438 | 280 of 9,306 | 4 | `order_degraded` 2 (the audit's mistake), `order_takeover` 2 |
+| 820005 | second draft | 36,837 | 0 | 236 of 7,574 | 2 | `order_takeover` 2 |
+| 820008 | second draft | 34,769 | 74 | 21 of 8,344 | 0 | |
+| 825001 | 7b8f183 | 31,003 | 0 | 47 of 7,233 | 0 | |
+| 825002 | 7b8f183 | 39,741 | 0 | 305 of 8,707 | 0 | `resume_incomplete` 2 |
+| 825003 | 7b8f183 | 36,055 | 15 | 281 of 9,086 | 0 | `order_degraded` 1, `order_jump` 1, `resume_incomplete` 1 |
+| 825004 | 7b8f183 | 33,588 | 4 | 103 of 5,538 | 0 | `order_takeover` 1 |
+| 825005 | 7b8f183 | 35,846 | 169 | 119 of 7,589 | 2 | `order_takeover` 4, `resume_incomplete` 4 |
+| 825006 | 7b8f183 | 39,408 | 7 | 54 of 9,500 | 0 | `order_jump` 5 |
+| 825007 | 7b8f183 | 40,502 | 26 | 126 of 4,909 | 0 | `resume_incomplete` 2 |
+| 825008 | 7b8f183 | 35,918 | 35 | 665 of 9,073 | 2 | `resume_incomplete` 4 |
+| 825009 | 7b8f183 | 32,406 | 0 | 169 of 9,039 | 2 | `order_takeover` 1 |
+| 825010 | 7b8f183 | 35,953 | 36 | 57 of 9,346 | 3 | `order_takeover` 2, `resume_incomplete` 9 |
+
+| What they were | Seeds | State |
+|---|---|---|
+| A successor carries another talker: 9 of 658 takeovers by all sound, and 8 by filtered frames | 825004, 825005, 825008 to 825010 | **Open.** After a long outage much of a successor is fallback, which carries whoever spoke. |
+| A resumed client is never sent nine short streams that were saved | 825010 | **Open** ([resuming.md](resuming.md#known-limits)). |
+| A client lacks links of which a fault took every copy | 825005 | **Open.** |
+| One node's clock is 5.5 ms out, so the sound jumps when the reference changes | 825006 | **Open.** It had rebooted into a jam 16 s before, and a round trip may leave 6 ms of doubt. That was not shown to be the cause. |
+| A jump of 4.1 ms, and one frame that matches its microphone by only 9.8 dB | 825003 | Not traced. |
+| The lab closed before a client had finished; a client missed a plan; the exact client stopped asking for `saved` after a `gap` | 825003, 825005, 825008, and by their look 825002 and 825007 | Mended in 64bb93d, and not audited since. |
+
+On virtual time (`benchmarks/stubbed_audit.py`), three successive drafts had a breach in 22 of rooms 100 to 155, 7 of 200 to 247, and 6 of 300 to 347. Still open
+there: frames unsynced for over 1 s behind a delay of 40 ms (310), streams or links with no copy left (110, 215, 227, 321, 324), a slow client that does not finish (242, 334), and 221.
+
+The scenarios of faults at 64bb93d, on virtual time, once each. All others have `saved_share` 1, no unlinked change and no broken promise:
+blackout-one-dead recovers in 4.0 s, gateway-away-one-dead in 12.6 s, stall-and-restart in 0.6 s and a standby in 1.2 s, and fallbacks loses 0.7 dB.
+
+| Scenario | What falls short |
+|---|---|
+| power-cuts | `unlinked_stream_changes` 7, where it was 14. Three live frames are never saved, which the checker excuses. |
+| stale-quorum-wiped | One live frame is never saved, likewise. |
+| blackout | `unlinked_stream_changes` 1, where an hour earlier it was 0. Not traced. It recovers in 8.1 s. |
+| thin-radio, one-archive-server-dead | One and two frames miss the 1 dB promise. |
+| gateway-gone | With no standby it fails the check, as it should. |
 
 ## Checks that were changed after they failed
 

@@ -57,3 +57,5 @@ A gateway whose disk is empty has no journal, and links nobody.
 - If two plans are waiting when the sound goes on after a break, a client without `epoch=` that leaves between them and the next frame gets both again.
 - A client that forgets a stream at its `end` misses any `saved` that follows that `end`.
 - A stream of which nothing survives, not even its link, never gets an `end` (room 110). If it was an erased talker's, its moments stay (room 215).
+- **A client that names no ended stream is taken for one that forgets them.** If a dead gateway's short streams are rescued just as it leaves,
+  with frames of the next gateway, it is never sent them, nor a `gap` (audit 825010: nine streams). A client that gives `epoch=` is not taken so.
