@@ -95,7 +95,8 @@ fit must also explain a quarter more of the evidence than no delays do. `benchma
 | Up to 40 ms late | 57 | 11.3 |
 | Up to 80 ms late | 188 | 5.9 |
 
-So a few late cards among prompt ones are not found, nor are small delays.
+So a few late cards among prompt ones are not found, nor are small delays. Nor can any sound show the delay that all cards
+share: frames are later than they say by the earliest card's.
 
 ### Wrong guesses
 - **That late cards must be kept from being references and senders.** It cuts the degraded frames but costs 0.9 dB, since some

@@ -4,13 +4,15 @@ import json
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from micmesh.commands.cli import main
 
 ROOM = "[[room]]\nnodes = 14\ntalkers = 3\nat_once = 2\nsize_m = [9, 7, 3]\nrt60_s = 0.45\n"
 
 
-def measure(folder: Path, head: str) -> Any:
-    (folder / "scenario.toml").write_text(f"seed = 11\n{head}\n{ROOM}")
+def measure(folder: Path, head: str, room: str = "") -> Any:
+    (folder / "scenario.toml").write_text(f"seed = 11\n{head}\n{ROOM}{room}")
     assert main(["run", str(folder / "scenario.toml"), "--virtual", "--out", str(folder / "run")]) == 0
     main(["check", str(folder / "run"), "--jobs", "1"])
     return json.loads((folder / "run/report.json").read_text())
@@ -33,3 +35,11 @@ def test_filtering_comes_back_when_a_head_and_then_the_coordinator_die(tmp_path:
     assert (report["stream_changes"], report["saved_share"]) == (0, 1)
     assert report["recovery_s"] <= 2
     assert report["gain_db"] > 3
+
+
+def test_frames_of_late_sound_cards_say_when_they_were_captured(tmp_path: Path) -> None:
+    """This room's name draws delays from under 5 ms to over 70. No sound can show what all cards have in common."""
+    assert measure(tmp_path, "duration_s = 9", 'name = "birch"\ncapture_delay_ms = 80')["frames"] > 50
+    frames = np.genfromtxt(tmp_path / "run/detail/birch.csv", delimiter=",", names=True)
+    assert len(set(frames["reference"])) > 1
+    assert np.abs(frames["claimed_error_ms"][frames["anchor"] == 1]).max() < 15
