@@ -46,8 +46,16 @@ In 43 of those rooms, each at an equal number of filtered misses (140):
 **So 30 switches a minute would cost about 1.7 dB**, and was not bought. Trees that gave a second opinion on the risk, from the head's outputs and
 its inputs, gained nothing at equal misses. So the head was not calibrated again, though on these rooms it overstates the risk about 2.6 times.
 
-A head that hears no other node opens a resting stream if its talker had a chance of 3% just before. It was 10%, and the test of the whole mesh
-missed an onset at 4%. In those rooms that takes such misses from 23 to 21, and costs 0.9 dB of leak; 0.5% would leave 15, and cost 7 dB.
+## A deaf head at rest
+The test of the whole mesh twice missed an onset that came while its head heard no other node. In those 43 rooms:
+
+| A resting stream opens | Such misses | Leak, dB |
+|---|--:|--:|
+| For a sound far above the last second's, or if its talker had a chance of 10% just before | 23 | -34.8 |
+| Or a chance of 3%; of 0.5% | 21; 15 | -33.9; -27.6 |
+| **For a sound far above the last few frames' (0a883ac)** | **9** | **-30.7** |
+
+The promise outranks the leak, so open rests have the last rule, and silent rests the first.
 
 ## Wrong guesses
 - **That the first row's feedback was worth 0.35 dB.** It was in 23 rooms, and 0.08 in 43.
