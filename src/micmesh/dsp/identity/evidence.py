@@ -49,7 +49,7 @@ class Odds(NamedTuple):
     deserted: float = -1.5  # that there is a turn at all at a seat that was left, but for a swap
     leak: float = -4.0  # that a seat's sound is that of another, who is speaking at the time
     twin: float = -1.0  # that a new place's is, if the tracker takes the two for one
-    alike: float = -5.0  # that a stranger sounds just like a known person
+    alike: float = -7.5  # that a stranger sounds just like a known person
     unlike: float = -7.0  # that a person sounds like a stranger for one turn
 
 
