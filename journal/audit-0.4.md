@@ -24,6 +24,8 @@ groups, and no muted sound was heard. No audit lost a saved frame, but one sched
 
 ## The explorer
 
+These are the first two rounds. [holes.md](holes.md) has the mends and the runs since.
+
 Every fault strikes as it was drawn. The limit for catching up has lost its extra 120 s, no dead server is brought back,
 and each of the 14 sabotages in `tests/lab/test_fuzz.py` takes out one thing.
 

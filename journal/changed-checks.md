@@ -13,6 +13,13 @@ The second review covers 424c0d6 to **6007541**.
 |---|---|---|
 | The excuse for a missing live frame, in all three checkers | Narrowed: the 3 s, and the whole of a fault and 2 s more, are gone. It still covers the second *after* a cut of the keepers, or after any fault of the radio begins. | Promise 2 says the second before. Counted from the fault, brief seed 35 fails. A gateway that publishes at once cannot tell sooner ([holes.md](holes.md)). |
 
+## Awaiting review
+
+| Check | What changed | Why |
+|---|---|---|
+| A rival while the leader is frozen, in the explorer | **Looser in one case.** In a room with a standby it counts as two faults. | In 610136 the standby took over from the frozen leader, and the rival then from the standby. |
+| The explorer's client | It reads unsure history again only when a server has come back, and not at every answer. | 612284 did not finish. The client can only get less by this. |
+
 ## The second review
 
 Of the six that were weakened at 424c0d6, the excuse is above. The other five are restored:

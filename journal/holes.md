@@ -46,7 +46,7 @@ Of 224 live frames that faults destroyed in 205 schedules, 137 came in the secon
 ## Gaps
 History shows a `gap` wherever the archive has a later frame, an `end`, a summary or a takeover's `from_seq`. It now does so also for a stream with no frame
 left (403419). A frame is stored only once a frontier has passed it: before, the last saved ones could vanish behind the
-takeover (405026). That costs `saved` 60 ms, from 353 to 412 at the median in a stubbed room. What remains are runs in which the archive, the gateway and every node lose their disks and their memory together. Nothing that survives has
+takeover (405026). That costs `saved` 60 ms, from 353 to 412 at the median in a stubbed room. What remains are runs in which the archive, the gateway and all or most nodes lose their disks and their memory together. Nothing that survives has
 heard of those frames, so no history can name them. The explorer counts them as `saved_destroyed_without_trace`, and fails on any other missing `gap`.
 
 ## Saving in a jam
@@ -89,3 +89,32 @@ All on virtual time, with the checks as they stood then. Every seed that failed 
 | A later draft | From 500000, only schedules that strike the gateway and most nodes | 1,568; 516 | 1; 2 | All three were the check's mistakes: 500954, 506600 and 505355. |
 
 **The judged run** is of brief seeds 600000 to 602499 and lasting seeds 610000 to 612499, written down before any was played.
+At e0239fb, **4,998 of the 5,000 passed, one failed, and one did not finish**. Neither showed a fault of the mesh, but it is not a clean run.
+
+- 610136 failed `order_takeover`. A rival started while the leader was frozen, so the standby took over and then the rival. The explorer had counted one fault, and now counts two.
+- 612284 was stopped after 20 minutes, and again after 8. The explorer's client read the whole history four times a second while a server was silent. It now reads again only when a server returns.
+
+Both pass on e0239fb with those two changes to the explorer. Of the other 4,999:
+
+| | Frames |
+|---|--:|
+| Heard by the client | 3,752,851 |
+| Live, never saved, and excused by promise 2 | 5,297 |
+| Of those, with no linked stream, since no node that lived on had surely recorded them | 2,776 |
+| Saved, and then destroyed on every disk, in 10 schedules | 761 |
+| Of those, with a `gap` in history | 548 |
+| Of those, with no trace (600062, 611080 and 611230) | 213 |
+
+Eight streams vanished with every frame and got no `end`. Later commits have had only some 100 schedules, from 620000 and 630000, and none failed.
+
+## Without faults, and after restarts
+Seeds 301 to 308, one run each on virtual time. The rooms had LibriSpeech, and ran at a draft of bab3f94. `benchmarks/restarts.py` ran at e0239fb.
+
+| | Mean | Worst seed |
+|---|--:|--:|
+| `late_share`, wifi | 0.0001 | 0.0004 |
+| `late_share`, seminar | 0.0013 | 0.0025 |
+| `unsaved_live_frames`, both | 0 | 0 |
+| The slowest `saved`, with two keepers dead and four restarts | 1.9 s | 2.4 s |
+
+In those rooms `saved_p99_ms` was 735 to 876. Thirteen of the 16 runs broke the 1 dB promise, by 1 to 49 frames, and none broke another.

@@ -217,6 +217,8 @@ class Trial:
         if frozen:
             self._leader.freeze(True)
             self.world.at(until_s, partial(self._leader.freeze, False))
+        if frozen and self._schedule.standby_gateway:  # the standby may answer the freeze before the rival leads
+            self._damage.gateway_faults.append(Span(self.world.now_s, until_s))
         self._rivals[self._leader.start_another().core] = self._damage.see_rival(until_s)
         return f"beside gateway {seat}"
 
