@@ -15,6 +15,7 @@ current, or names the page that replaced it.
 | [hypotheses.md](hypotheses.md) | The coordinator keeps rival accounts of who spoke where, so a mistake does not last, and heads run CAM++ itself. |
 | [wide-rooms.md](wide-rooms.md) | One wide sampler draws every training room, and the association net learns by playing the real tracker. |
 | [loudspeakers.md](loudspeakers.md) | Loudspeakers are one source, and their holder is the mouth that is heard before them. The filter needs no source for them. |
+| [holders.md](holders.md) | A rest weighs what would leak in, a mouth is found over its turn, far talkers are told apart by their paths, and a desk goes round the filter. |
 | [first-words.md](first-words.md) | A stream opens with backfill, fetched before it is published; captions show each phrase once. |
 | [codec.md](codec.md) | One DCT and one step a block: the filter needs the waveform, and many coarse signals beat a few fine ones. |
 | [air.md](air.md) | Nodes send in turns, heads ask again for little, and a narrow channel is met with rations. |

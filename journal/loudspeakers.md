@@ -1,4 +1,4 @@
-*Current.*
+*Current*, but for the desk and the figures: see [holders.md](holders.md).
 
 # Loudspeakers are one source, and a holder is a mouth behind them
 
