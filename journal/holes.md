@@ -107,6 +107,8 @@ Both pass on e0239fb with those two changes to the explorer. Of the other 4,999:
 
 Eight streams vanished with every frame and got no `end`. Later commits have had only some 100 schedules, from 620000 and 630000, and none failed.
 
+**A second judged run**, at ec3dfbd, is of brief seeds 700000 to 702499 and lasting seeds 710000 to 712499, written down before any was played.
+
 ## Without faults, and after restarts
 Seeds 301 to 308, one run each on virtual time. The rooms had LibriSpeech, and ran at a draft of bab3f94. `benchmarks/restarts.py` ran at e0239fb.
 
