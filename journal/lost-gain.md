@@ -70,7 +70,7 @@ took for congestion, and shed senders for nothing. Shared heads were no cure, si
 
 - **A rival who has been quiet for a second sleeps.** Their covariances and the network's memory of them are kept. In each frame, the two or
   more whose direct paths fit best are woken. A head's own talkers never sleep, so no turn's start is muted.
-- A reference sends finely only while its head asks. A passthrough of a coarse signal goes out at once, degraded.
+- In a crowd, a reference sends finely only while its talker may be speaking. A passthrough of a coarse signal goes out at once, degraded.
 - A room has at most 12 heads, and the coordinator allows 1 ms of queue for each stream beyond eight.
 
 | Replays of 7 rooms, with a third of the streams made | Gain, dB | Processor time |
@@ -83,6 +83,29 @@ took for congestion, and shed senders for nothing. Shared heads were no cure, si
 | 424c0d6 (8020 alone) | 4.4 | 2.7% |
 | Ten heads and fine signals on request, but no sleep (8020 and 8021) | 6.1 | 12% |
 | With sleep and the allowance for frames | 8.7 | 1.2% |
+
+With the readers of `speech/` at 05c6783, `sixteen` gains **8.9 dB** (8 rooms, seeds 8070 to 8077), which misses the aim of 10, with 19 misses in 20,019 frames.
+Thirty talkers gain **6.1 dB** (4 rooms at 6133ebc, with 32 misses; 3.8 dB in 3 others at 2a36411), against an aim of 8. Only about five of the thirty speak long enough
+to be scored. Both pass 3,800 kbps at their peaks: 3,900 and 4,170 on average, and 4,465 at most.
+
+## What it cost ordinary rooms
+In 24 rooms of the real day, mostly boards and workshops, 2a36411 gained **0.37 ± 0.19 dB less** than 8882c7c. The first 8 rooms raised the doubt, and
+the 16 that were run to settle it lost 0.18 ± 0.14. Misses did not change (-0.2 ± 0.9 a room), the median delay fell by 4 ms, and degraded frames rose from 0.8% to 1.1%.
+The likely cause was a coarse reference at the start of a turn. So where at most two references have another node as head, they again send finely all the time.
+In 8 of those rooms that gained 0.6 ± 0.3 dB on 2a36411, and 0.3 ± 0.3 on 8882c7c, with the same 36 misses as the latter. The figures below are from before that change.
+
+## As real processes
+At 05c6783, on quiet virtual machines of 8 cores, with the readers of `speech/` and each scenario's own seed. The third run also asked for the clear signal.
+
+| | Gain, dB (aim) | Delay at 99%, ms | Late, % | Peak, kbps | Cores a room | Misses |
+|---|---|---|---|---|---|---|
+| meeting | **12.5, 13.3, 13.4** (14) | 201, 200, 206 | 0, 0, 0 | 2,842, 2,807, 2,971 | 3.4, 3.5, 3.3 | 3, 4, 0 |
+| lively | **13.2, 13.8, 12.0** (14) | 219, 220, 219 | 0.04, 0.04, 0 | 3,469, 3,487, 3,756 | **4.0, 3.9, 4.0** | 1, 0, 4 |
+| babble | **13.7, 13.8, 13.5** (14) | 229, 216, 229 | 0.07, 0.01, 0.01 | **3,947, 3,819**, 3,788 | 3.5, 4.8, 4.7 | 1, 2, 0 |
+| restless lively | **8.1, 8.2, 7.9** (9) | 223, 224, 229 | 0.07, 0, 0.02 | 3,593, 3,587, 3,704 | 3.6, 4.2, 4.6 | 1, 4, 1 |
+| seminar, four rooms at once | 8.9, 7.9, 9.2 (7) | 237, 236, 235 | 0.15, 0.18, 0.24 | 2,677, 2,612, 2,734 | 1.6 | 0, 5, 1 |
+
+That commit also has a better guard, so not all of the rise is from this page.
 
 ## Wrong guesses
 - **That a newcomer is better served by a head that already knows the room**, until their own has learned three talkers in four. Four rooms of `sixteen`

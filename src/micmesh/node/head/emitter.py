@@ -19,6 +19,7 @@ from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _READY_EVERY_SLOTS = 16
 _DETAIL_EVERY_SLOTS = 6
+_FEW_REMOTE_REFERENCES = 2  # the air allows so many to send finely all the time, and so be ready for a turn's start
 _MAYBE_SPEAKING = 0.1
 _KEPT_SLOTS = 4  # in case the gateway asks again
 
@@ -58,6 +59,7 @@ class Emitter:
 
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
+        are_few = sum(it.head != it.reference for it in plan.groups if it.nodes) <= _FEW_REMOTE_REFERENCES
         for group in self._assignment.groups:
             estimate, emits = estimates[group.track], group.head == self._link.me
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
@@ -70,7 +72,7 @@ class Emitter:
                 self._link.send(Topic.FRAMES, frame)
             elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
-            if emits and estimate.active > _MAYBE_SPEAKING and group.reference != self._link.me:
+            if emits and group.reference != self._link.me and (are_few or estimate.active > _MAYBE_SPEAKING):
                 self._ask_for_detail(group.reference, slot)
 
     def sent(self, slot: int) -> dict[int, bytes]:
@@ -96,7 +98,7 @@ class Emitter:
         return guard.decide(estimate, self._may_be_elsewhere(group.stream), members)
 
     def _ask_for_detail(self, reference: int, slot: int) -> None:
-        """Only for a talker who may be speaking: in a crowd, fine signals from all references would jam the air."""
+        """In a crowd, only for a talker who may be speaking: fine signals from all references would jam the air."""
         if slot >= self._asked_slots.get(reference, 0) + _DETAIL_EVERY_SLOTS:
             self._asked_slots[reference] = slot
             self._link.send(inbox_topic(reference), DetailRequest())
