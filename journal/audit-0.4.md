@@ -21,6 +21,7 @@ were brought up to the new promises from the requirements alone, before that cod
 the audit's 40 rooms had a breach other than of the 1 dB promise. In both rounds no frame had two contents, no node was in two
 groups, and no muted sound was heard. No audit lost a saved frame, but one schedule did. Later commits have had
 [a short third round](#a-third-round-of-audits) and [a fourth](#a-fourth-round-of-audits), in which 14 of 40 fresh rooms had a breach.
+In [the closing audits](#the-closing-audits), at 64004a3, 11 of 40 had one.
 
 ## The explorer
 
@@ -183,6 +184,69 @@ blackout-one-dead recovers in 4.0 s, gateway-away-one-dead in 12.6 s, stall-and-
 | blackout | `unlinked_stream_changes` 1, where an hour earlier it was 0. Not traced. It recovers in 8.1 s. |
 | thin-radio, one-archive-server-dead | One and two frames miss the 1 dB promise. |
 | gateway-gone | With no standby it fails the check, as it should. |
+
+## The closing audits
+
+Seeds 830001 to 830010 were written down in 207e0ee, and run once each at **64004a3**, by someone who wrote none of the system or the
+audit and changed neither. Each had an 8-core machine to itself. Later commits have not been audited.
+
+**11 of the 40 rooms had a breach other than of the 1 dB promise. That promise was missed in 996 of 75,442 checked frames** (1.3%), in 33 rooms.
+No saved frame was lost or changed, no epoch fell, no node was in two groups, and no check of mutes, erasure or tokens failed.
+
+| Seed | Faults | Frames | Unsaved live frames | Missed 1 dB | Other breaches |
+|---|--:|--:|--:|---|---|
+| 830001 | 115 | 34,664 | 19 | 267 of 6,658 | `order_gap` 4, `order_takeover` 3, `resume_incomplete` 3, `saved_live_not_archived` 3, `saved_out_of_order` 3 |
+| 830002 | 136 | 34,927 | 781 | 96 of 5,979 | `order_gap` 4, `order_takeover` 1 |
+| 830003 | 125 | 37,797 | 31 | 101 of 9,036 | `order_takeover` 2 |
+| 830004 | 135 | 33,791 | 0 | 28 of 8,038 | `order_takeover` 2 |
+| 830005 | 140 | 37,069 | 12 | 181 of 5,941 | `order_takeover` 1 |
+| 830006 | 123 | 33,414 | 18 | 26 of 8,876 | `order_jump` 3 |
+| 830007 | 126 | 38,237 | 8 | 69 of 6,666 | `resume_incomplete` 1 |
+| 830008 | 127 | 33,396 | 7 | 116 of 8,159 | |
+| 830009 | 141 | 36,600 | 0 | 84 of 7,176 | `order_takeover` 1 |
+| 830010 | 144 | 37,964 | 0 | 28 of 8,913 | |
+
+By rooms: `order_takeover` 8, `order_gap` 2, `resume_incomplete` 2, and one each of `order_jump`, `saved_live_not_archived` and
+`saved_out_of_order`. **All are open.** They were read from the clients' records, and not traced in the source.
+
+| Where | What a client saw |
+|---|---|
+| 830002, scatter2: `order_gap` | **Four talkers lack 4.5 to 13.3 s across a takeover, live and in the archive.** One gateway was cut off, and the other was killed for good at 112.8 s. The steady client got one stream up to seq 69, then its successor with `from_seq` 278, and a `gap` only as the room closed. The nodes lost their disks at 139.8 s, which excuses the archive. That room has 744 of the unsaved live frames. |
+| 830001, benches2: the four kinds other than `order_takeover` | **One live frame was never saved.** Behind a delay of 40 ms no node synced it, and its gateway died for good 1.03 s after sending it. Its sound came 21 s later in a linked stream. The `saved` of the next frame came only as the room closed, 86 s after that frame, and history has a `gap`. |
+| Eight rooms: `order_takeover` | **10 of 694 successors carry another talker.** In six the two streams differ by all their sound, much of which is fallback. In four only their filtered frames differ. |
+| 830006, ring0: `order_jump` | The sound jumps by 2.3 or 2.4 ms three times, between the fallbacks of nodes 7 and 19. Both had rebooted during a fault of the radio, 18 s before the first jump and 87 s before the last. |
+| 830007, horseshoe2: `resume_incomplete` | A client resumed with `from=` alone across a takeover. It got the `groups` before and after one plan, and never that plan's. Frames followed that plan, so it is not the documented limit. |
+| 33 rooms: `never_worse` | 738 of the misses are silent frames while their talker spoke. In all, 897 are over 3 dB below the best microphone. |
+
+Counted, and not failed: of 357,859 frames, 30% were late, 38% degraded and 705 `lost`. Of 968 links, 185 join streams that best
+match two different people. With late frames as silence, each run's mean gain was between -8.7 and -5.1 dB.
+
+### Promises that the audit does not check
+
+These come from holding the requirements, the README and `docs/` against the code in `audit/`. They add to
+[its own list](../audit/PROMISES.md#not-checked-here). The project's other tests were not searched for them.
+`benchmarks/beyond_the_audit.py`, at e12f4ca, read the five clients' records of the same runs for the first seven.
+
+| Promise | What the audit does | In these records |
+|---|---|---|
+| A takeover's `same_talker` comes before its first frame (api.md) | It asks only that it comes. | **Broken once**, in 830004, ring2: a resumed client got the successor's frames first, and the link 20 ms later. |
+| Within 30 s of the last fault, frames are on time and not degraded (protocol-saving.md) | One good frame of any stream will do. | **Three of 144 streams had none in the last 12 s.** In 830001, ring1, their one head rested from 12 s after the last fault ended until the end. |
+| A `gap` is only in history (the interface) | It checks only the reason. | The steady client, which resumes after faults, got 49 in seven rooms. |
+| An erased talker is withheld from the order on (meetings.md) | It allows 5 s after gateway and archive are both up. | After the answers to 20 erasures, no sound came from the streams that were listed as theirs. |
+| A muted room is not heard | It counts from the confirmation, as meetings.md allows. | After 2 of the 14 mutes that were answered 503, clients heard under 1 s of later sound. After the 46 that were answered 200, none. |
+| `on` names nodes; a node's epoch never falls while it runs; times and `active` are the same in every reading | Nothing. | No breach. |
+| Every frame has true labels and sound | Only the steady client's frames are held against the truth. | 127 archived frames were not among them. |
+
+| Not read either | Promised in |
+|---|---|
+| Across a *plain* link, the talker goes on, and a hole's sound is owed. The limits on gaps and repeats bind only takeovers, so a gateway that makes a plain link escapes them. | protocol-live.md |
+| A talker who came and went during an outage gets a stream. No check asks that any one talker has a stream at all. | protocol-live.md |
+| `borrowed` nodes are of other groups. | The interface |
+| A resuming client may leave out all but 32 finished streams. `Client.frames` joins takeovers with no gap or repeat. | api.md, client.md |
+| Closing or deleting a meeting, under faults; names return after a mute; voices are forgotten at the close; erased captions are withdrawn. | meetings.md |
+| Mutes and erasures hold when the machines' clocks disagree. An audit has one machine. | meetings.md |
+| Tokens hold *during* faults, and a revoked one ends within a second. Reads and refusals are logged. | access.md |
+| Status and alarms tell the truth during faults. | operating.md |
 
 ## Checks that were changed after they failed
 
