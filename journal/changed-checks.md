@@ -5,7 +5,7 @@
 A failing check is mended in the system, and a test that is itself wrong may be replaced only by one as strict. So someone
 who wrote none of it read the changes to the checker, the explorer and the audit, and the assertions, limits, waits,
 workloads and seeds that changed in the tests. Where an old form still applied, it was run again.
-The second review covers 424c0d6 to **6007541**.
+The second review covers 424c0d6 to 6007541, and the third goes on to **0ce2c07**.
 
 ## Weakened, and still so
 
@@ -13,12 +13,27 @@ The second review covers 424c0d6 to **6007541**.
 |---|---|---|
 | The excuse for a missing live frame, in all three checkers | Narrowed: the 3 s, and the whole of a fault and 2 s more, are gone. It still covers the second *after* a cut of the keepers, or after any fault of the radio begins. | Promise 2 says the second before. Counted from the fault, brief seed 35 fails. A gateway that publishes at once cannot tell sooner ([holes.md](holes.md)). |
 
-## Awaiting review
+## The third review
 
-| Check | What changed | Why |
+These were weakened, and are restored:
+
+| Check | What it had let pass | Now |
 |---|---|---|
-| A rival while the leader is frozen, in the explorer | **Looser in one case.** In a room with a standby it counts as two faults. | In 610136 the standby took over from the frozen leader, and the rival then from the standby. |
-| The explorer's client | It reads unsure history again only when a server has come back, and not at every answer. | 612284 did not finish. The client can only get less by this. |
+| A rival while the leader is frozen, in the explorer (ec3dfbd) | The old count was wrong in 610136: the freeze struck one leader and the rival the next, and promise 3 allows a takeover for each. But the second fault was granted even where the rival led first, and so excused a planted takeover that had no cause. | It is granted only if another gateway leads before the rival. The planted case is kept. 610136 passes, and so do 56 of the 57 schedules from 710000 to 712499 that have a standby and such a rival. 712468, with a partition of 32 minutes, was stopped after 5 minutes, unjudged. |
+| The test of late sound cards (7af06d0) | Its first draw failed, and another was chosen. The documents blamed the 34 ms that all those cards share, which no sound can show. But each frame was out by its own card's whole delay, 47 to 69 ms, and `order_jump` was broken twice: the survey had missed the room. | That draw is kept as a strict known failure, with the 34 ms allowed for. **The survey is not mended.** Both draws must keep the promise of order. |
+| No test lowers a child's priority (44c9dca) | Waiting on a starved child tested the machine, but nothing then made the real call. | `test_children.py` does, and catches a child that keeps its priority. No test shows that captions and exports keep up on a busy host. |
+
+| Check | Verdict | Why |
+|---|---|---|
+| The explorer's client reads less often (ec3dfbd) | As strict | Getting less could hide a `gap`. In 20 schedules with a silent server, 55 of the readings that it now skips were made aside, and none had an event that it lacked. The last reading of the archive is unchanged. |
+| A successor's talker, and the exact client, in the audit (64bb93d) | Stricter; justified | Either reading of the talker now fails it. The client is still owed every `saved`. |
+| `test_staff_pages.py` signs out first | Justified | A link [takes no right](../docs/access.md) from a browser. The refusal is asserted, and no assertion went. |
+| The sabotages' likely seeds | As strict | The same 100 seeds in another order. |
+| The spline of `made_up.py` | As strict | On noise of unit power the two differ by 2e-8 at most. |
+| The fake archive of `test_meetings.py` | As strict | A proxy that never entombs is caught, and so is one that never sweeps. |
+| The refitted planted bugs | As strict | Each does the same harm. All five, and the guard's other eight, are caught. |
+| The toy tracks of `test_tracker.py` (a0810fc) | Justified | Equal scores now mean a far mouth, whose track by design does not leap, so two old forms fail. A new test asserts both cases. |
+| `test_places.py`, `test_separator.py`, `test_head.py`, `test_member.py` | Justified | The second review's verdicts stand. A coarse passthrough must be marked, and `test_splices.py` shows that it then goes out degraded. |
 
 ## The second review
 

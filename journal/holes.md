@@ -91,7 +91,7 @@ All on virtual time, with the checks as they stood then. Every seed that failed 
 **The judged run** is of brief seeds 600000 to 602499 and lasting seeds 610000 to 612499, written down before any was played.
 At e0239fb, **4,998 of the 5,000 passed, one failed, and one did not finish**. Neither showed a fault of the mesh, but it is not a clean run.
 
-- 610136 failed `order_takeover`. A rival started while the leader was frozen, so the standby took over and then the rival. The explorer had counted one fault, and now counts two.
+- 610136 failed `order_takeover`. A rival started while the leader was frozen, so the standby took over and then the rival. The explorer had counted one fault, and now counts two where that happens.
 - 612284 was stopped after 20 minutes, and again after 8. The explorer's client read the whole history four times a second while a server was silent. It now reads again only when a server returns.
 
 Both pass on e0239fb with those two changes to the explorer. Of the other 4,999:

@@ -96,7 +96,8 @@ fit must also explain a quarter more of the evidence than no delays do. `benchma
 | Up to 80 ms late | 188 | 5.9 |
 
 So a few late cards among prompt ones are not found, nor are small delays. Nor can any sound show the delay that all cards
-share: frames are later than they say by the earliest card's.
+share: frames are later than they say by the earliest card's. In a room that is missed, each is out by its own card's whole delay, and a change of
+reference can break the promise of order. `tests/lab/test_sound.py` keeps such a room as a known failure: its cards are 34 to 79 ms late.
 
 ### Wrong guesses
 - **That late cards must be kept from being references and senders.** It cuts the degraded frames but costs 0.9 dB, since some

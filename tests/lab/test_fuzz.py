@@ -21,8 +21,8 @@ from micmesh.gateway.terms import Names
 from micmesh.gateway.versions import Unsaved
 from micmesh.lab.fuzz import lasting
 from micmesh.lab.fuzz.promises import Promises
-from micmesh.lab.fuzz.schedule import Schedule, draw
-from micmesh.lab.fuzz.trial import play
+from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault, draw
+from micmesh.lab.fuzz.trial import Trial, play
 from micmesh.lab.scenario import Fault
 from micmesh.lab.simulator.client import VirtualClient
 from micmesh.node.coordinator import coordinator
@@ -104,7 +104,7 @@ def test_a_random_schedule_of_brief_faults_breaks_no_promise(seed: int) -> None:
     assert verdict.counts["frames"] > 30
 
 
-@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, 2014, 312454, 220, 330907])
+@pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, 2014, 312454, 220, 330907, 610136])
 def test_a_random_schedule_of_lasting_faults_breaks_no_promise(seed: int) -> None:
     """The later ones once found needless or stale takeovers, a `saved` left out, and a wait for a dead node."""
     verdict = play(lasting.draw(seed))
@@ -155,6 +155,15 @@ def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
         patch.object(Publisher, "_epoch_of", lambda it, _, version: it._names.epoch(version.epoch)),
     ):
         assert any("goes back in epoch" in line for seed in range(100) for line in play(draw(seed)).broken)
+
+
+@pytest.mark.parametrize("is_usurped", [False, True])
+def test_a_freeze_that_no_standby_answered_explains_no_second_takeover(is_usurped: bool) -> None:
+    faults = ScheduledFault(2, "rival while frozen", for_s=0.1), fault_at(6, "pause", 0, 0.1)
+    played = Trial(Schedule(1, faults, standby_gateway=True))
+    if is_usurped:
+        played.world.at(4, lambda: played._leader.start_another())
+    assert {line.partition(":")[0] for line in played.run().broken} == ({"order_takeover"} if is_usurped else set())
 
 
 def test_the_explorer_asks_for_saved_frames_that_only_keepers_still_have() -> None:

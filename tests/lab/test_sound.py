@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pytest
 
 from micmesh.commands.cli import main
 
@@ -37,9 +38,14 @@ def test_filtering_comes_back_when_a_head_and_then_the_coordinator_die(tmp_path:
     assert report["gain_db"] > 3
 
 
-def test_frames_of_late_sound_cards_say_when_they_were_captured(tmp_path: Path) -> None:
-    """This room's name draws delays from under 5 ms to over 70. No sound can show what all cards have in common."""
-    assert measure(tmp_path, "duration_s = 9", 'name = "birch"\ncapture_delay_ms = 80')["frames"] > 50
-    frames = np.genfromtxt(tmp_path / "run/detail/birch.csv", delimiter=",", names=True)
-    assert len(set(frames["reference"])) > 1
-    assert np.abs(frames["claimed_error_ms"][frames["anchor"] == 1]).max() < 15
+MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the survey takes these cards for prompt ones")
+
+
+@pytest.mark.parametrize(("name", "shared_ms"), [("birch", 0), pytest.param("aspen", 34, marks=MISSED)])
+def test_frames_of_late_sound_cards_say_when_they_were_captured(tmp_path: Path, name: str, shared_ms: int) -> None:
+    """Birch draws delays from 4 ms to 77, and aspen from 34 to 79. No sound can show what all cards share."""
+    report = measure(tmp_path, "duration_s = 9", f'name = "{name}"\ncapture_delay_ms = 80')
+    frames = np.genfromtxt(tmp_path / f"run/detail/{name}.csv", delimiter=",", names=True)
+    assert report["frames"] > 50 and len(set(frames["reference"])) > 1
+    assert np.abs(frames["claimed_error_ms"][frames["anchor"] == 1]).max() < shared_ms + 15
+    assert not [breach for breach in report["broken"] if breach.startswith("order")]

@@ -64,6 +64,7 @@ class Trial:
         self._machines: dict[int, Gateways] = {}
         self._nodes: dict[int, Node] = {}
         self._rivals: dict[Gateway, Span] = {}  # that have yet to lead
+        self._freezes: dict[Gateway, Span] = {}  # by rival: the leader's freeze, which a standby may answer first
         self._sound_ends_s = math.inf
         self._waiting: list[ScheduledFault] = []
         self._calm_from_s = max((scheduled.at_s for scheduled in schedule.faults), default=FIRST_FAULT_S)
@@ -143,6 +144,10 @@ class Trial:
                 self._damage.see_new_gateway(is_rival=bool(rivals))
                 for rival in rivals:
                     self._damage.see_rival_lead(self._rivals.pop(rival))
+                    self._freezes.pop(rival, None)
+                if not rivals:  # only then are the freeze and the rival two faults, which strike two leaders
+                    self._damage.gateway_faults += self._freezes.values()
+                    self._freezes.clear()
                 self._note(f"gateway {station} leads")
             case Note("clock", fields) if station >= GATEWAY_ID:
                 self._damage.see_clock(cast(float, fields["room_s"]) - cast(float, fields["local_s"]))
@@ -217,9 +222,10 @@ class Trial:
         if frozen:
             self._leader.freeze(True)
             self.world.at(until_s, partial(self._leader.freeze, False))
-        if frozen and self._schedule.standby_gateway:  # the standby may answer the freeze before the rival leads
-            self._damage.gateway_faults.append(Span(self.world.now_s, until_s))
-        self._rivals[self._leader.start_another().core] = self._damage.see_rival(until_s)
+        rival = self._leader.start_another().core
+        self._rivals[rival] = self._damage.see_rival(until_s)
+        if frozen and self._schedule.standby_gateway:
+            self._freezes[rival] = Span(self.world.now_s, until_s)
         return f"beside gateway {seat}"
 
     def _rot_the_archive(self) -> str | None:
