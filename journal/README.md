@@ -74,7 +74,7 @@ current, or names the page that replaced it.
 | [real-rooms.md](real-rooms.md) | Each hazard of a real room costs about what it did in another simulator; a lectern costs less, and clatter more. |
 | [checker.md](checker.md) | Frames are placed in true time by a curve through anchors, so that a fit cannot explain errors away. |
 | [stricter-checker.md](stricter-checker.md) | Three more breaches are caught, and where a figure can be read in two ways, both are shown. |
-| [day.md](day.md) | The benchmark is a day of 100 drawn rooms. A real day went from -1.7 dB with 0.2 to 5.6, and a tidy one from 8.7 to 10.6. |
+| [day.md](day.md) | The benchmark is a day of 100 drawn rooms. A real day went from -1.7 dB with 0.2 to 9.2, and a tidy one from 8.7 to 11.5. |
 | [live-path.md](live-path.md) | A gateway leads from the nodes alone, journals its last seconds, and finishes a stream that is far behind in the background. |
 | [peers.md](peers.md) | Seven other methods on rooms of the real day, each tuned and given the truth's help, and where they win. |
 | [versions.md](versions.md) | The first whole version beside the present one, and the long runs. |

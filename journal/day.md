@@ -59,7 +59,35 @@ the mesh or the checker's timing is at fault. The 100 rooms of seeds 1000 to 104
 
 ## The present mesh
 
-The [README](../README.md) has both days at 363e9c2, by kind. The old side is 9902d77 with `--rests open`: f312ac6's sound, with the present figures.
+The [README](../README.md) has both days at ec3dfbd, by kind, on seeds 5100 to 5199. **Those are other rooms than the next section's, so nothing here is paired with it.**
+
+| | 363e9c2, real | ec3dfbd, real | ec3dfbd, tidy |
+|---|--:|--:|--:|
+| Gain, dB; word errors; in captions (medians) | 8.6; 30%; 21% | 9.2; 28%; 19% | 11.5; 18%; 13% |
+| Misses of 1 dB | 1 in 252 | 1 in 730 | 1 in 1,120 |
+| Of those, by identity; muted; by the filter | 1,165; 138; 64 | 272; 163; 42 | 220; 87; 9 |
+| `der`; `wrong_talker_share`; `intrusion_s` (means) | 10.3%; 3.1%; 15.0 | 8.5%; 1.1%; 8.0 | 7.4%; 1.1%; 7.1 |
+| Rooms below 0 dB; with a ghost or an unlinked change; with every talker found | 9; 28; 81 | 2; 18; 97 | 2; 16; 98 |
+| `wrong_same_talker`; leak, dB; word errors in the first 5 s | 7; -27; 44% | 4; -26; 40% | 0; -29; 23% |
+| `degraded_share` (mean); switches a minute; `solo_gain_db` | ; 90; 4.1 | 0.98%; 95; 4.9 | 0.55%; 63; 1.8 |
+| Rooms whose air peaks over 3,800 kbps | | 8 | 13 |
+
+Keynotes and boards have 1.2 to 1.5% of degraded frames. Real room 5113 and one run of `everyone-moves` each had an `order_degraded`, and one `seminar` a `labels_single_node`. None was traced.
+
+| Paired with the real day | Gain, dB | Word errors (median) | Leak, dB | Misses | Wrong talker |
+|---|--:|--:|--:|--:|--:|
+| 60 keynotes, panels and boards: open rests; silent | silent -0.5 ± 0.3 | 37%; 32% | -24; -32 | 323; 849 | |
+| 16 panels and boards: as drawn; with `equal_voices` | equal -0.2 ± 0.4 | | | 127; 413 | 1.8%; 2.6% |
+
+`everyone-moves` at seeds 5200 to 5207 gains 9.8 dB in the mean. Two rooms gained 5.7 and 7.3, with 1 and 5 unlinked changes; the others had none.
+
+**As real processes, the last changes seem to have cost about 1 dB.** At 05c6783 ([lost-gain.md](lost-gain.md)) three runs each of babble, restless lively and seminar averaged
+13.7, 8.1 and 8.7 dB, and at 8da0760 they average 12.2, 7.3 and 6.8, with over 100 misses in two restless runs. Between them came the new identity, the larger speaker net
+and the holders' tracker. The machines were not the same, and the two were not run in turn.
+
+## The mesh of 363e9c2
+
+The README at 424c0d6 has both days at 363e9c2, by kind. The old side is 9902d77 with `--rests open`: f312ac6's sound, with the present figures.
 Seeds 5000 to 5099 were run once on each. Seeds 900100 to 900199 have not been run.
 
 | A real day | Old | 363e9c2 | Change in a room |

@@ -108,6 +108,15 @@ Both pass on e0239fb with those two changes to the explorer. Of the other 4,999:
 Eight streams vanished with every frame and got no `end`. Later commits have had only some 100 schedules, from 620000 and 630000, and none failed.
 
 **A second judged run**, at ec3dfbd, is of brief seeds 700000 to 702499 and lasting seeds 710000 to 712499, written down before any was played.
+**Three failed, and none is mended.** Faults destroyed 482 saved frames, and all have a `gap`; 7,024 live frames were never saved.
+
+| Seed | Broke | What happened |
+|---|---|---|
+| 700756 | Promise 2, seen as `progress` | In a jam of 376 kbps, 13 frames were still on no two keepers when their gateway was wiped, 1.4 s after it had sent them. Their sound came in linked streams. The lease asks that keepers have heard an announcement, and not that they have the frames. |
+| 710802 | `order_repeat` | Every node and the gateway were off for 17 s, and the successor repeats over 1 s. Not traced. |
+| 711623 | `order_degraded` | The gateway was cut off for 20 minutes. A stream of the last seconds of that does not match its `captured_at`, probably by the gateway's drift. Not traced. |
+
+The count of faults in a frozen takeover was tightened afterwards (8da0760). Of the 57 schedules that it touches, 56 pass again, and 712468 was not played to its end.
 
 ## Without faults, and after restarts
 Seeds 301 to 308, one run each on virtual time. The rooms had LibriSpeech, and ran at a draft of bab3f94. `benchmarks/restarts.py` ran at e0239fb.
