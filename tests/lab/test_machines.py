@@ -1,5 +1,6 @@
 """One run on several machines, which here are several launchers on loopback."""
 
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -64,10 +65,11 @@ def test_a_split_room_goes_on_when_a_machine_dies_and_rejoins(tmp_path: Path) ->
     addresses = ",".join(f"127.0.0.1:{free_machine(Scenario()).door_port}" for _ in range(2))
     shared = [scenario, "--machines", addresses, "--split", "aspen:0,1", "--archive-on", "0,0,1"]
     parts = [tmp_path / "part-0", tmp_path / "part-1"]
-    with launched(*shared, "--machine", "0", "--out", parts[0]) as first:
-        with launched(*shared, "--machine", "1", "--out", parts[1], clock_ahead_s=0.3) as second:
+    booted_at = time.time() - time.monotonic()
+    with launched(*shared, "--machine", "0", "--out", parts[0], booted_at=booted_at) as first:
+        with launched(*shared, "--machine", "1", "--out", parts[1], booted_at=booted_at + 0.3) as second:
             wait_for_line(second, "pause 1")
-        with launched(*shared, "--machine", "1", "--out", parts[1], clock_ahead_s=0.3) as second_again:
+        with launched(*shared, "--machine", "1", "--out", parts[1], booted_at=booted_at + 0.3) as second_again:
             assert (first.wait(), second_again.wait()) == (0, 0)
 
     run = tmp_path / "run"

@@ -30,8 +30,9 @@ def manifest(run: Path) -> dict[str, Any]:
 
 
 @contextmanager
-def launched(*words: str | Path, clock_ahead_s: float = 0) -> Iterator[subprocess.Popen[str]]:
-    skew = f"import time; host_s = time.time; time.time = lambda: host_s() + {clock_ahead_s}"
+def launched(*words: str | Path, booted_at: float | None = None) -> Iterator[subprocess.Popen[str]]:
+    """With `booted_at`, its wall clock is the monotonic one plus that, and no step of this host's can move it."""
+    skew = "pass" if booted_at is None else f"import time; time.time = lambda: time.monotonic() + {booted_at}"
     # A shell starts a background job with SIGINT ignored, and children inherit that.
     at_a_terminal = "import signal; signal.signal(signal.SIGINT, signal.default_int_handler)"
     command = [
