@@ -117,3 +117,8 @@ The system passed each of these in its stricter form.
 | The tests of votes, adoption, the backlog, leaving out and the gateway's voices | Justified | That code is gone. `test_union.py` and `test_talkers.py` test what took its place. |
 | The guide's limit: 120 s became 150 s | Justified | It is a new and longer story. |
 | The guard's fades, read a second time (64a8c5b to 363e9c2) | Justified | The fade in keeps its limits, on a voice with faint ends. The fade out must still fall to 1%, now of the unfaded end. `test_guard.py` catches all seven bugs planted in `dsp/guard`. |
+
+## The two machines' clocks
+`test_a_split_room_goes_on_when_a_machine_dies_and_rejoins` failed once, on its offsets, and left no figures. It had assumed that the host's wall clock never steps.
+Its launchers now count from the monotonic clock (231ba90), and no assertion changed. A second reader found that a step of 20 ms fails the old form with correct code,
+and that a planted error of 30 ms fails the new one. That a step caused the one failure is not proved.
