@@ -12,6 +12,7 @@ from micmesh.dsp.mwf.grid import analyse
 from micmesh.dsp.mwf.network import Network, trained_weights
 from micmesh.dsp.mwf.separator import Separator
 from tests.dsp.toy_room import room
+from tests.ports import reserved_port
 
 torch = pytest.importorskip("torch")
 trainable = pytest.importorskip("micmesh.lab.training.filter.trainable")
@@ -89,6 +90,7 @@ def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(lay
 def test_the_same_recipe_gives_the_same_weights_and_they_say_how_they_were_made(tmp_path: Path) -> None:
     (tmp_path / "recipe.toml").write_text(RECIPE)
     command = [sys.executable, "-m", "micmesh", "train-filter", "--recipe", "recipe.toml", "--examples", "rooms"]
+    command += ["--first", f"127.0.0.1:{reserved_port()}"]
     for name in "ab":
         subprocess.run([*command, "--jobs", "2", "--commit", "abc", "--out", f"{name}.npz"], cwd=tmp_path, check=True)
     first, second = (np.load(tmp_path / f"{name}.npz") for name in "ab")
