@@ -94,7 +94,8 @@ class Emitter:
             return GuardDecision(None) if guard.may_mute(estimate) else None
         if self._is_too_thin(group, estimate):
             estimate = replace(estimate, outlook=None)
-        members = [node for node in group.nodes if estimate.clearer and self._jitter_buffer.fallback(node, slot)]
+        clearer = (node for node in group.nodes if (node, 0) in estimate.clearer)
+        members = [node for node in clearer if self._jitter_buffer.fallback(node, slot)]
         return guard.decide(estimate, self._may_be_elsewhere(group.stream), members)
 
     def _ask_for_detail(self, reference: int, slot: int) -> None:
