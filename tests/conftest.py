@@ -1,14 +1,17 @@
 """What all tests share."""
 
+import asyncio
 import gc
 import logging
 import os
 import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
 import micmesh.commands  # noqa: F401  # before any test imports numpy, which would spin a BLAS thread on every core
+from tests.archive.servers import Servers
 
 
 @pytest.hookimpl(optionalhook=True)
@@ -52,3 +55,15 @@ def _own_logging() -> Iterator[None]:
     yield
     root.handlers[:] = handlers
     root.setLevel(level)
+
+
+@pytest.fixture
+def servers(tmp_path: Path) -> Iterator[Servers]:
+    """Three fresh archive servers, listening."""
+    servers = Servers(tmp_path / "servers")
+    try:
+        asyncio.run(servers.restart(0, 1, 2))
+        yield servers
+    finally:
+        for index in list(servers.processes):
+            servers.kill(index)

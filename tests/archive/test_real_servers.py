@@ -6,7 +6,6 @@ import select
 import shutil
 import signal
 import socket
-from contextlib import aclosing
 from pathlib import Path
 from random import Random
 
@@ -14,7 +13,6 @@ import pytest
 
 from micmesh.archive.exchange import Answer, Request
 from micmesh.archive.history import History
-from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.replica import Handle, Replica, Rules, State
 from micmesh.archive.scrub import Scrubber
 from micmesh.archive.segment import PAGES_A_DAY, Segment, cut
@@ -28,6 +26,7 @@ from micmesh.gateway.archive_care import caring
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.tombstones import Tombstone
 from micmesh.web.alarms import Alarm, Alarms
+from tests.archive.fir import catch_up, fill_with, opened, store, stored
 from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway.scripted_room import meeting
 
@@ -36,35 +35,8 @@ REQUESTS = MEETING.requests
 EVENTS = [event for page in MEETING.pages for event in page.events]
 
 
-def opened(urls: list[str]) -> aclosing[RoomArchive]:
-    return aclosing(RoomArchive(urls, "fir", TOKEN))
-
-
 def segments_of(request: Request) -> list[Segment]:
     return cut(request.records, None, 0)
-
-
-async def store(servers: Servers, requests: list[Request]) -> None:
-    """By a gateway that then dies."""
-    await servers.listening()
-    async with opened(servers.urls) as archive:
-        await write_all(archive, requests)
-
-
-async def stored(urls: list[str]) -> list[Event]:
-    return [event async for page in Archivist(urls, TOKEN, patience_s=30).pages("fir") for event in page.events]
-
-
-async def catch_up(servers: Servers) -> None:
-    """What a gateway does in the background."""
-    async with opened(servers.urls) as archive:
-        union, scrubber = archive.union, Scrubber(archive.union, archive.writer)
-        await write_all(archive, [Request(1)])
-        while True:
-            await asyncio.sleep(rest_s := await scrubber.step() / 10)
-            is_swept = not any(view.state.unswept for view in union.views.values())
-            if union.sure_servers(0, union.views) == 3 and is_swept and archive.writer.is_surveyed and rest_s > 0.01:
-                return
 
 
 @pytest.mark.parametrize(("wiped", "killed"), [(0, 1), (2, 0)])
@@ -152,18 +124,6 @@ def test_a_gateway_refills_three_servers_that_were_wiped_together(servers: Serve
         assert await stored(servers.urls) == EVENTS
 
     asyncio.run(story())
-
-
-async def fill_with(servers: Servers, requests: list[Request]) -> list[Segment]:
-    """Returns the segments that hold frames."""
-    await store(servers, requests)
-    await catch_up(servers)
-    async with opened(servers.urls) as archive:
-        replica, segments = archive.replicas[0], []
-        async for page in archive.union.pages(0, 2**40):
-            for handle, label in (await replica.labels(page) or {}).items():
-                segments += [Segment(label, await replica.get(handle) or b"")] if label and label.frames else []
-    return segments
 
 
 def flip_a_bit(servers: Servers, index: int, damaged: Segment) -> None:
