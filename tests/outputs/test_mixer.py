@@ -91,3 +91,19 @@ def test_a_talker_keeps_their_channel_until_all_are_taken() -> None:
     assert [meeting.talker_of(stream).channel for stream in streams[:4]] == [1, 2, 1, 3]
     meeting.assign_channels(streams[2:])
     assert [meeting.talker_of(stream).channel for stream in ("101", "102", "116", "117")] == [None, 1, 16, 2]
+
+
+def test_nothing_is_played_of_the_history_that_comes_after_a_break() -> None:
+    """The connection is away from 2 s to 62 s. The history then comes at 30 times the speed of speech."""
+    frames = [frame("1", slot, slot, level=0.01 * (31 < slot < 960)) for slot in range(1050)]
+    arrivals = [(max(at_s, 62 + (at_s - 2) / 30) if at_s > 2 else at_s, it) for at_s, it in on_time(frames)]
+    marked = [(at_s, replace(it, late=at_s - (it.captured_at - 1e9) > 0.25)) for at_s, it in arrivals]
+    assert not play(marked, 67)
+
+
+def test_a_stream_whose_end_was_missed_is_forgotten() -> None:
+    mixer = Mixer(0)
+    mixer.receive(frame("1", 0, 0), 0.14)
+    while mixer.due_at_s < 62:
+        mixer.read()
+    assert not mixer._streams

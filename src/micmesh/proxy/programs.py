@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import socket
 import sys
@@ -14,6 +15,9 @@ from micmesh.proxy import tokens
 
 MICMESH = [sys.executable, "-m", "micmesh"]
 _TOKEN_S = 366 * 86_400
+_WATCH_EVERY_S = 0.25
+
+_log = logging.getLogger(__name__)
 
 
 @contextlib.asynccontextmanager
@@ -33,6 +37,26 @@ async def child(
         with contextlib.suppress(ProcessLookupError):
             process.kill()
         await process.wait()
+
+
+class Watchdog:
+    """Kills a child that gives no sign of life. Time in which this process did not run either is not counted."""
+
+    def __init__(self, process: Process, patience_s: float) -> None:
+        self._process = process
+        self._left_s = patience_s
+
+    def allow(self, patience_s: float) -> None:
+        """The child lives, and has so long for its next sign."""
+        self._left_s = patience_s
+
+    async def run(self) -> None:
+        while self._left_s > 0:
+            await asyncio.sleep(_WATCH_EVERY_S)
+            self._left_s -= _WATCH_EVERY_S
+        _log.error("a child process hangs, and is killed", extra={"pid": self._process.pid})
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
 
 
 class ChildClients:

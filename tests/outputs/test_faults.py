@@ -1,0 +1,109 @@
+"""An output lives in the present, and outlasts the faults of its gateway, its encoder and other listeners."""
+
+import asyncio
+import contextlib
+import signal
+import time
+from collections.abc import AsyncIterator
+
+import aiohttp
+import psutil
+import pytest
+
+from micmesh import vital
+from micmesh.client import Client, live
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.outputs.desk import Desk
+from micmesh.proxy import output_api
+from tests.cable import Cable, cable
+from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
+
+_PATIENCE_S = 30
+
+
+@contextlib.asynccontextmanager
+async def talking() -> AsyncIterator[tuple[ScriptedRoom, Cable]]:
+    """A room with one talker, and the way to its gateway."""
+
+    async def talk() -> None:
+        while True:
+            room.advance()
+            await asyncio.sleep(SLOT_S)
+
+    room, access = ScriptedRoom(now=time.time()), free_access()
+    room.begin("1")
+    async with room.serving(access), cable(access.port) as link, vital.alongside(talk()):
+        yield room, link
+
+
+async def sounds(desk: Desk) -> bool:
+    with contextlib.suppress(TimeoutError), desk.tap(["mix"]) as blocks:
+        async with asyncio.timeout(_PATIENCE_S):
+            while not (await blocks.get()).any():
+                pass
+            return True
+    return False
+
+
+def test_a_desk_that_starts_while_its_gateway_is_away_plays_silence_and_then_sound(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(live, "_FIRST_CONTACT_S", 0.0)
+
+    async def story() -> None:
+        async with talking() as (_, link):
+            link.cut()
+            desk = Desk(Client(link.url), "aspen")
+            async with vital.alongside(desk.run()):
+                with desk.tap(["mix"]) as blocks:
+                    assert not any([(await blocks.get()).any() for _ in range(25)])
+                link.mend()
+                assert await sounds(desk)
+
+    asyncio.run(story())
+
+
+def test_a_desk_that_is_refused_does_not_end_the_one_beside_it() -> None:
+    async def story() -> None:
+        async with talking() as (_, link):
+            refused, served = Desk(Client(link.url), "no-such-room"), Desk(Client(link.url), "aspen")
+            async with vital.alongside(refused.run_while_tapped(), served.run_while_tapped()):
+                with refused.tap(["mix"]):
+                    await asyncio.sleep(0.5)
+                    assert await sounds(served)
+
+    asyncio.run(story())
+
+
+def test_an_output_is_live_again_after_a_long_break_though_the_archive_is_away() -> None:
+    async def story() -> None:
+        async with talking() as (room, link):
+            desk = Desk(Client(link.url), "aspen")
+            async with vital.alongside(desk.run()):
+                assert await sounds(desk)
+                link.cut()
+                with desk.tap(["mix"]) as blocks:
+                    while any([(await blocks.get()).any() for _ in range(50)]):
+                        pass
+                room.advance(round(90 / SLOT_S))
+                room.archive_is_up = False
+                link.mend()
+                assert await sounds(desk)
+
+    asyncio.run(story())
+
+
+def test_a_frozen_encoders_listeners_are_let_go_and_get_a_new_one(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(output_api, "_STUCK_S", 5.0)
+
+    async def story() -> None:
+        async with venue(ScriptedRoom(now=time.time())) as access, aiohttp.ClientSession(access.url) as player:
+            async with player.get("/v1/rooms/aspen/outputs/mix.ogg") as first:
+                for _ in range(20):
+                    assert await first.content.readany()
+                next(it for it in psutil.Process().children() if "outputs" in it.cmdline()).send_signal(signal.SIGSTOP)
+                await asyncio.wait_for(first.read(), 90)
+            async with player.get("/v1/rooms/aspen/outputs/mix.ogg") as second:
+                assert await second.content.readany()
+
+    asyncio.run(story())
