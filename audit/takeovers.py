@@ -19,7 +19,7 @@ _NOTICED_S = 5  # a gateway that still publishes this long after its fault has g
 
 def check_takeovers(record: Record, talkers: Mapping[str, int]) -> Iterator[Breach]:
     """`talkers` has only the streams with enough filtered speech to tell whose they are."""
-    streams, chains = record.live[0].streams(), _chains(record.takeovers.items())
+    streams, chains = record.live[0].streams(), chains_of(record.takeovers.items())
     spent = defaultdict[frozenset[str], list[Json]](list)
     for later, earlier in record.takeovers.items():
         links = [
@@ -48,7 +48,7 @@ def check_takeovers(record: Record, talkers: Mapping[str, int]) -> Iterator[Brea
 
 def check_joins(record: Record, orders: Orders, excused: Mapping[str, Frame], nodes: int) -> Iterator[Breach]:
     """The steady client may lack no moment. In history, a linked stream has each that a living node could supply."""
-    linked = _chains((link["stream"], link["as"]) for reading in record.live for link in reading.of("same_talker"))
+    linked = chains_of((link["stream"], link["as"]) for reading in record.live for link in reading.of("same_talker"))
 
     def is_owed(moment: Frame, reading: Reading) -> bool:
         if orders.may_erase(moment) or orders.nodes_may_lack(moment):
@@ -58,7 +58,7 @@ def check_joins(record: Record, orders: Orders, excused: Mapping[str, Frame], no
         is_had = bool(witnesses(record, nodes, moment.captured_at, math.inf))
         return reading is record.live[0] or (is_had and not is_made_good)
 
-    chains = set(_chains(record.takeovers.items()).values())
+    chains = set(chains_of(record.takeovers.items()).values())
     for reading in (*record.live, record.archive):
         streams = reading.streams()
         for chain in chains:
@@ -82,7 +82,7 @@ def _shared_s(frames: list[Frame], others: list[Frame]) -> Iterator[float]:
         yield float((np.minimum(stops, frame.ends_at) - np.maximum(starts, frame.captured_at)).clip(0).sum())
 
 
-def _chains(links: Iterable[tuple[str, str]]) -> dict[str, frozenset[str]]:
+def chains_of(links: Iterable[tuple[str, str]]) -> dict[str, frozenset[str]]:
     chains: dict[str, frozenset[str]] = {}
     for later, earlier in links:
         chain = chains.get(later, frozenset({later})) | chains.get(earlier, frozenset({earlier}))

@@ -7,19 +7,21 @@ from itertools import takewhile
 import numpy as np
 
 from audit import hearing
-from audit.damage import excused
+from audit.damage import excused, witnesses
 from audit.gain import gain_db
 from audit.ledger import check_ledger
 from audit.placing import Placed, place, talker_of
 from audit.privacy import Orders, check_privacy
 from audit.record import Breach, Frame, Record
-from audit.takeovers import check_joins, check_takeovers
+from audit.takeovers import chains_of, check_joins, check_takeovers
 from audit.tokens import check_tokens
 from audit.truth import RATE_HZ, Truth
 
 _RECOVERED_S = 12
 _BACKFILL_S = 3
 _TELLING_FRAMES = 16  # audible and checked; with fewer, a stream of fallbacks only shows who else was speaking
+_BLOCK, _NEAREST_BLOCKS = 1024, 32  # where a resting talker is, is judged by their nearest 2 s of turns
+_NEAR_BEST = 1 / 4  # of the talker's power at the living microphone that hears them best
 
 
 @dataclass(frozen=True)
@@ -46,17 +48,25 @@ def judge(record: Record, truth: Truth) -> Verdict:
     ]
     breaches += [Breach("crashed", str(crash)) for crash in record.crashes]
     streams_of: dict[int | None, list[list[Placed]]] = {talker: [] for talker in (None, *range(len(truth.images)))}
-    snr_checked, told, filtered_for = 0, dict[str, int](), dict[str, int]()
-    for frames in steady.streams().values():
-        stream = place(frames, truth, record.started_at)
+    snr_checked, missed_by_all_sound, told, filtered_for = 0, 0, dict[str, int](), dict[str, int]()
+    placed_streams = {name: place(frames, truth, record.started_at) for name, frames in steady.streams().items()}
+    promised_to = _promised_talkers(placed_streams, record, truth)
+    for name, stream in placed_streams.items():
         talker = talker_of(stream, truth)
         streams_of[talker].append(stream)
         margins = [] if talker is None else list(hearing.margins_db(stream, talker, truth))
-        snr_checked += len(margins)
+        missed_by_all_sound += len([*hearing.check_never_worse(margins)])
+        promised = promised_to.get(name)
+        if promised is not None and promised != talker and talker != _carried_talker(stream, promised, record, truth):
+            talker, margins = promised, list(hearing.margins_db(stream, promised, truth))
         if talker is not None and sum(any(placed.frame.pcm) for placed, _ in margins) >= _TELLING_FRAMES:
-            told[frames[0].stream] = talker
+            told[name] = talker
         if (own := _filtered_talker(stream, truth)) is not None:
-            filtered_for[frames[0].stream] = own
+            filtered_for[name] = own
+        if promised is not None and promised != talker:  # it answers for both, and a frame counts by its worse margin
+            both = sorted([*margins, *hearing.margins_db(stream, promised, truth)], key=lambda it: -it[1])
+            margins = list({placed.frame.seq: (placed, margin_db) for placed, margin_db in both}.values())
+        snr_checked += len(margins)
         breaches += hearing.check_continuity(stream, truth)
         breaches += hearing.check_times(stream, record, first_got_at)
         breaches += hearing.check_single_microphones(stream, truth)
@@ -112,8 +122,41 @@ def judge(record: Record, truth: Truth) -> Verdict:
         "token_trials": len(record.token_trials),
         "token_frames": sum(len(line.get("captured_at", ())) for line in record.token_trials),
         "snr_checked": snr_checked,
+        "never_worse_by_all_sound": missed_by_all_sound,
     }
     return Verdict(breaches, counts, gains(late_too=False), gains(late_too=True))
+
+
+def _promised_talkers(streams: dict[str, list[Placed]], record: Record, truth: Truth) -> dict[str, int | None]:
+    """Whose the streams that takeovers join are, for the 1 dB promise, if their filtered frames together tell.
+
+    A successor must carry the same talker, and a fallback must carry whoever is speaking. So a short successor whose
+    talker rests would, by all its sound, be a neighbour's, and each of its rightly silent frames would be a miss.
+    """
+    chains, talkers = chains_of(record.takeovers.items()), {}
+    for chain in set(chains.values()):
+        frames = [it for name in sorted(chain) for it in streams.get(name, ())]
+        filtered = [it for it in frames if len(it.frame.contributors) > 1 and any(it.frame.pcm)]
+        talkers[chain] = talker_of(filtered, truth) if len(filtered) >= _TELLING_FRAMES else None
+    return {name: talkers[chain] for name, chain in chains.items()}
+
+
+def _carried_talker(stream: list[Placed], promised: int, record: Record, truth: Truth) -> int | None:
+    """Whose a stream is by all its sound, less the fallbacks that promise 3 demands of the promised talker's stream."""
+    edges = np.arange(0, truth.mics.shape[1], _BLOCK)
+    spoken = np.flatnonzero(np.logical_and.reduceat(truth.in_turn[promised], edges))
+    powers = np.stack([np.add.reduceat(np.square(image), edges) for image in truth.images[promised]])
+
+    def is_demanded(placed: Placed) -> bool:
+        if not placed.frame.degraded:
+            return False
+        nearest = spoken[np.argsort(abs(spoken - placed.start / _BLOCK))[:_NEAREST_BLOCKS]]
+        heard = powers[:, nearest].sum(axis=1)
+        living = witnesses(record, len(heard), record.started_at + placed.start / RATE_HZ, placed.frame.emitted_at)
+        return bool(heard[placed.frame.reference] >= _NEAR_BEST * heard[list(living)].max(initial=0))
+
+    chosen = [placed for placed in stream if not is_demanded(placed)]
+    return talker_of(chosen, truth) if chosen else None
 
 
 def _filtered_talker(stream: list[Placed], truth: Truth) -> int | None:
