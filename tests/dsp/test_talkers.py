@@ -207,3 +207,33 @@ def test_a_turns_first_segment_is_short_and_survives_the_radio() -> None:
     decoded = Segment.decode(segments[0].encode())
     assert decoded and decoded[:4] == segments[0][:4] and decoded.vector @ segments[0].vector > 0.999
     assert Segment.decode(bytes(len(segments[0].encode()))) is None
+
+
+def test_a_room_that_cannot_be_separated_does_not_go_under_one_persons_name(room: Room) -> None:
+    """A new coordinator takes over within a minute, while every node still has the old talkers' snapshots."""
+    snapshots = [Snapshot.decode(it.first_stream, it.encode()) for it in map(room.talkers.snapshot, room.talkers.known)]
+    room.talk({3: CAT}, 2)
+    room.are_nodes_together = True
+    for voice in range(3, 23):
+        if not room.talkers.separability.is_lost:
+            room.talk({3: voice}, 1)
+    room.talk({3: 40}, 1)
+    ((track, everybody),) = room.streams.items()
+    room.talkers = Talkers(count(2000).__next__)
+    room.talkers.separability.assume_lost()
+    room.talkers.adopt(track, everybody, room.slot)
+    for snapshot in filter(None, snapshots):
+        room.talkers.recall(snapshot)
+    room.talk({3: 41}, 2)
+    assert (list(room.streams.values()), list(room.talkers.links)) == ([everybody], [])
+
+
+def test_two_inherited_streams_are_not_linked_before_any_voice_is_known() -> None:
+    """A successor has the tracks' snapshots but not the talkers'. The tracker then takes two neighbours for one."""
+    room = Room()
+    room.talkers.adopt(1, 901, 0)
+    room.talkers.adopt(2, 902, 0)
+    room.talk({}, 1)
+    room.merged = {2: 1}
+    room.talk({1: ANN}, 0.5, reported=False)
+    assert not room.talkers.links

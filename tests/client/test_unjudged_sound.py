@@ -1,0 +1,67 @@
+"""What was said during an outage comes on every stream, as a bare microphone. It is shown once, and under no name."""
+
+import asyncio
+import re
+from collections.abc import AsyncIterator, Iterable
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from micmesh.archive.export import export
+from micmesh.archive.spans import Span
+from micmesh.client import transcript
+from micmesh.client.captions import Caption, Captioner
+from micmesh.common import RATE_HZ, Samples
+from micmesh.events import SOMEONE, Frame, Saved, Talkers
+from tests.speech import STARTED_AT, frames_of, voice
+
+
+def final_captions(frames: Iterable[Frame]) -> list[Caption]:
+    captioner, captions = Captioner(), []
+
+    def recognise() -> None:
+        while task := captioner.next_task():
+            captions.extend([task[0]] * (task[0].final and len(task[1]) > 0))
+            captioner.done(task[0].stream)
+
+    for frame in frames:
+        captioner.receive(frame)
+        recognise()
+    captioner.close()
+    recognise()
+    return captions
+
+
+def fetched_in_turn(*microphones: Samples) -> list[Frame]:
+    """Each has noise of its own, so no two are cut into the same phrases."""
+    random = np.random.default_rng(0)
+    noisy = ((it + random.normal(0, 0.002, len(it))).astype(np.float32) for it in microphones)
+    return [it for n, sound in enumerate(noisy, 1) for it in frames_of(str(n), sound, active=0.5, degraded=True)]
+
+
+def test_an_export_has_an_outages_words_once_and_under_no_name(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def saved() -> AsyncIterator[tuple[Frame, Saved]]:
+        for frame in fetched_in_turn(*(gain * voice(14) for gain in (0.6, 1.0, 1.1))):
+            yield frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2))
+
+    monkeypatch.setattr(transcript, "load_recogniser", lambda _: lambda it: f"{len(it) / RATE_HZ:.1f}" * (len(it) > 0))
+    names, folder = {"1": "Bob", "2": "Ada", "3": "Cat"}, tmp_path / "export"
+    written = transcript.Transcript(None, STARTED_AT, names.__getitem__)
+    asyncio.run(export("aspen", Span(STARTED_AT, STARTED_AT + 15), saved(), folder, names, Talkers(), written))
+    lines = re.findall(r"<v (.*)>(.*)", (folder / "transcript.vtt").read_text())
+    assert {name for name, _ in lines} == {SOMEONE}
+    assert 12 < sum(float(seconds) for _, seconds in lines) < 16
+    assert {turn.split()[7] for turn in (folder / "turns.rttm").read_text().splitlines()} == {SOMEONE}
+
+
+def test_live_captions_have_an_outages_words_once_though_streams_catch_up_one_after_another() -> None:
+    captions = final_captions(fetched_in_turn(*(gain * voice(35) for gain in (0.6, 1.0, 1.1))))
+    assert not any(it.sure for it in captions)
+    assert 33 < sum(it.end - it.start for it in captions) < 37
+
+
+def test_two_people_who_spoke_at_once_in_an_outage_are_both_captioned() -> None:
+    captions = final_captions(fetched_in_turn(voice(20), voice(20, from_s=21)))
+    for stream in "12":
+        assert sum(it.end - it.start for it in captions if it.stream == stream) > 19

@@ -1,0 +1,54 @@
+"""A talker who is recognised after a power cut is linked to their old stream, and clients hear of it."""
+
+from unittest.mock import patch
+
+from micmesh.events import SameTalker, Talkers, plan_id_of
+from micmesh.lab.fuzz import stubs
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.node.coordinator.handover import Handover
+from micmesh.protocol.messages import TalkerSnapshot
+from micmesh.protocol.plan import GATEWAY_ID
+
+
+def is_linked(room: StubbedRoom) -> bool:
+    talkers = Talkers(event for event, _ in room.notices if isinstance(event, SameTalker))
+    first, last = room.frames[0][0].stream, room.frames[-1][0].stream
+    assert plan_id_of(first) != plan_id_of(last)
+    return talkers.of(first) == talkers.of(last)
+
+
+def test_a_link_is_told_though_no_group_changes_afterwards() -> None:
+    """The talker gets a stream first, and is recognised some seconds later, as real voices are."""
+    with StubbedRoom(talkers=1) as room:
+        room.run(6)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        with patch.object(stubs._ScriptedHead, "take_voice_reports", lambda head: head._reports.clear() or []):
+            room.run(20)
+        room.run(30)
+        assert is_linked(room)
+
+
+def test_talkers_are_recalled_from_a_gateway_that_comes_late() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(6)
+        room.strike(do="partition", target="gateway", for_s=15)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(45)
+        assert is_linked(room)
+
+
+def test_a_talker_is_recalled_though_the_gateways_first_answer_about_them_is_lost() -> None:
+    recall, heard = Handover.recall, list[int]()
+
+    def lose_the_second(handover: Handover, snapshot: TalkerSnapshot, sender: int) -> None:
+        heard.extend([snapshot.first_stream] * (sender == GATEWAY_ID))
+        if len(heard) != 2:
+            recall(handover, snapshot, sender)
+
+    with StubbedRoom(talkers=2) as room, patch.object(Handover, "recall", lose_the_second):
+        room.run(8)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(30)
+        talkers = Talkers(event for event, _ in room.notices if isinstance(event, SameTalker))
+        assert len({plan_id_of(frame.stream) for frame, _ in room.frames}) == 4
+        assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 2
