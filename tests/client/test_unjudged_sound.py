@@ -17,13 +17,14 @@ from micmesh.events import SOMEONE, Frame, Saved, Talkers
 from tests.speech import STARTED_AT, frames_of, voice
 
 
-def final_captions(frames: Iterable[Frame]) -> list[Caption]:
+def final_captions(frames: Iterable[Frame], unintelligible: str = "") -> list[Caption]:
     captioner, captions = Captioner(), []
 
     def recognise() -> None:
         while task := captioner.next_task():
-            captions.extend([task[0]] * (task[0].final and len(task[1]) > 0))
-            captioner.done(task[0].stream)
+            has_words = len(task[1]) > 0 and task[0].stream != unintelligible
+            captions.extend([task[0]] * (task[0].final and has_words))
+            captioner.done(task[0].stream, has_words)
 
     for frame in frames:
         captioner.receive(frame)
@@ -65,3 +66,8 @@ def test_two_people_who_spoke_at_once_in_an_outage_are_both_captioned() -> None:
     captions = final_captions(fetched_in_turn(voice(20), voice(20, from_s=21)))
     for stream in "12":
         assert sum(it.end - it.start for it in captions if it.stream == stream) > 19
+
+
+def test_words_that_the_first_stream_to_catch_up_could_not_give_come_from_the_next() -> None:
+    captions = final_captions(fetched_in_turn(0.6 * voice(35), voice(35)), unintelligible="1")
+    assert sum(it.end - it.start for it in captions) > 33

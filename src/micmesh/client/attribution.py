@@ -2,11 +2,12 @@
 
 A stream may carry other people: the guard keeps it open when in doubt, and a degraded frame is a bare microphone.
 Frames that the head says are not its talker's are muted. Of phrases that are the same sound, the likeliest is kept.
-After an outage no head has judged, and streams catch up one after another. Then the first to bring a sound claims it.
+After an outage no head has judged, and streams catch up one after another. Then the first to give words claims a sound.
 """
 
 from collections import deque
 from collections.abc import Iterator
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,11 +15,11 @@ from numpy.typing import NDArray
 from micmesh.common import RATE_HZ, Floats, Samples
 from micmesh.events import Frame
 
+_WINDOW = 1024
 _KEPT_FRAMES = 160
-_CLAIMS_KEPT = 1024  # phrases: more than an outage of 45 minutes has, which is the most that can be fetched
-_MUTED_SAMPLES = 64  # so many zeros in a row are no chance
+_KEPT_CLAIMS = 1024  # phrases: more than fit in 45 minutes, the longest outage that can be fetched
+_LEAST_LEFT_S = 0.4  # of a phrase whose other words were shown already
 _PITCH_BINS = slice(6, 160)  # 100 to 2,500 Hz, where harmonics tell two voices apart
-_HALF_A_FRAME_S = 0.04  # and a little more
 _SAME_SOUND = 0.5  # correlation of two spectrograms
 _ACTIVE_PER_DB = 0.02  # when the heads are equally sure, the nearer microphone wins
 
@@ -28,13 +29,11 @@ class Spectrograms:
 
     def __init__(self) -> None:
         self._frames: dict[str, deque[tuple[float, float, Floats]]] = {}  # time, `active`, magnitudes
-        self._claims = deque[tuple[Floats, NDArray[np.float16]]](maxlen=_CLAIMS_KEPT)  # times and magnitudes
 
     def add(self, frame: Frame, samples: Samples) -> None:
         if samples.any():
-            magnitudes = abs(np.fft.rfft(samples * np.hanning(len(samples)), 1024)[_PITCH_BINS])
             frames = self._frames.setdefault(frame.stream, deque(maxlen=_KEPT_FRAMES))
-            frames.append((frame.captured_at + frame.samples / RATE_HZ / 2, frame.active, magnitudes.astype(float)))
+            frames.append((frame.captured_at + frame.samples / RATE_HZ / 2, frame.active, _magnitudes(samples)))
 
     def remove(self, stream: str) -> None:
         self._frames.pop(stream, None)
@@ -48,34 +47,51 @@ class Spectrograms:
         others = (self._describe(other, times) for other in self._frames if other != stream)
         return any(its > likelihood and pattern @ its_pattern > _SAME_SOUND for its, its_pattern in others)
 
-    def claim(self, stream: str, start: float, samples: Samples) -> None:
-        """Remembers a phrase that may be anybody's, except where it is muted."""
-        claimed = [
-            (at, magnitudes)
-            for at, _, magnitudes in self._frames.get(stream, ())
-            if at >= start and samples[round((at - start) * RATE_HZ) :][:_MUTED_SAMPLES].any()
-        ]
-        if claimed:
-            self._claims.append((np.array([at for at, _ in claimed]), np.array([it for _, it in claimed], np.float16)))
-
-    def claimed(self, stream: str, start: float, end: float) -> Iterator[tuple[float, float]]:
-        """The spans in which that phrase is the same sound as one that is remembered."""
-        for times, magnitudes in self._claims:
-            if times[0] <= end and start <= times[-1] and stream in self._frames:
-                shared = (start <= times) & (times <= end)
-                pattern = self._describe(stream, times[shared])[1] if shared.sum() > 1 else None
-                if pattern is not None and pattern @ _pattern(magnitudes[shared].astype(float)) > _SAME_SOUND:
-                    yield from ((at - _HALF_A_FRAME_S, at + _HALF_A_FRAME_S) for at in times[shared])
-
     def _describe(self, stream: str, times: Floats) -> tuple[float, Floats]:
         """How likely the sound at those times is the stream's own talker, and its pattern as a unit vector."""
         its_times, actives, magnitudes = map(np.array, zip(*self._frames[stream], strict=True))
         distances = abs(times[:, None] - its_times)
         rows = distances.argmin(axis=1)
-        magnitudes = magnitudes[rows] * (distances.min(axis=1, keepdims=True) < _HALF_A_FRAME_S)
+        magnitudes = magnitudes[rows] * (distances.min(axis=1, keepdims=True) < 0.04)
         energies = np.square(magnitudes).sum(axis=1) + 1e-20
         likelihood = np.average(actives[rows], weights=energies) + _ACTIVE_PER_DB * 10 * np.log10(energies.sum())
         return float(likelihood), _pattern(magnitudes)
+
+
+class Claims:
+    """The spectrograms of phrases that were shown under no name."""
+
+    def __init__(self) -> None:
+        self._claims = deque[tuple[Floats, NDArray[np.float16]]](maxlen=_KEPT_CLAIMS)  # windows' starts, magnitudes
+
+    def add(self, start: float, samples: Samples) -> None:
+        windows = samples[: len(samples) // _WINDOW * _WINDOW].reshape(-1, _WINDOW)
+        if len(rows := np.flatnonzero(windows.any(axis=1))):
+            self._claims.append((start + rows * _WINDOW / RATE_HZ, _magnitudes(windows[rows]).astype(np.float16)))
+
+    def unclaimed(self, start: float, samples: Samples) -> tuple[float, Samples]:
+        """Mutes what is claimed of a phrase, and the scraps that this leaves. Gives the rest, with its start."""
+        if not (claimed := sorted(self._claimed(start, samples))):
+            return start, samples
+        between = (slice(last + _WINDOW, first) for last, first in pairwise([-_WINDOW, *claimed, len(samples)]))
+        kept, left = [it for it in between if it.stop - it.start >= _LEAST_LEFT_S * RATE_HZ], np.zeros_like(samples)
+        for piece in kept:
+            left[piece] = samples[piece]
+        return (start + kept[0].start / RATE_HZ, left[kept[0].start : kept[-1].stop]) if kept else (start, samples[:0])
+
+    def _claimed(self, start: float, samples: Samples) -> Iterator[int]:
+        """The first sample of each window in which the phrase is the same sound as a claim."""
+        for starts, magnitudes in self._claims:
+            if starts[-1] >= start and starts[0] <= start + len(samples) / RATE_HZ:
+                firsts = np.round((starts - start) * RATE_HZ).astype(int)
+                if (is_shared := (firsts >= 0) & (firsts <= len(samples) - _WINDOW)).sum() > 1:
+                    own = _magnitudes(samples[firsts[is_shared, None] + np.arange(_WINDOW)])
+                    if _pattern(own) @ _pattern(magnitudes[is_shared].astype(float)) > _SAME_SOUND:
+                        yield from firsts[is_shared].tolist()
+
+
+def _magnitudes(windows: Samples) -> Floats:
+    return np.asarray(abs(np.fft.rfft(windows * np.hanning(windows.shape[-1]), _WINDOW)[..., _PITCH_BINS]), float)
 
 
 def _pattern(magnitudes: Floats) -> Floats:
