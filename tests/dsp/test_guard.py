@@ -189,3 +189,37 @@ def test_a_plain_frame_is_faint_if_rounding_it_would_cost_a_decibel(noise_dbfs: 
     assert decision.samples is not None
     rounding = to_pcm16(decision.samples) / 32768 - decision.samples
     assert (rounding.var() > 0.26 * decision.samples.var()) == spoiled == is_faint(decision, guard.floor_rms)
+
+
+def at_rest() -> Guard:
+    guard = Guard(1)
+    assert [guard.decide(between_turns()) for _ in range(20)][-1].samples is None
+    return guard
+
+
+@pytest.mark.parametrize("risk", [0.06, 0.3])
+def test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented_bound(risk: float) -> None:
+    """It has never heard its talker, so any voice is 15 dB over what it takes for their usual level."""
+    loud = replace(estimate_at(0.1, 0), active=0.2, outlook=outlook_of([0.1, 0.1, 0.9], [risk, risk]))
+    loud = replace(loud, voice=loud.voice / np.float32(100), usual_energy=loud.usual_energy / 16)
+    assert at_rest().decide(loud).samples is loud.reference
+
+
+def test_a_doubt_outlasts_a_gap_of_a_few_frames() -> None:
+    guard, quiet = at_rest(), between_turns()
+    assert guard.decide(quiet, elsewhere=True).samples is quiet.reference
+    assert all(guard.decide(quiet).samples is quiet.reference for _ in range(4))
+
+
+def test_a_head_that_has_lost_microphones_does_not_mute_a_talker_who_may_be_speaking() -> None:
+    thin = replace(between_turns(), outlook=None, active=0.2)
+    assert at_rest().decide(thin).samples is thin.reference
+    assert not at_rest().may_mute(replace(thin, reference=None))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F6: the noise that the head foretells is trusted")
+def test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_for_another() -> None:
+    guard, hushed = Guard(1), replace(between_turns(), reference=estimate_at(0.001, 0).reference)
+    for _ in range(100):
+        guard.decide(hushed)
+    assert fragile_ends(guard.decide(between_turns(), elsewhere=True)) == (True, True)

@@ -237,3 +237,25 @@ def test_two_inherited_streams_are_not_linked_before_any_voice_is_known() -> Non
     room.merged = {2: 1}
     room.talk({1: ANN}, 0.5, reported=False)
     assert not room.talkers.links
+
+
+def muted_doubles(room: Room) -> list[int]:
+    """Ann speaks at track 1. These are her other streams, which no doubt opens for it."""
+    others = [stream for track, stream in room.streams.items() if track not in (1, 2)]
+    return [stream for stream in others if (stream, 1) not in room.talkers.doubts]
+
+
+def test_a_double_that_no_head_reported_on_does_not_stay_for_ever(room: Room) -> None:
+    room.kin = {(3, 1): -3, (1, 3): -3}
+    room.talk({3: ANN}, 3, reported=False)  # as when its head is dead, or resting
+    for _ in range(10):
+        room.talk({1: ANN})
+    assert muted_doubles(room) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F4: persons whose turns interleave are never joined")
+def test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people(room: Room) -> None:
+    room.kin = {(3, 1): -3, (1, 3): -3}
+    for track in [3, 1] * 6:
+        room.talk({track: ANN})
+    assert muted_doubles(room) == []

@@ -39,9 +39,9 @@ class Guard:
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
 
-    def may_mute(self, estimate: Estimate) -> bool:
+    def may_mute(self, estimate: Estimate, elsewhere: bool = False) -> bool:
         """For a frame whose reference was lost. A fallback would let other voices into a stream that is at rest."""
-        return self._policy.choose(None, estimate.active, energy=0) == SILENCE
+        return self._policy.choose(None, estimate.active, 0, elsewhere) == SILENCE
 
     def decide(self, estimate: Estimate, elsewhere: bool = False, members: Collection[int] = ()) -> GuardDecision:
         """`elsewhere` says that the talker may be speaking from a place that the filter takes for another's.

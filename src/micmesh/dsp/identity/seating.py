@@ -24,6 +24,7 @@ class Thresholds(NamedTuple):
     stranger: float = 0.7  # a stranger gets a stream at a talker's seat, and the talker's ends
     stranger_s: float = 0.3  # of their speech, at least
     real: float = 0.1  # a stream that is less likely to be anybody's ends
+    unheard_s: float = 3.0  # so does one whose voice no head has reported, after this long a silence
     double: float = 0.7  # and so does one that is this likely to be the same person's as another
     link: float = 0.98  # and then the two are linked
     purity: float = 0.7  # the share of an ended stream that must be one person's, or nothing is linked to it
@@ -31,7 +32,7 @@ class Thresholds(NamedTuple):
 
 
 def seat_everyone(
-    seats: Mapping[int, Seat], talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds
+    seats: Mapping[int, Seat], talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds, slot: int
 ) -> dict[int, Talker]:
     """The first of `seats` and of `talkers` have the first choice. A newcomer is given as a `Talker` with no stream."""
     speakers: dict[int, Talker] = {}
@@ -48,7 +49,12 @@ def seat_everyone(
         if track in seats and track not in speakers and not is_seated:
             speakers[track] = talker
 
-    silent = [talker for talker in talkers if talker.is_live and beliefs.is_real[talker] > limits.real]
+    def may_rest(talker: Talker) -> bool:
+        """With no voiceprint, nothing could ever show that it is a double, silent while its talker speaks elsewhere."""
+        is_new = talker.track in seats and SLOT_S * (slot - seats[talker.track].heard_slot) < limits.unheard_s
+        return beliefs.is_real[talker] > limits.real and (is_new or beliefs.heard_s[talker] > 0)
+
+    silent = [talker for talker in talkers if talker.is_live and may_rest(talker)]
     homes = {it: track for track, chances in beliefs.sits_at.items() for it in silent if chances[it] > 0.5}
     for talker in sorted(homes, key=lambda it: it.track != homes[it]):
         offer(talker, homes[talker])

@@ -9,6 +9,7 @@ from micmesh.dsp.primitives.units import Samples
 
 Channel: TypeAlias = tuple[int, int]  # (node, microphone); another node's signal is (node, 0)
 GROUP_MIC = -1  # in a channel, it stands for the fused signal of the group whose reference that node is
+UNJUDGED = 0.5  # the chance of speech in a frame that the filter could not look at
 
 
 class Outlook(NamedTuple):

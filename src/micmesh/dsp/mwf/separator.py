@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from micmesh.dsp.codec.framing import passthrough_frame
 from micmesh.dsp.danse import GROUP_APERTURE
-from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel, Estimate, Outlook
+from micmesh.dsp.mwf.estimate import GROUP_MIC, UNJUDGED, Channel, Estimate, Outlook
 from micmesh.dsp.mwf.filter import Separation, WienerFilter
 from micmesh.dsp.mwf.grid import analyse, synthesise
 from micmesh.dsp.mwf.network import Network
@@ -80,7 +80,7 @@ class Separator:
         if found is None:
             for output in self._outputs.values():
                 output.tail = None
-            return {stream: self._unfiltered(stream, active=0.5) for stream in self._outputs}
+            return {stream: self._unfiltered(stream, active=UNJUDGED) for stream in self._outputs}
         used = frozenset(channel for channel, there in zip(self._channels, present, strict=True) if there)
         images, sources = Images(self.filter), [*map(self._source_of, self._outputs)]
         inputs = [

@@ -91,7 +91,7 @@ class Emitter:
     def _decide(self, group: Group, slot: int, estimate: Estimate) -> GuardDecision | None:
         guard = self._guards[group.track]
         if estimate.reference is None:
-            return GuardDecision(None) if guard.may_mute(estimate) else None
+            return GuardDecision(None) if guard.may_mute(estimate, self._may_be_elsewhere(group.stream)) else None
         if self._is_too_thin(group, estimate):
             estimate = replace(estimate, outlook=None)
         clearer = (node for node in group.nodes if (node, 0) in estimate.clearer)
