@@ -186,3 +186,29 @@ def test_the_page_on_a_phone(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) ->
             assert len(await page.texts("#lines p")) == 30 and page.errors == []
 
     asyncio.run(story())
+
+
+def test_a_quiet_feed_has_a_heartbeat(monkeypatch: pytest.MonkeyPatch) -> None:
+    script_captions(monkeypatch, [])
+
+    async def story() -> None:
+        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession() as phone:
+            feed = await phone.ws_connect(await feed_url(Client(access.url)))
+            while await feed.receive_str(timeout=30) != "{}":
+                pass
+
+    asyncio.run(story())
+
+
+def test_the_draft_of_a_recogniser_that_died_is_finished_as_it_stands(monkeypatch: pytest.MonkeyPatch) -> None:
+    script_captions(monkeypatch, [("1", "I do not", False)], every_s=1)
+    monkeypatch.setattr(programs, "MICMESH", [*programs.MICMESH[:2], programs.MICMESH[2].replace("600", "0")])
+
+    async def story() -> None:
+        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(access.url) as session:
+            feed, reader = await session.ws_connect("/v1/rooms/aspen/captions"), Reader()
+            while not reader.lines:
+                reader.apply(await feed.receive_str())
+            assert (reader.lines, reader.drafts) == (["I do not"], {})
+
+    asyncio.run(asyncio.wait_for(story(), 60))

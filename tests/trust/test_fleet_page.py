@@ -25,8 +25,10 @@ from micmesh.protocol.security.roster import Roster, verified
 from micmesh.protocol.station import Arrival, Send, Tune
 from micmesh.web.alarms import Alarms
 from micmesh.web.server import http_protocol, json_response, listening
+from tests.cable import cable
 from tests.gateway.scripted_room import free_access, proxy
 from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
+from tests.trust.test_enrolment import name_of
 
 pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
 BATTERIES = {"lectern": 81, "table-1": 9, "table-2": None}
@@ -96,7 +98,7 @@ async def visit(page: Browser, url: str, site: Site) -> None:
     await page.resize(390, 844)
     await page.open(f"{url}/fleet")
     await page.until("document.querySelectorAll('#waiting li').length === 3")
-    await page.click("[data-do=approve-all]")
+    await page.type("#waiting input", " ".join(map(name_of, BATTERIES)))
     await page.until("document.querySelector('#members h2').textContent === 'In aspen: 2 of 3 heard'")
     await page.until("document.querySelector('#members').textContent.includes('battery 9% · version 0.3.0')")
     assert await page.texts("#members .state") == ["not heard", "low battery", ""]
@@ -132,3 +134,42 @@ def test_a_technician_approves_finds_moves_and_revokes_nodes(tmp_path: Path, mon
     asyncio.run(story())
     kept = verified(RosterFile(tmp_path / "aspen.key").signed)
     assert kept and [member.name for member in kept.members] == ["lectern"]
+
+
+def test_a_stranger_who_waits_is_not_approved_with_the_others(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(fleet, "HELLO_EVERY_S", 0)
+
+    async def story() -> None:
+        site, access = Site(tmp_path), free_access()
+        async with (
+            site.gateway("aspen") as aspen,
+            proxy({"aspen": aspen}, access),
+            browser(tmp_path / "profile") as page,
+        ):
+            nodes = asyncio.gather(*map(site.node, BATTERIES))
+            await page.open(f"{access.url}/fleet")
+            await page.until("document.querySelectorAll('#waiting li').length === 3")
+            assert await page.texts("#waiting button:not(li *)") == ["Approve these"]
+            await page.type("#waiting input", f"{name_of('lectern')}, {name_of('table-1').upper()} table-2")
+            await page.until("document.querySelectorAll('#members li').length === 2")
+            assert await page.texts("#waiting b") == ["table-2"]
+            nodes.cancel()
+
+    asyncio.run(story())
+
+
+def test_a_list_of_nodes_leaves_the_screen_when_the_proxy_freezes(tmp_path: Path) -> None:
+    async def story() -> None:
+        access = free_access()
+        async with (
+            Site(tmp_path).gateway("aspen") as aspen,
+            proxy({"aspen": aspen}, access),
+            cable(access.port) as network,
+            browser(tmp_path / "profile") as page,
+        ):
+            await page.open(f"{network.url}/fleet")
+            await page.until("document.body?.innerText.includes('0 of 0 heard')")
+            network.freeze()
+            await page.until("(it => it.includes('does not answer') && !it.includes('heard'))(document.body.innerText)")
+
+    asyncio.run(story())

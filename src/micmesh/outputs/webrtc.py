@@ -14,6 +14,9 @@ from micmesh.outputs.ogg import audio_frame
 
 _CONNECT_WITHIN_S = 20.0
 _CANDIDATES = re.compile(r"^a=(candidate:|end-of-candidates).*\n", re.MULTILINE)
+_MEDIA = re.compile(r"(?<!\S)m=")
+_MOST_MEDIA = 4  # each may take a socket
+_MOST_UNREAD_DATAGRAMS = 64
 _gathering = asyncio.Lock()
 
 
@@ -57,11 +60,34 @@ async def session(offer: str, address: str, blocks: asyncio.Queue[Samples]) -> A
         await asyncio.shield(peer.close())
 
 
+def _take_nothing_in(peer: RTCPeerConnection) -> None:
+    """A listener only listens. Left alone, aiortc decodes and keeps all that its peer sends."""
+    if peer.sctp:
+        raise ValueError("it asks for a data channel")
+    for transceiver in peer.getTransceivers():
+        transceiver.direction = "inactive"
+        _bound_the_queue(transceiver.receiver.transport.transport._connection)
+
+
+def _bound_the_queue(connection: aioice.Connection) -> None:
+    """Nothing reads it until the handshake has got that far, which a peer can put off."""
+    enqueue = connection.data_received
+
+    def data_received(data: bytes, component: int) -> None:
+        if connection._queue.qsize() < _MOST_UNREAD_DATAGRAMS:
+            enqueue(data, component)
+
+    connection.data_received = data_received  # type: ignore[method-assign]
+
+
 async def _answer(peer: RTCPeerConnection, offer: str, address: str, track: _Track) -> str:
     try:
+        if len(_MEDIA.findall(offer)) > _MOST_MEDIA:
+            raise ValueError(f"it has more than {_MOST_MEDIA} media")
         await peer.setRemoteDescription(RTCSessionDescription(offer, "offer"))
         if not any(transceiver.kind == "audio" for transceiver in peer.getTransceivers()):
             raise ValueError("it asks for no audio")
+        _take_nothing_in(peer)
         peer.addTrack(track)
         async with _gathering:  # aioice has no setting for the address, and would never choose loopback
             aioice.ice.get_host_addresses = lambda use_ipv4, use_ipv6: [address]

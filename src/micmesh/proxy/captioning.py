@@ -23,6 +23,7 @@ from micmesh.proxy.readers import Readers
 _LINGER_S = 300.0  # after the last reader, so that a phone that was locked for a while has missed nothing
 _RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core busy
 _DELETIONS_EVERY_S = 2.0
+_HEARTBEAT_S = 2.0  # a browser cannot ping, so only a message shows a page that its connection lives
 
 _log = logging.getLogger(__name__)
 
@@ -32,6 +33,7 @@ class RoomCaptions:
     board: CaptionBoard = field(default_factory=CaptionBoard)
     staff: Readers = field(default_factory=Readers)
     read_at_s: float = -math.inf
+    sent_at_s: float = field(default_factory=time.monotonic)
     has_failed: bool = False
     logged_attendees: tuple[str, int] = ("", 0)  # of which meeting, and how many
 
@@ -45,7 +47,9 @@ class Captioning:
         attendees: AttendeeProcess,
         access_log: AccessLog,
         archive: Servers,
+        is_in_effect: Callable[[Meeting], bool],
     ) -> None:
+        self._is_in_effect = is_in_effect
         self.rooms = {room: RoomCaptions() for room in rooms}
         self._meetings = meetings
         self._recogniser = recogniser
@@ -69,7 +73,10 @@ class Captioning:
             room.read_at_s = time.monotonic()
         if meeting:
             self._log_attendees(room, meeting, attendees)
-        change, snapshot = room.board.tick(meeting, room.has_failed), room.board.snapshot()
+        change = room.board.tick(meeting, room.has_failed, meeting is None or self._is_in_effect(meeting))
+        if change or time.monotonic() - room.sent_at_s >= _HEARTBEAT_S:
+            change, room.sent_at_s = change or b"{}", time.monotonic()
+        snapshot = room.board.snapshot()
         await room.staff.send(change, snapshot)
         return meeting.code if meeting else None, change, snapshot
 
@@ -110,6 +117,8 @@ class Captioning:
                     problem = f"exit status {status}" if (status := await process.wait()) else ""
             except (OSError, ValueError) as error:  # it cannot be started, or has printed an endless line
                 problem = str(error)
+            finally:
+                room.board.end_drafts()
             if problem:
                 room.has_failed = True
                 _log.error("the recogniser failed", extra={"room": name, "problem": problem})

@@ -1,7 +1,10 @@
 // The proxy's API, as docs/api.md describes it.
 
 import { notify } from "./parts.js";
+import { openSocket } from "./socket.js";
 
+export const FRESH_MS = 4000; // a status that was asked for longer ago than this may be false by now
+const ORDER_WITHIN_MS = 15000;
 const RECONNECT_MS = 1000;
 
 class Refused extends Error {
@@ -26,7 +29,7 @@ async function signIn() {
 
 async function objectionTo(token) {
   const reach = async (it) => {
-    const { me, rooms } = await (await request("rooms", "GET", undefined, it)).json();
+    const { me, rooms } = await (await request("rooms", "GET", undefined, it, AbortSignal.timeout(ORDER_WITHIN_MS))).json();
     return me.roles.flatMap((role) => rooms.map(({ room }) => `${role} ${room}`));
   };
   const [now, offered] = await Promise.allSettled([reach(localStorage.token), reach(token)]);
@@ -39,28 +42,34 @@ addEventListener("hashchange", async () => (await signIn()) && location.reload()
 
 export const ask = async (...words) => (await request(...words)).json();
 
-export async function request(path, method = "GET", body = undefined, token = localStorage.token) {
+export const askStatus = (path) => ask(path, "GET", undefined, undefined, AbortSignal.timeout(FRESH_MS));
+
+export async function order(path, method, body) {
+  try {
+    return await ask(path, method, body, undefined, AbortSignal.timeout(ORDER_WITHIN_MS));
+  } catch (error) {
+    throw error.status ? error : new Error("The server did not answer, so this may or may not have been done.");
+  }
+}
+
+export async function request(path, method = "GET", body = undefined, token = localStorage.token, signal = undefined) {
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetch(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body) });
+  const response = await fetch(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body), signal });
   if (!response.ok) throw new Refused(response.status, (await response.json()).error);
   return response;
 }
 
 // Keeps a WebSocket open until the function that this returns is called.
-export function follow(path, onMessage) {
+export function follow(path, onMessage, expectsMessages = undefined) {
   const query = localStorage.token ? `?token=${encodeURIComponent(localStorage.token)}` : "";
-  let socket, retry;
+  let close, retry;
   const connect = () => {
-    socket = new WebSocket(`${location.origin.replace("http", "ws")}/v1/${path}${query}`);
-    socket.binaryType = "arraybuffer";
-    socket.onmessage = (message) => onMessage(message.data);
-    socket.onclose = () => (retry = setTimeout(connect, RECONNECT_MS));
+    close = openSocket(`/v1/${path}${query}`, onMessage, () => (retry = setTimeout(connect, RECONNECT_MS)), expectsMessages);
   };
   connect();
   return () => {
     clearTimeout(retry);
-    socket.onmessage = socket.onclose = null;
-    socket.close();
+    close();
   };
 }
 

@@ -1,17 +1,20 @@
 // Chooses the view from the address, and gives it the venue's status once a second.
 
-import { ask } from "./api.js";
+import { FRESH_MS, askStatus } from "./api.js";
 import { showFor } from "./frame.js";
-import { fromTemplate, notify } from "./parts.js";
+import { fromTemplate, notify, showTroubles } from "./parts.js";
 import { RoomView } from "./room.js";
 import { VenueView } from "./venue.js";
 
 const POLL_MS = 1000;
+const NO_ANSWER = "The server does not answer. Trying again.";
 
 const main = document.querySelector("main");
-let venue, view;
+const troubles = document.getElementById("troubles");
+let venue, view, routed, askedAt; // `venue` is undefined while its status is not known
 
 function route() {
+  routed = location.hash;
   view?.close();
   main.replaceChildren();
   const [, kind, name] = location.hash.split("/").map(decodeURIComponent);
@@ -25,7 +28,19 @@ function route() {
   view.update(venue);
 }
 
+// What was last known may be false by now, above all "Muted", so it leaves the screen.
+function forget(why) {
+  venue = undefined;
+  main.classList.add("unknown");
+  view?.forget();
+  if (troubles.textContent !== why) showTroubles(troubles, { reachable: false, troubles: [why] });
+}
+
+const isStale = (since) => Math.abs(Date.now() - since) > FRESH_MS;
+
 function askForToken(why) {
+  venue = undefined;
+  troubles.replaceChildren();
   if (localStorage.token) notify(why);
   view?.close();
   main.className = "";
@@ -38,18 +53,24 @@ function askForToken(why) {
 }
 
 async function poll() {
+  const began = Date.now();
   try {
-    venue = await ask("rooms");
+    const answer = await askStatus("rooms");
+    if (isStale(began)) throw new Error(NO_ANSWER);
+    [venue, askedAt] = [answer, began];
   } catch (error) {
     if ([401, 403, 429].includes(error.status)) return askForToken(error.message);
-    notify(error.status ? error.message : "The server does not answer. Trying again.");
+    forget(error.status ? error.message : NO_ANSWER);
     return setTimeout(poll, POLL_MS);
   }
   setTimeout(poll, POLL_MS);
   showFor(venue.me);
   document.getElementById("one-machine").hidden = !venue.one_machine;
-  view ? view.update(venue) : route();
+  main.classList.remove("unknown");
+  routed === location.hash ? view.update(venue) : route();
 }
 
 addEventListener("hashchange", () => venue && route());
+// No timer runs while a laptop sleeps or a tab is frozen, so the status's age is checked by the date.
+setInterval(() => venue && isStale(askedAt) && forget(NO_ANSWER), POLL_MS / 4);
 poll();

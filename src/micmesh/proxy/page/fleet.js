@@ -1,14 +1,15 @@
 // The technician's list of one room's nodes: approve, find, move and revoke them.
 
-import { ask } from "./api.js";
+import { askStatus, order } from "./api.js";
 import { enter } from "./frame.js";
 import { fromTemplate, notify } from "./parts.js";
 
 const POLL_MS = 2000;
+const MENU_OPEN_MS = 10000;
 
 const [chooser, problem, taken, waiting, members] = ["room", "problem", "taken", "waiting", "members"].map((id) => document.getElementById(id));
 const pathOf = (room, ...rest) => [`rooms/${encodeURIComponent(room)}/fleet`, ...rest].join("/");
-let rooms = [], shown;
+let rooms = [], shown, shownAt;
 
 async function act(done, action) {
   try {
@@ -21,12 +22,20 @@ async function act(done, action) {
   refresh();
 }
 
-const approve = (room, nodes) => ask(pathOf(room), "POST", { nodes: nodes.map(({ public_key, name }) => ({ public_key, name })) });
+const approve = (room, nodes) => order(pathOf(room), "POST", { nodes: nodes.map(({ public_key, name }) => ({ public_key, name })) });
 
 // The new room lists it first, so that a failure between the two steps leaves it working where it was.
 async function move(node, from, to) {
   const { public_key } = await approve(to, [node]);
-  await ask(pathOf(from, node.fingerprint), "DELETE", { to: public_key });
+  await order(pathOf(from, node.fingerprint), "DELETE", { to: public_key });
+}
+
+// Anyone can wait, under any name. Only a fingerprint that was copied from the node itself shows whose it is.
+function approveListed(fleet, form) {
+  const listed = new Set(form.fingerprints.value.toLowerCase().match(/\b[0-9a-f]{16}\b/g));
+  const known = fleet.waiting.filter((node) => listed.has(node.fingerprint) && !node.revoked);
+  if (!known.length) return notify("No new node that waits has one of these fingerprints.");
+  act(`${known.length} of the ${listed.size} listed are now in ${fleet.room}.`, () => approve(fleet.room, known));
 }
 
 function row({ room, enrols }, node) {
@@ -45,12 +54,14 @@ function row({ room, enrols }, node) {
   mover.append(...rooms.filter((other) => other !== room).map((other) => new Option(other)));
   mover.ariaLabel = `Move ${name} to another room`;
   for (const button of [identify, admit, revoke]) button.ariaLabel = `${button.textContent} ${name}`;
-  identify.onclick = () => act(`${name} was asked to blink or beep.`, () => ask(pathOf(room, fingerprint, "identify"), "POST"));
-  admit.onclick = () => act(`${name} is in ${room}.`, () => approve(room, [node]));
+  identify.onclick = () => act(`${name} was asked to blink or beep.`, () => order(pathOf(room, fingerprint, "identify"), "POST"));
+  admit.onclick = () =>
+    confirm(`Let ${name} hear ${room}? Check that the node itself shows ${fingerprint}.`) &&
+    act(`${name} is in ${room}.`, () => approve(room, [node]));
   mover.onchange = () => act(`${name} is in ${mover.value}.`, () => move(node, room, mover.value));
   revoke.onclick = () =>
     confirm(`Shut ${name} out of ${room}?`) &&
-    act(`${name} is out, and the room has a new key.`, () => ask(pathOf(room, fingerprint), "DELETE"));
+    act(`${name} is out, and the room has a new key.`, () => order(pathOf(room, fingerprint), "DELETE"));
   return item;
 }
 
@@ -62,9 +73,10 @@ function show(fleet) {
     listening. Switch each off, delete its key and roster, and start it with --trust ${fleet.fingerprint}.`;
   waiting.hidden = !fleet.waiting.length;
   waiting.querySelector("ul").replaceChildren(...fleet.waiting.map((node) => row(fleet, node)));
-  const newcomers = fleet.waiting.filter((node) => !node.revoked);
-  waiting.querySelector("h2 button").hidden = !newcomers.length;
-  waiting.querySelector("h2 button").onclick = () => act(`They are in ${fleet.room}.`, () => approve(fleet.room, newcomers));
+  waiting.querySelector("form").onsubmit = (event) => {
+    event.preventDefault();
+    approveListed(fleet, event.target);
+  };
   members.hidden = false;
   members.querySelector("h2").textContent = `In ${fleet.room}: ${heard} of ${fleet.members.length} heard`;
   members.querySelector("p").textContent = fleet.enrols
@@ -80,9 +92,12 @@ async function refresh() {
       const wanted = decodeURIComponent(location.hash.slice(1));
       chooser.replaceChildren(...rooms.map((room) => new Option(room, room, false, room === wanted)));
     }
-    const fleet = await ask(pathOf(chooser.value));
-    if (fleet.room !== chooser.value || shown === JSON.stringify(fleet)) return;
-    shown = JSON.stringify(fleet);
+    const fleet = await askStatus(pathOf(chooser.value));
+    if (fleet.room !== chooser.value) return;
+    if (shown === JSON.stringify(fleet)) return void (shownAt = Date.now());
+    // A list that changed under an open menu would close it.
+    if (shown && document.activeElement.dataset.do === "move" && Date.now() - shownAt < MENU_OPEN_MS) return;
+    [shown, shownAt] = [JSON.stringify(fleet), Date.now()];
     problem.hidden = true;
     show(fleet);
   } catch (error) {
@@ -97,6 +112,5 @@ chooser.onchange = () => {
   location.hash = encodeURIComponent(chooser.value);
   refresh();
 };
-// A list that changed under an open menu would close it.
-setInterval(() => document.activeElement.dataset.do !== "move" && refresh(), POLL_MS);
+setInterval(refresh, POLL_MS);
 refresh();

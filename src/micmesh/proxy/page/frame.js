@@ -1,6 +1,6 @@
 // What every page for the staff has: the brand, the links between the pages, and who is signed in.
 
-import { ask } from "./api.js";
+import { askStatus } from "./api.js";
 
 const header = document.querySelector("header");
 header.insertAdjacentHTML(
@@ -30,7 +30,7 @@ export function showFor({ who, roles }) {
 // Gives the venue's status. Whoever is not signed in is sent to the first page, which tells them how to.
 export async function enter() {
   try {
-    const venue = await ask("rooms");
+    const venue = await askStatus("rooms");
     showFor(venue.me);
     return venue;
   } catch (error) {

@@ -1,21 +1,25 @@
 // The bar above a room, from which its meeting is opened, muted, shown as a QR code and closed.
 
-import { ask } from "./api.js";
-import { notify } from "./parts.js";
+import { order } from "./api.js";
+import { notify, stateOf } from "./parts.js";
 
 const MOST_NAMED = 5;
 
-function describeMeeting(meeting) {
-  if (meeting?.state === "open") return meeting.nodes === 0 ? "Open, but the room has no nodes to listen with" : "Listening";
-  if (!meeting || meeting.confirmed) return meeting?.state === "muted" ? "Muted" : "Not listening";
+function describeMeeting(meeting, status) {
+  const known = { open: "Listening", muted: "Muted", closed: "Not listening" }[stateOf(meeting, status)];
+  if (known) return known;
+  if (!meeting) return "No meeting is open";
+  if (meeting.state === "open") {
+    return meeting.nodes === 0 ? "Open, but the room has no nodes to listen with" : "Open, but the room is not heard";
+  }
   const unmuted = Object.values(meeting.unmuted_nodes);
-  if (!unmuted.length) return "Mute not confirmed";
+  if (!unmuted.length || !status.reachable) return "Mute not confirmed";
   const named = unmuted.slice(0, MOST_NAMED).join(", ") + (unmuted.length > MOST_NAMED ? " and more" : "");
   return `Muted on ${meeting.nodes - unmuted.length} of ${meeting.nodes}. No answer from ${named}`;
 }
 
 export class MeetingBar {
-  #bar; #path; #meeting;
+  #bar; #path; #meeting; #status;
 
   constructor(bar, roomPath) {
     this.#bar = bar;
@@ -25,8 +29,9 @@ export class MeetingBar {
       const fields = new FormData(event.target);
       this.#send("", { title: fields.get("title"), retention_days: Number(fields.get("days")) });
     };
-    bar.querySelector("[data-do=mute]").onclick = () =>
-      this.#send(`/${this.#meeting.id}/${this.#meeting.state === "muted" ? "unmute" : "mute"}`);
+    // Two buttons that never move, so that neither a double click nor a colleague's click undoes a mute.
+    bar.querySelector("[data-do=mute]").onclick = () => this.#send("/current/mute");
+    bar.querySelector("[data-do=unmute]").onclick = () => this.#send(`/${this.#meeting.id}/unmute`);
     bar.querySelector("[data-do=close]").onclick = () =>
       confirm(`End “${this.#meeting.title}”?`) && this.#send(`/${this.#meeting.id}/close`);
     bar.querySelector("[data-do=invite]").onclick = () => this.#invite("GET").catch((error) => notify(error.message));
@@ -34,26 +39,38 @@ export class MeetingBar {
       confirm("Shut out everyone who has this code?") && this.#invite("POST").catch((error) => notify(error.message));
   }
 
-  update(meeting) {
-    this.#meeting = meeting;
+  update(meeting, status) {
+    [this.#meeting, this.#status] = [meeting, status];
     const isOpen = Boolean(meeting) && meeting.state !== "closed";
-    this.#bar.dataset.state = meeting?.confirmed === false ? "open" : (meeting?.state ?? "closed");
-    this.#bar.querySelector(".state").textContent = describeMeeting(meeting);
+    this.#show(stateOf(meeting, status), describeMeeting(meeting, status));
     this.#bar.querySelector("form").hidden = isOpen;
     this.#bar.querySelector(".controls").hidden = !isOpen;
     this.#bar.querySelector(".controls h2").textContent = meeting?.title ?? "";
-    this.#bar.querySelector("[data-do=mute]").textContent = meeting?.state === "muted" ? "Unmute" : "Mute";
+    this.#bar.querySelector("[data-do=unmute]").disabled = meeting?.state !== "muted";
+  }
+
+  // The Mute button stays, since an order may still get through.
+  forget() {
+    this.#status = undefined;
+    this.#show("unknown", "Not known: the microphones may be on");
+    this.#bar.querySelector("[data-do=unmute]").disabled = true;
+  }
+
+  #show(state, text) {
+    this.#bar.dataset.state = state;
+    this.#bar.querySelector(".state").textContent = text;
   }
 
   #send(path, body) {
-    ask(this.#path + path, "POST", body).then(
-      (meeting) => this.update(meeting),
+    this.#show("unknown", "Waiting for the server…");
+    order(this.#path + path, "POST", body).then(
+      (meeting) => this.#status && this.update(meeting, this.#status),
       (error) => notify(error.message),
     );
   }
 
   async #invite(method) {
-    const { url, qr, site, code } = await ask(`${this.#path}/${this.#meeting.id}/invitation`, method);
+    const { url, qr, site, code } = await order(`${this.#path}/${this.#meeting.id}/invitation`, method);
     const dialog = this.#bar.querySelector("dialog");
     dialog.querySelector("h2").textContent = this.#meeting.title;
     dialog.querySelector("img").src = qr;

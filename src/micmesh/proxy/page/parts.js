@@ -36,6 +36,20 @@ export function showTroubles(chips, status) {
   chips.replaceChildren(...(troubles.length ? troubles : [element("span", "all is well", "good")]));
 }
 
+// "open", "muted" or "closed" only if the room's gateway bears that out now. Otherwise "unknown".
+export function stateOf(meeting, { reachable, nodes }) {
+  if (!reachable) return "unknown";
+  if (!meeting) return "closed";
+  const isBorneOut = meeting.state === "open" ? nodes.some((node) => node.alive) : meeting.confirmed;
+  return isBorneOut && meeting.nodes > 0 ? meeting.state : "unknown";
+}
+
+// A room whose mute or close is not confirmed is in trouble, though its gateway may have none to report.
+export function withMeeting(status, meeting) {
+  const isUnconfirmed = meeting && !status.troubles.length && stateOf(meeting, status) === "unknown";
+  return isUnconfirmed ? { ...status, troubles: ["the nodes have not confirmed the last order"] } : status;
+}
+
 export function showFigures(list, figures) {
   const rows = Object.entries(figures).map(([name, value]) => {
     const row = element("div");

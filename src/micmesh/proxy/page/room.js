@@ -1,12 +1,14 @@
 // One room: its figures, its nodes, and a lane for each talker.
 
-import { ask, follow, parseEvent } from "./api.js";
+import { follow, order, parseEvent } from "./api.js";
 import { CaptionFeed } from "./feed.js";
 import { may } from "./frame.js";
 import { Lane, levelDb, loudness } from "./lane.js";
 import { NodeMap } from "./map.js";
 import { MeetingBar } from "./meeting.js";
-import { colourOf, fromTemplate, measure, nodesHeard, notify, planIdOf, shortNames, showFigures, showTroubles } from "./parts.js";
+import {
+  colourOf, fromTemplate, measure, nodesHeard, notify, planIdOf, shortNames, showFigures, showTroubles, stateOf, withMeeting,
+} from "./parts.js";
 import { Player } from "./player.js";
 
 const DRAW_MS = 64;
@@ -21,6 +23,7 @@ export class RoomView {
   #feed = new CaptionFeed();
   #chosen = null;
   #hearing = null; // { planId, kind: "clean", playedAt } or { planId, node, kind: "raw", stop }
+  #hasTalkers = false; // so frames are due
   #loudestDb = 30;
   #newest = { at: 0, seen: 0 };
   #find; #room; #path; #map; #bar; #meeting; #status; #lab; #player; #stopLive; #stopCaptions; #drawing;
@@ -32,7 +35,7 @@ export class RoomView {
     this.#path = `rooms/${encodeURIComponent(room)}`;
     this.#map = new NodeMap(this.#find(".map"), (node) => this.#choose(node));
     this.#bar = new MeetingBar(this.#find(".meeting"), this.#path);
-    this.#stopLive = follow(`${this.#path}/live`, (data) => this.#receive(parseEvent(data)));
+    this.#stopLive = follow(`${this.#path}/live`, (data) => this.#receive(parseEvent(data)), () => this.#hasTalkers);
     this.#drawing = setInterval(() => this.#draw(), DRAW_MS);
     const actions = {
       "listen-node": () => this.#hear({ kind: "raw", node: this.#chosen }),
@@ -46,9 +49,11 @@ export class RoomView {
   }
 
   update({ rooms, meetings, lab }) {
-    this.#bar.update((this.#meeting = meetings[this.#room]));
-    const status = rooms.find(({ room }) => room === this.#room);
-    showTroubles(document.getElementById("troubles"), status);
+    const [status, meeting] = [rooms.find(({ room }) => room === this.#room), meetings[this.#room]];
+    if (meeting?.id !== this.#meeting?.id || meeting?.state === "closed") this.#stopHearing();
+    this.#bar.update((this.#meeting = meeting), status);
+    this.#hasTalkers = stateOf(meeting, status) === "open" && status.streams.length > 0;
+    showTroubles(document.getElementById("troubles"), withMeeting(status, meeting));
     showFigures(this.#find(".figures"), {
       talkers: status.reachable ? status.streams.length : "–",
       "nodes heard": nodesHeard(status),
@@ -65,11 +70,15 @@ export class RoomView {
     this.#refresh();
   }
 
+  forget() {
+    this.#bar.forget();
+  }
+
   close() {
     clearInterval(this.#drawing);
     this.#stopLive();
     this.#stopCaptions?.();
-    this.#hearing?.stop?.();
+    this.#stopHearing();
     this.#player?.close();
   }
 
@@ -79,6 +88,7 @@ export class RoomView {
     this.#showChosen();
     for (const [planId, lane] of this.#lanes) {
       if (this.#groupOf(planId)) continue;
+      if (this.#hearing?.planId === planId) this.#stopHearing();
       lane.item.remove();
       this.#lanes.delete(planId);
     }
@@ -152,9 +162,15 @@ export class RoomView {
     this.#player.play(pcm, 10 ** (Math.min(PLAYED_AT_DB - this.#loudestDb, MOST_GAIN_DB) / 20));
   }
 
+  // Sound plays only while its pressed button is on the screen, and only in the meeting in which that was pressed.
+  #stopHearing() {
+    this.#hearing?.stop?.();
+    this.#hearing = null;
+  }
+
   #hear(wish) {
     const was = this.#hearing;
-    was?.stop?.();
+    this.#stopHearing();
     this.#player ??= new Player();
     const again = was?.kind === wish.kind && (wish.planId ? was.planId === wish.planId : was.node === wish.node);
     this.#hearing = again ? null : wish;
@@ -165,6 +181,7 @@ export class RoomView {
   }
 
   #choose(node) {
+    if (!this.#hearing?.planId && node !== this.#chosen) this.#stopHearing();
     this.#chosen = node;
     this.#refresh();
   }
@@ -186,14 +203,14 @@ export class RoomView {
   }
 
   #changeTalker(stream, change) {
-    ask(`${this.#path}/meetings/current/talkers/${stream}`, "PATCH", change).then(
+    order(`${this.#path}/meetings/current/talkers/${stream}`, "PATCH", change).then(
       (meeting) => ((this.#meeting = meeting), this.#refresh()),
       (error) => notify(error.message),
     );
   }
 
   #strike(fault, told) {
-    ask("lab/faults", "POST", { ...fault, room: this.#room, for_s: FAULT_S }).then(
+    order("lab/faults", "POST", { ...fault, room: this.#room, for_s: FAULT_S }).then(
       () => notify(`${told} for ${FAULT_S} s.`),
       (error) => notify(error.message),
     );

@@ -1,7 +1,7 @@
 // Every room at a glance. The proxy lists those in trouble first.
 
 import { NodeMap } from "./map.js";
-import { fromTemplate, measure, nodesHeard, showFigures, showTroubles } from "./parts.js";
+import { fromTemplate, measure, nodesHeard, showFigures, showTroubles, stateOf, withMeeting } from "./parts.js";
 
 export class VenueView {
   #main;
@@ -11,8 +11,10 @@ export class VenueView {
     this.#main = main;
   }
 
-  update({ rooms, meetings }) {
+  update({ rooms: reported, meetings }) {
+    const rooms = reported.map((status) => withMeeting(status, meetings[status.room]));
     rooms.forEach((status, place) => {
+      const state = meetings[status.room] ? stateOf(meetings[status.room], status) : "none";
       const { card, map } = this.#cardOf(status.room);
       if (this.#main.children[place] !== card) this.#main.insertBefore(card, this.#main.children[place] ?? null);
       card.classList.toggle("troubled", status.troubles.length > 0);
@@ -20,7 +22,7 @@ export class VenueView {
       map.update(status);
       showTroubles(card.querySelector(".chips"), status);
       showFigures(card.querySelector("dl"), {
-        meeting: meetings[status.room]?.confirmed === false ? "muted in part" : (meetings[status.room]?.state ?? "none"),
+        meeting: state === "unknown" ? "not confirmed" : state,
         talkers: status.reachable ? status.streams.length : "–",
         nodes: nodesHeard(status),
         delay: measure(status.delay_p99_ms, "ms"),
@@ -31,6 +33,8 @@ export class VenueView {
     const troubles = troubled ? [`rooms in trouble: ${troubled} of ${rooms.length}`] : [];
     showTroubles(document.getElementById("troubles"), { reachable: true, troubles });
   }
+
+  forget() {}
 
   close() {}
 

@@ -1,0 +1,52 @@
+"""A WebRTC listener can only listen."""
+
+import asyncio
+import re
+
+import pytest
+from aiortc import AudioStreamTrack, RTCConfiguration, RTCPeerConnection, VideoStreamTrack
+
+from micmesh.common import InputError
+from micmesh.outputs import webrtc
+
+
+async def offer(*media: str) -> str:
+    """It would send and receive each of them."""
+    peer = RTCPeerConnection(RTCConfiguration(iceServers=[]))
+    for kind in media:
+        if kind == "data":
+            peer.createDataChannel("more")
+        else:
+            peer.addTrack(AudioStreamTrack() if kind == "audio" else VideoStreamTrack())
+    sdp = (await peer.createOffer()).sdp
+    await peer.close()
+    return sdp
+
+
+async def directions_in_the_answer(*media: str) -> list[str]:
+    async with webrtc.session(await offer(*media), "127.0.0.1", asyncio.Queue()) as (answer, _):
+        return re.findall(r"^a=(sendonly|sendrecv|recvonly|inactive)", answer, re.MULTILINE)
+
+
+def test_an_offer_to_send_gets_an_answer_that_receives_nothing() -> None:
+    assert asyncio.run(directions_in_the_answer("video", "audio", "audio")) == ["inactive", "sendonly", "inactive"]
+
+
+@pytest.mark.parametrize("media", [("audio", "data"), ("audio",) * 5], ids=["a data channel", "many media"])
+def test_an_offer_with_other_ways_in_is_refused(media: tuple[str, ...]) -> None:
+    with pytest.raises(InputError, match="cannot answer"):
+        asyncio.run(directions_in_the_answer(*media))
+
+
+def test_datagrams_that_come_before_the_handshake_do_not_pile_up() -> None:
+    async def story() -> int:
+        peer = RTCPeerConnection(RTCConfiguration(iceServers=[]))
+        await webrtc._answer(peer, await offer("audio"), "127.0.0.1", webrtc._Track(asyncio.Queue()))
+        connection = peer.getTransceivers()[0].receiver.transport.transport._connection
+        for _ in range(10_000):
+            connection.data_received(bytes(1200), 1)
+        kept = connection._queue.qsize()
+        await peer.close()
+        return kept
+
+    assert asyncio.run(story()) < 100

@@ -1,0 +1,260 @@
+"""In Chromium: no page says more than it knows, and each comes back by itself."""
+
+import asyncio
+import sys
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from micmesh import vital
+from micmesh.client import Client
+from micmesh.common import InputError
+from micmesh.dsp import codec
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Heartbeat, Signal, Sketches
+from micmesh.protocol.plan import Group, Plan
+from micmesh.proxy import programs
+from tests.cable import Cable, cable
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, talker
+from tests.proxy.browser import CHROMIUM, Browser, browser
+from tests.proxy.recognisers import script_captions
+from tests.proxy.test_attendee import CURRENT
+from tests.proxy.test_page import EAVESDROP
+
+pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
+
+STATE = "document.querySelector('.meeting .state, #state')?.textContent"
+SHOWN = "document.body.innerText"
+LINES = "[...document.querySelectorAll('#lines p')].map((it) => it.lastChild.textContent)"
+PRESSED = "[data-hear][aria-pressed=true], [data-do=listen-node][aria-pressed=true]:not([hidden])"
+OVERLAPPING = """import json, time
+now = time.time()
+for n in range(260):  # every tenth phrase is long, and others have finished meanwhile. Some may be anybody's.
+    start, stream = now + n - 9 * (n % 10 == 0 and n > 0), str(1 + (n % 10 == 0))
+    line = dict(start=start, end=now + n + 1, stream=stream, text=f"line {n}", final=True, sure=n % 7 > 0)
+    print(json.dumps(line), flush=True)
+time.sleep(600)"""
+NOTE_SOCKETS = """window.sockets = [];
+window.WebSocket = class extends WebSocket { constructor(url) { super(url); sockets.push(this); } };"""
+
+
+@dataclass
+class Site:
+    room: ScriptedRoom
+    to_gateway: Cable  # from the proxy
+    to_proxy: Cable  # from the page
+    owner: Client
+    page: Browser
+
+    async def open_the_room(self) -> None:
+        await self.page.open(self.to_proxy.url)
+        await self.page.until(f"{STATE} === 'Listening' && document.querySelectorAll('.lane').length === 2")
+        await self.page.evaluate(EAVESDROP)
+
+    @asynccontextmanager
+    async def on_a_phone(self) -> AsyncIterator[Cable]:
+        invitation = await self.owner.request("GET", *CURRENT, "invitation")
+        async with cable(int(invitation["site"].rpartition(":")[2])) as wifi:
+            await self.page.open(invitation["url"].replace(invitation["site"], wifi.url))
+            await self.page.until("document.querySelector('h1')?.textContent === 'Simulated meeting'")
+            yield wifi
+
+    async def plays(self) -> bool:
+        await self.page.evaluate("played = []")
+        await asyncio.sleep(3)  # in which a socket that was closed would be opened again
+        return bool(await self.page.evaluate("played.length"))
+
+
+async def talk(room: ScriptedRoom) -> None:
+    """Six healthy nodes. Each stream has a group of one, which sends its signal."""
+    raw = codec.encode((0.2 * np.sin(np.arange(1024) * np.pi / 16)).astype(np.float32), 1e-4)
+    for slot in range(10**6):
+        await asyncio.sleep(room.now + SLOT_S - time.time())
+        room.advance()
+        groups = tuple(Group(node, 0, (node,), node) for node in sorted(map(talker, room._next_seq)))
+        room.monitor.receive(Heard(0, Heartbeat(Plan(7 + room._epoch, 0, 0, groups), 5), room.now))
+        for node in range(6):
+            room.monitor.receive(Heard(node, Sketches(slot, (), 0, 0, 0), room.now))
+            room.monitor.receive(Heard(node, Signal(slot, raw), room.now))
+
+
+@asynccontextmanager
+async def site(profile: Path) -> AsyncIterator[Site]:
+    room, inner, outer = ScriptedRoom(now=time.time()), free_access(), free_access()
+    room.begin("1")
+    room.begin("2")
+    async with (
+        vital.alongside(talk(room)),
+        room.serving(inner),
+        cable(inner.port) as to_gateway,
+        proxy({"aspen": to_gateway.url}, outer),
+        cable(outer.port) as to_proxy,
+        browser(profile) as page,
+    ):
+        yield Site(room, to_gateway, to_proxy, Client(outer.url), page)
+        assert page.errors == []
+
+
+@pytest.fixture(autouse=True)
+def one_caption(monkeypatch: pytest.MonkeyPatch) -> None:
+    script_captions(monkeypatch, [("1", "good morning", True)])
+
+
+@pytest.mark.parametrize("fault", [Cable.freeze, Cable.cut])
+def test_a_page_that_has_lost_the_proxy_says_neither_muted_nor_well(
+    fault: Callable[[Cable], None], tmp_path: Path
+) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.open_the_room()
+            await it.page.click("[data-do=mute]")
+            await it.page.until(f"{STATE} === 'Muted' && {SHOWN}.includes('all is well')")
+            fault(it.to_proxy)
+            await it.owner.request("POST", *CURRENT, "unmute")
+            shown = await it.page.until(f"{SHOWN}.includes('does not answer') && {SHOWN}")
+            assert "Muted" not in shown and "all is well" not in shown and "Listening" not in shown
+            it.to_proxy.mend()
+            await it.page.until(f"{STATE} === 'Listening' && {SHOWN}.includes('nodes heard')")
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("order", ["mute", "unmute"])
+def test_the_staffs_pages_claim_no_state_for_a_room_whose_gateway_is_away(order: str, tmp_path: Path) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.open_the_room()
+            await it.owner.request("POST", *CURRENT, order)
+            it.to_gateway.cut()
+            state = await it.page.until(f"{SHOWN}.includes('the gateway does not answer') && {STATE}")
+            assert state == {"mute": "Mute not confirmed", "unmute": "Open, but the room is not heard"}[order]
+            await it.page.click(".brand")
+            assert await it.page.until("document.querySelector('.room-card dd')?.textContent") == "not confirmed"
+
+    asyncio.run(story())
+
+
+def test_all_is_not_well_while_a_node_has_not_confirmed_a_mute(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            it.room.deaf_nodes = {4}
+            await it.open_the_room()
+            await it.owner.request("POST", *CURRENT, "mute")
+            assert "all is well" not in await it.page.until(f"{STATE}.startsWith('Muted on 5 of 6') && {SHOWN}")
+
+    asyncio.run(story())
+
+
+def test_a_second_click_where_mute_was_leaves_the_room_muted(tmp_path: Path) -> None:
+    """It may be the second half of a double click, or come from a colleague who saw the room listening."""
+
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.open_the_room()
+            place = "(it => [it.x, it.y])(document.querySelector('[data-do=mute]').getBoundingClientRect())"
+            before = await it.page.evaluate(place)
+            for _ in range(2):
+                await it.page.click("[data-do=mute]")
+                await it.page.until(f"{STATE} === 'Muted'")
+            await asyncio.sleep(1)
+            assert (await it.owner.request("GET", *CURRENT))["state"] == "muted"
+            assert await it.page.until(f"{STATE} === 'Muted' && {place}") == before
+            await it.page.click("[data-do=unmute]:enabled")
+            await it.page.until(f"{STATE} === 'Listening'")
+
+    asyncio.run(story())
+
+
+def test_a_raw_microphone_stops_with_its_lane(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.open_the_room()
+            await it.page.click("[data-hear=raw]")
+            await it.page.until("played.length > 10")
+            it.room.end("1")
+            await it.page.until("document.querySelectorAll('.lane').length === 1")
+            assert not await it.plays()
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("then", ["another meeting", "another node"])
+def test_listening_to_a_node_ends_with_its_meeting_or_its_button(then: str, tmp_path: Path) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.open_the_room()
+            await it.page.click("[aria-label=node-1]")
+            await it.page.click("[data-do=listen-node]")
+            await it.page.until("played.length > 10")
+            if then == "another node":
+                await it.page.click("[aria-label=node-2]")
+            else:
+                await it.owner.request("POST", *CURRENT, "close")
+                await it.owner.request("POST", *CURRENT[:-1], body={"title": "Next", "retention_days": 1})
+                await it.page.until("document.querySelector('.controls h2').textContent === 'Next'")
+            assert not await it.plays() and not await it.page.texts(PRESSED)
+
+    asyncio.run(story())
+
+
+def test_the_rooms_sound_returns_after_its_connection_died_unannounced(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.page.call("Page.enable")
+            await it.page.call("Page.addScriptToEvaluateOnNewDocument", source=NOTE_SOCKETS)
+            await it.open_the_room()
+            await it.page.click("[data-hear=clean]")
+            await it.page.until("played.length > 10")
+            await it.page.evaluate("sockets.forEach((socket) => (socket.onmessage = null)); played = []")
+            await it.page.until("played.length > 10")
+
+    asyncio.run(story())
+
+
+def test_attendees_are_told_neither_muted_nor_nothing_while_the_gateway_is_away(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it, it.on_a_phone():
+            await it.page.until(f"{LINES}.length && !{STATE}")
+            it.to_gateway.cut()
+            await it.page.until(f"{STATE}.includes('cannot be heard')")
+            with pytest.raises(InputError):
+                await it.owner.request("POST", *CURRENT, "mute")
+            assert "not confirmed" in await it.page.until(f"{STATE}.includes('mute') && {STATE}")
+            assert it.room.listening.state.stop is None
+            it.to_gateway.mend()
+            await it.page.until(f"{STATE} === 'The room is muted.'")
+
+    asyncio.run(story())
+
+
+def test_a_phone_whose_connection_has_died_unannounced_says_so(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it, it.on_a_phone() as wifi:
+            await it.page.until(f"{LINES}.length && !{STATE}")
+            wifi.freeze()
+            await it.page.until(f"{STATE}.includes('lost')")
+            wifi.mend()
+            await it.page.until(f"!{STATE}")
+
+    asyncio.run(story())
+
+
+def test_a_phone_that_reconnects_keeps_every_line(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", OVERLAPPING])
+
+    async def story() -> None:
+        async with site(tmp_path) as it, it.on_a_phone() as wifi:
+            before = await it.page.until(f"{LINES}.length === 260 && {LINES}")
+            wifi.cut()
+            await it.page.until(f"{STATE}.includes('lost')")
+            wifi.mend()
+            await it.page.until(f"!{STATE}")
+            assert await it.page.evaluate(LINES) == before
+
+    asyncio.run(story())
