@@ -20,7 +20,7 @@ class Room:
     def __init__(self, delay_s: float = 0.003, jitter_s: float = 0.002, loss: float = 0.02, held_ms: int = 0) -> None:
         self.controller, self._random = RateController(0), Random(0)
         self.controller.follow(PLAN)
-        self._delay_s, self._jitter_s, self._loss = delay_s, jitter_s, loss
+        self.delay_s, self._jitter_s, self._loss = delay_s, jitter_s, loss
         self.slot, self._free_at_s, self._most_held_ms = 0, 0.0, held_ms
 
     def play(self, span_s: float, kbps: int, repairs: int = 0) -> list[tuple[int, float]]:
@@ -33,7 +33,7 @@ class Room:
             for node in by_rank(PLAN, profile.depth):
                 at_s = self._queue(end_s + signal_offsets_s(PLAN)[node], profile.signal_bytes + 70, kbps)
                 if self._random.random() > self._loss:
-                    at_s += self._delay_s + self._jitter_s * self._random.expovariate(1)
+                    at_s += self.delay_s + self._jitter_s * self._random.expovariate(1)
                     held_ms = self._random.randint(0, self._most_held_ms) if self._most_held_ms else 0
                     at_s += held_ms / 1000
                     self.controller.note(Heard(node, Signal(self.slot, b"", held_ms=held_ms), at_s), at_s)
@@ -131,3 +131,41 @@ def test_a_jam_stops_the_sketches_at_once_and_they_are_not_tried_while_the_chann
     room.play(2, 4000)
     levels = [level for level, _ in room.play(10, 1200) if level]
     assert not any(BITRATE_PROFILES[level].sketches for level in levels)
+
+
+def test_a_coordinator_that_is_the_only_sender_finds_its_way_back_from_a_jam() -> None:
+    controller = RateController(0, MAX_CONGESTION_LEVEL)
+    controller.follow(PLAN)
+    for slot in range(round(10 / SLOT_S)):
+        controller.update(slot * SLOT_S)
+    assert controller.level == 0
+
+
+@pytest.mark.parametrize("delay_s", [0.055, 0.07, 0.15])
+def test_senders_that_stay_late_on_a_clear_channel_do_not_keep_the_room_degraded(delay_s: float) -> None:
+    room = Room()
+    room.play(2, 4000)
+    room.play(5, 600)
+    room.delay_s = delay_s
+    room.play(30, 4000)
+    assert all(level <= 1 for level, _ in room.play(60, 4000))
+
+
+def test_a_jam_that_drops_signals_is_never_taken_for_late_senders() -> None:
+    room = Room(loss=0.3)
+    assert {level for level, _ in room.play(120, 300)[50:]} == {MAX_CONGESTION_LEVEL}
+
+
+def test_a_jam_is_still_noticed_where_the_senders_are_late() -> None:
+    room = Room(delay_s=0.07)
+    assert room.play(40, 4000)[-1][0] == 0
+    assert room.play(3, 600)[-1][0] >= MAX_CONGESTION_LEVEL - 1
+
+
+@pytest.mark.parametrize("kbps", [300, 600, 900, 1200, 1500, 2000])
+@pytest.mark.parametrize("jam_s", [45, 70, 150])
+def test_however_long_the_channel_was_narrow_full_rates_are_back_within_half_a_minute(kbps: int, jam_s: int) -> None:
+    room = Room()
+    room.play(2, 4000)
+    room.play(jam_s, kbps)
+    assert room.play(28, 4000)[-1][0] == 0

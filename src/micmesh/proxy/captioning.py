@@ -18,10 +18,13 @@ from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.attendee_process import AttendeeProcess
 from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
 from micmesh.proxy.meetings import Meeting, Meetings
+from micmesh.proxy.programs import Watchdog
 from micmesh.proxy.readers import Readers
 
 _LINGER_S = 300.0  # after the last reader, so that a phone that was locked for a while has missed nothing
 _RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core busy
+_LOADS_WITHIN_S = 300.0
+_STUCK_S = 15.0
 _DELETIONS_EVERY_S = 2.0
 _HEARTBEAT_S = 2.0  # a browser cannot ping, so only a message shows a page that its connection lives
 
@@ -109,11 +112,7 @@ class Captioning:
         while True:
             try:
                 async with self._recogniser(name) as process:
-                    assert process.stdout is not None
-                    async for line in process.stdout:
-                        with contextlib.suppress(*MALFORMED):  # a recogniser's library may print, too
-                            room.board.add(msgspec.json.decode(line, type=Caption))
-                            room.has_failed = False
+                    await _read(process, room)
                     problem = f"exit status {status}" if (status := await process.wait()) else ""
             except (OSError, ValueError) as error:  # it cannot be started, or has printed an endless line
                 problem = str(error)
@@ -123,3 +122,16 @@ class Captioning:
                 room.has_failed = True
                 _log.error("the recogniser failed", extra={"room": name, "problem": problem})
             await asyncio.sleep(_RESTART_AFTER_S)
+
+
+async def _read(recogniser: asyncio.subprocess.Process, room: RoomCaptions) -> None:
+    """Until it ends, or is killed for hanging. An empty line is its heartbeat."""
+    assert recogniser.stdout is not None
+    watchdog = Watchdog(recogniser, _LOADS_WITHIN_S)
+    async with vital.alongside(watchdog.run()):
+        async for line in recogniser.stdout:
+            if line == b"\n":
+                watchdog.allow(_STUCK_S)
+            with contextlib.suppress(*MALFORMED):  # a recogniser's library may print, too
+                room.board.add(msgspec.json.decode(line, type=Caption))
+                room.has_failed = False

@@ -1,0 +1,92 @@
+"""Captions come back by themselves after the recogniser has hung, or the room has long been out of reach."""
+
+import asyncio
+import sys
+import threading
+import time
+from collections.abc import AsyncIterator
+from functools import partial
+
+import aiohttp
+import pytest
+
+from micmesh import vital
+from micmesh.client import Client, supervised
+from micmesh.client.captions import Caption
+from micmesh.client.supervised import caption_the_present
+from micmesh.common import Samples
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import Event
+from micmesh.proxy import captioning, programs
+from tests.gateway.scripted_room import ScriptedRoom, venue
+from tests.outputs.test_faults import talking
+from tests.proxy.recognisers import script_captions
+
+
+def test_a_recogniser_that_freezes_is_reported_and_replaced(monkeypatch: pytest.MonkeyPatch) -> None:
+    frozen = "import os, signal; print(flush=True); os.kill(os.getpid(), signal.SIGSTOP)"
+    monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", frozen])
+    monkeypatch.setattr(captioning, "_STUCK_S", 0.5)
+    monkeypatch.setattr(captioning, "_RESTART_AFTER_S", 0.5)
+
+    async def story() -> None:
+        async with (
+            venue(ScriptedRoom(now=time.time())) as access,
+            aiohttp.ClientSession(access.url) as session,
+            session.ws_connect("/v1/rooms/aspen/captions") as feed,
+            asyncio.timeout(60),
+        ):
+            while '"recogniser_failed":true' not in await feed.receive_str():
+                pass
+            script_captions(monkeypatch, [("1", "good morning", True)])
+            while "good morning" not in await feed.receive_str():
+                pass
+
+    asyncio.run(story())
+
+
+def test_there_is_no_heartbeat_while_a_recognition_hangs(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(supervised, "_BEAT_EVERY_S", 0.01)
+    monkeypatch.setattr(supervised, "_LONGEST_RECOGNITION_S", 0.0)
+    hangs, is_over, beats = threading.Event(), threading.Event(), asyncio.Queue[None]()
+
+    def hang(_: Samples) -> str:
+        hangs.set()
+        is_over.wait(60)
+        return ""
+
+    async def story() -> None:
+        async with talking() as (_, link):
+            follow = partial(Client(link.url).events, "aspen")
+            async with vital.alongside(caption_the_present(follow, hang, print, lambda: beats.put_nowait(None), 1)):
+                assert await asyncio.to_thread(hangs.wait, 60)
+                count = beats.qsize()
+                await asyncio.sleep(0.2)
+                assert beats.qsize() == count > 0
+                is_over.set()
+                while beats.qsize() == count:
+                    await asyncio.sleep(0.01)
+
+    asyncio.run(story())
+
+
+def test_captions_go_on_after_a_long_break_though_the_archive_is_away() -> None:
+    async def story() -> None:
+        async with talking() as (room, link), asyncio.timeout(60):
+            client, lines, tries = Client(link.url, patience_s=0.3), asyncio.Queue[Caption](), asyncio.Queue[None]()
+
+            def follow() -> AsyncIterator[Event]:
+                tries.put_nowait(None)
+                return client.events("aspen")
+
+            async with vital.alongside(caption_the_present(follow, lambda _: "words", lines.put_nowait, print, 1)):
+                await lines.get()
+                link.cut()
+                await asyncio.gather(tries.get(), tries.get())
+                room.advance(round(90 / SLOT_S))
+                room.archive_is_up, back_at = False, room.now
+                link.mend()
+                while (await lines.get()).end < back_at:
+                    pass
+
+    asyncio.run(story())
