@@ -15,11 +15,11 @@ _libc = ctypes.CDLL(None, use_errno=True)
 @contextmanager
 def _new_namespace() -> Iterator[str]:
     """Moves this thread, and so what it starts, to a fresh network. Gives a path to the one that it left."""
-    home = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+    home = current()
     try:
         if _libc.unshare(_CLONE_NEWNET):
             raise OSError(os.strerror(ctypes.get_errno()))
-        _ip("link set lo up")
+        ip("link set lo up")
         yield f"/proc/{os.getpid()}/fd/{home}"
     finally:
         _libc.setns(home, _CLONE_NEWNET)
@@ -51,7 +51,7 @@ def loopback() -> Iterator[None]:
 def switch() -> Iterator[None]:
     """A network that reaches nothing else, with this thread on it as 192.0.2.254."""
     with _new_namespace():
-        _ip("link add switch type bridge", "address add 192.0.2.254/24 dev switch", "link set switch up")
+        ip("link add switch type bridge", "address add 192.0.2.254/24 dev switch", "link set switch up")
         yield
 
 
@@ -59,11 +59,28 @@ def switch() -> Iterator[None]:
 def host(number: int) -> Iterator[None]:
     """What is started inside this runs on a new host of the `switch`, 192.0.2.NUMBER on its eth0."""
     with _new_namespace() as outside:
-        _ip(f"link add eth0 type veth peer name port{number} netns {outside}")
-        _ip(f"address add 192.0.2.{number}/24 dev eth0", "link set eth0 up", "route add default via 192.0.2.254")
+        ip(f"link add eth0 type veth peer name port{number} netns {outside}")
+        ip(f"address add 192.0.2.{number}/24 dev eth0", "link set eth0 up", "route add default via 192.0.2.254")
         yield
-    _ip(f"link set port{number} master switch up")
+    ip(f"link set port{number} master switch up")
 
 
-def _ip(*commands: str) -> None:
+@contextmanager
+def inside(namespace: int) -> Iterator[None]:
+    """Moves this thread to a network that it has visited, and of which it has kept a descriptor."""
+    home = current()
+    try:
+        _libc.setns(namespace, _CLONE_NEWNET)
+        yield
+    finally:
+        _libc.setns(home, _CLONE_NEWNET)
+        os.close(home)
+
+
+def current() -> int:
+    """A descriptor of this thread's network, which keeps it alive until it is closed."""
+    return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+
+
+def ip(*commands: str) -> None:
     subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True, capture_output=True)
