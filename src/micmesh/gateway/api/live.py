@@ -64,8 +64,10 @@ class LiveApi:
         if (signal := request.query.get("signal")) not in (None, "clear"):
             raise RefusalError(400, "signal= must be clear, or be left out")
         # A client of the clear signal gets no `saved`, so it has missed none.
-        query = {key: value for key, value in request.query.items() if not (signal and key == "saved")}
-        runs = self._events(Cursor.resuming(query) if "from" in query else None, _history_from(request))
+        query = {**request.query, **({"saved": ""} if signal else {})}
+        runs = self._events(
+            Cursor.resuming(query) if query.keys() & {"from", "since"} else None, _history_from(request)
+        )
         return await self._send(request, clear_runs(runs, self._clear, self._unix_s) if signal else runs)
 
     async def _stream_pcm(self, request: web.Request) -> web.StreamResponse:

@@ -58,5 +58,5 @@ class VirtualClient:
                 return event.seq in self._unsaved[event.stream]
             case Groups():
                 return event.epoch > self._epoch
-            case End() | SameTalker():
+            case _:
                 return event not in self._told

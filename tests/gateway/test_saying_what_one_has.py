@@ -1,0 +1,354 @@
+"""What a client is owed when its frames alone do not show where it is."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Iterator
+from random import Random
+from unittest.mock import patch
+
+import aiohttp
+import pytest
+import uvloop
+
+from micmesh.archive.exchange import Request
+from micmesh.archive.history import Page
+from micmesh.archive.writer import Writer
+from micmesh.client import Client
+from micmesh.client.progress import Progress
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, from_message
+from micmesh.lab.emulation.memory_archive import at_once
+from micmesh.tombstones import Tombstone
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
+from tests.gateway.test_resuming import connected, live, no_waiting, of_kind, seqs
+
+__all__ = ["no_waiting"]
+
+
+@pytest.fixture
+def loop() -> Iterator[asyncio.Runner]:
+    with asyncio.Runner() as runner:
+        yield runner
+
+
+class Visitor:
+    """Comes and goes, and says only the parameters that it `knows`, or all of them."""
+
+    def __init__(self, room: ScriptedRoom, *knows: str, from_start: bool = True) -> None:
+        self.got: list[Event] = []
+        self.progress = Progress(from_start)
+        self._room, self._knows = room, knows
+
+    async def visit(self, slots: int) -> None:
+        query = {name: it for name, it in self.progress.query().items() if name in self._knows or not self._knows}
+        async with connected(self._room, query) as received:
+            await live(self._room, slots)
+        self.got += filter(self.progress.record, received)
+
+
+@pytest.mark.parametrize("knows", [(), ("from",), ("from", "saved", "epoch")])
+def test_a_client_that_asked_for_the_whole_history_gets_it_after_a_reconnection(
+    loop: asyncio.Runner, knows: tuple[str, ...]
+) -> None:
+    visitor = Visitor(room := ScriptedRoom(), *knows)
+    room.begin("1")
+    room.advance(100)
+    room.end("1")
+    room.advance(60)
+    room.archive_is_up = False
+    room.restart()
+    room.begin("2-2")
+    loop.run(visitor.visit(20))
+    assert knows or seqs(visitor.got, "2-2") == [*range(20)], "with since= it need not wait for the archive"
+    room.archive_is_up = True
+    room.advance(8)
+    loop.run(visitor.visit(20))
+    assert (seqs(visitor.got, "1"), seqs(visitor.got, "2-2")) == ([*range(100)], [*range(48)])
+    assert of_kind(visitor.got, Groups) == of_kind(room.history, Groups)
+
+
+@pytest.mark.parametrize("knows", [(), ("from",)])
+def test_a_client_gets_a_stream_that_was_rescued_while_it_was_away(
+    loop: asyncio.Runner, knows: tuple[str, ...]
+) -> None:
+    """Stream 2 is published just before its gateway dies, and after the client has left."""
+    visitor = Visitor(room := ScriptedRoom(), *knows)
+    room.begin("1")
+    loop.run(visitor.visit(40))
+    room.store()
+    room.archive_is_up = room.recovers = False
+    room.begin("2")
+    room.advance(10)
+    room.end("2")
+    room.advance(2)
+    room.archive_is_up = True
+    room.restart(repeated=12)
+    loop.run(visitor.visit(40))
+    room.recovers = True
+    room.advance(8)
+    loop.run(visitor.visit(8))
+    assert seqs(visitor.got, "2") == [*range(10)]
+
+
+@pytest.mark.parametrize(
+    "knows",
+    [
+        (),
+        pytest.param(
+            ("from",),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="C2: from= alone reads as if it had had and forgotten it"
+            ),
+        ),
+    ],
+)
+def test_a_client_gets_the_only_stream_of_a_gateway_that_it_never_met(
+    loop: asyncio.Runner, knows: tuple[str, ...]
+) -> None:
+    visitor = Visitor(room := ScriptedRoom(), *knows)
+    room.begin("1-1")
+    loop.run(visitor.visit(40))
+    room.store()
+    room.restart()
+    room.advance(40)
+    room.end("1")
+    room.store()
+    room.archive_is_up = False
+    room.restart(after_s=5)
+    room.begin("2-3")
+    loop.run(visitor.visit(20))
+    room.archive_is_up = True
+    room.advance(8)
+    loop.run(visitor.visit(20))
+    assert seqs(visitor.got, "1-2") == [*range(40)]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_client_that_loses_its_connection_in_a_quiet_room_misses_nothing_and_gets_nothing_older(
+    loop: asyncio.Runner,
+    restarts: bool,
+) -> None:
+    visitor = Visitor(room := ScriptedRoom(), from_start=False)
+    room.begin("1-1")
+    room.advance(20)
+    room.end("1")
+    room.advance(20)
+    loop.run(visitor.visit(4))
+    room.begin("2-1")
+    room.advance(200)
+    room.end("2")
+    room.advance(8)
+    if restarts:
+        room.restart()
+    loop.run(visitor.visit(4))
+    assert (seqs(visitor.got, "1-1"), seqs(visitor.got, "2-1")) == ([], [*range(200)])
+    assert of_kind(visitor.got, Groups) == of_kind(room.history, Groups)[1:]
+
+
+def test_only_a_client_that_asks_is_told_when_it_joined_and_the_python_client_resumes_from_there() -> None:
+    async def story() -> None:
+        room, inner, outer = ScriptedRoom(), free_access(), free_access()
+        room.regroup()
+        room.store()
+        async with proxy({"aspen": inner.url}, outer), aiohttp.ClientSession() as session, asyncio.timeout(60):
+            async with room.serving(inner):
+                url, events = f"{outer.url}/v1/rooms/aspen/live", Client(outer.url).events("aspen")
+                assert isinstance(await anext(events), Groups)
+                async with session.ws_connect(url) as socket:
+                    assert isinstance(from_message(await socket.receive_str()), Groups)
+                for query in ("since=5", "from=&since=now", "from=&since=nan"):
+                    assert (await session.get(f"{url}?{query}")).status == 400
+            room.begin("1-1")
+            room.advance(200)
+            room.close()
+            async with room.serving(inner):
+                assert seqs([it async for it in events], "1-1") == [*range(200)]
+
+    uvloop.run(story())
+
+
+def test_a_client_of_the_clear_signal_resumes_after_a_takeover_without_reading_the_archive() -> None:
+    async def story() -> None:
+        room, access = ScriptedRoom(), free_access()
+        room.begin("1-1")
+        room.advance(20)
+        room.restart()
+        room.advance(20)
+        with patch.object(room, "summary_at", lambda _: asyncio.Future()):
+            async with room.serving(access), aiohttp.ClientSession() as session:
+                query = {"signal": "clear", "from": "1-1:20,1-2:20", "epoch": "2"}
+                socket = await session.ws_connect(f"{access.url}/v1/rooms/aspen/live", params=query)
+                await until_connected(room)
+                room.advance()
+                while not isinstance(event := from_message((await socket.receive(20)).data), Frame):
+                    pass
+                assert (event.stream, event.seq) == ("1-2", 20)
+
+    uvloop.run(story())
+
+
+def test_a_client_that_is_one_frame_behind_at_a_takeover_stays_live_while_the_archive_is_away(
+    loop: asyncio.Runner,
+) -> None:
+    visitor = Visitor(room := ScriptedRoom())
+    room.begin("1")
+    loop.run(visitor.visit(39))
+    room.advance()
+    room.archive_is_up = False
+    room.restart()
+    loop.run(visitor.visit(36))
+    assert seqs(visitor.got, "1-2") == [*range(36)]
+
+
+def test_frames_that_are_erased_while_they_wait_for_an_earlier_streams_are_not_sent() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.advance(5)
+        room.archive_is_up = True
+        room.restart()
+        async with connected(room, {"from": "1:40"}) as received:
+            await live(room, 10)
+            room.recent.withhold([Tombstone(room.now - 5, room.now - 0.18 + SLOT_S / 2, "1-2")])
+            await live(room, 30)
+        assert seqs(received, "1-2") == [*range(10, 40)] and Gap("aspen", "1-2", 0, 0, "deleted") in received
+
+    asyncio.run(story())
+
+
+def test_a_link_that_is_published_while_history_is_read_comes_before_its_streams_frames() -> None:
+    """The archive files a link by its publication, and so later than the frames that its stream catches up with."""
+
+    async def story() -> None:
+        room, link = ScriptedRoom(), SameTalker("aspen", "1-2", "1", takeover=True, from_seq=300)
+        room.begin("1")
+        room.advance(300)
+        room.store()
+        room._next_seq.clear()  # the test takes the stream over, in place of the script
+        reached_at, pages_since = room.now, room.pages_since
+        room.restart(after_s=40)
+
+        async def meanwhile(since: float) -> AsyncGenerator[Page, None]:
+            if not room._next_seq:
+                room._next_seq["1-2"] = 0
+                room._note(link)
+                now, room.now = room.now, reached_at
+                for _ in range(20):
+                    room.now += SLOT_S
+                    room._unstored.append((now, frame := room._next_frame("1-2", degraded=True)))
+                    room.recent.extend([frame], now)
+                room.now = now
+                room.store()
+            async for page in pages_since(since):
+                yield page
+
+        with patch.object(room, "pages_since", meanwhile):
+            async with connected(room, {"from": ""}) as received:
+                await live(room, 40)
+        assert seqs(received, "1-2") and not seqs(received[: received.index(link)], "1-2")
+
+    asyncio.run(story())
+
+
+def test_a_stream_of_which_nothing_survives_is_ended_for_the_client_that_names_it_once_keepers_are_done() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1-1")
+        room.advance(40)
+        room.restart()
+        async with connected(room, {"from": "1-1:40,7-1:12"}) as received:
+            await live(room, 16)
+            assert not of_kind(received, End)
+            room.advance(930)
+            await live(room, 16)
+        assert of_kind(received, End) == [End("aspen", "7-1", 11)]
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("knows", [(), ("from", "saved", "epoch")])
+@pytest.mark.parametrize("seed", range(2))
+def test_a_client_is_sent_no_frame_twice_once_it_has_begun_to_forget_streams(seed: int, knows: tuple[str, ...]) -> None:
+    """Eight talkers, whose streams stop up to a frame apart. Some gateways die before they have published a frame."""
+
+    async def story() -> None:
+        random, room, progress, got = Random(seed), ScriptedRoom(), Progress(from_start=True), list[Event]()
+        for talker in range(1, 9):
+            room.begin(f"{talker}-1")
+        for _ in range(10):
+            query = {name: it for name, it in progress.query().items() if name in knows or not knows}
+            async with connected(room, query) as received:
+                await live(room, 12)
+                everyone, room._next_seq = room._next_seq, dict(random.sample([*room._next_seq.items()], 4))
+                await live(room, 1)
+                room._next_seq = everyone | room._next_seq
+            got += filter(progress.record, received)
+            if random.random() < 0.5:
+                room.begin(f"{100 + len(got)}-{room._term}")
+                room.advance(4)
+                room.end(f"{100 + len(got)}")
+            for _ in range(random.choice([1, 1, 2])):
+                room.restart()
+        frames = [(it.stream, it.seq) for it in got if isinstance(it, Frame)]
+        assert len(frames) == len({*frames}) and "forgot" in progress.query()
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("knows", [(), ("from", "saved", "epoch")])
+def test_a_client_that_has_had_no_plan_is_not_made_to_read_the_whole_archive(
+    loop: asyncio.Runner, knows: tuple[str, ...]
+) -> None:
+    """It joined a gateway that had started without the archive, and so had told no plan."""
+    first = Visitor(room := ScriptedRoom(), from_start=False)
+    for day in range(30):
+        room.begin(f"{day + 1}-1")
+        room.advance(20)
+        room.end(f"{day + 1}")
+        room.store()
+        room.now += 86_400
+    room.archive_is_up = False
+    room.restart()
+    room.begin("99-2")
+    loop.run(first.visit(20))
+    assert first.progress.query()["epoch"] == "0"
+    room.archive_is_up = True
+    room.advance(8)
+    (second := Visitor(room, *knows)).progress = first.progress
+    loop.run(second.visit(20))
+    assert seqs(first.got + second.got, "99-2") == [*range(48)] and room.pages_read < 10
+
+
+@pytest.mark.parametrize(
+    "says",
+    [
+        {"epoch": "1"},
+        pytest.param(
+            {},
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="C10: frames do not show that a plan was never told"
+            ),
+        ),
+    ],
+)
+def test_a_client_gets_a_plan_that_was_stored_and_never_told(says: dict[str, str]) -> None:
+    """The archive takes 0.6 s to answer, and the gateway dies first."""
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.store()
+        room._epoch += 1
+        plan = Groups("aspen", room._epoch, {"1": (1, 2)})
+        at_once(Writer(room.archive.open("aspen")).exchange(Request(1, ((room.now, plan),))))
+        room.advance(10)
+        room.restart()
+        room.advance(8)
+        async with connected(room, {"from": "1:50", **says}) as received:
+            await live(room, 16)
+        assert [it.epoch for it in received if isinstance(it, Groups)] == [2, 3]
+
+    asyncio.run(story())
