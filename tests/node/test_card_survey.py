@@ -4,10 +4,12 @@ from collections.abc import Iterable
 from functools import cache
 
 import numpy as np
+import pytest
 from numpy.typing import NDArray
 
+from micmesh.dsp.card_delays import LagEvidence
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats
-from micmesh.dsp.tracking.sketch import sketch
+from micmesh.dsp.tracking.sketch import SKETCH_BYTES, sketch
 from micmesh.node.coordinator.card_survey import CardSurvey
 from micmesh.protocol.messages import Sketches
 from tests.node.toy_room import ToyRoom
@@ -71,3 +73,23 @@ def test_a_successor_surveys_only_a_node_that_joins_and_a_node_that_reboots_is_t
     del cards.told_ms[0]
     cards.play(17)
     assert cards.worst_error_ms() < 12 and before.items() <= cards.told_ms.items() and cards.suspicions == 1
+
+
+def test_the_largest_room_is_surveyed_in_turns_that_are_short_enough_for_a_coordinator(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def hear(evidence: LagEvidence, _: object) -> None:
+        compared.append(len(survey._columns))
+        evidence.windows += 1
+
+    monkeypatch.setattr(LagEvidence, "hear", hear)
+    monkeypatch.setattr(LagEvidence, "delays_ms", lambda _, known_ms: np.zeros(len(known_ms)))
+    monkeypatch.setattr(LagEvidence, "shows_lateness", lambda *_: False)
+    survey, told_ms, compared = CardSurvey(), dict[int, int](), list[int]()
+    for slot in range(0, 600, 4):
+        for node in range(250):
+            survey.note(node, Sketches(slot, (bytes(SKETCH_BYTES),) * 4, None, 0, 0, True, told_ms.get(node)))
+        survey.refresh(slot + 4)
+        told_ms |= news.delays_ms if (news := survey.take_news()) else {}
+    assert len(told_ms) == 250
+    assert max(compared) <= 96

@@ -1,11 +1,16 @@
 """A coordinator keeps the streams that it inherits, and follows a talker who moves."""
 
+import json
+import logging
 from collections.abc import Callable
 from random import Random
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
+from micmesh.commands.stations import log_note
+from micmesh.common import JsonLines
 from micmesh.dsp.identity.segments import Segment
 from micmesh.dsp.identity.talkers import MOST_FILTERED
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
@@ -17,6 +22,7 @@ from micmesh.protocol.messages import Heartbeat, Outdated, Sketches, SnapshotReq
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.snapshots import Snapshots
+from micmesh.protocol.station import Note
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from tests.node.toy_room import ToyRoom, new_tracker
 from tests.protocol.bare_link import BareLink, keys_of
@@ -115,3 +121,17 @@ def test_the_heartbeat_of_the_fullest_room_fits_a_datagram() -> None:
     plan = Plan(serial, 2**35, ME, groups, (serial,) * 12, ((serial, serial),) * 8)
     link.send(Topic.NEWS, Heartbeat(plan, 1000, 5, ((serial, serial),) * 8))
     assert link.sent_bytes
+
+
+def test_the_log_line_of_a_change_of_congestion_keeps_its_own_level(caplog: pytest.LogCaptureFixture) -> None:
+    link = BareLink(ME)
+    (plans := PlanFollower(link)).adopt(plan := Plan(3, 0, 0, ()))
+    plans.obey(Heartbeat(plan, 0, 2), 0)
+    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
+    with patch.object(link, "emit") as emit:
+        coordinator.step(1)
+    (note,) = [it for (it,), _ in emit.call_args_list if isinstance(it, Note) and it.kind == "congestion"]
+    with caplog.at_level(logging.INFO):
+        log_note(note)
+    line = json.loads(JsonLines().format(caplog.records[-1]))
+    assert (line["level"], line["congestion_level"]) == ("info", 1)

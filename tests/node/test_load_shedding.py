@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from micmesh.node.coordinator.load_shedding import LoadShedder
 from micmesh.protocol.grouping import Limits, Situation, improve
 from micmesh.protocol.link import Heard
@@ -32,7 +34,9 @@ class Room:
                 self.staffing.note(Heard(0, Overloaded(level), self.now_s))
             self.staffing.update(self.plan, self.now_s)
             ready = {(group.stream, group.standby) for group in self.plan.groups if group.standby is not None}
-            situation = Situation(SCORES_DB, self.alive, ready, limits=self.staffing.limits)
+            situation = Situation(
+                SCORES_DB, self.alive, ready, limits=self.staffing.limits, relieved=self.staffing.relieved
+            )
             self.plan = Plan(1, 0, 0, improve(self.plan.groups, situation))
         return starved_s
 
@@ -97,3 +101,32 @@ def test_a_new_coordinator_does_not_put_every_head_back_to_work() -> None:
     assert LoadShedder(room.plan, room.now_s).limits == Limits()
     room.play(6, most_heads=2)
     assert LoadShedder(room.plan, room.now_s).limits.heads == 2
+
+
+def test_a_head_that_gives_up_goes_on_sending_and_others_filter_its_stream_for_a_while() -> None:
+    room = Room()
+    before, slow = room.plan, min(room.plan.filterers)
+    room.staffing.note(Heard(slow, Overloaded(None, gives_up=True), room.now_s))
+    for _ in range(100):
+        room.play(1)
+        assert room.plan.filterers == before.filterers - {slow}
+        assert [group.nodes for group in room.plan.groups] == [group.nodes for group in before.groups]
+    room.play(30)
+    assert room.plan == before
+
+
+@pytest.mark.parametrize(("relieved", "head"), [((), 0), ((0,), 1), ((0, 1), 2), ((0, 1, 2), 0)])
+def test_a_lone_groups_head_is_its_best_node_that_has_not_given_up(relieved: tuple[int, ...], head: int) -> None:
+    group = Group(0, 0, (0, 1, 2), 0)
+    for _ in range(3):
+        (group,) = improve([group], Situation(SCORES_DB, {0, 1, 2}, relieved=relieved))
+        assert (group.reference, len(group.nodes), group.head, group.standby) == (0, 3, head, None)
+
+
+def test_no_head_is_relieved_of_a_shortage_that_all_share() -> None:
+    room = Room()
+    first, second, *_ = room.plan.filterers
+    room.staffing.note(Heard(first, Overloaded(OverloadLevel.SLOW), room.now_s))
+    room.staffing.note(Heard(second, Overloaded(OverloadLevel.RESTING, gives_up=True), room.now_s))
+    room.play(1)
+    assert not room.staffing.relieved

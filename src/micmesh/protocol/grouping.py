@@ -38,6 +38,7 @@ class Situation:
     ready: Collection[tuple[int, int]] = field(default=())  # (stream, standby head) that have learned enough
     unsteady: Collection[int] = ()
     limits: Limits = field(default_factory=Limits)
+    relieved: Collection[int] = ()  # they still send, but head a group only if no other node can
 
 
 def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
@@ -124,30 +125,34 @@ class _Seating:
 
 
 def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
-    seated = {node for group in groups for node in group.nodes}
+    seated = {node for group in groups for node in group.nodes if node not in situation.relieved}
     most_heads = situation.limits.heads or _MOST_HEADS
     serving = Counter(group.head for group in groups if group.head is not None and group.head in seated)
     load = Counter(dict(serving.most_common(most_heads)))
     most_streams = max(_STREAMS_PER_HEAD, math.ceil(len(groups) / most_heads))
     heads: list[int | None] = []
     for group in groups:
+        own = next((node for node in group.nodes if node in seated), None)  # its reference, unless that is relieved
+        is_due = group.head is None or (group.stream, own) in situation.ready
         if not group.nodes:
             head = None
-        elif len(load) < most_heads and (group.head is None or (group.stream, group.reference) in situation.ready):
-            head = group.reference
+        elif len(load) < most_heads and is_due and own is not None:
+            head = own
             load[head] += 1
         elif group.head in load:
             head = group.head
         else:
             scores_db = situation.scores_db.get(group.stream, {})
             able = [(load[node], -scores_db.get(node, _UNRANKED_DB), node) for node in load]
-            head = min((bid for bid in able if bid[0] < most_streams), default=(0, 0, group.reference))[-1]
+            last_resort = 0, 0, group.reference if own is None else own
+            head = min((bid for bid in able if bid[0] < most_streams), default=last_resort)[-1]
             load[head] += 1
         heads.append(head)
     filterers = {*heads} - {None}
     appointed = []
     for group, head in zip(groups, heads, strict=True):
-        studies = group.nodes and head != group.reference and len(filterers | {group.reference}) <= most_heads
+        studies = group.nodes and group.reference in seated - {head}
+        studies = studies and len(filterers | {group.reference}) <= most_heads
         appointed.append(replace(group, head=head, standby=group.reference if studies else None))
         filterers |= {group.reference} if studies else set()
     return tuple(appointed)

@@ -3,6 +3,8 @@
 Every head models every talker, so one that stands in for another's stream saves nearly all of that head's work, for
 little loss. Senders are dearer to give up: a third go only when two heads are losing frames, and another third when
 one has had to rest. A spell of calm gives something back, the senders first.
+
+A head that gives up is relieved for a while, unless others are short of processors too: then none would do better.
 """
 
 import math
@@ -19,6 +21,8 @@ _SETTLE_S = 1.5  # for new limits to be heard of, and to show whether they are e
 _CALM_FOR_SENDERS_S, _CALM_FOR_A_HEAD_S = 15.0, 90.0  # a try that fails degrades frames, and a head adds no gain
 _PROVEN_S = 12.0
 _MOST_WARINESS = 16
+_RELIEVED_FOR_S = 120.0
+_SHARED_WITHIN_S = 5.0  # complaints that come so close together are of one shortage
 
 
 class LoadShedder:
@@ -29,17 +33,28 @@ class LoadShedder:
         self._wariness = 1  # lengthens the calm that is waited for, after tries that failed
         self._calm_since_s = now_s
         self._cut_at_s = self._tried_at_s = -math.inf
+        self._complained_at_s: dict[int, float] = {}  # by head
+        self._relieved_until_s: dict[int, float] = {}
+        self.relieved = frozenset[int]()  # nodes that are to be no heads
         if inherited and any(it.nodes and it.head not in it.nodes and it.standby is None for it in inherited.groups):
             self.limits = Limits(max(len(inherited.filterers), _FEWEST_HEADS))
 
     def note(self, heard: Heard) -> None:
-        if isinstance(message := heard.message, Overloaded):
+        if not isinstance(message := heard.message, Overloaded):
+            return
+        others_s = (at_s for head, at_s in self._complained_at_s.items() if head != heard.sender)
+        if message.gives_up and (not message.level or heard.at_s > max(others_s, default=-math.inf) + _SHARED_WITHIN_S):
+            self._relieved_until_s[heard.sender] = heard.at_s + _RELIEVED_FOR_S
+        if message.level:
+            self._complained_at_s[heard.sender] = heard.at_s
             if message.level > OverloadLevel.SLOW or self.limits.senders > _FEWEST_SENDERS:
                 self._calm_since_s = heard.at_s
             self._starved |= self._calls_for_a_cut(message.level) and heard.at_s > self._cut_at_s + _SETTLE_S
 
     def update(self, plan: Plan, now_s: float) -> bool:
-        """Returns whether the limits have changed."""
+        """Returns whether the limits have changed, or who is relieved."""
+        were_relieved = self.relieved
+        self.relieved = frozenset(node for node, until_s in self._relieved_until_s.items() if now_s < until_s)
         before, starved, self._starved = self.limits, self._starved, False
         calm_s = _CALM_FOR_SENDERS_S if before.senders < SENDERS else _CALM_FOR_A_HEAD_S
         if starved and now_s < self._tried_at_s + _PROVEN_S:
@@ -52,7 +67,7 @@ class LoadShedder:
                 self._wariness = 1
             self.limits, self._before_the_try = self._looser(plan), before
             self._calm_since_s = self._tried_at_s = now_s
-        return self.limits != before
+        return self.limits != before or self.relieved != were_relieved
 
     def _calls_for_a_cut(self, level: OverloadLevel) -> bool:
         heads, senders = self.limits

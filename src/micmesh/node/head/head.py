@@ -148,10 +148,10 @@ class Head:
             self._jitter_buffer.move_on(slot, repairs=0)
 
     def _complain(self, room_s: float) -> None:
-        level = self.overload.level(room_s)
-        if level and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
+        level, gives_up = self.overload.level(room_s), self.overload.gives_up(room_s)
+        if (level or gives_up) and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
             self._complained_s = room_s
-            self._link.send(inbox_topic(self._plans.newest.coordinator), Overloaded(level))
+            self._link.send(inbox_topic(self._plans.newest.coordinator), Overloaded(level, gives_up))
 
     def _tune(self) -> None:
         """Listens for a coming plan's signals as soon as it is known."""
