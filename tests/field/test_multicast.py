@@ -14,8 +14,7 @@ from micmesh.devices import multicast
 from micmesh.devices.multicast import DEFAULT_PORT, MulticastRadio
 from micmesh.protocol.station import Send, Tune
 from micmesh.proxy.programs import MICMESH
-from tests.field.hosts import ip as ip
-from tests.field.hosts import loopback, why_no_namespaces
+from tests.field.hosts import ip, loopback, why_no_namespaces
 from tests.lab.tiny_runs import wait_until
 
 KEY = os.urandom(32)

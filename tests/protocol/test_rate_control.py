@@ -10,6 +10,7 @@ from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, ReplicaSet, Signal
 from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.rate_control import BITRATE_PROFILES, RateController
 from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
+from micmesh.protocol.standing_delay import StandingDelay
 
 PLAN = Plan(1, 0, 99, tuple(Group(stream, 0, (stream, 10 + stream, 20 + stream), stream) for stream in range(8)))
 
@@ -169,3 +170,14 @@ def test_however_long_the_channel_was_narrow_full_rates_are_back_within_half_a_m
     room.play(2, 4000)
     room.play(jam_s, kbps)
     assert room.play(28, 4000)[-1][0] == 0
+
+
+@pytest.mark.parametrize(("missed_every", "wanders_s"), [(5, 0.0), (1000, 0.03)])
+def test_a_queue_that_now_and_then_drops_signals_or_shortens_is_not_taken_for_late_senders(
+    missed_every: int, wanders_s: float
+) -> None:
+    standing = StandingDelay(0.006)
+    for slot in range(2000):
+        is_spell = slot % 150 < 100
+        standing.hear(is_spell and slot % missed_every == 1)
+        assert not standing.allowance_s(0.08 - wanders_s * is_spell, 0.003, slot * SLOT_S)
