@@ -42,7 +42,7 @@ async def meet(venue: Venue, frames: Counter[bool]) -> list[Caption]:
     await asyncio.sleep(15)
     await approve_all(venue.url, _ROOM["nodes"])
     await asyncio.sleep(venue.started_at + _SETTLING_S - time.time())
-    await venue.open_meeting()
+    venue.open_meeting()
     lines: list[Caption] = []
     await caption(events(), Recogniser().transcribe, lines.append)
     return lines

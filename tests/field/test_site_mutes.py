@@ -23,4 +23,4 @@ def test_what_the_other_gateway_saved_of_a_mute_is_erased_though_a_node_is_off(t
         site.heal()
         await site.finish(20)
 
-    assert not broken(play(story, tmp_path), "mute kept", "crash")
+    assert not broken(play(story, tmp_path), "mute", "crash")

@@ -35,7 +35,7 @@ async def listen_until_saved(venue: Venue, wanted: int) -> dict[str, list[Frame]
         assert venue.processes["gateway"].poll() is None, venue.log("gateway")
         await asyncio.sleep(0.2)
     await approve_all(venue.url, ROOM["nodes"])
-    await venue.open_meeting()
+    venue.open_meeting()
     async with aclosing(client.events("aspen", from_start=True)) as events:
         async for event in events:
             if isinstance(event, Frame):

@@ -1,6 +1,7 @@
 """A room as a venue would run it: only the public commands, with each node's sound piped in at its own rate."""
 
 import heapq
+import json
 import os
 import subprocess
 import sys
@@ -11,8 +12,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple
-
-import aiohttp
+from urllib.request import Request, urlopen
 
 from micmesh.common import RATE_HZ, Samples, to_pcm16
 from micmesh.lab.emulation.clocks import Clock
@@ -63,11 +63,19 @@ class Venue(ExitStack):
         pipes = [self.processes[f"node-{n}"].stdin for n in range(room.nodes)]
         self.enter_context(playing(scenario, scene, [pipe.fileno() for pipe in pipes if pipe], delivery))
 
-    async def open_meeting(self) -> None:
-        """As the proxy would."""
-        state = {"revision": 1, "meeting": "test", "start": self.started_at}
-        async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {TOKEN}"}) as session:
-            await session.put(f"{self.url}/v1/rooms/aspen/listening", json=state, raise_for_status=True)
+    def open_meeting(self) -> None:
+        """As the proxy would, it repeats the order every second."""
+        state = json.dumps({"revision": 1, "meeting": "test", "start": self.started_at}).encode()
+        url, closed = f"{self.url}/v1/rooms/aspen/listening", threading.Event()
+
+        def keep_telling() -> None:
+            while not closed.is_set():
+                with suppress(OSError):
+                    urlopen(Request(url, state, {"Authorization": f"Bearer {TOKEN}"}, method="PUT"), timeout=5).close()
+                closed.wait(1)
+
+        threading.Thread(target=keep_telling).start()
+        self.callback(closed.set)
 
     def log(self, name: str) -> str:
         return (self._folder / f"{name}.log").read_text()

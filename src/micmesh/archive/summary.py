@@ -58,6 +58,10 @@ class Summary(Struct, frozen=True):
     def epoch(self) -> int:
         return self.groups.epoch if self.groups else -1
 
+    def heard_until(self, now: float) -> float:
+        """The end of the latest sound. A stream that is dated ahead of the present must not hide the others."""
+        return max((it.reached_at + FRAME_S for it in self.streams.values() if it.reached_at < now), default=0.0)
+
     def merged(self, other: "Summary") -> "Summary":
         links = tuple(dict.fromkeys(self.links + other.links)) if other.links else self.links
         groups = other.groups if other.epoch > self.epoch else self.groups
