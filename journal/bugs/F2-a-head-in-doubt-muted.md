@@ -1,0 +1,14 @@
+# F2: The guard muted frames that it knew to be risky
+
+State: fixed
+
+**How it showed.** Runs of muted frames missed the 1 dB promise, most under a head that had not yet heard its talker.
+
+**Cause.** The risk at which a rest opens rose with the sound's level, up to 35%. An opened rest could send an estimate that was as silent. A doubt was dropped
+between words, and a head with few microphones ignored its own `active`.
+
+**Fix.** The bound stops at 4.8%, a risky rest opens with the microphone, a doubt lasts 1 s, and `active` is heeded.
+
+**Test.** `tests/dsp/test_guard.py::test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented_bound`, and the two after it.
+
+**Cost.** More of other voices leaks in between turns. [The paired rooms](../fixes.md) have the figures.

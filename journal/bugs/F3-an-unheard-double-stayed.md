@@ -1,0 +1,13 @@
+# F3: A double that no head had reported on stayed for ever
+
+State: fixed
+
+**How it showed.** A talker spoke from a new place during a fault, and went home. The second stream was then silent through all their speech.
+
+**Cause.** It had no voiceprint, so nothing could link or end it.
+
+**Fix.** A stream with no voiceprint ends after 3 s of silence.
+
+**Test.** `tests/dsp/test_talkers.py::test_a_double_that_no_head_reported_on_does_not_stay_for_ever`
+
+**Cost.** If a fault loses every voiceprint, silent talkers change streams.
