@@ -259,3 +259,18 @@ def test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people(room: Room)
     for track in [3, 1] * 6:
         room.talk({track: ANN})
     assert muted_doubles(room) == []
+
+
+def test_only_tracks_with_whole_voiceprints_that_differ_are_two_people(room: Room) -> None:
+    room.talk({3: CAT}, 1.5)
+    assert (len(room.streams), room.talkers.two_people()) == (3, {frozenset({1, 2})})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1: a track feeds one stream, and the other's ends")
+def test_two_neighbours_whom_the_tracker_hears_as_one_place_each_keep_their_stream() -> None:
+    room, streams = Room(), set[int]()
+    for voice in [ANN, BOB] * 3:
+        room.slot += 300
+        room.talk({1: voice}, 12)
+        streams |= {*room.streams.values()}
+    assert len(streams) == 2

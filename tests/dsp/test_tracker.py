@@ -84,6 +84,13 @@ def test_two_tracks_that_sound_together_as_one_talker_are_joined_under_the_older
     assert (list(tracker.places), tracker.merged) == ([1], {2: 1})
 
 
+def test_two_tracks_whose_voices_differ_are_not_joined_though_they_sound_as_one_place() -> None:
+    tracker = with_talkers(1, 3)
+    tracker.odds, tracker.two_people = {(3, 1): 100}, {frozenset(tracker.places)}
+    tracker.hear(3, times=4)
+    assert sorted(tracker.places.values()) == [1, 3]
+
+
 def test_in_a_full_room_whoever_has_said_least_gives_way_and_not_the_longest_silent() -> None:
     tracker = TableTracker()
     tracker.hear(1, times=60)

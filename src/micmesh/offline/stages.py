@@ -79,7 +79,7 @@ class Stages:
             self._finder.add(device, self._slot, data)
         self._slot += 1
         if self._slot % REFRESH_SLOTS == 0 and self._slot >= WINDOW_SLOTS:
-            self._finder.refresh(self._slot)
+            self._finder.refresh(self._slot, self._talkers.two_people())
             self._talkers.follow(self._finder.news)
             self._finder.keep(self._talkers.seats)
             self._regroup(len(devices))

@@ -4,11 +4,11 @@ See Blackman and Popoli, "Design and Analysis of Modern Tracking Systems", chapt
 ratio, `same_talker`, decides both which track a detection belongs to and whether two tracks are one talker's.
 
 A track is a place. One that may be a silent talker's, who has moved, is not joined to theirs: the tracker only gives
-the odds, and `dsp/identity` weighs them with the voice.
+the odds, and `dsp/identity` weighs them with the voice. Nor are two tracks joined whose voices it has found to differ.
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -67,6 +67,7 @@ class Tracker:
         self.merged: dict[int, int] = {}  # those that it joined to others, and to which
         self.kin: dict[int, dict[int, float]] = {}  # those that it heard: the log odds that each is another's talker
         self.thresholds = Thresholds()
+        self.two_people: Collection[frozenset[int]] = ()  # pairs of tracks whose voices differ
         self._new_serial = new_serial
         self._weights = weights
         self._slot = 0
@@ -159,7 +160,8 @@ class Tracker:
         limits = self.thresholds
         for track, row in rows.items():
             for other, chance in self._rivals(track, row).items():
-                if chance > (limits.going_on if self._may_go_on(other, track) else limits.merging):
+                is_one_place = chance > (limits.going_on if self._may_go_on(other, track) else limits.merging)
+                if is_one_place and frozenset({track.serial, other.serial}) not in self.two_people:
                     self._merge(other, track)
                     return True
         return False

@@ -81,7 +81,7 @@ class _ScriptedFinder:
     def add(self, node: int, slot: int, sketch: bytes) -> None:
         self._nodes.add(node)
 
-    def refresh(self, until_slot: int) -> None:
+    def refresh(self, until_slot: int, two_people: object = ()) -> None:
         self._refreshes += 1
         merged = {track: self._tracks[talker] for track, talker in self._twins.items() if talker in self._tracks}
         self._twins = {}
