@@ -4,6 +4,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 
 from micmesh.events import End, Frame, Saved
@@ -194,3 +195,10 @@ def test_a_successor_must_carry_the_same_talker(tmp_path: Path) -> None:
     frames = named("0", first[:SEAM]) + named("1", second[SEAM:], epoch=2)
     run = MadeUpRun(scene, frames, [KILL], other_events=[link("1", "0")], ends=False)
     assert run.report(tmp_path)["broken"] == {"order_takeover": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1: each stream of a chain is judged by its own sound")
+def test_a_successor_that_mutes_its_talker_misses_the_1_db_promise(tmp_path: Path) -> None:
+    muted = named("1", stream()[SEAM:], epoch=2, waveform=np.zeros(1024))
+    run = MadeUpRun(room(), named("0", stream()[:SEAM]) + muted, [KILL], other_events=[link("1", "0")], ends=False)
+    assert "never_worse" in run.report(tmp_path)["broken"]
