@@ -12,14 +12,15 @@ from nats.aio.client import Client
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.servers import ServerAddress, login, server_command
+from micmesh.archive.servers import ServerAddress, Supervision, login, server_command
 from tests.ports import reserved_port
 
 TOKEN = "let-me-in"
 
 
 class Servers:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, allowed_bytes: int | None = None) -> None:
+        self._allowed_bytes = allowed_bytes
         ports = [reserved_port() for _ in range(3)]
         self._addresses = [ServerAddress("127.0.0.1", port) for port in sorted(ports)]
         self.folder = folder
@@ -27,9 +28,9 @@ class Servers:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     def start(self, index: int) -> None:
-        command = server_command(
-            self._addresses[index], self.folder / str(index), TOKEN, rooms=["aspen", "birch", "fir"]
-        )
+        limit = Supervision(reserved_port(), self._allowed_bytes) if self._allowed_bytes else None
+        rooms = ["aspen", "birch", "fir"]
+        command = server_command(self._addresses[index], self.folder / str(index), TOKEN, None, rooms, limit)
         self.processes[index] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
     def kill(self, index: int, *, wipe: bool = False) -> None:
@@ -59,6 +60,19 @@ class Servers:
         """Straight to one server, in a room's account."""
         account = login(TOKEN, room)
         return await nats.connect(url, user=account["user"], password=account["password"])
+
+    def renumber(self, index: int, body: bytes, bit: int) -> None:
+        """Stops a server, and flips that bit in the sequence number of the record that has this body."""
+        self.processes[index].terminate()
+        self.processes.pop(index).wait()
+        (path,) = (it for it in self.files_with(body) if self.folder / str(index) in it.parents)
+        data, start = bytearray(path.read_bytes()), 0
+        while (stop := start + (int.from_bytes(data[start : start + 4], "little") & 0x7FFFFFFF)) < data.find(body):
+            start = stop
+        data[start + 4 : start + 12] = (int.from_bytes(data[start + 4 : start + 12], "little") ^ bit).to_bytes(
+            8, "little"
+        )
+        path.write_bytes(data)
 
     def files_with(self, needle: bytes) -> list[Path]:
         return [path for path in self.folder.rglob("*") if path.is_file() and needle in path.read_bytes()]

@@ -156,8 +156,11 @@ def test_a_changed_frame_fails_verification_and_is_not_exported(run: Path, capsy
     )
     assert archive("verify", run, "aspen") == 1
     assert f"DAMAGED: 1:{frame.seq}" in capsys.readouterr().out
-    assert archive("export", run, "aspen", "--out", run / "out") == 2
-    assert [path.name for path in run.iterdir()] == ["archive"]
+    assert archive("export", run, "aspen", "--out", run / "out", "--ungated") == 1
+    assert f"DAMAGED, and silent in the export: 1:{frame.seq}-{frame.seq}" in capsys.readouterr().out
+    audio = soundfile.read(run / "out/1.flac", dtype="int16")[0]
+    assert frame.audio and not audio[1024 * frame.seq + 20 : 1024 * (frame.seq + 1) - 20].any()
+    assert len((run / "out/provenance.jsonl").read_text().splitlines()) == 300 - 1
 
 
 @pytest.mark.parametrize(

@@ -1,23 +1,26 @@
 """The union of segments over three servers in memory."""
 
 import math
+from collections import Counter
 from itertools import product
 from random import Random
 from unittest.mock import AsyncMock, patch
 
 import pytest
+from msgspec.structs import replace
 
-from micmesh.archive import history
+from micmesh.archive import history, scrub
 from micmesh.archive.exchange import Answer, Known, Request
 from micmesh.archive.history import read_summary
+from micmesh.archive.mending import diagnose
 from micmesh.archive.replica import Retention, Rules
 from micmesh.archive.scrub import Scrubber
-from micmesh.archive.segment import Segment, page_of
-from micmesh.archive.union import ArchiveUnreachableError, Union
+from micmesh.archive.segment import Segment, cut, page_of
+from micmesh.archive.union import ArchiveUnreachableError, Listing, Union, by_name
 from micmesh.archive.writer import RECENT_PAGES, Writer
-from micmesh.events import End, Event, Frame, Gap, Saved
+from micmesh.events import End, Event, Frame, Gap, Saved, digest
 from micmesh.lab.emulation.faults import DiskFate
-from micmesh.lab.emulation.memory_archive import MemoryArchive, at_once
+from micmesh.lab.emulation.memory_archive import MemoryArchive, MemoryReplica, at_once
 from micmesh.tombstones import Tombstone
 from tests.archive.adversary import attack
 from tests.gateway.scripted_room import ScriptedRoom, meeting
@@ -258,3 +261,96 @@ def test_a_stream_whose_end_is_stored_before_its_frames_is_known_to_have_ended()
     rig, frame = Rig(), next(event for event in EVENTS if isinstance(event, Frame))
     rig.store([Request(1, ((rig.now, End("fir", frame.stream, frame.seq)),)), Request(1, ((rig.now, frame),))])
     assert (known := rig.exchange(Request(1)).known) and known.summary.streams[frame.stream].ended
+
+
+def _scrubbed_room() -> Rig:
+    """Of three pages, which a new gateway has surveyed."""
+    room = ScriptedRoom("fir")
+    room.begin("1")
+    room.begin("2")
+    room.advance(700)
+    room.close()
+    rig = Rig(room.now)
+    rig.store(room.requests)
+    rig.replace_the_gateway()
+    rig.scrub_for(5)
+    return rig
+
+
+def test_a_server_that_takes_no_writes_does_not_stop_the_scrub_of_the_others() -> None:
+    rig = _scrubbed_room()
+    rotting, read_only = rig.archive.servers[0], rig.union.replicas[2]
+    rotting.rot("fir", [it for it in rotting.segments("fir") if it.label.frames][-9].label.name)
+    with (
+        patch.object(read_only, "put_state", AsyncMock(return_value=None)),
+        patch.object(read_only, "put", AsyncMock(return_value=False)),
+    ):
+        rig.scrub_for(1800)
+    assert len(rig.held_by(0)) == len(rig.held_by(1))
+
+
+def test_copies_that_someone_else_erases_while_they_are_read_are_not_taken_for_rot() -> None:
+    """Each time that the gateway has listed a page, another sweeper replaces one more of its segments."""
+    rig = _scrubbed_room()
+    listing, other = rig.union.listing, rig.archive.open("fir")
+    at_once(scrub.entomb(other, [Tombstone(0, rig.now, "2")]))
+    page = rig.archive.servers[0].segments("fir")[100].label.page
+    lacking = at_once(diagnose(other, page, deep=False)).lacking[:9]
+
+    async def listing_and_then_erasing(number: int) -> Listing:
+        listed = await listing(number)
+        for server, segment in lacking[:3] if number == page else ():
+            await other.replicas[server].put(segment)
+            await other.replicas[server].remove(by_name({server: listed[server]})[segment.label.name][0].handle)
+        del lacking[: 3 * (number == page)]
+        return listed
+
+    with patch.object(rig.union, "listing", listing_and_then_erasing):
+        rig.scrub_for(10)
+    assert not lacking and rig.scrubber.rot_found_at < 0 and not rig.scrubber.lost
+
+
+@pytest.mark.parametrize("left", ["an unfinished write", "a late segment that is erased"])
+@patch("micmesh.archive.writer.RECENT_PAGES", 2)
+def test_what_the_other_gateway_of_a_split_left_in_an_old_page_is_not_taken_for_rot(left: str) -> None:
+    rig = _scrubbed_room()
+    late = cut(meeting("fir", rig.now - 3600).requests[9].records, None, 0)[0]
+    rig.archive.delete("fir", [Tombstone(0, rig.now - 3000)] if "erased" in left else [])
+    rig.scrub_for(10)
+    for replica in rig.union.replicas[: 3 if "erased" in left else 1]:
+        at_once(replica.put(late))
+    rig.scrub_for(100)
+    assert late.label.name in rig.held_by(2) and rig.scrubber.rot_found_at < 0
+
+
+@patch("micmesh.archive.writer.RECENT_PAGES", 2)
+def test_a_copy_that_a_server_has_dropped_by_itself_is_taken_for_rot() -> None:
+    rig = _scrubbed_room()
+    old = cut(meeting("fir", rig.now - 3600).requests[9].records, None, 0)[0]
+    for replica in rig.union.replicas[:2]:
+        at_once(replica.put(old))
+    rig.scrub_for(100)
+    assert rig.scrubber.rot_found_at > 0
+
+
+def test_full_servers_that_take_no_erased_copy_never_both_give_up_the_stream_that_is_spared() -> None:
+    rig = _scrubbed_room()
+    spared = [it for it in rig.events() if isinstance(it, Frame) and it.stream == "1"]
+    at_once(scrub.entomb(rig.union, [Tombstone(0, rig.now, "2")]))
+    with patch.object(MemoryReplica, "put", AsyncMock(return_value=False)):
+        rig.scrub_for(40)
+    copies = Counter(it for server in rig.archive.servers for it in server.events("fir") if isinstance(it, Frame))
+    assert min(copies[it] for it in spared) == 2
+
+
+def test_of_two_decodings_of_a_frame_the_one_that_fits_its_digest_is_read() -> None:
+    frame = Frame(
+        "fir", "1", 0, 1, (1,), (), 1, False, False, 1024, "", MEETING.now, MEETING.now, bytes(range(2)) * 1024
+    )
+    frame = replace(frame, digest=digest("1", 0, 1, (1,), 1, False, frame.audio))
+    for last in range(2, 8):  # which segment comes first depends on its hash
+        rig = Rig()
+        rig.store(
+            [Request(1, ((rig.now, it),)) for it in (frame, replace(frame, audio=frame.audio[:-1] + bytes([last])))]
+        )
+        assert rig.events() == [frame]

@@ -19,7 +19,8 @@ class WatchedRoom(StubbedRoom):
         """Again after each restart of the gateway."""
         self._recent = Recent("watched")
         self._recent.open(self.now)
-        self._monitor = Monitor("stubbed", self.gateway.link, self._recent, self.gateway.alarms)
+        gateway = self.gateway
+        self._monitor = Monitor("stubbed", gateway.link, self._recent, gateway.alarms, unsaved_of=gateway.unsaved_of)
         self.gateway.observers.append(self._monitor.receive)
 
     @property

@@ -119,7 +119,9 @@ def _places(records: Sequence[Record]) -> defaultdict[str, dict[int, list[Record
         if isinstance(event := record[1], Gap):
             places[event.stream][event.first] = [record]
         elif isinstance(event, Frame):
-            places[event.stream].setdefault(event.seq, [record])
+            first = places[event.stream].setdefault(event.seq, [record])[0][1]
+            if isinstance(first, Frame) and first.audio != event.audio and not first.is_intact():
+                places[event.stream][event.seq] = [record]  # the first was decoded again, with other rounding
     for record in records:
         if isinstance(event := record[1], Saved):
             place = places[event.stream][event.seq]

@@ -4,12 +4,15 @@ Catching a server up, erasing and scrubbing are this same work, on different pag
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import AsyncIterator, Iterable, Mapping
 from dataclasses import dataclass, field
+from itertools import groupby
 
 from micmesh.archive.replica import Handle
 from micmesh.archive.segment import PAGE_S, Label, Segment
-from micmesh.archive.union import Union, by_name
+from micmesh.archive.union import ArchiveUnreachableError, Copy, Union, by_name
+
+_MOST_READINGS = 8  # of one page
 
 
 @dataclass(slots=True)
@@ -20,8 +23,15 @@ class Diagnosis:
     labels: dict[bytes, Label] = field(default_factory=dict)  # of the segments that have a good copy somewhere
     lacking: list[tuple[int, Segment]] = field(default_factory=list)
     stale: list[tuple[int, Handle]] = field(default_factory=list)
-    damaged: int = 0  # copies
+    intact: dict[bytes, list[Copy]] = field(default_factory=dict)  # of the segments that were read, erased or not
+    damaged: set[tuple[int, Handle]] = field(default_factory=set)
     lost: int = 0  # segments whose every copy is damaged
+
+    @property
+    def has_dropped_copy(self) -> bool:
+        """A server has nothing of a segment that two others have. What only one has is of a write that never ended."""
+        holders = ((server, {it.server for it in self.intact[lacked.label.name]}) for server, lacked in self.lacking)
+        return any(server not in others and len(others) > 1 for server, others in holders)
 
     def flaws(self) -> Counter[int]:
         return Counter(server for server, _ in self.lacking)
@@ -30,9 +40,14 @@ class Diagnosis:
 async def diagnose(union: Union, page: int, *, deep: bool, spares: Iterable[Segment] = ()) -> Diagnosis:
     """`deep` reads every copy. Otherwise labels are believed, and only what is to be copied or erased is read."""
     spare_of = {segment.label.name: segment for segment in spares if segment.label.page == page}
-    diagnosis = await _diagnose(union, page, deep, spare_of)
-    # A copy that seems damaged may just have been replaced by someone else.
-    return await _diagnose(union, page, deep, spare_of) if diagnosis.damaged else diagnosis
+    damaged = set[tuple[int, Handle]]()
+    for _ in range(_MOST_READINGS):  # a copy that is not listed again was not damaged: someone else has replaced it
+        if (diagnosis := await _diagnose(union, page, deep, spare_of)).damaged <= damaged:
+            break
+        damaged = diagnosis.damaged
+    else:
+        raise ArchiveUnreachableError("a page of the archive keeps changing")
+    return diagnosis
 
 
 async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, Segment]) -> Diagnosis:
@@ -50,7 +65,8 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
         if deep or not is_even or any(map(copies[0].label.is_near, tombstones)):
             fetched = {copy: await union.fetch(copy) for copy in copies}
             intact = [segment for segment in (*fetched.values(), spares.get(name)) if segment]
-            diagnosis.damaged += sum(segment is None for segment in fetched.values())
+            diagnosis.intact[name] = [copy for copy, segment in fetched.items() if segment]
+            diagnosis.damaged |= {(copy.server, copy.handle) for copy, segment in fetched.items() if not segment}
             if not intact:
                 diagnosis.lost += 1
                 continue
@@ -64,7 +80,7 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
             elif wanted:
                 diagnosis.lacking.append((server, wanted))
     diagnosis.stale = [(server, handle) for server, handle, _ in held if (server, handle) not in kept]
-    diagnosis.damaged += sum(label is None for _, _, label in held)
+    diagnosis.damaged |= {(server, handle) for server, handle, label in held if label is None}
     return diagnosis
 
 
@@ -72,9 +88,10 @@ async def mend(union: Union, page: int, *, deep: bool, spares: Iterable[Segment]
     """In the diagnosis that it returns, `servers` are those on which the page is now as it should be."""
     deleted = union.rules.deletions
     diagnosis = await diagnose(union, page, deep=deep, spares=spares)
-    for server, segment in diagnosis.lacking:
-        if server in diagnosis.servers and not await union.call(server, union.replicas[server].put(segment)):
-            diagnosis.servers.remove(server)
+    refusing = set[int]()
+    async for refused in restore(union, diagnosis):
+        refusing |= refused
+    diagnosis.servers -= refusing
     for server, handle in diagnosis.stale:
         if server in diagnosis.servers and not await union.call(server, union.replicas[server].remove(handle)):
             diagnosis.servers.remove(server)
@@ -83,3 +100,26 @@ async def mend(union: Union, page: int, *, deep: bool, spares: Iterable[Segment]
         if union.rules.deletions != deleted:
             return await mend(union, page, deep=False)
     return diagnosis
+
+
+async def restore(union: Union, diagnosis: Diagnosis) -> AsyncIterator[set[int]]:
+    """Writes one lacking segment at a time, and gives the servers that did not take it.
+
+    A full server takes an erased copy only once the old one has gone. That may go first if nothing in it is to be
+    kept, or if a majority of the servers still has the segment without it.
+    """
+    for segment, lacking in groupby(diagnosis.lacking, key=lambda it: it[1]):
+        label, copies, refused = segment.label, diagnosis.intact[segment.label.name], set[int]()
+        holders, is_empty = {it.server for it in copies}, not (label.frames or label.has_notices or label.has_summary)
+        for server in (server for server, _ in lacking if server in diagnosis.servers):
+            replica = union.replicas[server]
+            is_taken = await union.call(server, replica.put(segment))
+            if is_taken is False and server in holders and (is_empty or len(holders) > union.majority):
+                holders.remove(server)
+                for copy in (it for it in copies if it.server == server):
+                    await union.call(server, replica.remove(copy.handle))
+                is_taken = await union.call(server, replica.put(segment))
+            if is_taken is None:
+                diagnosis.servers.remove(server)
+            (holders if is_taken else refused).add(server)
+        yield refused

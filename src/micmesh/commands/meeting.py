@@ -13,16 +13,18 @@ examples:
 
 import argparse
 import asyncio
+import json
 import sys
 import time
 from pathlib import Path
 from typing import Any
+from zipfile import ZipFile
 
 import segno
 
 from micmesh.client import Client
 from micmesh.commands.connecting import add_client_arguments, add_ungated, client_from
-from micmesh.common import InputError
+from micmesh.common import InputError, printable
 
 _ACTIONS = {
     "open": "open a meeting, so that the room listens",
@@ -76,24 +78,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    asyncio.run(_act(client_from(arguments), arguments))
-    return 0
+    return 0 if asyncio.run(_act(client_from(arguments), arguments)) else 1
 
 
-async def _act(client: Client, arguments: argparse.Namespace) -> None:
+async def _act(client: Client, arguments: argparse.Namespace) -> bool:
+    """Returns whether the whole job is done."""
     if arguments.action == "find":
         for meeting in (await client.request("GET", "meetings", q=" ".join(arguments.words)))["meetings"]:
             print(_line(meeting))
-        return
+        return True
     path = "rooms", arguments.room, "meetings", getattr(arguments, "id", None) or "current"
     if arguments.action == "invite":
         invitation = await client.request("POST" if arguments.new_code else "GET", *path, "invitation")
         segno.make_qr(invitation["url"]).terminal(compact=True)
         print("{url}\nor type the code {code} at {site}".format(**invitation))
-    elif arguments.action == "export":
-        await _export(client, path, arguments.out, gated=not arguments.ungated)
-    else:
-        _show(await _change(client, path, arguments))
+        return True
+    if arguments.action == "export":
+        return await _export(client, path, arguments.out, gated=not arguments.ungated)
+    _show(meeting := await _change(client, path, arguments))
+    if arguments.action in ("mute", "close"):
+        return bool(meeting["confirmed"])
+    return not (arguments.action in ("erase", "delete") and meeting["erasing"])
 
 
 async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Namespace) -> dict[str, Any]:
@@ -128,14 +133,20 @@ async def _what_would_go(client: Client, path: tuple[str, ...], talker: tuple[st
     return f"{theirs} from {title!r} for good, and with it {others}, who spoke at the same moments"
 
 
-async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bool) -> None:
+async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bool) -> bool:
+    """Returns whether it has all that was saved, and not erased."""
     with out.open("xb") as file:
         try:
             await client.download(file, *path, "export", gate="on" if gated else "off")
         except BaseException:
             out.unlink()
             raise
+    with ZipFile(out) as packed:
+        summary = json.loads(packed.read(next(name for name in packed.namelist() if name.endswith("/export.json"))))
     print(out)
+    for sentence in summary.get("missing", ()):
+        print(printable(sentence), file=sys.stderr)
+    return bool(summary.get("whole", True))
 
 
 def _line(meeting: dict[str, Any]) -> str:

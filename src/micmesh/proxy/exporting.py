@@ -62,7 +62,7 @@ class Exporter:
         words = ["archive", "export", self._source, meeting.room, "--meeting", str(meeting_file), "--out", str(folder)]
         async with child([*MICMESH, *words, *gate, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
             _, complaint = await process.communicate()
-        if process.returncode:
+        if not folder.exists():  # one that lacks saved sound is sent all the same, and says so
             why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
             raise RefusalError(409, f"cannot export {meeting.title!r}: {why}")
         return await asyncio.to_thread(_pack, folder)

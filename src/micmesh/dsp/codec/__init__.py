@@ -13,6 +13,7 @@ from itertools import compress
 from typing import TypeVar
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from micmesh.dsp.codec.codebook import BOOK
 from micmesh.dsp.primitives._samples import pack, unpack
@@ -62,14 +63,14 @@ def has_pre_echo(block: Samples, coded: bytes) -> bool:
     return step_of(coded) > 1.5 * _COARSEST_STEP_PER_RMS * _quieter_half_rms(dct(np.asarray(block, np.float32)))
 
 
-def decode(coded: bytes) -> Samples:
+def decode(coded: bytes, dtype: DTypeLike = np.float32) -> Samples:
     """The block, or silence for no bytes. Raises ValueError if the bytes cannot have come from `encode`."""
-    if blocks := decode_each({0: coded}):
+    if blocks := decode_each({0: coded}, dtype):
         return blocks[0]
     raise ValueError("not a coded block")
 
 
-def decode_each(coded_blocks: Mapping[_Key, bytes]) -> dict[_Key, Samples]:
+def decode_each(coded_blocks: Mapping[_Key, bytes], dtype: DTypeLike = np.float32) -> dict[_Key, Samples]:
     """Decodes a batch, for little more than the cost of one block. Invalid blocks are left out."""
     if not coded_blocks:
         return {}
@@ -78,7 +79,7 @@ def decode_each(coded_blocks: Mapping[_Key, bytes]) -> dict[_Key, Samples]:
         not coded or (coded[0] < len(_STEPS) and unpack(BOOK, coded[1:], step_of(coded), spectrum))
         for coded, spectrum in zip(coded_blocks.values(), spectra, strict=True)
     ]
-    return dict(compress(zip(coded_blocks, idct(spectra), strict=True), valid))
+    return dict(compress(zip(coded_blocks, idct(spectra.astype(dtype, copy=False)), strict=True), valid))
 
 
 def step_of(coded: bytes) -> float:

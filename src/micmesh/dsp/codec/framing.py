@@ -6,6 +6,7 @@ This offset gives the filter half a block of look-ahead. Frames aligned with blo
 import struct
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.highpass import highpass
@@ -36,9 +37,11 @@ def pair(earlier: bytes, later: bytes) -> bytes:
     return _PAIR.pack(_PAIR_MARK, len(earlier)) + earlier + later
 
 
-def decode_frame(coded: bytes) -> Samples:
-    """A frame that was coded whole, or as a `pair`. Raises ValueError if it is neither."""
+def decode_frame(coded: bytes, dtype: DTypeLike = np.float32) -> Samples:
+    """A frame that was coded whole, or as a `pair`, worked out in `dtype`. Raises ValueError if it is neither."""
     if len(coded) < _PAIR.size or coded[0] != _PAIR_MARK:
-        return codec.decode(coded)
-    cut = _PAIR.size + _PAIR.unpack_from(coded)[1]
-    return passthrough_frame(codec.decode(coded[_PAIR.size : cut]), codec.decode(coded[cut:]))
+        frame = codec.decode(coded, dtype)
+    else:
+        cut = _PAIR.size + _PAIR.unpack_from(coded)[1]
+        frame = passthrough_frame(codec.decode(coded[_PAIR.size : cut], dtype), codec.decode(coded[cut:], dtype))
+    return frame.astype(np.float32, copy=False)

@@ -39,9 +39,19 @@ _TAP_BLOCKS = 32
 
 class Monitor:
     def __init__(
-        self, room: str, link: Link, recent: Recent, alarms: Alarms, stream_of: Callable[[int], str] = str
+        self,
+        room: str,
+        link: Link,
+        recent: Recent,
+        alarms: Alarms,
+        stream_of: Callable[[int], str] = str,
+        unsaved_of: Callable[[str], float] = lambda _: math.inf,
     ) -> None:
-        """`stream_of` gives the id that clients know a planned stream by."""
+        """`stream_of` gives the id that clients know a planned stream by.
+
+        `unsaved_of` gives how many of a stream's frames the gateway still holds: one that is erased gets no `saved`.
+        """
+        self._unsaved_of = unsaved_of
         self._stream_of = stream_of
         self.alarms = alarms
         self.totals = Totals()
@@ -107,12 +117,13 @@ class Monitor:
             self._tune()
 
     def status(self, now: float) -> RoomStatus:
+        unsaved = (min(count, self._unsaved_of(stream)) for stream, count in self._unsaved.items())
         status = RoomStatus(
             room=self._room,
             troubles=[],
             nodes=[self._node_status(it, now) for it in sorted(self._link.keys.roster.members, key=lambda it: it.node)],
             air_kbps=self._air_kbps,
-            unsaved_s=round(max(self._unsaved.values(), default=0) * SLOT_S, 3),
+            unsaved_s=round(max(unsaved, default=0) * SLOT_S, 3),
             clients=self.clients,
             totals=self.totals,
         )

@@ -1,0 +1,243 @@
+"""No command passes over sound that is missing, or exits with 0 when its job is not done. The servers are real."""
+
+import asyncio
+import json
+import math
+import time
+from argparse import Namespace
+from contextlib import aclosing, suppress
+from pathlib import Path
+from typing import Any
+from unittest.mock import AsyncMock, patch
+from zipfile import ZipFile
+
+import pytest
+from msgspec.structs import replace
+
+from micmesh.archive.exchange import Request
+from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.nats_replica import NatsReplica
+from micmesh.archive.segment import Segment
+from micmesh.archive.stores import Servers as Archivist
+from micmesh.client import Client
+from micmesh.commands import host
+from micmesh.commands.cli import main
+from micmesh.common import InputError
+from micmesh.events import Frame
+from micmesh.proxy.meetings import Meeting, Talker
+from micmesh.proxy.reconciler import Reconciler
+from tests.archive.fir import (
+    MEETINGS,
+    archive_command,
+    catch_up,
+    door,
+    fill_with,
+    kept_on_disk,
+    opened,
+    store,
+    stored,
+    true_clock,
+)
+from tests.archive.servers import TOKEN, Servers, write_all
+from tests.gateway.scripted_room import ScriptedRoom, meeting, venue
+
+Printed = pytest.CaptureFixture[str]
+
+
+def lose_everywhere(servers: Servers, segments: list[Segment]) -> None:
+    async def remove() -> None:
+        async with opened(servers.urls) as it:
+            await it.union.look()
+            for segment in segments:
+                for server, labels in (await it.union.listing(segment.label.page)).items():
+                    for handle in (handle for handle, label in labels.items() if label == segment.label):
+                        assert await it.replicas[server].remove(handle)
+
+    asyncio.run(remove())
+
+
+def meeting_command(servers: Servers, state: Path, words: str) -> int:
+    """The exit status of `micmesh meeting`, on the meeting b0a2d."""
+
+    async def act() -> int:
+        archive: dict[str, Any] = {"archive_urls": servers.urls, "archive_token": TOKEN}
+        recogniser = "tests.proxy.recognisers:Stopwatch"
+        async with venue(ScriptedRoom("fir"), state=state, lab_opens_at=None, recogniser=recogniser, **archive) as it:
+            return await asyncio.to_thread(main, ["meeting", *words.split(), "--id", "b0a2d", "--url", it.url])
+
+    return asyncio.run(act())
+
+
+def board(state: Path, began: float) -> list[Request]:
+    """Keeps the meeting b0a2d there, and gives what its gateway stores."""
+    room, talkers = meeting("fir", began), {1: Talker(["1"], "Bob"), 2: Talker(["2"], "Ada")}
+    kept_on_disk(state, Meeting("b0a2d", "fir", "Board", began - 1, 30, closed_at=room.now, talkers=talkers))
+    return room.requests
+
+
+@pytest.mark.parametrize("lost", [slice(0, 10), slice(10, 30), slice(-5, None)], ids=["first", "middle", "last"])
+def test_verifying_and_exporting_say_that_saved_frames_are_missing(
+    servers: Servers, tmp_path: Path, capsys: Printed, lost: slice
+) -> None:
+    lose_everywhere(servers, asyncio.run(fill_with(servers, meeting("fir").requests))[lost])
+    assert archive_command("verify", servers) == 1
+    capsys.readouterr()
+    assert archive_command("export", servers, "--out", tmp_path / "out") == 1
+    assert "DAMAGED" in capsys.readouterr().out and "DAMAGED" in (tmp_path / "out/MISSING.txt").read_text()
+    damaged = json.loads((tmp_path / "out/export.json").read_text())["damaged"]
+    written = (tmp_path / "out/provenance.jsonl").read_text().count("\n")
+    assert written + sum(it["last"] + 1 - it["first"] for it in damaged) == 300
+
+
+def test_an_export_through_the_proxy_has_what_is_left_and_says_what_is_not(
+    servers: Servers, tmp_path: Path, capsys: Printed
+) -> None:
+    lose_everywhere(servers, asyncio.run(fill_with(servers, board(tmp_path, time.time() - 80)))[:10])
+    assert meeting_command(servers, tmp_path, f"export fir --out {tmp_path}/board.zip") == 1
+    assert "DAMAGED, and silent in the export: 1:0-" in capsys.readouterr().err
+    with ZipFile(tmp_path / "board.zip") as packed:
+        assert {"meeting-b0a2d/MISSING.txt", "meeting-b0a2d/mixdown.flac"} <= set(packed.namelist())
+
+
+def test_an_export_mentions_what_was_deleted(servers: Servers, tmp_path: Path, capsys: Printed) -> None:
+    asyncio.run(store(servers, meeting("fir").requests))
+    assert archive_command("delete", servers, "--stream", "2", "--yes") == 0
+    assert archive_command("export", servers, "--out", tmp_path / "out") == 0
+    assert "as deleted: 100 frames" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("words", ["verify", "scrub", "retain --days 36500", "delete --stream 2 --yes"])
+def test_no_command_passes_a_server_that_it_could_not_reach(servers: Servers, capsys: Printed, words: str) -> None:
+    asyncio.run(fill_with(servers, meeting("fir").requests))
+    servers.kill(2)
+    action, *options = words.split()
+    assert archive_command(action, servers, *options) != 0
+    assert f"{servers.urls[2]} does not answer" in capsys.readouterr().err
+
+
+def test_a_list_names_a_silent_server_and_one_empty_server_is_not_taken_for_an_empty_archive(
+    servers: Servers, monkeypatch: pytest.MonkeyPatch, capsys: Printed
+) -> None:
+    monkeypatch.setenv("MICMESH_ARCHIVE_TOKEN", TOKEN)
+    asyncio.run(fill_with(servers, meeting("fir").requests))
+    servers.kill(2)
+    assert main(["archive", "list", ",".join(servers.urls)]) == 0
+    assert f"{servers.urls[2]} does not answer" in capsys.readouterr().err
+    servers.kill(1)
+    servers.kill(0, wipe=True)
+    asyncio.run(servers.restart(0))
+    assert main(["archive", "list", ",".join(servers.urls)]) == 2
+
+
+def test_scrub_does_not_pass_a_server_that_it_has_failed_to_repair(servers: Servers) -> None:
+    """One bit of one record's sequence number is wrong. The server then lists no later copy, old or new."""
+    servers.renumber(0, asyncio.run(fill_with(servers, meeting("fir").requests))[20].body, 1 << 20)
+    asyncio.run(servers.restart(0))
+    assert archive_command("scrub", servers) != 0 or archive_command("verify", servers) == 0
+
+
+@pytest.mark.parametrize("action", ["verify", "scrub"])
+def test_a_segment_with_no_frames_that_is_damaged_on_every_server_is_not_passed(servers: Servers, action: str) -> None:
+    async def spoil_one() -> None:
+        label = replace((await fill_with(servers, meeting("fir").requests))[0].label, name=b"a link")
+        async with opened(servers.urls) as it:
+            await it.union.look()
+            assert all([await replica.put(Segment(label, b"rot")) for replica in it.replicas])
+
+    asyncio.run(spoil_one())
+    assert archive_command(action, servers) == 1
+
+
+def test_a_server_that_scrub_has_passed_can_be_read_alone(servers: Servers) -> None:
+    """Its note of the day is lost, as when the file of its notes is damaged."""
+
+    async def lose_the_note() -> None:
+        async with await servers.connect(servers.urls[0], "fir") as client:
+            await client.jetstream(timeout=30).purge_stream("micmesh-fir-notes", subject="micmesh-fir.notes.days.*")
+
+    asyncio.run(fill_with(servers, meeting("fir").requests))
+    asyncio.run(lose_the_note())
+    assert archive_command("scrub", servers) == archive_command("verify", servers) == 0
+    assert sum(isinstance(it, Frame) for it in asyncio.run(stored(servers.urls[:1]))) == 300
+
+
+def test_an_erasure_that_has_not_left_the_disks_is_not_called_done(servers: Servers, tmp_path: Path) -> None:
+    asyncio.run(fill_with(servers, board(tmp_path, time.time() - 80)))
+    with (
+        patch.object(NatsReplica, "remove", AsyncMock(return_value=False)),
+        patch.object(Reconciler, "await_sweep", AsyncMock()),
+    ):
+        assert meeting_command(servers, tmp_path, "delete fir --yes") == 1
+
+
+@pytest.mark.parametrize("first_disk", ["kept", "new"])
+def test_a_meeting_that_only_a_silent_server_has_is_not_taken_for_silence(
+    servers: Servers, tmp_path: Path, first_disk: str
+) -> None:
+    """Server 0 was off during the meeting, and server 1 has had a new disk since. While 2 is off, Ada is erased."""
+
+    async def lose_two_copies() -> None:
+        await catch_up(servers)
+        servers.kill(0, wipe=first_disk == "new")
+        await store(servers, past.requests)
+        servers.kill(2)
+        servers.kill(1, wipe=True)
+        await servers.restart(0, 1)
+        await store(servers, [Request(1)])  # its gateway sees them come back, and a minute later the room is used
+        async with aclosing(RoomArchive(servers.urls, "fir", TOKEN, true_clock(60))) as later:
+            await write_all(later, meeting("fir", time.time() + 45).requests)
+
+    async def erase_ada() -> None:
+        async with door(ScriptedRoom("fir"), servers, tmp_path) as access:
+            with suppress(InputError):
+                await Client(access.url).request("DELETE", *MEETINGS, "b0a2d", "talkers", "2")
+        await servers.restart(2)
+        bobs = [it for it in await stored(servers.urls) if isinstance(it, Frame) and it.captured_at < past.now]
+        assert len(bobs) > 60, "Bob spoke alone for half of the meeting"
+
+    past = ScriptedRoom("fir", began := time.time() - 3600)
+    past.begin("701")
+    past.advance(100)
+    past.begin("702")
+    past.advance(100)
+    past.close()
+    talkers = {1: Talker(["701"], "Bob"), 2: Talker(["702"], "Ada")}
+    kept_on_disk(tmp_path, Meeting("b0a2d", "fir", "Board", began - 1, 30, closed_at=past.now, talkers=talkers))
+    asyncio.run(lose_two_copies())
+    assert archive_command("export", servers, "--out", tmp_path / "out") != 0
+    asyncio.run(erase_ada())
+
+
+def test_a_room_that_began_with_a_server_dead_can_be_read(servers: Servers, tmp_path: Path, capsys: Printed) -> None:
+    """Two servers have all of it, and have never been away. The gateway started a minute before the meeting."""
+
+    async def story() -> int:
+        servers.kill(2)
+        async with aclosing(RoomArchive(servers.urls, "fir", TOKEN, lambda: began - 60)) as archive:
+            await write_all(archive, board(tmp_path, began))
+        pages = Archivist(servers.urls, TOKEN, patience_s=30).pages("fir", -math.inf)
+        return sum([isinstance(it, Frame) async for page in pages for it in page.events])
+
+    began = time.time() - 80
+    assert asyncio.run(story()) == 300
+    assert meeting_command(servers, tmp_path, f"export fir --out {tmp_path}/board.zip") == 0
+    assert archive_command("export", servers, "--out", tmp_path / "all") == 1  # the third may have older meetings
+    assert "IN DOUBT" in capsys.readouterr().out and (tmp_path / "all/mixdown.flac").exists()
+
+
+@pytest.mark.parametrize("room", ["another", "the same, spread once before"])
+def test_spreading_the_archive_removes_no_copy_that_it_has_not_copied(tmp_path: Path, room: str) -> None:
+    """The machine has hosted `hall`. The guide's command for three machines names no room, so it means `main`."""
+    for index in range(3):
+        (tmp_path / f"archive-{index}/jetstream/room-hall/streams/micmesh-hall-segments").mkdir(parents=True)
+    if room != "another":
+        (tmp_path / "hosts").write_text("alder,birch,cedar")
+    name = "main" if room == "another" else "hall"
+    arguments = Namespace(room=name, disk=tmp_path, interface="lo", hosts="alder,birch,cedar")
+    copy = AsyncMock(side_effect=None if room == "another" else InterruptedError)
+    with (
+        patch.multiple(host._Host, _archive_server=lambda *_: asyncio.sleep(9), _copy_among=copy),
+        suppress(InputError, InterruptedError),
+    ):
+        asyncio.run(host._Host(arguments)._spread_the_archive())
+    assert len(list(tmp_path.rglob("micmesh-hall-segments"))) == 3
