@@ -8,6 +8,7 @@ from micmesh.events import Frame, Saved
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.timesync.clock import CountClock
 
 
 def set_the_machines_clocks(room: StubbedRoom, ahead_s: float) -> None:
@@ -53,3 +54,24 @@ def test_after_a_blackout_no_new_frame_is_dated_before_an_old_one() -> None:
         )
         assert min(new) > max(old)
         assert any(isinstance(it, Frame) and it.captured_at > min(new) for it in room.archived())
+
+
+@pytest.mark.parametrize("jump_s", [5, 2400, 365 * 86_400])
+@pytest.mark.parametrize("standby", [False, True], ids=["the gateway restarts", "the leader is jammed"])
+def test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good(standby: bool, jump_s: float) -> None:
+    with StubbedRoom(talkers=1, standby_gateway=standby) as room:
+        room.run(5)
+        plan = room.node(0)._plans.newest
+        assert plan
+        me = next(node for node in range(6) if node not in (plan.coordinator, plan.groups[0].head))
+        thief = room.node(me)._time
+        thief._begin_time_base(thief._stepped_s, thief._clock.count_s(thief._stepped_s) + 10)  # now it is the master
+        room.run(7)
+        room.strike(do="partition" if standby else "kill", target="gateway", for_s=4 if standby else 1)
+        thief._set(CountClock(thief._stepped_s, thief._clock.count_s(thief._stepped_s) + jump_s), locked=True)
+        room.node(me)._keeper._witness._heard_local_s -= jump_s  # and it swears to that time
+        room.run(6)
+        room.strike(do="kill", target=me)
+        room.run(33)
+        assert not any(room.world.clocks_ahead_s.values())
+        assert room.recovery_s(room.now - 3) < 1

@@ -122,6 +122,49 @@ def test_a_revoked_node_is_out_and_stays_out_when_the_gateway_comes_back_with_an
         assert hears(aspen._keys, *stays.seat)
 
 
+@pytest.mark.parametrize("change", ["an approval", "another revocation"])
+def test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_are_off(change: str) -> None:
+    venue = Lobby()
+    aspen = venue.gateway("aspen")
+    stays, *_ = map(venue.node, ("stays", "stolen", "broken"))
+    venue.approve_all(aspen)
+    backup, thief = aspen.signed_roster, Keyring(Identity(b"stolen"), aspen.roster)
+    aspen.remove(name_of("stolen"), venue.now_s)
+    del venue.stations["stolen"]
+    venue.run(10)
+    del venue.stations["stays"], venue.stations["broken"]  # on their chargers
+    aspen = venue.gateway("aspen", backup)
+    if change == "an approval":
+        venue.node("replacement")
+        venue.approve_all(aspen)
+    else:
+        aspen.remove(name_of("broken"), venue.now_s)
+        thief = Keyring(Identity(b"stolen"), aspen.roster)  # it is sent this roster, as any member is
+    stays = venue.node("stays", stays.signed_roster)
+    for _ in range(20):
+        venue.run(1)
+        assert not (stays.seat and hears(thief, *stays.seat))
+    others = {"an approval": {"broken", "replacement"}, "another revocation": set()}[change]
+    assert {member.name for member in aspen.roster.members} == {"stays", *others}
+    assert stays.seat and hears(aspen._keys, *stays.seat) and not hears(thief, GATEWAY_ID, aspen._keys)
+
+
+def test_a_node_that_was_off_for_more_removals_than_a_roster_remembers_takes_the_new_one() -> None:
+    venue = Lobby()
+    aspen, node, _ = venue.gateway("aspen"), venue.node("one"), venue.node("other")
+    venue.approve_all(aspen)
+    aspen.remove(name_of("other"), venue.now_s)
+    venue.approve_all(aspen)  # it is let in again, on purpose
+    del venue.stations["one"]
+    for name in map(str, range(140)):
+        aspen.approve([(Identity(name.encode()).public_key, name)], venue.now_s)
+        aspen.remove(name_of(name), venue.now_s)
+    node = venue.node("one", node.signed_roster)
+    venue.run(20)
+    assert {member.name for member in aspen.roster.members} == {"one", "other"}
+    assert node.seat and hears(aspen._keys, *node.seat)
+
+
 def test_only_its_own_gateway_can_make_a_member_beep_and_a_recording_cannot() -> None:
     venue = Lobby()
     aspen, birch, _ = venue.gateway("aspen"), venue.gateway("birch"), venue.node("one")

@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
+from micmesh.gateway.failover.clock_witnesses import ClockWitnesses
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
@@ -35,4 +36,5 @@ class GatewayContext:
     budget: RepairBudget
     listening: ListeningAnnouncer
     alarms: Alarms = field(default_factory=Alarms)
+    clock_witnesses: ClockWitnesses = field(default_factory=ClockWitnesses)
     punctuality: Punctuality = field(default_factory=Punctuality)

@@ -106,7 +106,11 @@ class Enrolment:
         if not (is_trusted and part.serial > self._serial and part.is_genuine()):
             return
         self._hello_at_s = min(self._hello_at_s, now_s + _EAGER_S)  # asks again, in case a part is lost
-        if (whole := self._reassembler.add(part)) and self._is_for_me(whole[0]):
+        if not (whole := self._reassembler.add(part)):
+            return
+        if self._serial and self._roster and whole[0].removals_missed(self._roster):
+            self._prepare_to_relay(now_s)  # it would let a revoked node back in, so its gateway must learn of that
+        elif self._is_for_me(whole[0]):
             self._hello_at_s = now_s + HELLO_EVERY_S * self._random.random()
             self._adopt(*whole, now_s)
 

@@ -84,8 +84,8 @@ class Keeper:
             if isinstance(message, Replicate):
                 self._store(message, heard.at_s)
             elif isinstance(message, Takeover):
-                self._witness.answer(message)
-            elif isinstance(message, ReplicaSet) and self._witness.accepts(message):
+                self._witness.answer(message, heard.at_s)
+            elif isinstance(message, ReplicaSet) and self._witness.accepts(message, heard.at_s):
                 self._on_replica_set(message, heard.at_s)
             self._offers.receive(heard)
 

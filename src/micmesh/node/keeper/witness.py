@@ -11,6 +11,7 @@ _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 class Witness:
     def __init__(self, link: Link) -> None:
         self.replica_set: ReplicaSet | None = None
+        self._heard_local_s = 0.0  # when that came
         self._link = link
         self._missed: ReplicaSet | None = None  # by a leader; it is told again until one has gone on from it
         self._highest = Superseded(0, b"")
@@ -22,16 +23,17 @@ class Witness:
     def refuse(self) -> None:
         self._link.send(_TO_GATEWAY, self._highest)
 
-    def answer(self, request: Takeover) -> None:
+    def answer(self, request: Takeover, local_s: float) -> None:
         last = self.replica_set
+        unix_s = last.progress.at + local_s - self._heard_local_s if last and last.progress.room_s else None
         if not self._follows(request):
             self.refuse()
         elif last is None or last.rank <= request.inherited:
-            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, remembers=last is not None))
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, last is not None, unix_s=unix_s))
         elif self._link.me in last.keepers or (self._link.me + request.number) % _TURNS == 0:
-            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, last))
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, last, unix_s))
 
-    def accepts(self, replica_set: ReplicaSet) -> bool:
+    def accepts(self, replica_set: ReplicaSet, local_s: float) -> bool:
         """Whether it is the newest. A leader that has missed its predecessor's last announcement is told of it."""
         last = self.replica_set
         if not self._follows(replica_set):
@@ -47,7 +49,7 @@ class Witness:
         )
         if self._missed and (is_new_term or (self._link.me + replica_set.number) % _TURNS == 0):
             self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, self._missed))
-        self.replica_set = replica_set
+        self.replica_set, self._heard_local_s = replica_set, local_s
         return True
 
     def _follows(self, message: Takeover | ReplicaSet) -> bool:

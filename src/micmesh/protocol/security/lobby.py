@@ -95,4 +95,7 @@ class Reassembler:
         if len(rosters) > _ROSTERS_AT_ONCE:
             del rosters[min(rosters)]
         parts = [by_index[index] for index in sorted(by_index)]
-        return (roster, msgspec.msgpack.encode(parts)) if (roster := joined(parts)) else None
+        if not (roster := joined(parts)):
+            return None
+        rosters.pop((part.serial, part.digest), None)  # so that it leaves room for an older one
+        return roster, msgspec.msgpack.encode(parts)

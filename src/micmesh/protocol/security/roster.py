@@ -8,7 +8,7 @@ before it can take the place of a true one.
 """
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Annotated, TypeAlias
 
 import msgspec
@@ -21,6 +21,7 @@ from micmesh.protocol.security.identity import PUBLIC_KEY_BYTES, Identity, is_si
 
 _PART_BYTES = 1200
 _MOST_PARTS = 48  # a roster of 250 members has 35
+_REMOVALS_REMEMBERED = 128
 
 PublicKey: TypeAlias = Annotated[bytes, Meta(min_length=PUBLIC_KEY_BYTES, max_length=PUBLIC_KEY_BYTES)]
 NodeName: TypeAlias = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
@@ -56,6 +57,18 @@ class Roster(Struct, array_like=True, frozen=True):
     salt: bytes  # the room key is derived from it, so a new salt is a new room key
     members: tuple[Member, ...] = ()
     moved: dict[str, PublicKey] = {}  # by the fingerprint of a former member: the gateway that may enrol it next
+    removals: dict[str, Serial] = {}  # by fingerprint: the serial at which that node was last revoked or moved
+
+    def with_removals(self, more: Mapping[str, int]) -> "Roster":
+        in_order = sorted({**self.removals, **more}.items(), key=lambda it: it[::-1])
+        return replace(self, removals=dict(in_order[-_REMOVALS_REMEMBERED:]))
+
+    def removals_missed(self, other: "Roster") -> dict[str, int]:
+        """Those that only `other` knows of. There are some if this roster was made from an old copy."""
+        forgotten_to = min(self.removals.values()) if len(self.removals) >= _REMOVALS_REMEMBERED else 0
+        return {
+            node: serial for node, serial in other.removals.items() if serial > self.removals.get(node, forgotten_to)
+        }
 
     def member(self, public_key: bytes) -> Member | None:
         return next((member for member in self.members if member.public_key == public_key), None)

@@ -1,0 +1,16 @@
+# D11: A change to an old roster let a revoked node back in
+
+State: fixed
+
+**How it showed.** A gateway came back with an old disk while the nodes were off, and someone approved or revoked a node. That roster was dated
+now, so it replaced the one with the earlier revocation.
+
+**Cause.** Rosters were ordered by their dates alone, and one that was made from an old copy could not be told from a successor.
+
+**Fix.** A roster lists its last 128 removals. A node refuses a roster that lacks one that it knows of, and sends its own. The gateway
+merges the two under a new room key, in a way that a standby repeats exactly.
+
+**Test.** `tests/trust/test_enrolment.py::test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_are_off`
+
+**Cost.** About 22 bytes for each removal. Nodes that only the lost roster had approved must be approved again. Until a node that saw the
+revocation is on, nothing knows of it, so the thief can hear any other node that is.
