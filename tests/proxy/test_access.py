@@ -4,6 +4,7 @@ import asyncio
 import json
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import aiohttp
 import pytest
@@ -14,7 +15,7 @@ from micmesh.commands.cli import main
 from micmesh.common import InputError, room_secret
 from micmesh.proxy import tokens
 from micmesh.proxy.tokens import Role
-from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected, venue
+from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected, venue
 from tests.proxy.recognisers import script_captions
 
 SECRET = "twenty characters or more"
@@ -130,6 +131,18 @@ def test_only_an_archivist_hears_what_was_said_before_their_token_and_each_liste
     lines = map(json.loads, (log := (tmp_path / "access.jsonl").read_text()).splitlines())
     assert [(it["who"], it["did"], it["room"]) for it in lines] == [("Ada", "listen", "aspen")] * 3
     assert "eyJ" not in log  # with which every token begins
+
+
+def test_an_audio_token_gets_no_past_meeting_when_the_proxy_has_lost_its_folder() -> None:
+    issued_at = time.time() - 7 * 86_400
+    with patch("time.time", lambda: issued_at):
+        desk = token("audio", for_s=90 * 86_400)
+
+    async def story() -> int:
+        async with venue(meeting(now=issued_at + 86_400), SECRET, lab_opens_at=None) as access:
+            return len([it async for it in Client(access.url, desk).frames("aspen", from_start=True)])
+
+    assert asyncio.run(story()) == 0
 
 
 def test_a_connection_ends_with_its_token_or_its_meeting(monkeypatch: pytest.MonkeyPatch) -> None:

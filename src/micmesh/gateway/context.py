@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from micmesh.gateway.failover.clock_witnesses import ClockWitnesses
+from micmesh.gateway.clock_witnesses import ClockWitnesses
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget

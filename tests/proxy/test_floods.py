@@ -1,0 +1,150 @@
+"""Strangers with no token can neither shut anyone out nor take a server's loop from the sound.
+
+These count work, and never time. `benchmarks/floods.py` measures the delays.
+"""
+
+import asyncio
+import os
+import resource
+import selectors
+import socket
+import ssl
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from micmesh.client import Client
+from micmesh.web import connections
+from micmesh.web.access import Access
+from micmesh.web.connections import file_limit
+from tests.gateway.certificate import self_signed
+from tests.gateway.scripted_room import free_access, proxy
+from tests.ports import reserved_port
+from tests.proxy.test_access import SECRET
+
+DEEP_PATH = b"GET " + b"/a" * 16_000 + b" HTTP/1.1\r\nHost: x\r\n\r\n"
+CHUNKED_HEAD = b"POST /v1/tokens HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n"
+
+
+def tls_greeting() -> bytes:
+    tls = ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), sent := ssl.MemoryBIO(), server_hostname="x")
+    with suppress(ssl.SSLWantReadError):
+        tls.do_handshake()
+    return sent.read()
+
+
+@contextmanager
+def real_gateway(folder: Path) -> Iterator[Access]:
+    """It may open 1,024 files, and cannot raise that limit."""
+    access = free_access(SECRET)
+    words = ["gateway", "aspen", "--archive", "nats://127.0.0.1:1", "--key", folder / "key", "--port", access.port]
+    words += ["--interface", "lo", "--radio-port", reserved_port()]
+    with subprocess.Popen(
+        [sys.executable, "-m", "micmesh", *map(str, words)],
+        env=os.environ | {"MICMESH_TOKEN": SECRET},
+        stderr=subprocess.PIPE,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024)),
+    ) as process:
+        try:
+            assert process.stderr and any(access.url.encode() in line for line in process.stderr)
+            yield access
+        finally:
+            process.kill()
+
+
+def test_idle_connections_do_not_shut_the_proxy_out_of_a_gateway(tmp_path: Path) -> None:
+    file_limit()
+    with real_gateway(tmp_path) as access, ExitStack() as held:
+        for _ in range(1100):
+            with suppress(OSError):
+                held.enter_context(socket.create_connection((access.host, access.port), 0.2))
+        assert asyncio.run(Client(access.url, SECRET).request("GET", "rooms", "aspen", "listening"))
+
+
+def test_a_gateway_refuses_a_deep_path_before_it_is_routed(tmp_path: Path) -> None:
+    with real_gateway(tmp_path) as access, socket.create_connection((access.host, access.port), 60) as stranger:
+        stranger.sendall(DEEP_PATH)
+        assert stranger.recv(99).startswith(b"HTTP/1.1 400")
+
+
+def test_a_body_in_chunks_is_refused_before_it_is_read() -> None:
+    async def story() -> bytes:
+        async with proxy({}, outer := free_access(SECRET)):
+            reader, writer = await asyncio.open_connection(outer.host, outer.port)
+            writer.write(CHUNKED_HEAD)
+            line = await reader.readline()
+            writer.close()
+            return line
+
+    assert asyncio.run(story()).startswith(b"HTTP/1.1 411")
+
+
+def test_bodies_that_all_end_at_once_are_handled_one_to_a_round_of_the_loop(monkeypatch: pytest.MonkeyPatch) -> None:
+    handed, hand_to = list[object](), connections.Connection.hand_to
+    monkeypatch.setattr(connections.Connection, "hand_to", lambda *words: handed.append(hand_to(*words)))
+
+    async def story() -> int:
+        async with proxy({}, outer := free_access(SECRET)):
+            with ExitStack() as held:
+                strangers = [held.enter_context(socket.create_connection((outer.host, outer.port))) for _ in range(100)]
+                for stranger in strangers:
+                    stranger.sendall(b"POST /v1/tokens HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n")
+                await asyncio.sleep(0.5)
+                assert not handed
+                for stranger in strangers:
+                    stranger.sendall(b"{}")
+                most = 0
+                while (before := len(handed)) < len(strangers):
+                    await asyncio.sleep(0)
+                    most = max(most, len(handed) - before)
+                return most
+
+    assert asyncio.run(asyncio.wait_for(story(), 60)) == 1
+
+
+def test_of_a_volley_of_tls_greetings_only_a_few_are_answered_in_a_round_of_the_loop(tmp_path: Path) -> None:
+    async def story() -> int:
+        async with proxy({}, outer := replace(free_access(SECRET), tls_cert=self_signed(tmp_path / "venue.pem"))):
+            with ExitStack() as held, selectors.DefaultSelector() as answers:
+                strangers = [held.enter_context(socket.create_connection((outer.host, outer.port))) for _ in range(300)]
+                await asyncio.sleep(0.3)
+                for stranger in strangers:
+                    answers.register(stranger, selectors.EVENT_READ)
+                    with suppress(OSError):
+                        stranger.sendall(greeting)
+                most = 0
+                while (before := len(answers.select(0))) < len(strangers):  # each is answered or cut off
+                    await asyncio.sleep(0)
+                    most = max(most, len(answers.select(0)) - before)
+                return most
+
+    greeting = tls_greeting()
+    assert asyncio.run(asyncio.wait_for(story(), 60)) <= 40
+
+
+def test_a_burst_of_honest_tls_clients_do_not_cut_each_other_off(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As when every listener comes back after a takeover."""
+    monkeypatch.setattr(connections, "_HANDSHAKE_S", 60)  # however busy this machine is
+
+    async def visit(outer: Access) -> int:
+        reader, writer = await asyncio.open_connection(outer.host, outer.port)
+        await asyncio.sleep(0.05)  # a round trip over Wi-Fi
+        await writer.start_tls(trusting, server_hostname=outer.host)
+        writer.write(b"GET /page/api.js HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        status = int((await reader.read()).split()[1])
+        writer.close()
+        return status
+
+    async def story() -> list[int]:
+        async with proxy({}, outer := replace(free_access(), tls_cert=pem)):
+            return await asyncio.gather(*(visit(outer) for _ in range(100)))
+
+    trusting = ssl.create_default_context(cafile=(pem := self_signed(tmp_path / "venue.pem")))
+    assert asyncio.run(story()) == [200] * 100

@@ -1,0 +1,134 @@
+"""Whoever runs one room's gateway cannot harm the proxy, the staff's browsers or another room."""
+
+import asyncio
+import gzip
+import json
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing, suppress
+from pathlib import Path
+
+import aiohttp
+import pytest
+from msgspec.structs import replace
+
+from micmesh.archive.export import export
+from micmesh.archive.spans import Span
+from micmesh.client import Client
+from micmesh.common import InputError
+from micmesh.events import Frame, Saved, Talkers, digest
+from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meetings import Meetings
+from tests.gateway.scripted_room import free_access, meeting, proxy
+
+PAGE = b"Content-Type: text/html\r\nContent-Length: 25\r\n\r\n<script>alert(1)</script>"
+ANSWERS = {
+    "a page": b"HTTP/1.1 200 OK\r\nConnection: keep-alive\r\n" + PAGE,
+    "a page after a 101, which browsers skip": b"HTTP/1.1 101 Wait\r\n\r\nHTTP/1.1 200 OK\r\n" + PAGE,
+    "a line that goes on from the proxy's": b"HTTP/1.1 200 OK\r\n allow-scripts allow-same-origin\r\n" + PAGE,
+}
+
+
+def ok(body: bytes, headers: bytes = b"") -> bytes:
+    return b"HTTP/1.1 200 OK\r\nConnection: close\r\n%bContent-Length: %d\r\n\r\n%b" % (headers, len(body), body)
+
+
+@asynccontextmanager
+async def gateway(answer: Callable[[bytes], bytes]) -> AsyncIterator[str]:
+    """`answer` is given the request's head."""
+
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError, EOFError, asyncio.CancelledError), closing(writer):
+            writer.write(answer(await reader.readuntil(b"\r\n\r\n")))
+            await writer.drain()
+
+    async with await asyncio.start_server(serve, "127.0.0.1", (access := free_access()).port):
+        yield access.url
+
+
+def reporting(**lies: object) -> Callable[[bytes], bytes]:
+    report = {
+        "revision": 0,
+        "boot": 1,
+        "nodes": 0,
+        "leads": True,
+        "unmuted_nodes": {},
+        "streams": {},
+        "same_talker": [],
+    }
+    return lambda _: ok(json.dumps(report | {"now": time.time()} | lies).encode())
+
+
+@pytest.mark.parametrize("answer", ANSWERS)
+def test_a_gateway_can_neither_serve_a_page_nor_be_sent_a_browsers_next_request(answer: str) -> None:
+    async def story() -> bytes:
+        async with gateway(lambda _: ANSWERS[answer]) as aspen, proxy({"aspen": aspen}, outer := free_access()):
+            reader, writer = await asyncio.open_connection(outer.host, outer.port)
+            with closing(writer):
+                writer.write(b"GET /v1/rooms/aspen/status HTTP/1.1\r\nHost: localhost\r\n\r\n")
+                return await reader.read()
+
+    given = asyncio.run(story())
+    assert not any(word in given for word in (b"text/html", b"keep-alive", b"allow-scripts"))
+    assert not given or b"Connection: close\r\n" in given
+
+
+@pytest.mark.parametrize(
+    "lie", [{"streams": {"x": False}}, {"now": 1e308, "revision": 2**52}, {"revision": 2**60}], ids=str
+)
+def test_a_false_report_neither_ends_the_proxy_nor_spoils_its_folder(lie: dict[str, object], tmp_path: Path) -> None:
+    async def story() -> None:
+        def answer(head: bytes) -> bytes:
+            return reporting(**{"revision": revision} | lie)(head)
+
+        revision = 0
+        async with gateway(answer) as birch:
+            for _ in range(2):  # on leaving, `proxy` raises whatever has ended it
+                async with proxy({"birch": birch}, outer := free_access(), state=tmp_path):
+                    revision = Meetings(tmp_path / "meetings").listening("birch").revision
+                    await asyncio.sleep(1.5)
+                    assert (await Client(outer.url).request("GET", "meetings"))["meetings"]
+
+    asyncio.run(story())
+
+
+def test_a_gateway_cannot_speak_for_another_room() -> None:
+    async def story() -> list[tuple[str, bool]]:
+        async with (
+            gateway(lambda _: ok(b'{"room": "aspen", "troubles": []}')) as birch,
+            proxy({"aspen": "http://127.0.0.1:1", "birch": birch}, outer := free_access()),
+        ):
+            return [(it["room"], it["reachable"]) for it in (await Client(outer.url).request("GET", "rooms"))["rooms"]]
+
+    assert asyncio.run(story()) == [("aspen", False), ("birch", False)]
+
+
+@pytest.mark.parametrize("trick", ["a long answer", "a packed answer", "a redirection"])
+def test_a_gateway_can_neither_fill_the_proxys_memory_nor_send_it_elsewhere(trick: str) -> None:
+    def answer(head: bytes) -> bytes:
+        if b"/elsewhere" in head:
+            return ok(b"7")
+        return {
+            "a long answer": ok(long := b"7" + b" " * 2**21),
+            "a packed answer": ok(gzip.compress(long), b"Content-Encoding: gzip\r\n"),
+            "a redirection": ok(b"", b"Location: /elsewhere\r\n").replace(b"200 OK", b"307 Moved"),
+        }[trick]
+
+    async def story() -> int | None:
+        async with gateway(answer) as aspen, aiohttp.ClientSession() as session:
+            return await Gateways({"aspen": aspen}, None, session).ask("GET", "aspen", "term", int)
+
+    assert asyncio.run(story()) is None
+
+
+def test_a_stream_id_in_the_archive_cannot_make_an_export_write_elsewhere(tmp_path: Path) -> None:
+    async def frames() -> AsyncIterator[tuple[Frame, Saved]]:
+        hashed = digest("../planted", 0, it.epoch, it.nodes, it.reference, it.degraded, it.pcm)
+        yield replace(it, stream="../planted", digest=hashed), Saved("aspen", "../planted", 0, hashed, (1, 2))
+
+    it = next(event for event in meeting().history if isinstance(event, Frame))
+    with pytest.raises(InputError, match="no true gateway"):
+        asyncio.run(
+            export("aspen", Span(it.captured_at, it.captured_at + 1), frames(), tmp_path / "out", {}, Talkers())
+        )
+    assert not (tmp_path / "planted.flac").exists()
