@@ -229,7 +229,7 @@ paths:
       parameters:
         - { name: gate, in: query, description: "`off` gives the exact audio, not muted between turns.", schema: { enum: ["on", "off"] } }
       responses:
-        "200": { description: A ZIP file., content: { application/zip: {} } }
+        "200": { description: "A ZIP file. If it lacks saved sound, it has a MISSING.txt.", content: { application/zip: {} } }
         default: *refused
   /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}:
     parameters: &of_a_talker

@@ -20,9 +20,12 @@ import pytest
 from micmesh.archive.exchange import Request
 from micmesh.archive.servers import ServerAddress, server_command
 from micmesh.archive.supervisor import LEFT_FREE_BYTES, RESERVE_BYTES
+from micmesh.client import Client
+from micmesh.common import InputError
 from micmesh.events import Frame
-from tests.archive.fir import archive_command, catch_up, fill_with, opened, stored
-from tests.archive.servers import TOKEN, Servers
+from micmesh.proxy.meetings import Meeting
+from tests.archive.fir import MEETINGS, archive_command, catch_up, door, fill_with, kept_on_disk, opened, stored
+from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, meeting
 
@@ -81,23 +84,58 @@ def noisy(monkeypatch: pytest.MonkeyPatch) -> list[Request]:
     return room.requests
 
 
-@pytest.mark.parametrize("what", ["--start +0 --stop +10", "--stream 2"])
-def test_servers_at_their_limit_can_still_delete_and_then_save(tmp_path: Path, noisy: list[Request], what: str) -> None:
-    servers = Servers(tmp_path, allowed_bytes=2 << 20)
+@pytest.fixture
+def small(tmp_path: Path) -> Iterator[Servers]:
+    """Three servers that may each store two megabytes."""
+    servers = Servers(tmp_path / "servers", allowed_bytes=2 << 20)
     try:
         asyncio.run(servers.restart(0, 1, 2))
         asyncio.run(catch_up(servers))
-        assert 10 < (count := stores(servers.urls, noisy)) < len(noisy)
-        before = {it for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)}
-        assert archive_command("delete", servers, *what.split(), "--yes") == 0
-        after = {it for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)}
-        spared = {it for it in before if (it.stream != "2" if "stream" in what else it.seq > 160)}
-        assert spared <= after and len(after - spared) <= 20 * ("stream" not in what)
-        assert stores(servers.urls, noisy[count : count + 3]) == 3
-        assert archive_command("scrub", servers) == 0
+        yield servers
     finally:
         for index in list(servers.processes):
             servers.kill(index)
+
+
+def frames_on(servers: Servers) -> set[Frame]:
+    return {it for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)}
+
+
+@pytest.mark.parametrize("what", ["--start +0 --stop +10", "--stream 2"])
+def test_servers_at_their_limit_can_still_delete_and_then_save(small: Servers, noisy: list[Request], what: str) -> None:
+    assert 10 < (count := stores(small.urls, noisy)) < len(noisy)
+    spared = {it for it in frames_on(small) if (it.stream != "2" if "stream" in what else it.seq > 160)}
+    assert archive_command("delete", small, *what.split(), "--yes") == 0
+    assert spared <= (after := frames_on(small)) and len(after - spared) <= 20 * ("stream" not in what)
+    assert stores(small.urls, noisy[count : count + 3]) == 3
+    assert archive_command("scrub", small) == 0
+
+
+def test_a_meeting_can_be_deleted_from_full_servers_while_a_gateway_waits_to_take_the_room(
+    small: Servers, noisy: list[Request], tmp_path: Path
+) -> None:
+    """Another meeting is opened while they are full."""
+
+    async def story() -> None:
+        async with opened(small.urls) as gateway, door(ScriptedRoom("fir"), small, tmp_path) as access:
+            client = Client(access.url)
+            await client.request("POST", *MEETINGS, body={"title": "Panel", "retention_days": 30})
+            (panel := ScriptedRoom("fir", time.time() + 1)).begin("9")
+            panel.advance(300)
+            panel.close()
+            saving = asyncio.create_task(write_all(gateway, panel.requests))
+            with suppress(InputError):  # an order that is answered with 503 is kept all the same
+                await client.request("DELETE", *MEETINGS, "b0a2d")
+            await asyncio.wait_for(saving, 120)
+            async with asyncio.timeout(120):
+                while (tmp_path / "meetings/b0a2d.json").exists():
+                    await asyncio.sleep(0.1)
+
+    assert stores(small.urls, noisy) < len(noisy)
+    began = min(it.captured_at for it in frames_on(small))
+    kept_on_disk(tmp_path, Meeting("b0a2d", "fir", "Board", began - 1, 30, closed_at=began + 40))
+    asyncio.run(story())
+    assert len(frames_on(small)) == 300
 
 
 @contextmanager
@@ -147,7 +185,7 @@ def test_a_disk_that_three_servers_find_full_is_freed_by_deleting_and_saving_goe
         assert within_a_minute(lambda: stores(servers.urls, noisy[65:]) == len(noisy[65:]))
         assert [server_of(it) for it in processes] == second
         spared = {it for request in noisy for _, it in request.records if isinstance(it, Frame) and it.stream != "2"}
-        assert spared <= {it for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)}
+        assert spared <= frames_on(servers)
 
 
 def test_a_server_takes_writes_again_after_one_has_failed(tmp_path: Path) -> None:
