@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 from zipfile import ZipFile
 
+import aiohttp
 import msgspec
 import pytest
 
@@ -21,12 +22,13 @@ from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.events import Frame
+from micmesh.protocol.messages import ListeningState
 from micmesh.proxy import tokens
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.exporting import Exporter
 from micmesh.proxy.meetings import Meeting, Talker, read_meeting
 from tests.archive.test_archivist import store
-from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.proxy.test_access import SECRET, token
 
 
@@ -189,3 +191,24 @@ def test_an_export_is_withheld_if_its_token_or_its_sound_goes_while_it_is_made(
 
     with archived_meeting(tmp_path) as settings:
         asyncio.run(story(settings))
+
+
+def test_what_was_saved_after_a_mute_is_not_exported_or_played_while_no_gateway_answers(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(Path(__file__).parents[2])
+
+    async def story(settings: dict[str, Any], muted_at: float) -> None:
+        async with proxy({"aspen": free_access().url}, access := free_access(), **settings):
+            await Client(access.url).download(packed, "rooms", "aspen", "meetings", "b0a2d", "export")
+            clip = f"{access.url}/v1/rooms/aspen/meetings/b0a2d/talkers/3/audio?start={muted_at}&stop={muted_at + 2}"
+            async with aiohttp.request("GET", clip) as answer:
+                assert answer.status == 409
+
+    with archived_meeting(tmp_path) as settings:
+        board, packed = read_meeting(path := tmp_path / "state/meetings/b0a2d.json"), BytesIO()
+        board.listening = ListeningState(5, "", board.opened_at, muted_at := board.opened_at + 8)
+        path.write_bytes(msgspec.json.encode(board))
+        asyncio.run(story(settings, muted_at))
+    streams = {Path(name).stem for name in ZipFile(packed).namelist()}
+    assert "702" in streams and "703" not in streams
