@@ -174,6 +174,15 @@ paths:
   /v1/rooms/{room}/meetings/{meeting}/close:
     parameters: *of_a_meeting
     post: { summary: End the meeting., responses: *the_meeting }
+  /v1/rooms/{room}/meetings/{meeting}/settle:
+    parameters: *of_a_meeting
+    post:
+      summary: Erase or keep what the meeting's `doubt` is about.
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, required: [erase], properties: { erase: { type: boolean } } }
+      responses: *the_meeting
   /v1/rooms/{room}/meetings/{meeting}/invitation:
     parameters: *of_a_meeting
     get:
@@ -386,3 +395,4 @@ components:
         nodes: { type: [integer, "null"] }
         unmuted_nodes: { type: object, additionalProperties: { type: string } }
         erasing: { type: boolean }
+        doubt: { type: [string, "null"] }

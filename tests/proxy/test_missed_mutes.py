@@ -119,8 +119,8 @@ def test_what_a_gateway_saves_after_a_confirmed_close_is_erased_though_none_answ
             link.cut()
             await say(room, "702")
             frames = [it for it in room.history if isinstance(it, Frame)]
-            await until(lambda: any(it.covers(frames[-1]) for it in archive.tombstones))
-            erased = [frame for frame in frames if any(it.covers(frame) for it in archive.tombstones)]
+            await until(lambda: any(it.covers(frames[-1]) for it in archive.entombed))
+            erased = [frame for frame in frames if any(it.covers(frame) for it in archive.entombed)]
             assert erased == frames[8:]
             assert not (await client.request("GET", *MEETINGS, closed["id"]))["confirmed"]
 
@@ -144,7 +144,7 @@ def test_what_is_saved_while_a_mute_is_on_its_way_is_erased_however_short_that_i
             await muting
             await client.request("POST", *CURRENT, "unmute")
             last = [it for it in room.history if isinstance(it, Frame)][-1]
-            await until(lambda: any(it.covers(last) for it in archive.tombstones))
+            await until(lambda: any(it.covers(last) for it in archive.entombed))
 
     asyncio.run(story())
 
@@ -218,7 +218,7 @@ def test_the_close_that_an_old_folder_remembers_hides_and_erases_no_later_meetin
             await until(lambda: room.listening.state.revision > revision)
             await asyncio.sleep(0.5)
             later = [it for it in room.history if isinstance(it, Frame) and it.stream == "702"]
-            assert not any(it.covers(frame) for it in archive.tombstones for frame in later)
+            assert not any(it.covers(frame) for it in archive.entombed for frame in later)
             return await replayed(Client(access.url), "702")
 
     assert asyncio.run(story()) == {"701", "702"}

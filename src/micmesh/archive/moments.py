@@ -1,5 +1,6 @@
 """When a talker spoke. Every microphone hears everyone, so to erase a voice is to erase those moments of the room."""
 
+import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
@@ -7,8 +8,11 @@ from itertools import pairwise
 from typing import TypeAlias
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from micmesh.events import RATE_HZ, Frame, SameTalker, plan_id_of
+from micmesh.archive.summary import FRAME_S
+from micmesh.events import RATE_HZ, Frame, SameTalker, Talkers, plan_id_of
+from micmesh.tombstones import Tombstone
 
 Moment: TypeAlias = tuple[float, float]  # its start and its stop, in Unix time
 
@@ -31,6 +35,11 @@ class Moments:
             else:
                 self.spans.append((start, stop))
 
+    def without(self, others: "Moments") -> list[Moment]:
+        between = list(pairwise([(-math.inf, -math.inf), *others.spans, (math.inf, math.inf)]))
+        cut = ((max(start, one[1]), min(stop, other[0])) for start, stop in self.spans for one, other in between)
+        return [it for it in cut if it[0] < it[1]]
+
     def overlap(self, start: float, stop: float) -> bool:
         index = bisect_right(self.spans, start, key=lambda span: span[1])
         return index < len(self.spans) and self.spans[index][0] < stop
@@ -41,6 +50,7 @@ class Speech(Struct):
     moments: list[Moment]
     own_s: float  # for how long the talker speaks within them
     others_s: float  # and everyone else, added up
+    linked: list[str] = []  # other streams that were taken for theirs by the voice, which can be wrong
 
 
 class SpeechFinder:
@@ -55,22 +65,43 @@ class SpeechFinder:
         stop = frame.captured_at + frame.samples / RATE_HZ
         self._frames[frame.stream].append((frame.seq, frame.captured_at, stop, frame.active))
 
+    def speech_of_talker(
+        self, streams: Collection[str], start: float, stop: float, talkers: Talkers, tombstones: Iterable[Tombstone]
+    ) -> Speech:
+        """The archive may have more streams of theirs than these, as from a gateway that was cut off.
+
+        Those that go on from them under one plan id are theirs. Those that only a link gives to them may not be.
+        """
+        plan_ids, voices = set(map(plan_id_of, streams)), set(map(talkers.of, streams))
+        theirs = [it for it in self._frames if plan_id_of(it) in plan_ids]
+        erased = [(it.start, it.stop) for it in tombstones if it.stream and plan_id_of(it.stream) in plan_ids]
+        voices |= set(map(talkers.of, theirs))
+        linked = [it for it in self._frames if it not in theirs and talkers.of(it) in voices]
+        return replace(self.speech_of(theirs, start, stop, talkers.takeovers, erased), linked=linked)
+
     def speech_of(
-        self, streams: Collection[str], start: float, stop: float, takeovers: Iterable[SameTalker] = ()
+        self,
+        streams: Collection[str],
+        start: float,
+        stop: float,
+        takeovers: Iterable[SameTalker] = (),
+        erased: Iterable[Moment] = (),
     ) -> Speech:
         """The moments in which these streams' talker may have spoken.
 
         After a fault, frames reach the archive late and in any order. So a moment also counts if nothing of it is saved
         yet, or if it is missing from among the talker's own frames. A takeover shows how long a stream was,
-        even if none of it was saved.
+        even if none of it was saved. But where their frames have been `erased` before, their absence shows nothing.
         """
         links = {link.stream: link for link in takeovers}
         saved = Moments((it[1:3] for frames in self._frames.values() for it in frames), _SAME_TIME_S).spans
         unsaved = Moments((one[1], other[0]) for one, other in pairwise([(start, start), *saved, (stop, stop)]))
-        found, tracks = list(unsaved.spans), defaultdict[int, list[Moment]](list)
+        spoken, found, tracks = list[Moment](), list(unsaved.spans), defaultdict[int, list[Moment]](list)
         for stream in self._frames.keys() & set(streams):
             frames = self._frames[stream]
-            found += [(first - _BEFORE_S, last + _AFTER_S) for _, first, last, active in frames if active >= _MAY_SPEAK]
+            spoken += [
+                (first - _BEFORE_S, last + _AFTER_S) for _, first, last, active in frames if active >= _MAY_SPEAK
+            ]
             seq, first, last, _ = min(frames)
             found.append((first - (seq + self._unsaved_before(stream, links)) * (last - first), first))
             tracks[plan_id_of(stream)] += [it[1:3] for it in frames]
@@ -79,6 +110,7 @@ class SpeechFinder:
             last = track[-1][1]
             saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
             found += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S else []
+        found = spoken + Moments(found).without(Moments((first - FRAME_S, last + FRAME_S) for first, last in erased))
         moments = Moments(((max(first, start), min(last, stop)) for first, last in found), _JOINED_WITHIN_S)
         speech_s = {
             stream: sum(it[2] - it[1] for it in frames if it[3] >= _SPEAKS and moments.overlap(it[1], it[2]))

@@ -40,6 +40,7 @@ _ACTIONS = {
     "export": "download a meeting: each talker's audio, and a transcript",
     "erase": "erase the moments in which a talker spoke, from everyone's streams",
     "delete": "erase a whole meeting",
+    "settle": "erase or keep what is withheld because it is in doubt",
 }
 
 
@@ -75,6 +76,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("--out", type=Path, required=True, metavar="FILE.zip", help="a new file")
             add_ungated(sub)
         add_client_arguments(sub)
+    (settle := actions.choices["settle"]).add_argument("--id", required=True, help="of the meeting")
+    verdict = settle.add_mutually_exclusive_group(required=True)
+    verdict.add_argument("--erase", action="store_true", help="destroy it; this cannot be undone")
+    verdict.add_argument("--keep", action="store_true", help="keep it, and let it be read again")
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -109,6 +114,8 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
                 raise InputError("--retain-days must be from 0 to 36500, and --hours above 0 and at most a year")
             body = {"title": arguments.title, "retention_days": arguments.retain_days, "hours": arguments.hours}
             return await client.request("POST", *path[:-1], body=body)
+        case "settle":
+            return await client.request("POST", *path, "settle", body={"erase": arguments.erase})
         case "show":
             return await client.request("GET", *path)
         case "name" | "channel" | "merge":
@@ -159,6 +166,8 @@ def _show(meeting: dict[str, Any]) -> None:
     for number, talker in meeting["talkers"].items():
         fate = time.strftime("erased up to %H:%M:%S", time.localtime(at)) if (at := talker.get("erased_at")) else ""
         print(f"  talker {number}\tchannel {talker.get('channel', '-')}\t{talker.get('name', '')}\t{fate}".rstrip())
+    if meeting["doubt"]:
+        print(f"In doubt, until `micmesh meeting settle` decides: {meeting['doubt']}.", file=sys.stderr)
     if meeting["erasing"]:
         print("An erasure is under way. `micmesh meeting show` says so until the disks are swept.", file=sys.stderr)
     if meeting["state"] == "open" and meeting["nodes"] == 0:

@@ -83,8 +83,8 @@ export const when = (at) => new Date(1000 * at).toLocaleString([], { dateStyle: 
 
 export const talkerName = ([number, { name }]) => name || `Talker ${number}`;
 
-export function meetingFacts({ room, state, opened_at, closed_at, expires_at, erasing }) {
+export function meetingFacts({ room, state, opened_at, closed_at, expires_at, erasing, doubt }) {
   const length = closed_at ? `${Math.ceil((closed_at - opened_at) / 60)} min` : state;
   const kept = expires_at && `kept until ${when(expires_at)}`;
-  return [room, when(opened_at), length, kept, erasing && "an erasure is under way"].filter(Boolean).join(" · ");
+  return [room, when(opened_at), length, kept, erasing && "an erasure is under way", doubt && `in doubt: ${doubt}`].filter(Boolean).join(" · ");
 }

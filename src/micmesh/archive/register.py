@@ -1,0 +1,22 @@
+"""A room's latest meetings, as its proxy notes them in the archive. They show a proxy that its own folder is old."""
+
+from collections.abc import Iterable
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta, Struct
+
+REGISTERED = 128  # meetings; every look at a server reads them all
+
+_UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=2**36)]
+
+
+class Entry(Struct, array_like=True, frozen=True, order=True):
+    revision: Annotated[int, Meta(ge=0, lt=2**52)]  # of the meeting's last order
+    meeting: str
+    opened_at: _UnixTime
+    closed_at: _UnixTime = 0.0  # 0 while it is open
+
+
+def newest(entries: Iterable[Entry]) -> tuple[Entry, ...]:
+    """The last entry of each of the last meetings. So registers merge in any order."""
+    return tuple(sorted({entry.meeting: entry for entry in sorted(entries)}.values())[-REGISTERED:])

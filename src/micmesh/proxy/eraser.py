@@ -1,0 +1,233 @@
+"""Turns the meetings' erasures into tombstones, and expires meetings. It destroys only what it is sure of.
+
+docs/archive.md lists every way in which saved sound can be removed.
+"""
+
+import asyncio
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from micmesh import vital
+from micmesh.archive.moments import Moments
+from micmesh.archive.spans import Span
+from micmesh.archive.stores import Servers
+from micmesh.common import InputError
+from micmesh.proxy.access_log import AccessLog
+from micmesh.proxy.archive_reader import ArchiveReader
+from micmesh.proxy.erasures import Doubt, Erasure, narrowed
+from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meetings import Meeting, Meetings
+from micmesh.tombstones import Tombstone
+from micmesh.web.status import ListeningReport
+
+_SWEEP_EVERY_S = 1.0
+_SWEPT_WITHIN_S = 5.0  # after that, the answer to an erasure says that it is still under way
+_SWEPT_POLL_S = 0.04
+_READ_CLOCKS_EVERY_S = 10.0
+_PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
+_MOST_WITHHELD = 100  # tombstones in one request; a voice's own streams come last
+
+_log = logging.getLogger(__name__)
+
+
+class Eraser:
+    def __init__(
+        self, meetings: Meetings, gateways: Gateways, archive: Servers, reader: ArchiveReader, access_log: AccessLog
+    ) -> None:
+        self.tried_to_check: set[str] = set()  # rooms whose archive has been asked whether the folder is old
+        self._meetings = meetings
+        self._gateways = gateways
+        self._archive = archive
+        self._reader = reader
+        self._access_log = access_log
+        self._checked: set[str] = set()  # and has answered
+        self._entombing = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by meeting
+        self._entombed = defaultdict[str, set[Erasure]](set)  # by meeting: those that only await a sweep
+        self._waiting: dict[str, tuple[float, str]] = {}  # by meeting: since when its erasures have waited, and why
+        self._withheld = defaultdict[str, set[Tombstone]](set)  # by room: given to gateways, and not entombed
+        self._servers_offset_s: dict[str, float | None] = {}  # by room: their time less the monotonic clock's
+
+    async def run(self, room: str) -> None:
+        async with vital.alongside(self._keep_noting(room), self._keep_expiring(room)):
+            await self._keep_sweeping(room)
+
+    def withheld(self, room: str) -> list[Tombstone]:
+        """What the room's gateways must keep from their clients. It is released again if it is not destroyed."""
+        tombstones = list[Tombstone]()
+        for meeting in self._meetings.of(room):
+            unsure = [it for it in meeting.withheld if it not in self._entombed[meeting.id]]
+            self._withheld[room].update(_tombstones(meeting, unsure))
+            tombstones += _tombstones(meeting, meeting.withheld)
+        return tombstones[-_MOST_WITHHELD:]
+
+    def troubles(self, room: str) -> Iterator[str]:
+        """What is neither erased nor let be, so that a person must look at it."""
+        for meeting in self._meetings.of(room):
+            since_s, why = self._waiting.get(meeting.id, (time.monotonic(), ""))
+            if doubt := self.doubt(meeting):
+                yield f"meeting {meeting.id} awaits `micmesh meeting settle`: {doubt}"
+            elif time.monotonic() > since_s + _PATIENCE_S:
+                yield f"an erasure of meeting {meeting.id} is held up: {why}"
+
+    def doubt(self, meeting: Meeting) -> str | None:
+        if meeting.doubts:
+            return f"{meeting.doubts[0]}" + f", and {len(meeting.doubts) - 1} more such" * (len(meeting.doubts) > 1)
+        age = self._meetings.age(meeting, self._by_servers(meeting.room))
+        if age and age.most_s > meeting.retention_s and age.sure_s < meeting.retention_s - _PATIENCE_S:
+            return "by the date it has expired, but no second clock confirms that so much time has passed"
+        return None
+
+    async def entomb(self, meeting: Meeting) -> None:
+        """Puts what its erasures cover out of every reader's reach. The disks are swept later. Raises InputError."""
+        async with self._entombing[meeting.id]:
+            if not meeting.erasures:
+                return
+            await self._check_the_folder(meeting.room)
+            try:
+                await self._find_moments(meeting)
+            finally:  # the others need not wait for a voice that cannot be looked for
+                if due := await self._vetted(meeting):
+                    await self._archive.entomb(meeting.room, tombstones := _tombstones(meeting, due))
+                    self._entombed[meeting.id].update(due)
+                    self._withheld[meeting.room].difference_update(tombstones)
+
+    async def await_sweep(self, meeting: Meeting) -> None:
+        """Gives the sweep of a short meeting the time to finish."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_SWEPT_WITHIN_S):
+                while meeting.erasures:
+                    await asyncio.sleep(_SWEPT_POLL_S)
+
+    async def save(self, meeting: Meeting) -> bool:
+        try:
+            await self._meetings.save(meeting)
+        except OSError as error:
+            _log.error("cannot save a meeting", extra={"meeting": meeting.id, "problem": str(error)})
+            return False
+        return True
+
+    async def _vetted(self, meeting: Meeting) -> list[Erasure]:
+        """Those that may become tombstones now. Wherever another meeting's sound may be, they name their streams."""
+
+        def due() -> list[Erasure]:
+            return [it for it in meeting.dated_erasures if not it.is_voice and it not in self._entombed[meeting.id]]
+
+        while met := next(((it, near) for it in self._meetings.unsure(meeting) if (near := it.met(due()))), None):
+            unsure, near = met
+            start, stop = min(it.start for it in near), max(it.stop for it in near)
+            heard = await self._archive.heard(meeting.room, max(start, unsure.start), min(stop, unsure.stop))
+            kept, doubts = narrowed([it for it in near if it in meeting.erasures], unsure, heard)
+            meeting.erasures = [*dict.fromkeys([*kept, *(it for it in meeting.erasures if it not in near)])]
+            meeting.hold_back(doubts)
+        return due()
+
+    async def _find_moments(self, meeting: Meeting) -> None:
+        """They are noted on disk before a voice's own streams go, since only those streams can show them."""
+        while first := next((it for it in meeting.dated_erasures if it.is_voice), None):
+            await self._require_saved(meeting.room, first.stop)
+            if first.is_guess:
+                heard = await self._archive.heard(meeting.room, first.start, first.stop)
+                is_doubt = first in meeting.erasures and first.stream in heard
+                meeting.hold_back([Doubt(first, "may be an erased talker's, by its voice")] * is_doubt)
+                meeting.erasures = [it for it in meeting.erasures if it != first]
+                continue
+            voice = [it for it in meeting.erasures if replace(it, stream=first.stream) == first]
+            streams = [str(it.stream) for it in voice]
+            speech = await self._reader.speech(meeting.room, Span(first.start, first.stop), streams)
+            meeting.erased = Moments([*meeting.erased, *speech.moments]).spans
+            meeting.erasures = [
+                *(Erasure(*moment) for moment in speech.moments),
+                *(Erasure(first.start, first.stop, stream) for stream in speech.streams if stream not in streams),
+                *(replace(it, is_voice=False) if it in voice else it for it in meeting.erasures),
+            ]
+            for stream in speech.linked if not meeting.deleted else ():
+                if not (talker := meeting.talker_of(stream)).name:
+                    meeting.suspect(talker, first.stop)
+            await self.save(meeting)
+
+    async def _require_saved(self, room: str, until: float) -> None:
+        """A search takes whatever the archive lacks for the talker's speech, so it waits for what is on its way."""
+        report = await self._gateways.ask("GET", room, "listening", ListeningReport)
+        if report is None:
+            raise InputError("the gateway does not answer, and may have sound that the archive lacks")
+        if report.behind_from is not None and report.behind_from < until:
+            raise InputError("saving has yet to catch up")
+
+    async def _check_the_folder(self, room: str) -> None:
+        if room not in self._checked:
+            self._meetings.check(room, await self._archive.register(room))
+            self._checked.add(room)
+
+    async def _keep_noting(self, room: str) -> None:
+        """An order is on the disk before the archive hears of it, or a restart would take the folder for old."""
+        while True:
+            with suppress(InputError):
+                await self._check_the_folder(room)
+                if (news := self._meetings.unregistered(room)) and all(
+                    [await self.save(it) for it in self._meetings.of(room)]
+                ):
+                    self._meetings.registered(room, news, await self._archive.register(room, news))
+            self.tried_to_check.add(room)
+            await self._release(room)
+            await asyncio.sleep(_SWEEP_EVERY_S)
+
+    async def _release(self, room: str) -> None:
+        """Gateways serve again what was withheld and has turned out not to be for erasing."""
+        wanted = {one for it in self._meetings.of(room) for one in _tombstones(it, it.withheld)}
+        if (spared := self._withheld[room] - wanted) and room in self._gateways:
+            change = [("PUT", self.withheld(room)), ("DELETE", list(spared)[:_MOST_WITHHELD])]
+            for method, tombstones in change:
+                if not await self._gateways.ask(method, room, "withheld", ListeningReport, tombstones):
+                    return
+            self._withheld[room].difference_update(tombstones)
+
+    async def _keep_expiring(self, room: str) -> None:
+        read_at_s = -_READ_CLOCKS_EVERY_S
+        while True:
+            if time.monotonic() > read_at_s + _READ_CLOCKS_EVERY_S:
+                read_at_s = time.monotonic()
+                with suppress(InputError):
+                    told = await self._archive.agreed_unix_s(room)
+                    self._servers_offset_s[room] = told and told - time.monotonic()
+            for meeting in self._meetings.of(room):
+                closing = meeting.closing
+                if self._meetings.expire_if_sure(meeting, self._by_servers(room)):
+                    self._access_log.write("proxy", "expire", room=room, meeting=meeting.id)
+                if meeting.closing != closing:
+                    await self.save(meeting)
+            with suppress(OSError):  # it then counts too little
+                await self._meetings.uptime.save_if_due()
+            await asyncio.sleep(_SWEEP_EVERY_S)
+
+    def _by_servers(self, room: str) -> float | None:
+        return None if (offset_s := self._servers_offset_s.get(room)) is None else time.monotonic() + offset_s
+
+    async def _keep_sweeping(self, room: str) -> None:
+        while True:
+            for meeting in [it for it in self._meetings.of(room) if it.erasures or it.deleted]:
+                why = "it waits for the gateway, by whose clock the sound is dated"
+                for step in (self.entomb, self._sweep):
+                    try:
+                        await step(meeting)
+                    except InputError as error:
+                        _log.warning("an erasure must wait", extra={"meeting": meeting.id, "problem": str(error)})
+                        why = str(error)
+                since_s, _ = self._waiting.pop(meeting.id, (time.monotonic(), ""))
+                self._waiting |= {meeting.id: (since_s, why)} if meeting.erasures else {}
+                await self.save(meeting)
+            await asyncio.sleep(_SWEEP_EVERY_S)
+
+    async def _sweep(self, meeting: Meeting) -> None:
+        if entombed := set(self._entombed[meeting.id]):
+            await self._archive.sweep(meeting.room)
+            meeting.erasures = [it for it in meeting.erasures if it not in entombed]
+            self._entombed[meeting.id] -= entombed
+
+
+def _tombstones(meeting: Meeting, erasures: Iterable[Erasure]) -> list[Tombstone]:
+    return [Tombstone(it.start, it.stop, it.stream, "expired" if meeting.expired else "deleted") for it in erasures]

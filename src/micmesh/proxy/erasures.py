@@ -1,0 +1,86 @@
+"""What is to be erased from a meeting, and what stands between that and a tombstone, which cannot be taken back."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from micmesh.archive.moments import Moment
+from micmesh.archive.spans import Span
+from micmesh.events import plan_id_of
+
+
+class Erasure(Struct, frozen=True, omit_defaults=True):
+    start: float
+    stop: float
+    stream: str | None = None  # None: every stream
+    is_voice: bool = False  # the moments in which that stream's talker spoke must go too, and are yet to be found
+    is_guess: bool = False  # only a recognised voice says that the stream is an erased talker's
+    is_missed: bool = False  # nobody ordered it: the room may have listened after a mute or a close
+    is_confirmed: bool = False  # it was in doubt, and a person has said that it is right
+
+
+class Doubt(Struct, frozen=True):
+    """Sound that is withheld, and kept, until a person says whether it is to go."""
+
+    erasure: Erasure
+    why: str
+
+    def __str__(self) -> str:
+        whose = f"stream {self.erasure.stream}" if self.erasure.stream else "sound"
+        return f"{whose} from {Span(self.erasure.start, self.erasure.stop)} {self.why}"
+
+
+class BlindSpan(Struct):
+    """From the last time that a proxy's folder knew of, until the proxy that started with it heard from the room.
+
+    Either the proxy was down, or the folder is a backup and the room held other meetings meanwhile.
+    """
+
+    start: float
+    revision: int  # of the meeting, as the folder had it
+    streams: list[str]  # those that surely are the meeting's own
+    was_open: bool = False  # the meeting, as the folder had it
+    stop: float | None = None  # None until a gateway has told the time
+    witnessed: int | None = None  # the revision that the first gateway to answer held; 0 is no evidence
+    is_checked: bool = False  # against the archive's register
+
+    @property
+    def is_cleared(self) -> bool:
+        """Neither the archive nor the gateway has heard of another meeting, and the gateway would have."""
+        return self.is_checked and self.stop is not None and 0 < (self.witnessed or 0) <= self.revision
+
+
+class Unsure(NamedTuple):
+    """A span in which only these streams, and those that go on from them, are known to be a meeting's to erase."""
+
+    start: float
+    stop: float
+    streams: Sequence[str] | None  # None: all are, but the clock is in doubt, so the span may hold others later
+    why: str
+
+    def met(self, erasures: Iterable[Erasure]) -> list[Erasure]:
+        """Those that would take every stream in some of it."""
+        wide = (it for it in erasures if it.stream is None and not it.is_confirmed)
+        near = (it for it in wide if max(it.start, self.start) < min(it.stop, self.stop))
+        return [it for it in near if self.streams is not None or it.is_missed]
+
+
+def narrowed(
+    erasures: Iterable[Erasure], unsure: Unsure, heard: Mapping[str, Moment]
+) -> tuple[list[Erasure], list[Doubt]]:
+    """Within that span, which they all meet, each names its streams and can cover no others. Other sound is a doubt.
+
+    `heard` is from when to when the archive has sound of each stream in the span.
+    """
+    kept, doubts, own = list[Erasure](), list[Doubt](), set(map(plan_id_of, unsure.streams or ()))
+    for erasure in erasures:
+        within = replace(erasure, start=max(erasure.start, unsure.start), stop=min(erasure.stop, unsure.stop))
+        around = replace(erasure, stop=within.start), replace(erasure, start=within.stop)
+        found = {stream for stream, (first, last) in heard.items() if first < within.stop and last > within.start}
+        named = {it for it in found if unsure.streams is None or plan_id_of(it) in own}
+        kept += [it for it in around if it.start < it.stop]
+        kept += [replace(within, stream=stream) for stream in sorted(named.union(unsure.streams or ()))]
+        doubts += [Doubt(within, unsure.why)] * (found != named)
+    return kept, doubts

@@ -1,0 +1,440 @@
+"""The proxy destroys only what an order names, whatever its folder and the clocks say. The rest waits for a person."""
+
+import asyncio
+import json
+from pathlib import Path
+
+import pytest
+
+from micmesh.events import Frame
+from micmesh.web.access import RefusalError
+from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
+
+MINUTES_10 = 600 / DAY_S  # as a retention
+
+
+@pytest.fixture
+def venue(tmp_path: Path) -> VirtualVenue:
+    return VirtualVenue(tmp_path)
+
+
+@pytest.fixture
+def host(tmp_path: Path) -> VirtualVenue:
+    return VirtualVenue(tmp_path, one_machine=True)
+
+
+async def back_up_monday(venue: VirtualVenue, moment: str) -> tuple[str, Path]:
+    """Stream 701 is Monday's. One node never confirms a stop."""
+    venue.room.deaf_nodes = {4}
+    await venue.start_the_proxy()
+    monday = await venue.open(hours=0.1)
+    await venue.speak("701")
+    backups = {"open": venue.back_up()}
+    venue.gateway_answers = False
+    await venue.switch("mute")
+    await asyncio.sleep(2)
+    backups["muted in the gateway's absence"] = venue.back_up()
+    venue.gateway_answers = True
+    await venue.switch("unmute")
+    await venue.speak("703")
+    await venue.switch("close")
+    await asyncio.sleep(2)
+    return monday, backups.get(moment) or venue.back_up()
+
+
+BACKUPS = pytest.mark.parametrize("moment", ["open", "muted in the gateway's absence", "closed"])
+
+
+@BACKUPS
+@pytest.mark.parametrize("off_s", [None, 10, HOUR_S], ids=["gateway remembers", "before closes_at", "after it"])
+def test_a_restored_meeting_ends_when_it_really_did_and_takes_no_later_one(
+    venue: VirtualVenue, moment: str, off_s: float | None
+) -> None:
+    async def story() -> None:
+        monday, backup = await back_up_monday(venue, moment)
+        await venue.hold("702")
+        if off_s:
+            await venue.switch_off_for(off_s)
+        await venue.start_the_proxy(backup)
+        assert venue.whole == {"701", "702", "703"} and venue.room.listening.state.stop
+        assert await venue.delete(monday) == 200
+        await venue.hold("704")
+        assert venue.on_disk == venue.whole == {"702", "704"} and not venue.troubles and "702" not in venue.withheld
+
+    venue.play(story)
+
+
+@BACKUPS
+@pytest.mark.parametrize("erase", [False, True])
+def test_a_meeting_that_only_its_sound_bears_witness_to_is_withheld_until_a_person_decides(
+    venue: VirtualVenue, moment: str, erase: bool
+) -> None:
+    """The archive is away from the backup until the proxy has died, and the gateway and the nodes then reboot."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        venue.room.archive_is_up = False
+        monday, backup = await back_up_monday(venue, moment)
+        await venue.hold("702")
+        await venue.switch_off_for(20)
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await venue.start_the_proxy(backup)
+        await venue.switch("close")
+        assert await venue.delete(monday) == 409
+        await asyncio.sleep(3)
+        assert "702" in venue.whole & venue.withheld and "701" not in venue.on_disk and monday in venue.troubles
+        assert await venue.settle(monday, erase=erase) == 200
+        await asyncio.sleep(3)
+        assert not venue.troubles
+        assert not venue.on_disk if erase else "702" in venue.whole - venue.withheld
+
+    venue.play(story)
+
+
+def test_a_meeting_that_the_archive_hears_of_late_is_spared_with_no_doubt(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        _, backup = await back_up_monday(venue, "closed")
+        venue.room.archive_is_up = False
+        await venue.hold("702")
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await asyncio.sleep(3)
+        await venue.switch_off_for(20)
+        await venue.start_the_proxy(backup)
+        assert "702" in venue.whole - venue.withheld and not venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("gateway", ["remembers", "has rebooted"])
+def test_a_mere_restart_in_a_meeting_leaves_nothing_of_it_undeleted(venue: VirtualVenue, gateway: str) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.stop_the_proxy()
+        await venue.speak("701-later" if gateway == "has rebooted" else "702")
+        if gateway == "has rebooted":
+            venue.replace_the_gateway()
+        await venue.start_the_proxy()
+        await venue.speak("703")
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 200 and not venue.on_disk
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("wrong_s", [(-HOUR_S, 0), (0, YEAR_S), (YEAR_S, 0)])
+def test_a_mute_that_an_earlier_start_dated_by_a_guess_destroys_nothing_before_it(
+    venue: VirtualVenue, wrong_s: tuple[float, float]
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        await venue.speak("701")
+        await venue.stop_the_proxy()
+        await venue.speak("702")
+        venue.gateway_answers = False
+        for venue.ahead_s["proxy"] in wrong_s:
+            await venue.start_the_proxy()
+            await venue.switch("mute")
+        venue.gateway_answers = True
+        await asyncio.sleep(5)
+        assert venue.whole == {"701", "702"}
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("order", ["open", "close"])
+@pytest.mark.parametrize("leads", [False, True])
+def test_no_order_is_dated_by_a_gateway_whose_clock_has_gone_back(venue: VirtualVenue, order: str, leads: bool) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.hold("701")
+        meeting = await venue.open() if order == "close" else ""
+        venue.ahead_s["gateway"] = -DAY_S
+        await venue.switch_off_for(5)
+        venue.room.recent.opened_at = venue.room.recent.opened_at if leads else None
+        await venue.start_the_proxy()
+        await venue.switch("close") if meeting else (meeting := await venue.open())
+        assert venue.room.listening.not_before > venue.clock("servers") - 60 and ROOM in venue.reconciler.behind
+        venue.ahead_s["gateway"] = 0
+        venue.replace_the_gateway()
+        await asyncio.sleep(3)
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 200 and venue.whole == {"701"} and not venue.troubles
+
+    venue.play(story)
+
+
+def test_two_meetings_that_share_a_time_do_not_take_each_other(venue: VirtualVenue) -> None:
+    """The folder is lost and the archive is away, so nothing can tell the gateway that its clock has gone back."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        empty = venue.back_up()
+        await asyncio.sleep(10)
+        await venue.hold("701")
+        venue.room.archive_is_up, venue.ahead_s["gateway"] = False, -12
+        await venue.switch_off_for(0)
+        await venue.start_the_proxy(empty)
+        later = await venue.open()
+        await asyncio.sleep(20)
+        await venue.switch("close")
+        venue.room.archive_is_up = True
+        assert await venue.delete(later) == 409 and venue.whole == {"701"} and "same time" in venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("proxy_restarts", [False, True])
+def test_a_gateway_that_boots_once_a_year_ahead_erases_no_future(venue: VirtualVenue, proxy_restarts: bool) -> None:
+    async def story() -> None:
+        venue.room.deaf_nodes = {4}
+        await venue.start_the_proxy()
+        await venue.hold("701")
+        for venue.ahead_s["gateway"] in (YEAR_S, 0):
+            venue.replace_the_gateway()
+            await (venue.start_the_proxy() if proxy_restarts else asyncio.sleep(4))
+        await venue.hold("702")
+        assert venue.whole == {"701", "702"} and not venue.withheld
+        assert all(it.stop < venue.clock("servers") for it in await venue.archive.tombstones(ROOM) if not it.stream)
+
+    venue.play(story)
+
+
+def test_a_deletion_covers_sound_that_is_saved_later_though_the_room_is_ahead_of_the_servers(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        venue.ahead_s["servers"] = -HOUR_S
+        await venue.start_the_proxy()
+        venue.room.archive_is_up = venue.room.recovers = False
+        meeting = await venue.hold("701")
+        venue.replace_the_gateway()
+        venue.room.archive_is_up = True
+        assert await venue.delete(meeting) == 200 and not venue.answer["erasing"]
+        venue.room.recovers = True
+        venue.room.store()
+        assert not venue.on_disk
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("machine", ["proxy", "gateway", "servers"])
+@pytest.mark.parametrize(("at_the_close_s", "later_s"), [(0, YEAR_S), (-YEAR_S, 0)])
+def test_one_wrong_clock_neither_expires_a_meeting_nor_withholds_it(
+    venue: VirtualVenue, machine: str, at_the_close_s: float, later_s: float
+) -> None:
+    async def story() -> None:
+        venue.ahead_s[machine] = at_the_close_s
+        venue.replace_the_gateway()
+        await venue.start_the_proxy()
+        await venue.hold("701", days=30)
+        venue.ahead_s[machine] = later_s
+        await venue.switch_off_for(60)
+        await venue.start_the_proxy()
+        assert venue.whole == {"701"} and not venue.withheld
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("servers_ahead_s", [0, -YEAR_S])
+def test_a_meeting_expires_after_an_outage_if_two_machines_agree_and_otherwise_raises_an_alarm(
+    venue: VirtualVenue, servers_ahead_s: float
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.hold("701", days=30)
+        venue.ahead_s["servers"] = servers_ahead_s
+        await venue.switch_off_for(31 * DAY_S)
+        await venue.start_the_proxy()
+        assert (venue.whole, "has expired" in venue.troubles) == (
+            ({"701"}, True) if servers_ahead_s else (set(), False)
+        )
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("then", ["the date is mended", "keep", "erase", "the time passes"])
+def test_on_one_machine_a_date_that_has_jumped_only_withholds_a_meeting(host: VirtualVenue, then: str) -> None:
+    async def story() -> None:
+        await host.start_the_proxy()
+        meeting = await host.hold("701", days=MINUTES_10)
+        host.ahead_s["proxy"] = YEAR_S
+        await host.switch_off_for(5)
+        await host.start_the_proxy()
+        assert host.whole == host.withheld == {"701"} and "no second clock" in host.troubles
+        with pytest.raises(RefusalError, match="withheld"):
+            await host.api.settle_for_reading(host.meetings.find(ROOM, meeting))
+        if then == "the date is mended":
+            host.ahead_s["proxy"] = 0
+        elif then == "the time passes":
+            await asyncio.sleep(600)
+        else:
+            assert await host.settle(meeting, erase=then == "erase") == 200
+        await asyncio.sleep(3)
+        is_kept = then in ("the date is mended", "keep")
+        assert host.on_disk == host.whole - host.withheld == ({"701"} if is_kept else set()) and not host.troubles
+
+    host.play(story)
+
+
+def test_on_one_machine_a_meeting_expires_by_itself_across_a_restart(host: VirtualVenue) -> None:
+    async def story() -> None:
+        await host.start_the_proxy()
+        await host.hold("701", days=MINUTES_10)
+        await asyncio.sleep(400)
+        await host.start_the_proxy()
+        await asyncio.sleep(180)
+        assert host.whole == {"701"} and not host.withheld
+        await asyncio.sleep(80)
+        assert not host.on_disk and not host.troubles and not host.meetings.all()
+
+    host.play(story)
+
+
+def test_an_erasure_that_is_held_up_raises_an_alarm(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.hold("701")
+        venue.room.archive_is_up = False
+        assert await venue.delete(meeting) == 503
+        await asyncio.sleep(310)
+        assert "held up: the archive does not answer" in venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("linked", ["after the order", "before it, unknown to the proxy"])
+@pytest.mark.parametrize("verdict", ["named Bob", "keep", "erase"])
+def test_a_link_by_the_voice_never_widens_an_erasure(venue: VirtualVenue, linked: str, verdict: str) -> None:
+    def link() -> None:
+        venue.room.link("702", "701")
+        venue.room.store()
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.speak("702")
+        if verdict == "named Bob":
+            await venue.order("PATCH", "/{talker}", {"name": "Bob"}, meeting=meeting, talker="702")
+        if linked != "after the order":
+            link()
+            venue.room.recent.links.clear()
+        await venue.erase(meeting, "701")
+        link()
+        await asyncio.sleep(4)
+        assert "701" not in venue.on_disk and sum_of("702") >= 15
+        assert ("702" in venue.withheld) == ("stream 702" in venue.troubles) == (verdict != "named Bob")
+        if verdict != "named Bob":
+            assert await venue.settle(meeting, erase=verdict == "erase") == 200
+            await asyncio.sleep(4)
+            assert ("702" in venue.on_disk) == (verdict == "keep") and not venue.troubles
+
+    def sum_of(stream: str) -> int:
+        return sum(isinstance(it, Frame) and it.stream == stream for page in venue.room.pages for it in page.events)
+
+    venue.play(story)
+
+
+def test_a_link_does_not_overrule_two_names_and_a_number_is_never_given_again(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = venue.meetings.find(ROOM, await venue.open())
+        await venue.speak("701", "702", "703")
+        meeting.talkers[1].name, meeting.talkers[2].name = "Ada", "Bob"
+        for stream in ("702", "703"):
+            venue.room.link(stream, "701")
+        await venue.speak()
+        await venue.speak("704")
+        assert meeting.names == {"701": "Ada", "703": "Ada", "702": "Bob", "704": "Talker 4"}
+        assert await venue.erase(meeting.id, "3") == 404
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("forgotten_by", ["a restore", "a takeover"])
+def test_erasing_a_talker_again_takes_nothing_for_the_frames_that_went_the_first_time(
+    venue: VirtualVenue, forgotten_by: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Nobody says anything, so Bob's frames are in no moment of Ada's."""
+    monkeypatch.setattr("micmesh.archive.moments._MAY_SPEAK", 2)
+
+    def bobs() -> int:
+        return sum(isinstance(it, Frame) and it.stream[:3] == "702" for page in venue.room.pages for it in page.events)
+
+    async def talk() -> None:
+        venue.room.advance(320)
+        venue.room.store()
+        await asyncio.sleep(venue.room.now - venue.clock("gateway"))
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        venue.room.now = venue.clock("gateway") + 0.3
+        venue.room.begin("701")
+        venue.room.begin("702")
+        await talk()
+        backup = venue.back_up()
+        await venue.erase(meeting, "701")
+        await talk()
+        if forgotten_by == "a restore":
+            await venue.start_the_proxy(backup)
+        else:
+            venue.room.archive_is_up = False
+        await venue.erase(meeting, "701")
+        venue.room.archive_is_up = True
+        venue.room.restart()
+        await talk()
+        assert bobs() > 850 and not venue.meetings.find(ROOM, meeting).erasures
+
+    venue.play(story)
+
+
+def test_erasing_a_talker_waits_for_what_an_outage_has_left_unsaved(venue: VirtualVenue) -> None:
+    """Whatever the archive lacks counts as their speech."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await asyncio.sleep(10)
+        venue.room.archive_is_up, venue.room.now = False, venue.clock("gateway")
+        venue.room.begin("702")
+        venue.room.advance(160)
+        await asyncio.sleep(12)
+        venue.room.archive_is_up = True
+        assert await venue.erase(meeting, "701") == 503
+        venue.room.end("702")
+        venue.room.store()
+        await asyncio.sleep(5)
+        saved = [it for page in venue.room.pages for it in page.events if isinstance(it, Frame)]
+        assert {it.stream for it in saved} == {"702"} and len(saved) > 150
+
+    venue.play(story)
+
+
+def test_a_folder_of_the_last_version_is_read_and_its_orders_are_carried_out(venue: VirtualVenue) -> None:
+    def as_it_was(id: str, opened_at: float, days: float, **more: object) -> None:
+        listening = {"revision": round(1000 * opened_at), "meeting": "", "start": opened_at, "stop": opened_at + 3}
+        times = {"opened_at": opened_at, "closes_at": opened_at + HOUR_S, "closed_at": opened_at + 3}
+        meeting = {"id": id, "room": ROOM, "title": id, "retention_days": days, "code": "0123456789"[:9], **times}
+        meeting |= {"listening": listening, "talkers": {"1": {"streams": [id], "channel": 1}}, "erased": []}
+        meeting |= {"erasures": [], "unconfirmed_stop": None, "stop_was_missed": False, "guessed_from": None}
+        (venue.folder / "meetings" / f"{id}.json").write_text(json.dumps(meeting | {"deleted": False} | more))
+
+    async def story() -> None:
+        (venue.folder / "meetings").mkdir(parents=True)
+        for stream, days in (("701", 1), ("702", 30), ("703", 30)):
+            at = venue.clock("gateway")
+            erasures = [{"start": at, "stop": at + 3, "stream": None, "is_voice": False}] * (stream == "702")
+            as_it_was(stream, at, days, erasures=erasures, deleted=bool(erasures))
+            await venue.speak(stream)
+        await venue.switch_off_for(2 * DAY_S)
+        await venue.start_the_proxy()
+        assert venue.on_disk == venue.whole == {"703"} and not venue.troubles
+
+    venue.play(story)

@@ -1,0 +1,224 @@
+"""One room's meetings on virtual time: the proxy's real logic, a scripted gateway and three servers in memory."""
+
+import asyncio
+import json
+import math
+import selectors
+import shutil
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+from unittest.mock import Mock, patch
+
+import msgspec
+from aiohttp import web
+from yarl import URL
+
+from micmesh.archive import spans
+from micmesh.archive.moments import Speech, SpeechFinder
+from micmesh.events import Frame
+from micmesh.gateway.api.listening import listening_routes
+from micmesh.lab.emulation.memory_archive import MemoryServers
+from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meeting_api import MeetingApi
+from micmesh.proxy.meetings import Meetings
+from micmesh.proxy.reconciler import Reconciler
+from micmesh.web.access import RefusalError
+from tests.gateway.scripted_room import ScriptedRoom
+
+T = TypeVar("T")
+
+HOUR_S, DAY_S, YEAR_S = 3600, 86_400, 365 * 86_400
+ROOM = "aspen"
+_BEGINS_AT = 1_800_000_000.0
+
+
+async def _call(routes: Sequence[web.RouteDef], method: str, path: str, body: object, **names: str) -> bytes:
+    """Gives a request to its handler, with no socket. `path` is the end of the route's pattern."""
+    route = next(it for it in routes if it.method == method and it.path.endswith(path))
+    request = Mock(match_info={"room": ROOM, **names}, query={}, rel_url=URL(path), body=msgspec.json.encode(body))
+    request.__getitem__ = Mock()
+    handler: Callable[[Any], Awaitable[Any]] = route.handler
+    return bytes((await handler(request)).body)
+
+
+async def _read_json(request: Mock, kind: type[T]) -> T:
+    return msgspec.json.decode(request.body, type=kind)
+
+
+async def _write_at_once(path: Path, content: bytes) -> None:
+    path.write_bytes(content)
+
+
+class _Gateways(Gateways):
+    def __init__(self, venue: "VirtualVenue") -> None:
+        super().__init__({ROOM: "http://gateway"}, None, Mock())
+        self._venue = venue
+
+    async def _ask(self, method: str, room: str, url: URL, kind: type[T], body: object = None) -> T | None:
+        await asyncio.sleep(0.002)
+        gateway = self._venue.room
+        if not self._venue.gateway_answers:
+            return None
+        routes = listening_routes(ROOM, gateway.listening, gateway.recent, gateway.clock)
+        return msgspec.json.decode(await _call(routes, method, f"/{url.name}", body), type=kind)
+
+
+class VirtualVenue:
+    """Each machine's clock is the true time and its `ahead_s`. With `one_machine`, all are the proxy's."""
+
+    def __init__(self, folder: Path, *, one_machine: bool = False) -> None:
+        self.elapsed_s = 0.0
+        self.ahead_s = {"proxy": 0.0, "gateway": 0.0, "servers": 0.0}
+        self.gateway_answers = True
+        self.folder = folder / "state"
+        self.room = ScriptedRoom(ROOM, _BEGINS_AT - 10)
+        self.room.clock = partial(self.clock, "gateway")
+        self.archive = MemoryServers(self.room.archive, have_own_clocks=not one_machine)
+        self._is_one_machine = one_machine
+        self._running: asyncio.Task[None] | None = None
+        for server in self.room.archive.servers:
+            server.now_s = partial(self.clock, "servers")
+
+    def clock(self, machine: str) -> float:
+        return _BEGINS_AT + self.elapsed_s + self.ahead_s["proxy" if self._is_one_machine else machine]
+
+    def play(self, story: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        def select(timeout: float | None) -> list[Any]:
+            assert timeout is not None, "the story waits for nothing"
+            self.elapsed_s += timeout and timeout + 1e-6
+            return []
+
+        def make_loop() -> asyncio.AbstractEventLoop:
+            selector = selectors.SelectSelector()
+            selector.select = select  # type: ignore[method-assign, assignment]
+            return asyncio.SelectorEventLoop(selector)
+
+        async def told() -> T:
+            try:
+                return await story()
+            finally:
+                await self.stop_the_proxy()
+
+        with (
+            patch("time.time", partial(self.clock, "proxy")),
+            patch("time.monotonic", lambda: self.elapsed_s),
+            patch("micmesh.proxy.meetings.write_through", _write_at_once),
+            patch("micmesh.proxy.ageing.write_through", _write_at_once),
+            patch("micmesh.proxy.meeting_api.read_json", _read_json),
+            patch("micmesh.gateway.api.listening.read_json", _read_json),
+            asyncio.Runner(loop_factory=make_loop) as runner,
+        ):
+            return runner.run(told())
+
+    async def start_the_proxy(self, backup: Path | None = None) -> None:
+        """Or starts it again, perhaps from a backup, and gives it a few seconds."""
+        await self.stop_the_proxy()
+        if backup:
+            shutil.rmtree(self.folder)
+            shutil.copytree(backup, self.folder)
+        self.meetings, gateways = Meetings(self.folder / "meetings"), _Gateways(self)
+        self.reconciler = Reconciler(self.meetings, gateways, self.archive, Mock(speech=self._speech), Mock())
+        self.api = MeetingApi(self.meetings, self.reconciler, gateways, 0)
+        self._running = asyncio.create_task(self.reconciler.run())
+        await asyncio.sleep(4)
+
+    async def stop_the_proxy(self) -> None:
+        if running := self._running:
+            self._running = None
+            running.cancel()
+            with suppress(asyncio.CancelledError):
+                await running
+
+    async def switch_off_for(self, seconds: float) -> None:
+        """Everything but the archive's disks forgets. The proxy is not started again."""
+        await self.stop_the_proxy()
+        await asyncio.sleep(seconds)
+        self.replace_the_gateway()
+
+    def replace_the_gateway(self) -> None:
+        """Its nodes have rebooted too, so it knows of no order."""
+        self.room.now = self.clock("gateway")
+        self.room.restart()
+
+    def back_up(self) -> Path:
+        backup = self.folder.with_name(f"backup-{self.elapsed_s}")
+        shutil.copytree(self.folder, backup)
+        return backup
+
+    async def order(self, method: str, path: str, body: object = None, **names: str) -> int:
+        """The status of the answer, which is 200 for any success."""
+        try:
+            self.answer = json.loads(await _call(self.api.routes(), method, path, body, **names))
+        except RefusalError as refusal:
+            return refusal.status
+        return 200
+
+    async def open(self, days: float = 3650, hours: float = 12) -> str:
+        await self.order("POST", "/meetings", {"title": "Board", "retention_days": days, "hours": hours})
+        return self.meetings.all()[-1].id
+
+    async def switch(self, action: str) -> int:
+        return await self.order("POST", f"/{action}", meeting="current")
+
+    async def delete(self, meeting: str) -> int:
+        return await self.order("DELETE", "/{meeting}", meeting=meeting)
+
+    async def erase(self, meeting: str, talker: str) -> int:
+        return await self.order("DELETE", "/{talker}", meeting=meeting, talker=talker)
+
+    async def settle(self, meeting: str, *, erase: bool) -> int:
+        return await self.order("POST", "/settle", {"erase": erase}, meeting=meeting)
+
+    async def speak(self, *streams: str) -> None:
+        """Each has 16 frames, and ends. It takes 3.5 s."""
+        await asyncio.sleep(0.5)
+        self.room.now = self.clock("gateway")
+        for stream in streams:
+            self.room.begin(stream)
+        self.room.advance(16)
+        for stream in streams:
+            self.room.end(stream)
+        self.room.store()
+        await asyncio.sleep(3)
+
+    async def hold(self, stream: str, days: float = 3650) -> str:
+        """A whole meeting with one talker. Returns its id."""
+        meeting = await self.open(days)
+        await self.speak(stream)
+        await self.switch("close")
+        await asyncio.sleep(2)
+        return meeting
+
+    @property
+    def on_disk(self) -> set[str]:
+        """The streams of which any server has sound."""
+        return {
+            it.stream for server in self.room.archive.servers for it in server.events(ROOM) if isinstance(it, Frame)
+        }
+
+    @property
+    def whole(self) -> set[str]:
+        """The streams whose every frame can be read from the archive."""
+        kept = {(it.stream, it.seq) for page in self.room.pages for it in page.events if isinstance(it, Frame)}
+        frames = [it for it in self.room.history if isinstance(it, Frame)]
+        return {it.stream for it in frames} - {it.stream for it in frames if (it.stream, it.seq) not in kept}
+
+    @property
+    def withheld(self) -> set[str]:
+        """The streams that the gateway keeps from its clients, by the proxy's word."""
+        frames, spans = (it for it in self.room.history if isinstance(it, Frame)), self.room.recent.withheld
+        return {it.stream for it in frames if any(span.covers(it) for span in spans if span.stop < math.inf)}
+
+    @property
+    def troubles(self) -> str:
+        return "; ".join(self.reconciler.eraser.troubles(ROOM))
+
+    async def _speech(self, room: str, span: spans.Span, streams: Sequence[str]) -> Speech:
+        finder = SpeechFinder()
+        async for frame, _ in spans.frames_of(self.archive, room, span):
+            finder.receive(frame)
+        talkers, tombstones = await spans.talkers_of(self.archive, room, span), await self.archive.tombstones(room)
+        return finder.speech_of_talker(streams, span.start, span.stop, talkers, tombstones)
