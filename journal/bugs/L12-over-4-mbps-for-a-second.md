@@ -1,0 +1,13 @@
+# L12: A room can offer over 4,000 kbps in its worst second
+
+State: open
+
+**How it showed.** In 1 of 100 calm rooms, and 2 of 4 under faults. Their means stayed under 3,000 kbps.
+
+**Cause.** Traced only in part. While the gateway catches up, the nodes send little and repairs take the rest. When full rates return, `RepairBudget` needs about a second to learn of it. A room of 40 nodes offered 3,780 kbps in that second, where it offers 2,700 otherwise. The calm room was not traced: nothing caps live traffic until a queue shows.
+
+**Fix.** None has been tried. Left to try: let the estimate of live traffic rise at once, or reserve the full rates' air whenever the congestion level falls. Both slow the catching up, which must be measured.
+
+**Test.** `tests/gateway/test_repair_budget.py::test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return`, an expected failure. It is of the budget alone.
+
+**Cost.** None yet.
