@@ -1,7 +1,8 @@
 """Writes one talker's stream to standard output as plain PCM: 16 kHz, mono, 16-bit little-endian.
 
 The stream is muted between its talker's turns, which delays it by 128 ms; --ungated gives it at once and exactly.
-It resumes by itself after a break or a takeover, and stops when the stream ends.
+It resumes by itself after a break, follows the talker into a new gateway's streams, and stops when they leave.
+It exits with an error if some of their sound came too late for its place.
 With no stream named, it lists the room's streams.
 
 examples:
@@ -19,11 +20,13 @@ from contextlib import aclosing, suppress
 import uvloop
 
 from micmesh.client import Client
+from micmesh.client.one_talker import OneTalker
 from micmesh.commands.connecting import add_clear, add_client_arguments, add_ungated, client_from
 from micmesh.common import InputError
-from micmesh.events import End, Frame
+from micmesh.events import Frame
 from micmesh.gate import Gate
-from micmesh.stitching import Stitcher
+
+_GOES_ON_WITHIN_S = 15.0  # after a stream's end, if no plan says that its talker has left
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -62,14 +65,24 @@ async def _listen(client: Client, room: str, stream: str | None, *, gated: bool,
 
 
 async def _frames(client: Client, room: str, stream: str, *, gated: bool, clear: bool) -> AsyncGenerator[Frame]:
-    gate, stitcher = Gate(), Stitcher(kept=[stream])
+    """Raises InputError at the end if any sound had to be left out."""
+    gate, talker, now_s = Gate(), OneTalker(stream), asyncio.get_running_loop().time
+
+    def through_the_gate(frames: list[Frame], *, flushes: bool) -> list[Frame]:
+        passed = [it for frame in frames for it in gate.push(frame)] if gated else frames
+        return passed + gate.flush() if flushes else passed
+
     async with aclosing(client.events(room, clear=clear)) as events:
-        async for published in events:
-            event = stitcher.push(published)
-            if isinstance(event, End) and event.stream == stream:
-                break
-            if isinstance(event, Frame) and event.stream == stream:
-                for frame in gate.push(event) if gated else [event]:
+        stops_at_s = None
+        with suppress(TimeoutError, StopAsyncIteration):
+            while not talker.has_left:
+                async with asyncio.timeout_at(stops_at_s):
+                    frames = talker.push(await anext(events))
+                for frame in through_the_gate(frames, flushes=talker.has_paused):
                     yield frame
-    for frame in gate.flush():
+                if frames or stops_at_s is None:
+                    stops_at_s = now_s() + _GOES_ON_WITHIN_S if talker.has_paused else None
+    for frame in through_the_gate(talker.flush(), flushes=True):
         yield frame
+    if talker.missed_s:
+        raise InputError(f"{talker.missed_s:.1f} s of sound came too late to be written; an export has all of it")

@@ -1,0 +1,77 @@
+"""One talker's frames in order of time, through every stream in which they go on, for a reader with one output."""
+
+import logging
+import math
+from collections import defaultdict
+
+from micmesh.events import RATE_HZ, End, Event, Frame, Groups
+from micmesh.stitching import Stitcher, is_same_plan, middle_of
+
+_LEAST_WAIT_S = 2.0  # for missing frames, while later ones have come
+_MOST_WAIT_S = 75.0  # a gateway gives up on them after a minute
+_WAIT_FOR_EACH_MISSING_S = 30.0  # so that a frame or two never silence a talker for long
+
+_log = logging.getLogger(__name__)
+
+
+class OneTalker:
+    def __init__(self, stream: str) -> None:
+        self.missed_s = 0.0  # of sound that came after later sound had been given
+        self._stitcher = Stitcher(kept=[stream])
+        self._stream = stream  # the stitched stream that is being given
+        self._given_until = -math.inf
+        self._waiting = defaultdict[str, list[Frame]](list)  # by stitched stream
+        self._ended: set[str] = set()
+        self._was_planned = self._is_planned = False
+        self._is_in_doubt = False  # a successor had no frames, so a stream with a plain link may follow
+
+    @property
+    def has_paused(self) -> bool:
+        """Their streams have all ended, though another may begin."""
+        return self._stream in self._ended
+
+    @property
+    def has_left(self) -> bool:
+        return self.has_paused and self._was_planned and not (self._is_planned or self._is_in_doubt)
+
+    def push(self, published: Event) -> list[Frame]:
+        if isinstance(published, Groups):
+            self._is_planned = any(is_same_plan(it, self._stream) for it in published.groups)
+            self._was_planned |= self._is_planned
+        elif isinstance(published, End) and is_same_plan(published.stream, self._stream):
+            self._is_in_doubt = published.seq < 0
+        return self._take(self._stitcher.stitch(published), is_last=False)
+
+    def flush(self) -> list[Frame]:
+        return self._take(self._stitcher.flush(), is_last=True)
+
+    def _take(self, events: list[Event], *, is_last: bool) -> list[Frame]:
+        for event in events:
+            if isinstance(event, Frame) and is_same_plan(event.stream, self._stream):
+                self._waiting[event.stream].append(event)
+            elif isinstance(event, End) and is_same_plan(event.stream, self._stream):
+                self._ended.add(event.stream)
+        frames = self._give()
+        while self._waiting and (is_last or self.has_paused or self._has_waited_enough()):
+            self._stream = min(self._waiting, key=lambda it: self._waiting[it][0].captured_at)
+            frames += self._give()
+        return frames
+
+    def _give(self) -> list[Frame]:
+        """The waiting frames of the present stream. Other streams' frames are dropped if their time has passed."""
+        frames = self._waiting.pop(self._stream, [])
+        if frames:
+            self._given_until = frames[-1].captured_at + frames[-1].samples / RATE_HZ
+        for stream, waiting in list(self._waiting.items()):
+            while waiting and middle_of(waiting[0]) < self._given_until:
+                if not self.missed_s:
+                    _log.warning("sound came too late for its place, and is left out", extra={"stream": stream})
+                self.missed_s += waiting.pop(0).samples / RATE_HZ
+            if not waiting:
+                del self._waiting[stream]
+        return frames
+
+    def _has_waited_enough(self) -> bool:
+        start = min(it[0].captured_at for it in self._waiting.values())
+        waited_s = max(it[-1].captured_at for it in self._waiting.values()) - start
+        return waited_s > min(_LEAST_WAIT_S + _WAIT_FOR_EACH_MISSING_S * (start - self._given_until), _MOST_WAIT_S)
