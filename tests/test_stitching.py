@@ -1,6 +1,13 @@
 """Streams that takeovers join read as one."""
 
-from micmesh.events import End, Event, Frame, SameTalker
+from collections import defaultdict
+from itertools import pairwise
+from random import Random
+
+import pytest
+
+from micmesh.archive.summary import FRAME_S
+from micmesh.events import End, Event, Frame, Gap, SameTalker
 from micmesh.stitching import Stitcher
 
 
@@ -35,3 +42,86 @@ def test_a_link_between_voices_names_the_stitched_streams() -> None:
     stitcher = Stitcher([takeover("7-b", "7-a", 0)])
     places(stitcher, [*frames("7-a", 1), *frames("7-b", 2)])
     assert stitcher.push(SameTalker("r", "9-b", "7-b")) == SameTalker("r", "9-b", "7-a")
+
+
+def timed(stream: str, seqs: range, from_slot: int = 0, epoch: int = 1) -> list[Event]:
+    """The stream's frame 0 is of `from_slot`."""
+    times = ((seq, 1000 + (from_slot + seq) * FRAME_S) for seq in seqs)
+    return [Frame("r", stream, seq, epoch, (1,), (), 1, False, False, 1024, "", at, at) for seq, at in times]
+
+
+def stitched(events: list[Event]) -> list[Event]:
+    stitcher = Stitcher()
+    return [it for event in events for it in stitcher.stitch(event)] + stitcher.flush()
+
+
+def slots(events: list[Event]) -> dict[str, list[int]]:
+    """By stitched stream. Each must count from 0, join end to end, keep its epochs, and have nothing after its end."""
+    streams, ended = defaultdict[str, list[Frame]](list), set[str]()
+    for event in events:
+        if isinstance(event, Frame | End):
+            assert event.stream not in ended
+            assert event.seq == len(streams[event.stream]) - isinstance(event, End) or not streams[event.stream]
+            ended.add(event.stream) if isinstance(event, End) else streams[event.stream].append(event)
+    given = {name: [round((it.captured_at - 1000) / FRAME_S) for it in its] for name, its in streams.items() if its}
+    for name, its in given.items():
+        assert its == [*range(its[0], its[-1] + 1)] and streams[name][0].seq == 0
+        assert all(before.epoch <= after.epoch for before, after in pairwise(streams[name]))
+    return given
+
+
+def test_frames_from_before_a_takeover_that_come_late_are_kept_and_hold_up_nothing() -> None:
+    early = [*timed("7-a", range(10)), takeover("7-b", "7-a", 30), *timed("7-b", range(20), 30)]
+    stitcher = Stitcher()
+    assert slots([it for event in early for it in stitcher.stitch(event)])["7-b"] == [*range(30, 50)]
+    events = stitched([*early, *timed("7-a", range(10, 34))])
+    assert slots(events) == {"7-a": [*range(30)], "7-b": [*range(30, 50)]}
+    assert [it for it in events if not isinstance(it, Frame)] == [SameTalker("r", "7-b", "7-a"), End("r", "7-a", 29)]
+
+
+def test_a_talker_keeps_their_id_across_a_gap_at_a_takeover() -> None:
+    gaps = Gap("r", "7-a", 2, 4, "deleted"), takeover("7-b", "7-a", 4), Gap("r", "7-b", 0, 1, "deleted")
+    events = [*timed("7-a", range(2)), *gaps, *timed("7-b", range(2, 4), 4)]
+    assert places(Stitcher(), events) == [("7-a", seq) for seq in (0, 1, 6, 7)]
+
+
+def test_what_a_plain_link_repeats_is_dropped_and_the_end_of_a_successor_with_no_frames_waits_for_earlier_ones() -> (
+    None
+):
+    in_doubt = takeover("7-b-1", "7-a", 20), End("r", "7-b-1", -1), SameTalker("r", "7-b", "7-a")
+    repeating = stitched([*timed("7-a", range(200)), *in_doubt, *timed("7-b", range(300), 20)])
+    assert slots(repeating) == {"7-a": [*range(200)], "7-b": [*range(200, 320)]}
+    late = stitched([*timed("7-a", range(5)), *in_doubt, *timed("7-b", range(9), 20), *timed("7-a", range(5, 20))])
+    assert slots(late) == {"7-a": [*range(20)], "7-b": [*range(20, 29)]} and late[-1] == End("r", "7-a", 19)
+
+
+def test_where_two_gateways_both_went_on_the_earlier_one_only_fills_in() -> None:
+    random = Random(1)
+    both = [*timed("7-a", range(500)), *timed("7-b", range(400), 50, epoch=2)]
+    both.sort(key=lambda it: it.captured_at + random.uniform(0, 0.01) if isinstance(it, Frame) else 0)
+    events = stitched([takeover("7-b", "7-a", 50), *both])
+    assert slots(events) == {"7-a": [*range(450)], "7-a+450": [*range(450, 500)]}
+    assert {it.epoch for it in events[52:450] if isinstance(it, Frame)} == {2}
+
+
+def test_another_talkers_frames_of_the_same_moment_are_no_repeat_even_if_their_voices_are_linked() -> None:
+    events = stitched([SameTalker("r", "9-a", "7-a"), *timed("7-a", range(5)), *timed("9-a", range(5))])
+    assert slots(events) == {"7-a": [*range(5)], "9-a": [*range(5)]}
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_each_moment_is_given_once_however_a_talkers_streams_overlap_and_arrive(seed: int) -> None:
+    random, published, earlier, earlier_slot = Random(seed), set[int](), "", 0
+    queues: list[list[Event]] = []
+    for term, letter in enumerate("abcde"):
+        stream, slot, length = f"7-{letter}", earlier_slot + random.randrange(40), random.choice([0, 3, 30, 90, 400])
+        link = random.choice([takeover(stream, earlier, slot - earlier_slot), SameTalker("r", stream, earlier)])
+        queues.append([*[link] * bool(earlier), *timed(stream, range(length), slot, term)])
+        queues[-1] += [End("r", stream, length - 1)] * (random.random() < 0.3)
+        published |= {*range(slot, slot + length)}
+        earlier, earlier_slot = stream, slot
+    events: list[Event] = []
+    while queues := [it for it in queues if it]:
+        queue, count = random.choice(queues[: random.choice([1, 2, 5])]), random.choice([1, 1, 5, 50])
+        events, queue[:] = events + queue[:count], queue[count:]
+    assert sorted(slot for its in slots(stitched(events)).values() for slot in its) == sorted(published)

@@ -51,3 +51,34 @@ def test_when_a_standby_takes_over_the_proxy_cuts_its_clients_off_from_the_froze
             following.cancel()
 
     uvloop.run(story())
+
+
+def test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards() -> None:
+    terms, told = [5, 6], list[str]()
+
+    def gateway(index: int) -> TestServer:
+        async def tell_term(request: web.Request) -> web.Response:
+            told.extend(request.match_info.values())
+            return web.json_response(terms[index])
+
+        application = web.Application()
+        application.router.add_get("/v1/rooms/aspen/term", tell_term)
+        application.router.add_put("/v1/rooms/aspen/term/{term}", tell_term)
+        return TestServer(application)
+
+    async def story() -> None:
+        async with gateway(0) as first, gateway(1) as second, aiohttp.ClientSession() as session, asyncio.timeout(60):
+            gateways = Gateways({"aspen": f"{first.make_url('')},{second.make_url('')}"}, None, session)
+            following = asyncio.create_task(gateways.follow_the_leaders())
+            while gateways.leader("aspen") != 1:
+                await asyncio.sleep(0.01)
+            await second.close()
+            while len(told) < 3 and gateways.leader("aspen") == 1:
+                await asyncio.sleep(0.01)
+            assert set(told) == {"6"} and gateways.leader("aspen") == 1
+            terms[0] = 7
+            while gateways.leader("aspen") != 0:
+                await asyncio.sleep(0.01)
+            following.cancel()
+
+    uvloop.run(story())

@@ -20,6 +20,7 @@ class OneTalker:
         self._stitcher = Stitcher(kept=[stream])
         self._stream = stream  # the stitched stream that is being given
         self._given_until = -math.inf
+        self._newest_at = self._stuck_since = -math.inf  # of any frame; and that time when one was last given
         self._waiting = defaultdict[str, list[Frame]](list)  # by stitched stream
         self._ended: set[str] = set()
         self._was_planned = self._is_planned = False
@@ -49,6 +50,7 @@ class OneTalker:
         for event in events:
             if isinstance(event, Frame) and is_same_plan(event.stream, self._stream):
                 self._waiting[event.stream].append(event)
+                self._newest_at = max(self._newest_at, event.captured_at)
             elif isinstance(event, End) and is_same_plan(event.stream, self._stream):
                 self._ended.add(event.stream)
         frames = self._give()
@@ -62,6 +64,7 @@ class OneTalker:
         frames = self._waiting.pop(self._stream, [])
         if frames:
             self._given_until = frames[-1].captured_at + frames[-1].samples / RATE_HZ
+            self._stuck_since = self._newest_at
         for stream, waiting in list(self._waiting.items()):
             while waiting and middle_of(waiting[0]) < self._given_until:
                 if not self.missed_s:
@@ -73,5 +76,5 @@ class OneTalker:
 
     def _has_waited_enough(self) -> bool:
         start = min(it[0].captured_at for it in self._waiting.values())
-        waited_s = max(it[-1].captured_at for it in self._waiting.values()) - start
+        waited_s = self._newest_at - max(start, self._stuck_since)
         return waited_s > min(_LEAST_WAIT_S + _WAIT_FOR_EACH_MISSING_S * (start - self._given_until), _MOST_WAIT_S)

@@ -1,0 +1,63 @@
+"""What is in each file of an export, where streams overlap, are many, or have names that are alike."""
+
+import asyncio
+import resource
+from collections.abc import AsyncIterator, Iterable, Mapping
+from pathlib import Path
+from random import Random
+
+import numpy as np
+import pytest
+import soundfile
+
+from micmesh.archive.export import export
+from micmesh.archive.spans import Span
+from micmesh.archive.summary import FRAME_S
+from micmesh.events import Frame, SameTalker, Saved, Talkers
+from tests.speech import STARTED_AT, frames_of
+
+
+def steady(stream: str, level: int, slots: range) -> list[Frame]:
+    return frames_of(stream, np.full(1024 * len(slots), level / 32768, np.float32), STARTED_AT + slots.start * FRAME_S)
+
+
+def exported(frames: Iterable[Frame], out: Path, names: Mapping[str, str], *links: SameTalker) -> list[str]:
+    async def saved() -> AsyncIterator[tuple[Frame, Saved]]:
+        for frame in frames:
+            yield frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2))
+
+    return asyncio.run(export("aspen", Span(STARTED_AT, STARTED_AT + 32), saved(), out, names, Talkers(links)))
+
+
+@pytest.mark.parametrize("from_seq", [50, None])
+def test_an_export_neither_hops_between_two_gateways_that_both_went_on_nor_adds_them(
+    from_seq: int | None, tmp_path: Path
+) -> None:
+    random, link = Random(1), SameTalker("aspen", "1-b", "1-a", from_seq is not None, from_seq)
+    both = [*steady("1-a", 100, range(500)), *steady("1-b", 200, range(50, 450))]
+    exported(sorted(both, key=lambda it: it.captured_at + random.uniform(0, 0.01)), tmp_path / "out", {}, link)
+    for file in ("talker-1-a", "mixdown"):
+        sound = soundfile.read(tmp_path / f"out/{file}.flac", dtype="int16")[0]
+        assert set(sound) == {100, 200} and len(sound) == 500 * 1024, "each moment is there once"
+        assert np.count_nonzero(np.diff(sound)) == 2, "it hops"
+    assert set(soundfile.read(tmp_path / "out/1-a.flac", dtype="int16")[0]) == {100}
+
+
+def test_a_meeting_of_more_streams_than_a_process_may_open_files_can_be_exported(tmp_path: Path) -> None:
+    frames = [frame for n in range(200) for frame in steady(f"{n + 1}-a", n + 1, range(2 * n, 2 * n + 2))]
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (len([*Path("/dev/fd").iterdir()]) + 64, hard))
+    try:
+        assert len(exported(frames, tmp_path / "out", {})) == 200
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
+    mixdown = soundfile.read(tmp_path / "out/mixdown.flac", dtype="int16")[0]
+    assert np.array_equal(mixdown, np.arange(1, 201).repeat(2048)) and not [*tmp_path.glob("out/*.pcm")]
+
+
+@pytest.mark.parametrize("names", [("मीना", "मोना"), ("Ada", "ada")])
+def test_two_names_never_share_a_file(names: tuple[str, str], tmp_path: Path) -> None:
+    """Devanagari's vowel signs are not letters to a regular expression, and some file systems ignore case."""
+    exported([*steady("1", 1, range(9)), *steady("2", 2, range(9))], tmp_path / "out", {"1": names[0], "2": names[1]})
+    files = {it.name.casefold(): it for it in tmp_path.glob("out/talker-*.flac")}
+    assert sorted(soundfile.read(it, dtype="int16")[0].max() for it in files.values()) == [1, 2]

@@ -1,0 +1,150 @@
+"""Every reader gives each moment of a talker once, however gateways came and went."""
+
+import asyncio
+import re
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+from unittest.mock import AsyncMock
+
+import numpy as np
+import pytest
+
+from micmesh.archive import spans
+from micmesh.archive.spans import Span
+from micmesh.archive.summary import FRAME_S
+from micmesh.client import Client, transcript
+from micmesh.client.captions import Captioner
+from micmesh.client.progress import Progress
+from micmesh.commands import listen
+from micmesh.common import InputError
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Talkers
+from micmesh.proxy import archive_reader
+from tests.gateway.scripted_room import ScriptedRoom
+from tests.gateway.test_resuming import connected, live, no_waiting, of_kind
+from tests.speech import STARTED_AT, frames_of, voice
+
+__all__ = ["no_waiting"]
+
+
+class Replay(Client):
+    """After its events the connection stays open for ever, unless the room `closes`."""
+
+    def __init__(self, events: Iterable[Event], closes: bool = True) -> None:
+        super().__init__()
+        self._events, self._closes = events, closes
+
+    async def events(self, room: str, **_: bool) -> AsyncGenerator[Event, None]:
+        for event in self._events:
+            yield event
+        await asyncio.sleep(0 if self._closes else 3600)
+
+
+def said(stream: str, slots: range, from_slot: int = 0) -> list[Frame]:
+    """The stream's frame 0 is of `from_slot`."""
+    sound = np.resize(voice(20), slots.stop * 1024)[from_slot * 1024 :]
+    return frames_of(stream, sound, STARTED_AT + from_slot * FRAME_S)[slots.start - from_slot :]
+
+
+def takeover(stream: str, from_seq: int) -> SameTalker:
+    return SameTalker("aspen", stream, "7-a", takeover=True, from_seq=from_seq)
+
+
+def listened(client: Client, heard: list[int] | None = None) -> list[int]:
+    async def story(slots: list[int]) -> list[int]:
+        async with asyncio.timeout(10):
+            async for frame in listen._frames(client, "aspen", "7-a", gated=False, clear=False):
+                slots.append(round((frame.captured_at - STARTED_AT) / FRAME_S))
+        return slots
+
+    return asyncio.run(story([] if heard is None else heard))
+
+
+@pytest.mark.parametrize("lacks", [5, 200])
+def test_frames_that_keepers_offer_only_after_a_takeovers_first_ones_are_not_dropped(lacks: int) -> None:
+    """The client is away as its gateway dies, and the rescue of the last frames takes 4 s."""
+
+    async def story() -> None:
+        room, progress = ScriptedRoom(), Progress(from_start=True)
+        room.begin("1")
+        room.advance(40)
+        async with connected(room, progress.query()) as first:
+            room.store()
+        assert all(progress.record(it) for it in first)
+        room.archive_is_up = room.recovers = False
+        room.advance(lacks)
+        room.archive_is_up = True
+        room.restart()
+        async with connected(room, progress.query()) as second:
+            await live(room, 64)
+            room.recovers = True
+            await live(room, 16)
+            room.close()
+        frames = [it async for it in Replay(first + second).frames("aspen")]
+        published = [it.captured_at for it in room.history if isinstance(it, Frame)]
+        assert sorted(it.captured_at for it in frames) == published and not of_kind(second, Gap)
+        for stream in {it.stream for it in frames}:
+            assert (own := [it.seq for it in frames if it.stream == stream]) == [*range(len(own))]
+
+    asyncio.run(story())
+
+
+def test_captions_have_the_words_that_come_late_at_a_takeover_under_the_same_talker() -> None:
+    captioner = Captioner()
+    early: list[Event] = [*said("7-a", range(20)), takeover("7-b", 150), *said("7-b", range(150, 200), 150)]
+    for event in [*early, *said("7-a", range(20, 155))]:
+        captioner.receive(event)
+    covered = set[int]()
+    while task := captioner.next_task():
+        start, end = (round((it - STARTED_AT) / FRAME_S) for it in (task[0].start, task[0].end))
+        covered |= {*range(start, end)} if task[0].final else set()
+        captioner.done(task[0].stream)
+    assert len(covered & {*range(20, 150)}) > 100 and captioner.talkers.of("7-b") == "7-a"
+
+
+def test_the_pages_transcript_has_a_takeovers_repeat_once(
+    monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    noise = np.random.default_rng(0).normal(0, 0.01, 128 * 1024).astype(np.float32)
+
+    async def saved() -> AsyncIterator[Frame]:
+        for frame in frames_of("7-a", noise[: 63 * 1024]):
+            yield frame
+        for frame in frames_of("7-b", noise[48 * 1024 :], STARTED_AT + 48 * FRAME_S):
+            yield frame
+
+    monkeypatch.setattr(spans, "talkers_of", AsyncMock(return_value=Talkers([takeover("7-b", 48)])))
+    monkeypatch.setattr(transcript, "load_recogniser", lambda _: lambda it: f"{len(it)}" * (len(it) > 0))
+    job = archive_reader._Job("transcript", [], None, "aspen", Span(STARTED_AT, STARTED_AT + 10), ())
+    asyncio.run(archive_reader._transcribe(job, saved()))
+    assert 0 < sum(map(int, re.findall(r'"text":"(\d+)"', capsys.readouterr().out))) <= len(noise)
+
+
+def test_listen_goes_on_after_a_takeover_whose_frontier_was_in_doubt() -> None:
+    in_doubt = takeover("7-b-1", 18), End("aspen", "7-b-1", -1), SameTalker("aspen", "7-b", "7-a")
+    assert listened(Replay([*said("7-a", range(30)), *in_doubt, *said("7-b", range(18, 60), 18)])) == [*range(60)]
+
+
+def test_listen_keeps_the_order_of_time_where_a_stream_is_finished_behind_the_next() -> None:
+    present: list[Event] = [SameTalker("aspen", "7-a-1", "7-a"), *said("7-a-1", range(150, 300), 150)]
+    events: list[Event] = [*said("7-a", range(20)), *present, *said("7-a", range(20, 150)), End("aspen", "7-a", 149)]
+    assert listened(Replay(events)) == [*range(300)]
+
+
+def test_listen_waits_for_the_frames_from_before_a_takeover() -> None:
+    events: list[Event] = [*said("7-a", range(20)), takeover("7-b", 90), *said("7-b", range(90, 300), 90)]
+    assert listened(Replay([*events, *said("7-a", range(20, 95))])) == [*range(300)]
+
+
+def test_listen_does_not_wait_long_for_one_frame_and_says_that_it_left_it_out() -> None:
+    events: list[Event] = [*said("7-a", range(20)), takeover("7-b", 21), *said("7-b", range(21, 100), 21)]
+    with pytest.raises(InputError, match=r"0\.1 s of sound came too late"):
+        listened(Replay([*events, *said("7-a", range(20, 21))]), heard := list[int]())
+    assert heard == [*range(20), *range(21, 100)]
+
+
+@pytest.mark.parametrize("is_told", [False, True])
+def test_listen_stops_when_its_talker_has_left_even_if_no_plan_says_so(
+    is_told: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(listen, "_GOES_ON_WITHIN_S", 60 if is_told else 0.01)
+    events: list[Event] = [Groups("aspen", 1, {"7-a": (1,)}), *said("7-a", range(9)), End("aspen", "7-a", 8)]
+    assert listened(Replay([*events, *[Groups("aspen", 2, {})] * is_told], closes=False)) == [*range(9)]
