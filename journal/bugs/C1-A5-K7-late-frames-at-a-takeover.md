@@ -1,0 +1,20 @@
+# C1, A5, K7: Readers dropped frames that came late at a takeover
+
+State: fixed
+
+**How it showed.** A client was a little behind when its gateway died. `Client.frames` and captions then lacked up to 30 s, with no `gap`.
+
+**Cause.** The gateway holds a successor's frames for only 2 s, and a rescue can take longer. `Stitcher` had counted on past the missing frames,
+and took them for repeats when they came.
+
+**Fix.** We first tried the rule that nothing is sent before all that precedes it, or its `gap`. It proved wrong. With a short limit it called
+saved frames `damaged`. With none, a client that lacked one frame had no live sound while the archive was away (K7).
+So the gateway's 2 s stay, and the stitcher never counts past a frame that may yet come. The successor goes on under its own id, and the late frames
+finish the old stream. `micmesh listen` has one output, so it waits, for a time that grows with what is missing.
+Frames that wait at the gateway are now checked for erasure again before they leave.
+
+**Test.** `tests/client/test_takeovers.py::test_frames_that_keepers_offer_only_after_a_takeovers_first_ones_are_not_dropped`,
+`tests/test_stitching.py::test_each_moment_is_given_once_however_a_talkers_streams_overlap_and_arrive`, and for K7
+`tests/gateway/test_saying_what_one_has.py::test_a_client_that_is_one_frame_behind_at_a_takeover_stays_live_while_the_archive_is_away`.
+
+**Cost.** At such a takeover a talker's id changes in `Client.frames`, and their earlier frames come after later ones. Nothing is delayed, but for `listen`.

@@ -1,0 +1,14 @@
+# I7: After a split, an export hopped between two microphones
+
+State: fixed
+
+**How it showed.** Each talker's file changed between the two gateways' streams about 135 times in 30 s. With a plain link, it had both added together.
+
+**Cause.** The stitcher took the first frame of each moment, and knew only takeovers.
+
+**Fix.** It knows which moments of a plan id it has given, whatever the link. `Forks` holds the earlier gateway's frames back, so that they
+only fill in. Every reader uses both.
+
+**Test.** `tests/archive/test_export_files.py::test_an_export_neither_hops_between_two_gateways_that_both_went_on_nor_adds_them`
+
+**Cost.** Up to 20 s of one talker's frames in memory. The later gateway is preferred even if its microphones were worse.

@@ -1,0 +1,15 @@
+# I9: Epochs fell when the proxy went back to an older leader
+
+State: fixed
+
+**How it showed.** In a split the proxy followed the new leader, lost it, and went back to the old one. Streams that had been taken over got 530 more live frames.
+
+**Cause.** The proxy followed any gateway that led alone for 2 s.
+
+**Fix.** It tells that gateway to give way instead, and follows it once it has a new term. Merely refusing to go back would leave the room
+silent for as long as the newer gateway is away.
+
+**Test.** `tests/proxy/test_leaders.py::test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards` and
+`tests/field/test_site_splits.py::test_epochs_do_not_fall_when_the_proxy_loses_the_newer_leader`.
+
+**Cost.** One more takeover, and one new request from the proxy to a gateway.
