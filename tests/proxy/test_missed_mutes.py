@@ -75,6 +75,23 @@ def test_a_missed_mute_is_not_replayed_when_the_gateway_is_back(archive: Archive
     assert asyncio.run(story()) == {"701"}
 
 
+def test_a_missed_mute_that_has_been_erased_is_not_replayed_by_a_gateway_that_reaches_no_archive(
+    archive: Archive,
+) -> None:
+    async def story() -> set[str]:
+        async with meeting_behind_a_cable(room := ScriptedRoom(now=time.time())) as (client, link):
+            link.cut()
+            await unheard_order(client, "mute")
+            await say(room, "702")
+            await unheard_order(client, "unmute")
+            while (await client.request("GET", *CURRENT))["erasing"]:
+                await asyncio.sleep(0.01)
+            link.mend()
+            return await replayed(client, "702")
+
+    assert asyncio.run(story()) == {"701"} and archive.entombed
+
+
 @pytest.mark.parametrize("orders", ["mute", "mute unmute"])
 @pytest.mark.parametrize("leads", [True, False], ids=["and leads at once", "and leads only later"])
 def test_a_missed_mute_is_not_replayed_by_a_gateway_that_restarts_unnoticed(
@@ -183,6 +200,33 @@ def test_an_order_to_listen_that_was_held_up_on_its_way_switches_no_node_on(age_
     room.clock = lambda: now
     asyncio.run(story())
     assert room.listening._may_order(now) == is_fresh
+
+
+@pytest.mark.parametrize("since", ["closed", "left open"])
+def test_an_open_meeting_in_a_folder_switches_no_node_on_until_the_archive_has_vouched_for_it(
+    archive: Archive, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, since: str
+) -> None:
+    async def story() -> None:
+        async with venue(room := ScriptedRoom(), state=tmp_path, lab_opens_at=None) as access:
+            path = tmp_path / "meetings" / f"{(await opening(Client(access.url)))['id']}.json"
+            backup = path.read_bytes()
+            if since == "closed":
+                await Client(access.url).request("POST", *CURRENT, "close")
+                while not any(it.closed_at for it in await archive.register("aspen")):
+                    await asyncio.sleep(0.01)
+        path.write_bytes(backup)
+        room.restart()
+        archive.is_up = False
+        async with venue(room, state=tmp_path, lab_opens_at=None):
+            await until(lambda: room.listening.state.revision)
+            await asyncio.sleep(0.3)
+            assert not room.listening._may_order(time.time())
+            archive.is_up = True
+            await until(lambda: room.listening._may_order(time.time()))
+            assert (room.listening.state.stop is None) == (since == "left open")
+
+    monkeypatch.setattr(reconciler, "_CHECK_WITHIN_S", 3600)
+    asyncio.run(story())
 
 
 @pytest.mark.parametrize("gateway", ["does not lead yet", "takes no orders"])

@@ -58,7 +58,7 @@ class Eraser:
 
     def withheld(self, room: str) -> list[Tombstone]:
         """What the room's gateways must keep from their clients. It is released again if it is not destroyed."""
-        tombstones = list[Tombstone]()
+        tombstones = [one for it in self._meetings.of(room) for one in _tombstones(it, it.untold)]
         for meeting in self._meetings.of(room):
             unsure = [it for it in meeting.withheld if it not in self._entombed[meeting.id]]
             self._withheld[room].update(_tombstones(meeting, unsure))
@@ -226,6 +226,8 @@ class Eraser:
         if entombed := set(self._entombed[meeting.id]):
             await self._archive.sweep(meeting.room)
             meeting.erasures = [it for it in meeting.erasures if it not in entombed]
+            done = sorted([*meeting.untold, *(it for it in entombed if it.is_missed)], key=lambda it: it.stop)
+            meeting.untold = [*{(it.start, it.stream): it for it in done}.values()]
             self._entombed[meeting.id] -= entombed
 
 
