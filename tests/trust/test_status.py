@@ -4,7 +4,6 @@ from random import Random
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from micmesh.lab.fuzz.gateways import ROOM
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Beacon, Sketches, TimeReply, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID
@@ -50,7 +49,7 @@ def test_a_room_that_stalls_says_so_and_an_alarm_lapses_with_its_fault() -> None
 def test_saving_is_not_said_to_be_behind_for_frames_that_were_erased_before_they_were_saved() -> None:
     with WatchedRoom() as room:
         room.run(1)
-        room._room.archive.memory.delete(ROOM, [Tombstone(room.now + 3, room.now + 8)])
+        room._room.archive.memory.delete("stubbed", [Tombstone(room.now + 3, room.now + 8)])
         room.run(11)
         assert room.status.unsaved_s < 1 and room.status.alarms == []
 
