@@ -397,4 +397,5 @@ components:
         nodes: { type: [integer, "null"] }
         unmuted_nodes: { type: object, additionalProperties: { type: string } }
         erasing: { type: boolean }
+        unswept_servers: { type: integer, description: "Only in the answer to an erasure: the archive servers that were silent." }
         doubt: { type: [string, "null"] }

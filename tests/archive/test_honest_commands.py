@@ -24,8 +24,8 @@ from micmesh.commands import host
 from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.events import Frame
+from micmesh.proxy.eraser import Eraser
 from micmesh.proxy.meetings import Meeting, Talker
-from micmesh.proxy.reconciler import Reconciler
 from tests.archive.fir import (
     MEETINGS,
     archive_command,
@@ -165,9 +165,19 @@ def test_an_erasure_that_has_not_left_the_disks_is_not_called_done(servers: Serv
     asyncio.run(fill_with(servers, board(tmp_path, time.time() - 80)))
     with (
         patch.object(NatsReplica, "remove", AsyncMock(return_value=False)),
-        patch.object(Reconciler, "await_sweep", AsyncMock()),
+        patch.object(Eraser, "await_sweep", AsyncMock()),
     ):
         assert meeting_command(servers, tmp_path, "delete fir --yes") == 1
+
+
+def test_a_deleted_meeting_that_a_silent_server_still_has_is_not_called_gone(
+    servers: Servers, tmp_path: Path, capsys: Printed
+) -> None:
+    asyncio.run(fill_with(servers, board(tmp_path, time.time() - 80)))
+    servers.kill(2)
+    with patch("micmesh.proxy.eraser._SWEPT_WITHIN_S", 120):
+        assert meeting_command(servers, tmp_path, "delete fir --yes") == 1
+    assert "1 of the archive's servers does not answer" in capsys.readouterr().err
 
 
 @pytest.mark.parametrize("first_disk", ["kept", "new"])

@@ -103,7 +103,8 @@ async def _act(client: Client, arguments: argparse.Namespace) -> bool:
     _show(meeting := await _change(client, path, arguments))
     if arguments.action in ("mute", "close"):
         return bool(meeting["confirmed"])
-    return not (arguments.action in ("erase", "delete") and meeting["erasing"])
+    is_unswept = meeting["erasing"] or meeting.get("unswept_servers")
+    return not (arguments.action in ("erase", "delete", "settle") and is_unswept)
 
 
 async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Namespace) -> dict[str, Any]:
@@ -170,6 +171,9 @@ def _show(meeting: dict[str, Any]) -> None:
         print(f"In doubt, until `micmesh meeting settle` decides: {meeting['doubt']}.", file=sys.stderr)
     if meeting["erasing"]:
         print("An erasure is under way. `micmesh meeting show` says so until the disks are swept.", file=sys.stderr)
+    elif silent := meeting.get("unswept_servers"):
+        left = "still has the sound, unreadable, until the room's gateway reaches it"
+        print(f"{silent} of the archive's servers does not answer, and {left}.", file=sys.stderr)
     if meeting["state"] == "open" and meeting["nodes"] == 0:
         print("The room has no nodes, so nothing will be heard. Approve some on the page Nodes.", file=sys.stderr)
     if unmuted := meeting["unmuted_nodes"]:

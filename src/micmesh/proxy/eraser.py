@@ -103,6 +103,10 @@ class Eraser:
                 while meeting.erasures:
                     await asyncio.sleep(_SWEPT_POLL_S)
 
+    def unswept_servers(self, room: str) -> int:
+        """Those that were silent. The room's gateway sweeps them when they are back."""
+        return self._archive.unswept_servers[room]
+
     async def save(self, meeting: Meeting) -> bool:
         try:
             await self._meetings.save(meeting)
