@@ -36,10 +36,10 @@ def settle(promises: Promises, history: Sequence[Event], living: Sequence[Memory
 
 
 def _check_holes(promises: Promises, chain: Sequence[str], archived: _Streams) -> None:
-    """A stream may end where no node within reach has its sound, but that sound is owed once one of them returns."""
+    """A plain link leaves no gap either. Sound that no node within reach had is owed once one of them returns."""
     damage = promises.damage
     for hole in _holes(frame for stream in chain for frame in archived.get(stream, ())):
-        if damage.struck_every_node_since(hole[0]) and damage.kept_time_since(hole[0]):
+        if damage.kept_time_since(hole[0]):
             owed = [it for it in hole if damage.could_be_fetched(it) and not _was_saved(promises, chain, it)]
             promises.require(not owed, "order_gap", f"the linked streams {chain} lack the sound of {owed[:1]} s")
 
