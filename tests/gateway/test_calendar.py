@@ -5,6 +5,7 @@ from itertools import pairwise
 import pytest
 
 from micmesh.events import Frame, Saved
+from micmesh.gateway.terms import began_at
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.plan import GATEWAY_ID
@@ -75,3 +76,17 @@ def test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good(
         room.run(33)
         assert not any(room.world.clocks_ahead_s.values())
         assert room.recovery_s(room.now - 3) < 1
+
+
+def test_a_restart_on_a_machine_whose_clock_is_ahead_does_not_make_epochs_fall_later() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(5)
+        set_the_machines_clocks(room, 3600)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.run(8)
+        term = room.gateway.term
+        assert began_at(term) < room.now, "or a fresh client would be sent all of that term's frames"
+        for target in ("gateway", "any", "archive"):  # a power cut, after which the archive is slower to start
+            room.strike(do="kill", target=target, count=6, for_s=20 if target == "archive" else 2)
+        room.run(12)
+        assert room.gateway.term > term

@@ -4,6 +4,7 @@ The nodes and gateways are real; only the acoustics are stubbed out. A seed alwa
 
   micmesh explore --schedules 2000 --jobs 8
   micmesh explore --lasting --schedules 2000     (faults for good, long outages, rot, rollbacks, a standby, a liar)
+  micmesh explore --splits --schedules 500       (a gateway and nodes on each side of a split)
   micmesh explore --seed 1234 --schedules 1      (prints that schedule's faults)
 """
 
@@ -12,20 +13,23 @@ import multiprocessing
 import os
 import traceback
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 
 from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
 from micmesh.common import InputError
-from micmesh.lab.fuzz import lasting, schedule
+from micmesh.lab.fuzz import lasting, schedule, splits
 from micmesh.lab.fuzz.trial import Verdict, play
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--schedules", type=int, default=100, metavar="N")
     parser.add_argument("--seed", type=int, default=0, help="of the first schedule; the others count up from it")
-    parser.add_argument("--lasting", action="store_true", help="draw long faults, not brief and dense ones")
+    kinds = parser.add_mutually_exclusive_group()
+    kinds.add_argument("--lasting", action="store_true", help="draw long faults, not brief and dense ones")
+    kinds.add_argument("--splits", action="store_true", help="draw splits with a gateway and nodes on each side")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), metavar="N")
 
 
@@ -33,9 +37,10 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.schedules < 1 or arguments.jobs < 1 or arguments.seed < 0:
         raise InputError("--schedules and --jobs must be 1 or more, and --seed 0 or more")
     seeds = range(arguments.seed, arguments.seed + arguments.schedules)
+    draw = lasting.draw if arguments.lasting else splits.draw if arguments.splits else schedule.draw
     totals, failures = Counter[str](), 0
     with multiprocessing.get_context("spawn").Pool(min(arguments.jobs, len(seeds)), threadpool_limits, (1,)) as pool:
-        verdicts = pool.imap_unordered(partial(_play, arguments.lasting), seeds)
+        verdicts = pool.imap_unordered(partial(_play, draw), seeds)
         for verdict in tqdm(verdicts, total=len(seeds), unit="schedule", disable=None):
             totals += verdict.counts
             failures += bool(verdict.broken)
@@ -46,8 +51,8 @@ def run(arguments: argparse.Namespace) -> int:
     return 1 if failures else 0
 
 
-def _play(is_lasting: bool, seed: int) -> Verdict:
+def _play(draw: Callable[[int], schedule.Schedule], seed: int) -> Verdict:
     try:
-        return play(lasting.draw(seed) if is_lasting else schedule.draw(seed))
+        return play(draw(seed))
     except Exception:  # a station that crashes is a finding like any other
         return Verdict(seed, [f"crash: {traceback.format_exc()}"], Counter(), [])

@@ -125,6 +125,7 @@ class Fault(_Table, frozen=True):
     disk: Literal["kept", "empty", "old"] = "kept"
     every_s: Annotated[float, Meta(ge=0.1, le=_LARGEST)] | None = None
     one_way: bool = False
+    with_gateway: bool = False  # a partition puts the leading gateway on its victims' side
     kbps: Positive | None = None
     loss: Share | None = None
     burst_ms: NotNegative | None = None
@@ -137,6 +138,11 @@ class Fault(_Table, frozen=True):
     def radio_changes(self) -> dict[str, float]:
         """The [radio] keys that this fault sets, for `msgspec.structs.replace`."""
         return {key: value for key in Radio.__struct_fields__ if (value := getattr(self, key)) is not None}
+
+    @property
+    def splits_the_room(self) -> bool:
+        """Whether a gateway and some nodes go on together, apart from the rest."""
+        return self.with_gateway and self.do == "partition" and self.target not in ("gateway", "archive")
 
     def times_s(self, duration_s: float) -> list[float]:
         """Every time that it strikes."""
@@ -284,6 +290,8 @@ def _check_changes(room: Room, key: str, duration_s: float) -> None:
 def _check_fault(fault: Fault, key: str, scenario: Scenario) -> None:
     _require(fault.at_s < scenario.duration_s, f"{key}.at_s", f"the run ends at {scenario.duration_s:g} s")
     _require(fault.disk == "kept" or fault.do == "kill", f"{key}.disk", 'goes only with do = "kill"')
+    is_of_nodes = 'goes only with do = "partition", and a target of nodes'
+    _require(fault.with_gateway == fault.splits_the_room, f"{key}.with_gateway", is_of_nodes)
     _require(not fault.one_way or fault.do == "partition", f"{key}.one_way", 'goes only with do = "partition"')
     for radio_key in fault.radio_changes:
         _require(fault.do == "radio", f"{key}.{radio_key}", 'goes only with do = "radio"')

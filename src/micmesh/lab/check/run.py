@@ -28,6 +28,7 @@ class _Struck(msgspec.Struct):
     disk: str = "kept"
     loss: float = 0.0
     shared_loss: float = 0.0
+    with_gateway: bool = False
 
 
 class _RunFile(msgspec.Struct):
@@ -50,6 +51,7 @@ class Fault:
     stream: str | None
     disk: str  # after a kill
     loss: float  # of a fault of the radio
+    with_gateway: bool = False  # a partition had the leading gateway on its nodes' side
 
     @property
     def stops_process(self) -> bool:
@@ -58,7 +60,7 @@ class Fault:
     @property
     def hits_gateway(self) -> bool:
         """Whether it struck the gateway or cut it off."""
-        return self.loss >= _CUT_OFF_LOSS if self.do == "radio" else self.target == "gateway"
+        return self.loss >= _CUT_OFF_LOSS if self.do == "radio" else self.target == "gateway" or self.with_gateway
 
 
 @dataclass(frozen=True)
@@ -91,6 +93,7 @@ class Run:
                 stream=None if struck.stream is None else str(struck.stream),
                 disk=struck.disk,
                 loss=max(struck.loss, struck.shared_loss),
+                with_gateway=struck.with_gateway,
             )
             for struck in sorted(file.faults, key=lambda struck: struck.at)
         )

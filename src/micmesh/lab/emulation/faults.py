@@ -45,7 +45,7 @@ class InjectedFault(Struct, frozen=True):
         fault = self.fault
         details: dict[str, dict[str, Any]] = {
             "kill": {"disk": fault.disk},
-            "partition": {"one_way": fault.one_way},
+            "partition": {"one_way": fault.one_way} | ({"with_gateway": True} if fault.splits_the_room else {}),
             "radio": fault.radio_changes,
         }
         return {
@@ -104,6 +104,8 @@ class ActiveFaults:
             return InjectedFault(fault, now_s, self._room, ())
         running = [each for each in range(self._size) if not self._holds("kill", each) | self._holds("pause", each)]
         victims, stream = self.observer.aim(fault, running, self._random)
+        if fault.splits_the_room:
+            victims.append(self.observer.gateway)
         return InjectedFault(fault, now_s, self._room, tuple(victims), stream)
 
     def begin(self, injected: InjectedFault) -> None:

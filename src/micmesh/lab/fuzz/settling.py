@@ -9,10 +9,12 @@ import numpy as np
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved, plan_id_of
 from micmesh.lab.emulation.memory_archive import MemoryServer
-from micmesh.lab.fuzz.promises import Chains, Promises, name
+from micmesh.lab.fuzz.promises import STEP_S, Chains, Promises, name
 from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.protocol.runs import runs_of
 
 _LONGEST_REPEAT_S = 1.0
+_LEAST_SPEECH_S = 2.0  # a stream that is planned for less may be a duplicate, and is given no frames
 _Streams = Mapping[str, Sequence[Frame]]
 
 
@@ -33,6 +35,18 @@ def settle(promises: Promises, history: Sequence[Event], living: Sequence[Memory
             promises.require(not is_owed, "order_gap", f"in the archive, {chain} lack the sound of {hole:.2f} s")
     for chain in Chains(link for link in links if plan_id_of(link.stream) == plan_id_of(link.earlier)).all():
         _check_holes(promises, chain, archived)
+    _check_speech(promises, archived)
+
+
+def _check_speech(promises: Promises, archived: _Streams) -> None:
+    """Speech that a living node recorded is in some stream, whether or not any link leads to it."""
+    saved = (promises.told[key] for key in promises.saved_s)  # the loss of those is a matter for promise 2
+    frames = [*saved, *(frame for frames in archived.values() for frame in frames)]
+    kept = {round((frame.captured_at - STARTED_AT) / STEP_S) for frame in frames if not frame.lost}
+    owed = {round(at_s / STEP_S) for at_s in promises.spoken_s if promises.damage.could_be_fetched(at_s)}
+    for steps in runs_of(sorted(owed - kept)):
+        span = f"{steps.start * STEP_S:.1f} to {steps.stop * STEP_S:.1f} s"
+        promises.require(len(steps) * STEP_S < _LEAST_SPEECH_S, "speech_missing", f"no stream has {span}")
 
 
 def _check_holes(promises: Promises, chain: Sequence[str], archived: _Streams) -> None:

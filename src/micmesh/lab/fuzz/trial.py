@@ -21,7 +21,7 @@ from micmesh.lab.emulation.equipment import Boot
 from micmesh.lab.fuzz.damage import Damage, Span
 from micmesh.lab.fuzz.gateways import APPENDING, ROOM, Gateways
 from micmesh.lab.fuzz.liar import make_lie
-from micmesh.lab.fuzz.promises import Promises
+from micmesh.lab.fuzz.promises import STEP_S, Promises
 from micmesh.lab.fuzz.schedule import FIRST_FAULT_S, LabFault, Moment, Schedule, ScheduledFault
 from micmesh.lab.fuzz.settling import settle
 from micmesh.lab.fuzz.stubs import ZigzagMicrophone, stubbed_sound
@@ -63,6 +63,7 @@ class Trial:
         self._client = VirtualClient(self._hear)
         self._machines: dict[int, Gateways] = {}
         self._nodes: dict[int, Node] = {}
+        self._has_talkers: dict[int, bool] = {}  # by station, whether its last plan names any
         self._rivals: dict[Gateway, Span] = {}  # that have yet to lead
         self._freezes: dict[Gateway, Span] = {}  # by rival: the leader's freeze, which a standby may answer first
         self._sound_ends_s = math.inf
@@ -120,10 +121,14 @@ class Trial:
     def _wait(self, what: str, limit_s: float, done: Callable[[], object]) -> None:
         give_up_at_s = self.world.now_s + limit_s
         while not self.promises.broken and not done():
-            self.world.run_until(self.world.now_s + 0.1)
+            self.world.run_until(self.world.now_s + STEP_S)
+            is_planned = any(self._has_talkers.get(node) for node in self._nodes if node in self.world.processes)
+            if is_planned and STARTED_AT + self.world.now_s < self._sound_ends_s:
+                self.promises.spoken_s.append(self.world.now_s)
             self.promises.require(self.world.now_s < give_up_at_s, "progress", f"no {what} by {give_up_at_s:.0f} s")
 
     def _make_station(self, boot: Boot) -> Station:
+        self._has_talkers.pop(boot.me, None)
         if boot.me < GATEWAY_ID:
             self._nodes[boot.me] = Node(boot.me, boot.key, boot.random, NodeSettings(), boot.files)
             return self._nodes[boot.me]
@@ -138,6 +143,7 @@ class Trial:
         match effect:
             case Note("plan", fields):
                 self.promises.see_groups(cast(int, fields["epoch"]), cast(dict[str, list[int]], fields["groups"]))
+                self._has_talkers[station] = bool(fields["groups"])
                 moment = "plan"
             case Note("takeover"):
                 rivals = [rival for rival in self._rivals if rival.leads]
