@@ -6,6 +6,7 @@ from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.events import plan_id_of
 from micmesh.gateway.playout import streams as playouts
@@ -51,7 +52,6 @@ def test_a_restart_while_catching_up_forgets_no_sound() -> None:
         assert not any(map(holes_s, times_s.values()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C3: an announcement is cut to one datagram")
 def test_each_of_sixteen_talkers_is_heard_after_a_mute_while_the_archive_is_away() -> None:
     with StubbedRoom(nodes=16, talkers=16) as room:
         order(room, ListeningState(1, "m", began := room.now - 5))
@@ -108,3 +108,20 @@ def test_a_mute_while_the_gateway_is_away_costs_none_of_the_speech_before_it() -
         room.run(10)
         ((start_s, stop_s),) = holes_s(heard_s(room))
         assert 9.7 < start_s < 10 and 13 <= stop_s < 13.3
+
+
+def test_a_successor_learns_of_every_stream_though_they_fill_several_datagrams() -> None:
+    with StubbedRoom(nodes=6, talkers=1) as room:
+        room.run(3)
+        room.strike(do="kill", target="archive", count=3)
+        room.strike(do="kill", target=5)
+        for node in range(5):
+            room.strike(do="pause", target=node, for_s=3)
+        room.run(9)
+        (hole,) = leader_of(room)._streams.owed
+        for plan_id in range(1, 60):
+            leader_of(room)._streams.owe(replace(hole, stream=f"{plan_id}-0123456789"), room.now)
+        room.run(1)
+        room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
+        room.run(3)
+        assert {plan_id_of(it.stream) for it in leader_of(room)._streams.owed} > set(range(1, 60))

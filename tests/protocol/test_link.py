@@ -9,7 +9,18 @@ from msgspec.structs import replace
 from micmesh.dsp.codec import MAX_BYTES
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Echo, FrameRecord, Message, ReplicaSet, Replicate, Signal, TimeRequest, Topic
+from micmesh.protocol.messages import (
+    Echo,
+    FrameRecord,
+    Frontier,
+    Message,
+    Progress,
+    ReplicaSet,
+    Replicate,
+    Signal,
+    TimeRequest,
+    Topic,
+)
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security.anti_replay import ReplayFilter
 from micmesh.protocol.security.keyring import Keyring
@@ -115,6 +126,21 @@ def test_a_message_that_does_not_fit_is_logged_and_not_sent() -> None:
     assert hears(booted(2), seal(link, Signal(5, bytes(room_left))))
     link.send(0, Signal(5, bytes(room_left + 1)))
     assert link.flush() == [Note("oversize", {"message": "Signal", "bytes": MAX_DATAGRAM_BYTES + 1})]
+
+
+def test_a_long_announcement_is_heard_once_all_its_parts_have_come_and_only_from_a_gateway() -> None:
+    frontiers = tuple(Frontier(f"{plan_id}-0123456789", 9, 9, 1e9, 1) for plan_id in range(100))
+    announcement = ReplicaSet(1, 1, (), progress=Progress(frontiers=frontiers))
+
+    def heard_from(sender: int, lost: int | None = None) -> list[Message]:
+        link, listener = booted(sender), booted(2)
+        link.send(Topic.NEWS, announcement)
+        parts = [it.datagram for index, it in enumerate(link.flush()) if isinstance(it, Send) and index != lost]
+        assert len(parts) > 1
+        return [heard.message for part in reversed(parts) if (heard := listener.open(Arrival(part, 0)))]
+
+    assert heard_from(GATEWAY_ID) == [announcement]
+    assert not heard_from(GATEWAY_ID, lost=1) and not heard_from(1)
 
 
 def test_a_stamped_message_can_be_sealed_again_as_it_leaves_under_a_new_nonce() -> None:

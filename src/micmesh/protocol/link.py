@@ -18,8 +18,9 @@ from typing import Protocol
 import msgspec
 from cryptography.exceptions import InvalidTag
 
-from micmesh.protocol.messages import Beacon, Message, TimeReply, TimeRequest
+from micmesh.protocol.messages import Beacon, Message, Part, TimeReply, TimeRequest
 from micmesh.protocol.messages.wire import MALFORMED
+from micmesh.protocol.parts import Assembler, Divisible, parts_of
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security.anti_replay import ReplayFilter
 from micmesh.protocol.security.authentication import Authenticator, Proof, split_proof
@@ -57,6 +58,7 @@ class Link:
         self.epochs, self.twins = EpochCeiling(), Twins()
         self.unproven = (me, -math.inf)  # in whose name the last message without its proof came, and when
         self._authenticator = Authenticator(me, keys)
+        self._assembler = Assembler()
         self._sent = 0
         self._boot = self.boot.to_bytes(7)
         self._time_base = self._tick = self._first_tick = 0
@@ -74,7 +76,13 @@ class Link:
         self._first_tick = min(self._first_tick, self._tick)
 
     def send(self, topic: int, message: Message) -> None:
-        self._offer(Send(topic, self._seal(topic, message)), message)
+        datagram = self._seal(topic, message)
+        is_long = len(datagram) > MAX_DATAGRAM_BYTES
+        if is_long and isinstance(message, Divisible) and (parts := parts_of(message, self._sent)):
+            for part in parts:
+                self._offer(Send(topic, self._seal(topic, part)), part)
+        else:
+            self._offer(Send(topic, datagram), message)
 
     def send_stamped(self, topic: int, compose: Callable[[float], Message], now_s: float) -> None:
         """For a message that tells the time: it is composed again as it leaves, if the step itself took time."""
@@ -142,8 +150,13 @@ class Link:
         if not (
             self._replays[tick is None, kind].admits(sender, boot, count)
             and (sender == GATEWAY_ID or self.twins.admits(sender, boot, at_s, kind is not Proof.NONE))
-            and is_allowed(sender, message, at_s, self.epochs)
         ):
+            return None
+        if isinstance(message, Part):
+            if GATEWAY_ID not in (sender, self.me) or (whole := self._assembler.add(sender, boot, message)) is None:
+                return None
+            message = whole
+        if not is_allowed(sender, message, at_s, self.epochs):
             return None
         self._authenticator.observe(message, self._tick * _TICK_S)
         return Heard(sender, message, at_s)

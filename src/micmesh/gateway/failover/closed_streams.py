@@ -53,10 +53,14 @@ class ClosedStreams:
         return not all(it.is_published for it in self._closed.values())
 
     @property
-    def frontiers(self) -> list[Frontier]:
-        """The most needed first: the unpublished, and then the newest."""
-        by_need = sorted(self._closed.values(), key=lambda it: not it.is_published)
-        return [it.frontier for it in reversed(by_need)]
+    def untold(self) -> list[Frontier]:
+        """Those whose notice waits for the keepers to hear of it, the newest first."""
+        return [it.frontier for it in reversed(self._closed.values()) if not it.is_published]
+
+    @property
+    def told(self) -> list[Frontier]:
+        """The others, likewise."""
+        return [it.frontier for it in reversed(self._closed.values()) if it.is_published]
 
     def add(self, frontier: Frontier) -> None:
         notice: Event = End(self._room, frontier.stream, frontier.seq - 1)
