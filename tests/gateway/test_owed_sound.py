@@ -3,19 +3,24 @@
 import math
 from collections import defaultdict
 from itertools import pairwise
+from typing import Any
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.events import plan_id_of
 from micmesh.gateway.playout import streams as playouts
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
-from micmesh.lab.fuzz.stubs import ScriptedTalker
+from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, level
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.protocol.messages import ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
-from tests.gateway.test_failover import leader_of
+from micmesh.tombstones import Tombstone
+from tests.gateway.test_failover import assert_all_is_saved, leader_of
+from tests.gateway.test_outages import spooled
 
 
 def order(room: StubbedRoom, state: ListeningState) -> None:
@@ -86,15 +91,39 @@ def test_a_talker_is_fetched_whole_if_the_nodes_are_back_from_a_power_cut_long_b
         assert max(later - earlier for earlier, later in pairwise(heard_s(room))) < 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: no request can name an earlier time base")
-def test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_while_the_gateway_is_away() -> None:
-    with StubbedRoom(talkers=1) as room:
-        room.run(4)
-        room.strike(do="kill", target="gateway", for_s=25)
-        room.run(20)
-        room.strike(do="kill", target="any", count=6, for_s=2)
-        room.run(20)
+def reboot_every_node_in_an_outage(room: StubbedRoom, **fault: Any) -> None:
+    """The gateway is away from 4 s to 29 s, and the nodes from 24 s to 26 s."""
+    room.run(4)
+    room.strike(target="gateway", for_s=25, **fault)
+    room.run(20)
+    room.strike(do="kill", target="any", count=4, for_s=2)
+
+
+@pytest.mark.parametrize("fault", [{"do": "kill"}, {"do": "kill", "disk": "empty"}, {"do": "partition"}])
+def test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage(fault: dict[str, Any]) -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        reboot_every_node_in_an_outage(room, **fault)
+        room.run(30)
         assert holes_s(heard_s(room))[0][0] > 21.5, "a power cut takes only what was not yet written"
+        assert not any(frame.lost for frame, _ in room.frames) and not spooled(room)
+        for frame in (it for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 24):
+            true_s = frame.captured_at - STARTED_AT + np.arange(BLOCK) / RATE_HZ
+            assert abs((frame.waveform - level(frame.reference, true_s)).mean()) < 0.01 * LEVEL_A_SECOND
+        assert_all_is_saved(room)
+
+
+def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        reboot_every_node_in_an_outage(room, do="kill")
+        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 12, STARTED_AT + 15)])
+        room.run(4.9)
+        await_a_leader(room)
+        room.run(1)
+        time, at_s = room.node(0)._time, room.world.processes[0].clock.local_s(room.world.now_s)
+        slots = {it: int(time.room_s(at_s + it - room.world.now_s) / SLOT_S) for it in (10, 12, 15, 17)}
+        assert [it for it, slot in slots.items() if room.node(0)._spool.get(slot)] == [10, 17]
+        room.run(15)
+        assert not [it for it in heard_s(room) if 12 < it < 15] and [it for it in heard_s(room) if 20 < it < 21]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A2: only the last span of listening is known")

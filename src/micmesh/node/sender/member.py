@@ -138,7 +138,7 @@ class Member:
                 self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, self._code_frame(block, target_bytes)))
             elif (coded := self._spool.get(slot)) is not None:
                 self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, coded))
-            elif reported_until <= slot < cut_before:
+            elif reported_until <= slot < cut_before and not self._spool.may_have(slot):
                 later = range(slot + 1, min(slot + LONGEST_GAP_SLOTS, cut_before))
                 reported_until = next(filter(self._has_recorded, later), later.stop)
                 forgotten = self._capture.has_forgotten(range(slot, reported_until))

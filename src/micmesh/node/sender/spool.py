@@ -2,6 +2,9 @@
 
 While a gateway keeps up, nothing is coded or written, and no audio lies on the disk. A station reads its disk only at
 boot, so the spool is also held in memory: 14 MB when it is full.
+
+Each time base is dated by the room's calendar. So audio outlives a reboot of every node, after which room time begins
+anew: a gateway asks for it by the slots that it would have had in the present time base.
 """
 
 import math
@@ -9,9 +12,12 @@ import re
 import struct
 from collections.abc import Callable, Iterator, Mapping
 
-from micmesh.dsp.primitives.units import SLOT_S
+import numpy as np
+
+from micmesh.dsp import codec
+from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import ReplicaSet
+from micmesh.protocol.messages import Erase, Listening, ReplicaSet
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Append, Remove
 from micmesh.protocol.timesync.timekeeper import Timekeeper
@@ -19,6 +25,9 @@ from micmesh.protocol.timing import SPOOL_S
 
 _FILE = re.compile(r"audio-(\d+)-(\d+)")  # time base, segment
 _RECORD = struct.Struct(">QH")  # slot, and the length of the coded frame that follows
+_DATE = struct.Struct(">d")  # the Unix time at which room time was 0
+_DATE_SLOT = 2**64 - 1  # marks the record that holds a date, and no frame
+_UNSURE_SLOTS = round(1 / SLOT_S)  # by which two time bases may drift apart in the life of a spool
 _SEGMENT_SLOTS = 512
 _MOST_SEGMENTS = math.ceil(SPOOL_S / SLOT_S / _SEGMENT_SLOTS)
 _BEHIND_SLOTS = round(6 / SLOT_S)  # a gateway that restarts is back sooner
@@ -35,31 +44,47 @@ class AudioSpool:
         self._link = link
         self._time = time
         self._segments: dict[tuple[int, int], dict[int, bytes]] = {}  # by time base and number, then by slot
-        for name, data in files.items():
+        self._dates: dict[int, float] = {}  # by time base
+        for name, data in sorted(files.items()):
             if found := _FILE.fullmatch(name):
-                self._segments[int(found[1]), int(found[2])] = dict(_parse(data))
+                frames = self._segments[int(found[1]), int(found[2])] = dict(_parse(data))
+                if date := frames.pop(_DATE_SLOT, None):
+                    (self._dates[int(found[1])],) = _DATE.unpack(date)
         self._unwritten: dict[int, bytes] = {}
         self._time_base = 0
         self._needed_from_slot = self._next_slot = 0
         self._unneeded_since_s: dict[tuple[int, int], float] = {}
+        self._leader = 0, 0  # its term and time base
+        self._shifts: dict[int, float] = {}  # as its first announcement showed them, so that frames join up
 
     def get(self, slot: int) -> bytes | None:
         """That slot's frame, coded."""
-        return self._segments.get((self._time.time_base, slot // _SEGMENT_SLOTS), {}).get(slot)
+        own = self._frame(self._time.time_base, slot)
+        if own is not None or slot >= self._first_slot or self._leader[1] != self._time.time_base:
+            return own
+        for time_base, shift in self._shifts.items():
+            first, skipped = divmod(round((slot + shift) * BLOCK), BLOCK)
+            if (earlier := self._frame(time_base, first)) and (later := self._frame(time_base, first + 1)):
+                sound = np.append(codec.decode(earlier), codec.decode(later))[skipped : skipped + BLOCK]
+                return codec.encode(sound, min(codec.step_of(earlier), codec.step_of(later)) / 2)
+        return None
+
+    def may_have(self, slot: int) -> bool:
+        """Whether only a leader's announcement can show if it has that slot in an earlier time base."""
+        is_undated = self._leader[1] != self._time.time_base and slot < self._first_slot
+        return is_undated and any(time_base != self._time.time_base for time_base, _ in self._segments)
 
     def receive(self, heard: Heard) -> None:
-        if not isinstance(message := heard.message, ReplicaSet) or heard.sender != GATEWAY_ID:
+        if heard.sender != GATEWAY_ID or not self._time.locked:
             return
-        if not message.progress.needed_from_slot or self._time_base != self._time.time_base:
-            return
-        self._needed_from_slot = message.progress.needed_from_slot
-        self._unneeded_since_s = {
-            (time_base, number): self._unneeded_since_s.get((time_base, number), heard.at_s)
-            for (time_base, number), frames in self._segments.items()
-            if time_base != self._time_base or max(frames, default=0) < self._needed_from_slot
-        }
-        for key in [key for key, since_s in self._unneeded_since_s.items() if heard.at_s - since_s > _RELEASE_AFTER_S]:
-            self._remove(key)
+        match heard.message:
+            case Erase(unix_now=unix_s) | Listening(sent_at=unix_s):  # either may erase before any announcement
+                self._dates.setdefault(self._time.time_base, unix_s - self._time.room_s(heard.at_s))
+            case ReplicaSet(term, progress=progress) if progress.time_base == self._time.time_base:
+                if progress.room_s is not None:
+                    self._date(term, progress.at - progress.room_s)
+                if progress.needed_from_slot and self._time_base == self._time.time_base:
+                    self._release_before(progress.needed_from_slot, heard.at_s)
 
     def step(self, slot: int, code: Callable[[int], bytes | None]) -> None:
         """`slot` is the present one. `code` gives a past slot's frame, if the capture buffer has it."""
@@ -81,22 +106,69 @@ class AudioSpool:
             self._remove(min(self._segments, key=lambda key: (key[0] == self._time_base, key[1])))
 
     def erase(self, first_slot: float, last_slot: float) -> None:
-        """Also erases all that is from another time base, since its time is unknown."""
+        """Also erases all that is from a time base whose date is unknown."""
         self._write()
         for key, frames in list(self._segments.items()):
-            spared = {slot: coded for slot, coded in frames.items() if not first_slot <= slot <= last_slot}
-            if key[0] != self._time.time_base or len(spared) < len(frames):
+            first, last = -math.inf, math.inf
+            if (shift := self._shift(key[0])) is not None:
+                margin = 0 if key[0] == self._time.time_base else _UNSURE_SLOTS
+                first, last = first_slot + shift - margin, last_slot + shift + margin
+            spared = {slot: coded for slot, coded in frames.items() if not first <= slot <= last}
+            if len(spared) < len(frames) or not spared:
                 self._remove(key)
-                if key[0] == self._time.time_base and spared:
-                    self._segments[key], self._unwritten = spared, dict(spared)
-                    self._write()
+                if spared:
+                    self._segments[key] = spared
+                    self._append(key, spared)
+
+    @property
+    def _first_slot(self) -> float:
+        """Of the present time base."""
+        return self._time.room_s(self._time.began_at_s) / SLOT_S
+
+    def _frame(self, time_base: int, slot: int) -> bytes | None:
+        return self._segments.get((time_base, slot // _SEGMENT_SLOTS), {}).get(slot)
+
+    def _shift(self, time_base: int) -> float | None:
+        """What must be added to a slot of the present time base, to get the same moment's in that one."""
+        if time_base == self._time.time_base:
+            return 0
+        present, other = self._dates.get(self._time.time_base), self._dates.get(time_base)
+        return None if present is None or other is None else (present - other) / SLOT_S
+
+    def _date(self, term: int, unix_s: float) -> None:
+        present = self._time.time_base
+        self._dates[present] = unix_s
+        if self._leader != (term, present):
+            held = {time_base for time_base, _ in self._segments}
+            self._dates = {it: date for it, date in self._dates.items() if it in held or it == present}
+            self._shifts = {it: (unix_s - date) / SLOT_S for it, date in self._dates.items() if it != present}
+            self._leader = term, present
+
+    def _release_before(self, slot: int, now_s: float) -> None:
+        def is_needed(time_base: int, last_slot: int) -> bool:
+            if (shift := self._shift(time_base)) is None:
+                return False
+            return last_slot - shift >= slot and (time_base == self._time_base or slot < self._first_slot)
+
+        self._needed_from_slot = slot
+        self._unneeded_since_s = {
+            key: self._unneeded_since_s.get(key, now_s)
+            for key, frames in self._segments.items()
+            if not is_needed(key[0], max(frames, default=0))
+        }
+        for key in [key for key, since_s in self._unneeded_since_s.items() if now_s - since_s > _RELEASE_AFTER_S]:
+            self._remove(key)
 
     def _write(self) -> None:
         frames, self._unwritten = self._unwritten, {}
         for number in sorted({slot // _SEGMENT_SLOTS for slot in frames}):
-            own = ((slot, coded) for slot, coded in frames.items() if slot // _SEGMENT_SLOTS == number)
-            data = b"".join(_RECORD.pack(slot, len(coded)) + coded for slot, coded in own)
-            self._link.emit(Append(_name(self._time_base, number), data, _NO_TOKEN))
+            own = {slot: coded for slot, coded in frames.items() if slot // _SEGMENT_SLOTS == number}
+            self._append((self._time_base, number), own)
+
+    def _append(self, key: tuple[int, int], frames: Mapping[int, bytes]) -> None:
+        date = {_DATE_SLOT: _DATE.pack(self._dates[key[0]])} if key[0] in self._dates else {}
+        data = b"".join(_RECORD.pack(slot, len(coded)) + coded for slot, coded in {**frames, **date}.items())
+        self._link.emit(Append(_name(*key), data, _NO_TOKEN))
 
     def _remove(self, key: tuple[int, int]) -> None:
         self._write()
