@@ -11,15 +11,18 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
-from micmesh.events import plan_id_of
+from micmesh.events import Frame, Talkers, plan_id_of
+from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.playout import streams as playouts
+from micmesh.gateway.playout.streams import Streams
+from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, level
 from micmesh.lab.simulator.world import STARTED_AT
-from micmesh.protocol.messages import ListeningState
+from micmesh.protocol.messages import Frontier, ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.tombstones import Tombstone
-from tests.gateway.test_failover import assert_all_is_saved, leader_of
+from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 from tests.gateway.test_outages import spooled
 
 
@@ -38,6 +41,13 @@ def heard_s(room: StubbedRoom) -> list[float]:
     return sorted(frame.captured_at - STARTED_AT for frame, _ in room.frames if not frame.lost)
 
 
+def times_by_talker(room: StubbedRoom) -> list[list[float]]:
+    times_s = defaultdict[int, list[float]](list)
+    for frame, _ in room.frames:
+        times_s[plan_id_of(frame.stream)].append(frame.captured_at - STARTED_AT)
+    return list(times_s.values())
+
+
 def holes_s(times_s: list[float]) -> list[tuple[float, float]]:
     return [(earlier, later) for earlier, later in pairwise(sorted(times_s)) if later - earlier > 0.1]
 
@@ -51,10 +61,7 @@ def test_a_restart_while_catching_up_forgets_no_sound() -> None:
         room.strike(do="kill", target="gateway", for_s=1)
         room.run(25)
         assert all(it.stop_slot is None for it in leader_of(room)._streams.playouts), "it has caught up"
-        times_s = defaultdict[int, list[float]](list)
-        for frame, _ in room.frames:
-            times_s[plan_id_of(frame.stream)].append(frame.captured_at)
-        assert not any(map(holes_s, times_s.values()))
+        assert not any(map(holes_s, times_by_talker(room)))
 
 
 def test_each_of_sixteen_talkers_is_heard_after_a_mute_while_the_archive_is_away() -> None:
@@ -126,17 +133,85 @@ def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time
         assert not [it for it in heard_s(room) if 12 < it < 15] and [it for it in heard_s(room) if 20 < it < 21]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A2: only the last span of listening is known")
-def test_a_mute_while_the_gateway_is_away_costs_none_of_the_speech_before_it() -> None:
+def listen_and_lose_the_gateway(room: StubbedRoom, for_s: float) -> None:
+    """It goes at 4 s, and is just back when this returns."""
+    order(room, ListeningState(1, "m", STARTED_AT - 5))
+    room.run(4)
+    room.strike(do="kill", target="gateway", for_s=for_s)
+    room.run(for_s + 0.01)
+
+
+def test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them() -> None:
     with StubbedRoom(talkers=1) as room:
-        order(room, ListeningState(1, "m", room.now - 5))
-        room.run(4)
-        room.strike(do="kill", target="gateway", for_s=12)
-        room.run(12.01)
-        order(room, ListeningState(3, "m", STARTED_AT + 13))
+        listen_and_lose_the_gateway(room, for_s=20)
+        spans = (STARTED_AT - 5, STARTED_AT + 10), (STARTED_AT + 13, STARTED_AT + 17)
+        order(room, ListeningState(5, "m", STARTED_AT + 20, earlier=spans))
         room.run(10)
-        ((start_s, stop_s),) = holes_s(heard_s(room))
-        assert 9.7 < start_s < 10 and 13 <= stop_s < 13.3
+        holes = holes_s(heard_s(room))
+        assert holes == [pytest.approx(hole, abs=0.13) for hole in ((9.8, 13.13), (16.8, 20.13))]
+        assert not any(frame.lost for frame, _ in room.frames) and room.recovery_s(room.now - 2) < 1
+        assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
+        assert not any(has_on_hand(room, at_s) for at_s in (10, 12, 12.9, 17, 19.9)), "nodes erase the mutes"
+        assert_all_is_saved(room)
+
+
+def has_on_hand(room: StubbedRoom, true_s: float) -> bool:
+    node, clock = room.node(0), room.world.processes[0].clock
+    return node._member._has_recorded(int(node._time.room_s(clock.local_s(true_s)) / SLOT_S))
+
+
+def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_however_long_that_takes() -> None:
+    with patch.object(playouts, "_CLOSING_S", (1.0, 1.0)), StubbedRoom(talkers=1) as room:
+        room.cast.append(ScriptedTalker(8, math.inf, math.inf))
+        listen_and_lose_the_gateway(room, for_s=45)
+        order(room, ListeningState(2, "m", STARTED_AT - 5, STARTED_AT + 45))
+        room.run(15)
+        times_s = times_by_talker(room)
+        assert len(times_s) == 2 and not any(map(holes_s, times_s))
+        assert all(min(it) < 10 and 44.7 < max(it) < 45 for it in times_s)
+        assert leader_of(room).idle
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A2: a new meeting ends the search for the last one's sound"
+)
+def test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun() -> None:
+    with StubbedRoom(talkers=1) as room:
+        listen_and_lose_the_gateway(room, for_s=12)
+        order(room, ListeningState(3, "next", STARTED_AT + 13))  # the first was closed at 10 s
+        room.run(10)
+        assert any(8 < it.captured_at - STARTED_AT < 9 for it in room.archived() if isinstance(it, Frame))
+
+
+def test_a_talker_whom_the_plans_lose_for_a_while_goes_on_with_no_gap() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(3)
+        with patch.object(Streams, "_open"):  # as if the coordinator that names them were out of range
+            leader_of(room)._streams.playouts[0].end_now()
+            room.run(4)
+        room.run(3)
+        assert len(streams(room)) > 1 and not holes_s(heard_s(room))
+
+
+def test_a_talker_who_began_among_nodes_that_were_cut_off_for_long_is_fetched_whole() -> None:
+    with StubbedRoom(nodes=4, talkers=0) as room:
+        room.run(2)
+        room.strike(do="partition", target="any", count=1, with_gateway=True, for_s=40)
+        with patch.object(Streams, "_open"):  # the gateway's side does not hear that talker
+            room.cast.append(ScriptedTalker(5, math.inf, math.inf))
+            room.run(41)
+        room.run(10)
+        assert heard_s(room)[0] < 7 and not holes_s(heard_s(room))
+
+
+def test_the_sound_of_a_few_scattered_frames_is_fetched_again_without_all_that_lies_between_them() -> None:
+    writer, refetched = ArchiveWriter("room", 1, None), list[range]()
+    writer._stored["1-a"] = [range(10), range(11, 14), range(15, 80), range(81, 100)]
+    closed = ClosedStreams("room", writer, lambda *_: None, lambda _, seqs, __: refetched.append(seqs))
+    closed.add(Frontier("1-a", 100, 100, STARTED_AT, 0, successor="1-b"))
+    for now_s in (0, 6):
+        closed.review(is_rescuing=False, now_s=now_s)
+    assert refetched == [range(10, 15), range(80, 81)]
 
 
 def test_a_successor_learns_of_every_stream_though_they_fill_several_datagrams() -> None:

@@ -14,10 +14,9 @@ from micmesh.events import End, Event
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.versions import link_event
 from micmesh.protocol.messages import Frontier
-from micmesh.protocol.runs import joined
+from micmesh.protocol.timing import LEASE_FRAMES
 
 _GONE_AFTER_S = 5.0  # in which no station has offered a frame that the archive lacks
-_FETCHED_AS_ONE = 160  # holes that are fewer frames apart share a stream
 
 
 @dataclass(slots=True)
@@ -103,11 +102,23 @@ class ClosedStreams:
         closed.awaited_since_s = min(closed.awaited_since_s, now_s)
         if now_s - closed.awaited_since_s > _GONE_AFTER_S:
             lacking = self._writer.lacks(frontier.stream, range(archived, frontier.seq))
-            for run in joined([range(it.start, it.stop + _FETCHED_AS_ONE) for it in lacking]):
-                self._give_up(frontier, range(run.start, run.stop - _FETCHED_AS_ONE), now_s)
+            for run in _bridged(lacking):
+                self._give_up(frontier, run, now_s)
             archived = frontier.seq
         closed.frontier = replace(frontier, archived=archived)
 
     def _give_up(self, frontier: Frontier, gone: range, now_s: float) -> None:
         for seqs in self._writer.unerased(frontier, gone):
             self._refetch(frontier, seqs, now_s)
+
+
+def _bridged(holes: list[range]) -> list[range]:
+    """Holes share a stream for as long as it repeats no more of the frames between them than a takeover may."""
+    runs, repeated = holes[:1], 0
+    for hole in holes[1:]:
+        repeated += hole.start - runs[-1].stop
+        if repeated <= LEASE_FRAMES:
+            runs[-1] = range(runs[-1].start, hole.stop)
+        else:
+            runs, repeated = [*runs, hole], 0
+    return runs
