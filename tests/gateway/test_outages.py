@@ -2,6 +2,7 @@
 
 import math
 from itertools import pairwise
+from typing import cast
 from unittest.mock import patch
 
 import pytest
@@ -17,7 +18,8 @@ from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.sender import capture_buffer, spool
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Erase, ErasedSpan
-from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.plan import GATEWAY_ID, Plan
+from micmesh.protocol.station import Effect, Note
 from micmesh.tombstones import Tombstone
 from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 
@@ -259,3 +261,21 @@ def test_a_talker_who_is_found_just_as_the_sound_ends_gets_one_stream() -> None:
         with patch.object(Lease, "permits", lambda *it: it[-1] > end and permits(*it)):  # the keepers answer late
             room.run(4)
         assert len({frame.stream for frame, _ in room.frames}) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A11: a node that has just booted may stand first")
+def test_a_node_that_has_just_booted_does_not_lead_with_an_older_epoch_than_its_neighbour_has() -> None:
+    def see(_: int, effect: Effect) -> None:
+        if isinstance(effect, Note) and "coordinator" in effect.fields:
+            epochs.append(cast(int, effect.fields["epoch"]))
+
+    epochs: list[int] = []
+    with StubbedRoom(talkers=1) as room:
+        room.run(3)
+        plan = cast(Plan, room.node(0)._plans.newest)
+        for node in set(range(6)) - {min(plan.senders - {plan.coordinator})}:
+            room.strike(do="kill", target=node, for_s=0.05)
+        room.node(min(plan.senders - {plan.coordinator}))._election._patience_s = 3  # it is slow to stand
+        room.world.before_effect.append(see)
+        room.run(4)
+        assert min(epochs) >= plan.epoch

@@ -119,6 +119,15 @@ def test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage(fa
         assert_all_is_saved(room)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: nodes keep no plan on their disks")
+def test_a_talker_who_began_in_an_outage_has_a_stream_though_every_node_has_rebooted_since() -> None:
+    with StubbedRoom(nodes=4, talkers=0) as room:
+        room.cast.append(ScriptedTalker(8, math.inf, math.inf))
+        reboot_every_node_in_an_outage(room, do="kill")
+        room.run(15)
+        assert heard_s(room)[0] < 10
+
+
 def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         reboot_every_node_in_an_outage(room, do="kill")

@@ -1,6 +1,9 @@
 """A split room has a gateway and nodes on each side, and both sides may go on."""
 
 from itertools import pairwise
+from unittest.mock import patch
+
+import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame, SameTalker
@@ -8,13 +11,20 @@ from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz import lasting
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.trial import play
+from micmesh.lab.simulator.hosting import HostedGateway
+from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.protocol.messages import ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.stitching import Stitcher
-from tests.gateway.test_failover import links
+from tests.gateway.test_failover import assert_seamless, links
 
 
 def split(room: StubbedRoom, nodes_with_the_leader: int, for_s: float) -> None:
     room.strike(do="partition", target="any", count=nodes_with_the_leader, with_gateway=True, for_s=for_s)
+
+
+def standby_seat(room: StubbedRoom) -> int:
+    return GATEWAY_ID + STANDBY_SEAT - room.world.faults.observer.gateway
 
 
 def takeovers(room: StubbedRoom) -> list[SameTalker]:
@@ -49,7 +59,7 @@ def test_a_standby_that_starts_during_a_split_doubts_the_frontier_too() -> None:
         room.strike(do="kill", target="archive", count=3, for_s=14)
         room.run(1)
         split(room, nodes_with_the_leader=2, for_s=10)
-        room.world.restart(GATEWAY_ID + STANDBY_SEAT - room.world.faults.observer.gateway)
+        room.world.restart(standby_seat(room))
         room.run(22)
         assert_takeovers_repeat_at_most_a_second(room)
 
@@ -70,9 +80,44 @@ def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
         assert repeated_s([it for it in map(Stitcher().push, events) if isinstance(it, Frame)]) <= 1
 
 
-def test_one_split_makes_a_takeover_as_it_begins_and_at_most_one_more_as_it_heals() -> None:
+def test_one_split_makes_one_takeover_however_long_it_lasts() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
         room.run(7)
         split(room, nodes_with_the_leader=2, for_s=30)
         room.run(36)
-        assert 1 <= len(takeovers(room)) <= 2
+        assert len(takeovers(room)) == 1
+
+
+def test_a_standby_that_was_cut_off_with_a_few_nodes_leaves_the_leader_alone_as_the_split_heals() -> None:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
+        room.run(4)
+        split(room, nodes_with_the_leader=6, for_s=4)
+        room.run(7)
+        assert not takeovers(room)
+
+
+def test_a_standby_takes_over_from_a_leader_that_is_heard_and_hears_nothing() -> None:
+    with StubbedRoom(talkers=1, standby_gateway=True) as room:
+        room.run(4)
+        struck_at, leader = room.now, room.world.faults.observer.gateway
+        with patch.object(room.gateway.link, "open", return_value=None):
+            room.run(6)
+        assert room.world.faults.observer.gateway != leader and room.recovery_s(struck_at) < 4
+        assert_seamless(room, talkers=1)
+
+
+@pytest.mark.parametrize("reaches_the_standby", [True, False])
+def test_a_leader_that_has_lost_the_proxy_and_the_archive_gives_way_to_a_standby_that_the_proxy_reaches(
+    reaches_the_standby: bool,
+) -> None:
+    with StubbedRoom(talkers=1, standby_gateway=True) as room:
+        room.run(4)
+        other = room.world.processes[standby_seat(room)].station
+        assert isinstance(other, HostedGateway)
+        room.strike(do="partition", target="archive", count=3)
+        for _ in range(7):
+            if reaches_the_standby:
+                other.core.listening.set(ListeningState(1, "m", STARTED_AT - 5), room.now)
+            room.run(1)
+        assert len(takeovers(room)) == reaches_the_standby
+        assert_seamless(room, talkers=1)

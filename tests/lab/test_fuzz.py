@@ -1,6 +1,7 @@
 """Random schedules of faults break no promise; and with any one safeguard taken out, the explorer says so."""
 
 import dataclasses
+import math
 from collections.abc import Callable
 from typing import Any, NamedTuple
 from unittest.mock import patch
@@ -19,12 +20,14 @@ from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.publisher import Publisher
 from micmesh.gateway.terms import Names
 from micmesh.gateway.versions import Unsaved
-from micmesh.lab.fuzz import lasting
+from micmesh.lab.fuzz import lasting, splits
 from micmesh.lab.fuzz.promises import Promises
 from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault, draw
+from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.fuzz.trial import Trial, play
 from micmesh.lab.scenario import Fault
 from micmesh.lab.simulator.client import VirtualClient
+from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.coordinator import coordinator
 from micmesh.protocol.messages import Frontier
 from micmesh.protocol.offers import Offers
@@ -196,3 +199,29 @@ def test_the_explorer_asks_for_the_sound_of_frames_that_faults_destroyed(is_fetc
     assert verdict.counts["unsaved_live_frames"] > 20
     breaches = {line.partition(":")[0] for line in verdict.broken}
     assert breaches == (set() if is_fetched_again else {"saved_moment_missing", "order_gap"})
+
+
+@pytest.mark.parametrize("seed", [731004, 731015, 731022])
+def test_a_random_split_breaks_no_promise(seed: int) -> None:
+    verdict = play(splits.draw(seed))
+    assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
+
+
+@pytest.mark.parametrize("is_fetched", [True, False])
+def test_the_explorer_asks_for_speech_that_no_stream_leads_to(is_fetched: bool) -> None:
+    def at_the_present(streams: Streams, _: object) -> int:
+        return streams.now_slot
+
+    schedule = Schedule(1, (fault_at(1, "kill", "gateway", 8),), 4, cast=(ScriptedTalker(2, math.inf, math.inf),))
+    with patch.object(Streams, "_first_owed_slot", Streams._first_owed_slot if is_fetched else at_the_present):
+        breaches = {line.partition(":")[0] for line in play(schedule).broken}
+    assert breaches == (set() if is_fetched else {"speech_missing"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L13: the second after a fault is excused too")
+def test_the_explorer_excuses_no_frame_from_after_a_gateway_was_cut_off() -> None:
+    cut_off = fault_at(1, "partition", "gateway", 3, one_way=True)
+    played = trial(cut_off, fault_at(3.5, "kill", "gateway", 1, disk="empty"))
+    played.run()
+    late = [it for it in played.promises.unsaved.values() if it.emitted_at > STARTED_AT + 1.01]
+    assert not any(map(played.promises.is_excused, late))

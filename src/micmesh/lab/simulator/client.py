@@ -58,5 +58,7 @@ class VirtualClient:
                 return event.seq in self._unsaved[event.stream]
             case Groups():
                 return event.epoch > self._epoch
+            case End() if event.stream in self._taken_over and event.seq >= self._next_seq[event.stream]:
+                return False  # the other side of a split went on with it, and this client did not
             case _:
                 return event not in self._told

@@ -1,0 +1,21 @@
+# A1: Speech was lost when every node rebooted while the gateway was away
+
+State: partly fixed
+
+**How it showed.** All that was said since the gateway left was in no stream, though it lay on the nodes' disks: 46 s in one audit.
+
+**Cause.** Room time began anew, and no request could name a slot of the earlier time base. A successor therefore asked for 1 s at most.
+
+**Fix.** Each append to a spool carries the Unix time at which its time base began. Room time now begins at 3,048 s, so that the 45 minutes before
+have slots. A node answers for such a slot by cutting two spooled frames to fit, and erases and releases by the same dates. A successor owes each open
+stream's sound up to the new time base. Left: a talker who first spoke in the outage gets no stream, since nodes keep no plan on disk. They could
+write each `Lifetime` beside the audio, and tell it as they tell of streams that ended unattended. What a power cut takes from memory is gone: up to 2
+s, or all of an outage of under 6 s.
+
+**Test.** `tests/gateway/test_owed_sound.py::test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage`,
+`::test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base`, and the expected failure
+`::test_a_talker_who_began_in_an_outage_has_a_stream_though_every_node_has_rebooted_since`.
+
+**Cost.** The spool's format gains a record. Such frames are coded twice, the second time with half the step, and are dated only to within the clocks'
+drift. An erasure takes 1 s more on each side of them. A node that stays silent keeps that sound owed, so the others spool for up to 45 minutes. None
+of this was measured.
