@@ -13,6 +13,7 @@ _LISTEN_S = 3.5  # the mean of 20 is then known to 7 ppm; a second more would ma
 _NOTICE_S = 0.5
 _FEWEST_NODES = 4
 _LEAST_PPM = 10  # any less may be only the error of measuring it
+_CRYSTAL_STD = 20e-6  # less than crystals differ, because a young follower's estimate is worse than it believes
 
 
 def corrected_s(count_s: float, correction: RateCorrection | None) -> float:
@@ -26,6 +27,15 @@ def uncorrected_s(room_s: float, correction: RateCorrection | None) -> float:
         if correction is None
         else room_s - max(room_s - correction.from_s, 0) * correction.ppm / (1e6 + correction.ppm)
     )
+
+
+def pulled_to_the_crystal(drift: float, drift_std: float, correction: RateCorrection | None) -> float:
+    """The drift at which a stand-in counts on: its estimate, with its own crystal's rate as the prior.
+
+    Each stand-in passes on its error, so with no prior the rate would take a random walk. A sure one is hardly moved.
+    """
+    crystal = -1e-6 * correction.ppm if correction else 0.0
+    return drift + (crystal - drift) * drift_std**2 / (drift_std**2 + _CRYSTAL_STD**2)
 
 
 class DriftPoll:
