@@ -1,0 +1,121 @@
+"""A node is given each sample under the number of its own moment, or not at all."""
+
+import time
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from micmesh import vital
+from micmesh.common import InputError
+from micmesh.devices import sound
+from micmesh.dsp.primitives.units import RATE_HZ
+
+PIECE = 128
+CAPTURED_AT_S = 0.01  # audit/PROMISES.md
+
+
+class Card:
+    """Feeds a `LiveSound` on virtual time, in place of its thread. Each piece holds its own number."""
+
+    def __init__(self, patch: pytest.MonkeyPatch, rate_hz: float = RATE_HZ, jitter_s: float = 3e-4) -> None:
+        self.now_s = self._delivered_s = 500.0
+        self.errors_s: list[float] = []  # of each piece that the node was given
+        self.waits_s: list[float] = []  # from its last sample until then
+        self._piece_s, self._jitter_s, self._pieces = PIECE / rate_hz, jitter_s, 0
+        self._random, self._kind = np.random.default_rng(0), bytes
+        patch.setattr(sound, "_host_s", lambda: self.now_s)
+        patch.setattr(vital, "start_thread", lambda *_: None)
+        patch.setattr(time, "sleep", self.play)
+        self.sound = sound.LiveSound(bytes, 1)
+        self.sound.settle()
+
+    def play(self, seconds: float, held_s: float = 0) -> None:
+        """The last piece comes `held_s` late."""
+        for _ in range(max(round(seconds / self._piece_s), 1)):
+            self._pieces += 1
+            self.now_s = max(self.now_s, self._taken_s(self._pieces) + held_s + self._random.uniform(0, self._jitter_s))
+            self.sound._deliveries.append((self.now_s, self._kind(np.full(PIECE, self._pieces, "<i2").tobytes())))
+            self._kind = bytes
+
+    def drop(self, seconds: float, says_so: bool) -> None:
+        self._pieces += round(seconds / self._piece_s)
+        self._kind = sound._AfterOverrun if says_so else bytes
+
+    def read(self) -> None:
+        if capture := self.sound.read(self.sound.now_s()):
+            taken_s = self._taken_s(0) + self._piece_s * np.rint(capture.samples[0, ::PIECE] * 32768).astype(int)
+            said_s = (capture.first_sample + PIECE * np.arange(1, len(taken_s) + 1)) / RATE_HZ
+            self.errors_s += np.abs(said_s - [self.sound._clock.local_s(it) for it in taken_s]).tolist()
+            self.waits_s += (self.now_s - taken_s).tolist()
+
+    def listen(self, seconds: float) -> None:
+        for _ in range(round(seconds / self._piece_s)):
+            self.play(0)
+            self.read()
+
+    def _taken_s(self, piece: int) -> float:
+        return 500 + piece * self._piece_s
+
+
+@pytest.mark.parametrize(("says_so", "most_withheld_s"), [(False, 1.8), (True, 0.06)])
+@pytest.mark.parametrize("dropped_s", [0.024, 3])
+def test_after_a_card_drops_samples_no_sound_is_given_as_another_moments(
+    monkeypatch: pytest.MonkeyPatch, dropped_s: float, says_so: bool, most_withheld_s: float
+) -> None:
+    (card := Card(monkeypatch)).listen(10)
+    card.drop(dropped_s, says_so)
+    card.listen(10)
+    assert max(card.errors_s) < CAPTURED_AT_S
+    assert len(card.errors_s) * PIECE / RATE_HZ > 20 - most_withheld_s
+
+
+def test_the_first_piece_after_an_overrun_may_itself_be_held_up(monkeypatch: pytest.MonkeyPatch) -> None:
+    (card := Card(monkeypatch)).listen(10)
+    card.drop(0.2, says_so=True)
+    card.play(0, held_s=0.02)
+    card.read()
+    card.listen(3)
+    assert max(card.errors_s) < 0.001 and len(card.errors_s) * PIECE / RATE_HZ > 12.9
+
+
+def test_a_piece_that_is_held_up_keeps_no_earlier_sound_waiting_and_is_not_lost(monkeypatch: pytest.MonkeyPatch) -> None:
+    (card := Card(monkeypatch)).listen(8)
+    card.play(0.064)
+    card.play(0, held_s=0.005)
+    card.read()
+    assert len(card.errors_s) == 1000 + 8
+    card.listen(0.008)
+    assert len(card.errors_s) == 1000 + 10
+
+
+@pytest.mark.parametrize("jitter_s", [0.006, 0.03])
+def test_sound_that_always_comes_unevenly_does_not_wait(monkeypatch: pytest.MonkeyPatch, jitter_s: float) -> None:
+    (card := Card(monkeypatch, jitter_s=jitter_s)).listen(32)
+    assert len(card.waits_s) == 4000 and max(card.waits_s[250:]) < jitter_s + 1e-6
+
+
+@pytest.mark.parametrize("rate_hz", [15_625, 15_900, 15_960, 16_040, 16_384])
+def test_sound_at_nearly_16_khz_is_refused_or_keeps_its_time(monkeypatch: pytest.MonkeyPatch, rate_hz: int) -> None:
+    errors_s = [0.0]
+    with suppress(InputError):
+        errors_s = (card := Card(monkeypatch, rate_hz)).errors_s
+        card.listen(120)
+        assert len(errors_s) > 14_000, "it is neither refused nor heard"
+    assert max(errors_s, default=0) < 0.025
+
+
+@pytest.mark.parametrize("rate_hz", [15_985, 16_015])
+def test_sound_that_is_within_a_thousandth_of_16_khz_is_all_heard(monkeypatch: pytest.MonkeyPatch, rate_hz: int) -> None:
+    (card := Card(monkeypatch, rate_hz)).listen(120)
+    assert len(card.errors_s) == round(120 * rate_hz / PIECE) and max(card.errors_s) < CAPTURED_AT_S
+
+
+def test_a_node_that_was_paused_does_not_take_its_sound_to_have_ended(monkeypatch: pytest.MonkeyPatch) -> None:
+    (card := Card(monkeypatch)).listen(1)
+    card.now_s += 8  # both threads were stopped, and the one that listens has not had its turn yet
+    card.read()
+    with pytest.raises(sound.SoundEndedError):
+        for _ in range(6):
+            card.now_s += 1
+            card.read()
