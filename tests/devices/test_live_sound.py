@@ -79,7 +79,9 @@ def test_the_first_piece_after_an_overrun_may_itself_be_held_up(monkeypatch: pyt
     assert max(card.errors_s) < 0.001 and len(card.errors_s) * PIECE / RATE_HZ > 12.9
 
 
-def test_a_piece_that_is_held_up_keeps_no_earlier_sound_waiting_and_is_not_lost(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_piece_that_is_held_up_keeps_no_earlier_sound_waiting_and_is_not_lost(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
     (card := Card(monkeypatch)).listen(8)
     card.play(0.064)
     card.play(0, held_s=0.005)
@@ -106,7 +108,9 @@ def test_sound_at_nearly_16_khz_is_refused_or_keeps_its_time(monkeypatch: pytest
 
 
 @pytest.mark.parametrize("rate_hz", [15_985, 16_015])
-def test_sound_that_is_within_a_thousandth_of_16_khz_is_all_heard(monkeypatch: pytest.MonkeyPatch, rate_hz: int) -> None:
+def test_sound_that_is_within_a_thousandth_of_16_khz_is_all_heard(
+    monkeypatch: pytest.MonkeyPatch, rate_hz: int
+) -> None:
     (card := Card(monkeypatch, rate_hz)).listen(120)
     assert len(card.errors_s) == round(120 * rate_hz / PIECE) and max(card.errors_s) < CAPTURED_AT_S
 

@@ -38,7 +38,9 @@ def test_filtering_comes_back_when_a_head_and_then_the_coordinator_die(tmp_path:
     assert report["gain_db"] > 3
 
 
-MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the survey takes these cards for prompt ones")
+MISSED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="G10: the survey takes these cards for prompt ones"
+)
 
 
 @pytest.mark.parametrize(("name", "shared_ms"), [("birch", 0), pytest.param("aspen", 34, marks=MISSED)])
@@ -48,4 +50,19 @@ def test_frames_of_late_sound_cards_say_when_they_were_captured(tmp_path: Path, 
     frames = np.genfromtxt(tmp_path / f"run/detail/{name}.csv", delimiter=",", names=True)
     assert report["frames"] > 50 and len(set(frames["reference"])) > 1
     assert np.abs(frames["claimed_error_ms"][frames["anchor"] == 1]).max() < shared_ms + 15
+    assert not [breach for breach in report["broken"] if breach.startswith("order")]
+
+
+WIPED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="G6: only a node's own disk keeps its card's delay"
+)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("disk", ["kept", pytest.param("empty", marks=WIPED)])
+def test_late_cards_are_still_allowed_for_after_a_power_cut(tmp_path: Path, disk: str) -> None:
+    cut = f'fault = [{{ at_s = 12, target = "any", count = 14, for_s = 0.5, disk = "{disk}" }}]'
+    report = measure(tmp_path, f"duration_s = 20\n{cut}", 'name = "birch"\ncapture_delay_ms = 80')
+    frames = np.genfromtxt(tmp_path / "run/detail/birch.csv", delimiter=",", names=True)
+    assert np.abs(frames["claimed_error_ms"][frames["anchor"] == 1]).max() < 15
     assert not [breach for breach in report["broken"] if breach.startswith("order")]

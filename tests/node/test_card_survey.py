@@ -1,6 +1,6 @@
 """The survey finds late sound cards from the sound, and leaves prompt ones alone."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from functools import cache
 
 import numpy as np
@@ -10,6 +10,9 @@ from numpy.typing import NDArray
 from micmesh.dsp.card_delays import LagEvidence
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, sketch
+from micmesh.lab.rooms import render
+from micmesh.lab.scenario import parse
+from micmesh.lab.scene import Scene
 from micmesh.node.coordinator.card_survey import CardSurvey
 from micmesh.protocol.messages import Sketches
 from tests.node.toy_room import ToyRoom
@@ -93,3 +96,22 @@ def test_the_largest_room_is_surveyed_in_turns_that_are_short_enough_for_a_coord
         told_ms |= news.delays_ms if (news := survey.take_news()) else {}
     assert len(told_ms) == 250
     assert max(compared) <= 96
+
+
+def raises_alarm(scene: Scene, newcomers: Collection[int]) -> bool:
+    """Every card is prompt. An alarm makes the coordinator drop every track."""
+    survey, alarm = CardSurvey(), False
+    for slot in range(0, scene.samples // BLOCK - 4, 4):
+        for node in range(scene.room.nodes):
+            sketches = tuple(sketch(scene.mic(node, slot * BLOCK, (slot + 4) * BLOCK).reshape(4, BLOCK)))
+            survey.note(node, Sketches(slot, sketches, None, 0, 0, True, None if node in newcomers else 0))
+        alarm |= survey.refresh(slot + 4)
+    return alarm
+
+
+def test_the_desks_node_and_another_that_join_a_room_of_prompt_cards_end_no_streams() -> None:
+    room = {"nodes": 24, "talkers": 2, "at_once": 1, "skew": 3, "size_m": [20, 14, 4], "rt60_s": 0.6}
+    room |= {"layout": "classroom", "pa": "presenter", "desk_feed": True}
+    scene = Scene.load(render(parse({"seed": 2, "duration_s": 10, "room": [room]}), None)["aspen"])
+    assert (desk := scene.truth.desk_node) is not None
+    assert not any(raises_alarm(scene, {desk, other}) for other in range(0, 24, 4))

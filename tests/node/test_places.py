@@ -154,6 +154,19 @@ def test_a_pure_vowel_is_not_taken_for_clipping() -> None:
     assert not tracker.faulty
 
 
+@pytest.mark.parametrize(("nodes", "limit"), [(20, 9.0), (4, 9.0), (20, 0.02)])
+def test_an_alarm_breaks_no_microphone_that_it_reaches(nodes: int, limit: float) -> None:
+    """It reaches the whole room, or a few nodes, or clips the whole room."""
+    room, tracker = ToyRoom(24), new_tracker()
+    room.talk(0.5, 24, LEFT)
+    unreached = room.sound[nodes:].copy()
+    room.play(0.3 * np.sin(2 * np.pi * 1000 * np.arange(4 * RATE_HZ) / RATE_HZ), 5, (3.5, 2.5))
+    room.sound[nodes:] = unreached
+    room.sound[:, 5 * RATE_HZ : 9 * RATE_HZ] = room.sound[:, 5 * RATE_HZ : 9 * RATE_HZ].clip(-limit, limit)
+    room.feed(tracker, 0, 24)
+    assert not tracker.faulty
+
+
 def test_a_node_that_passes_its_supposed_ceiling_is_trusted_again() -> None:
     room, tracker = ToyRoom(7), new_tracker()
     room.talk(0.5, 7, LEFT)

@@ -72,6 +72,20 @@ def test_recordings_with_their_own_starts_and_clocks_come_back_on_the_first_ones
     assert sorted(likeness.argmax(axis=1)) == [0, 1] and likeness.max(axis=1).min() > 0.8
 
 
+@pytest.mark.parametrize("shorter_by", [0, 100])
+def test_a_recording_that_is_given_twice_is_refused(shorter_by: int) -> None:
+    """The copy starts later, so it is no copy sample by sample. Recordings of one length may yet share a clock."""
+    sounds = [sound[: len(sound) - shorter_by * node] for node, sound in enumerate(recorded(RATE_HZ))]
+    with pytest.raises(ValueError, match="copies of one sound"):
+        micmesh.separate([*sounds, np.roll(sounds[1], 4000)], rate_hz=RATE_HZ)
+
+
+@pytest.mark.parametrize("kind", [np.float32, np.int64])
+def test_the_pipeline_refuses_16_bit_values_of_another_type(kind: type) -> None:
+    with pytest.raises(ValueError, match="full scale of 1"):
+        micmesh.Pipeline(rate_hz=RATE_HZ).push((NOISE * 32768).astype(kind))
+
+
 def test_a_talker_whom_the_rehearsal_did_not_meet_keeps_their_first_words(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(programme, "_REHEARSAL", 0)
     voices = micmesh.separate(recorded(RATE_HZ)[:, : 5 * RATE_HZ], rate_hz=RATE_HZ)

@@ -1,6 +1,9 @@
 """`micmesh separate`, on a rendered room whose files are given their own rates, gains, starts and drifts."""
 
 import json
+import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import av
@@ -64,9 +67,29 @@ def test_unsynchronised_files_become_a_cleaner_file_for_each_talker(tmp_path: Pa
     assert [device["drift_ppm"] for device in told["devices"]] == pytest.approx(DRIFTS_PPM, abs=0.3)
     assert len(told["talkers"]) == 2
     voices = [soundfile.read(tmp_path / "talkers" / each["file"], dtype="float32")[0] for each in told["talkers"]]
+    for voice, talker in zip(voices, told["talkers"], strict=True):
+        assert talker["sound_s"] < voice[: len(voice) // 1024 * 1024].reshape(-1, 1024).any(axis=1).sum() * 0.064 + 1
     gains_db = np.array([[gain_db(voice, scene, talker) for talker in range(2)] for voice in voices])
     assert sorted(gains_db.argmax(axis=1)) == [0, 1]
     assert gains_db.max(axis=1).min() > 4
+
+
+def test_a_raw_file_gets_a_message_and_no_traceback(tmp_path: Path) -> None:
+    (tmp_path / "take.raw").write_bytes(bytes(900_000))
+    assert main(["separate", str(tmp_path / "take.raw")]) == 2
+
+
+def test_a_scratch_disk_that_fills_up_gets_a_message_and_no_bus_error(tmp_path: Path) -> None:
+    (small := tmp_path / "small").mkdir()
+    mount = ["unshare", "-rm", "sh", "-c", f'mount -t tmpfs -o size=4m small {small} && TMPDIR={small} exec "$@"', "sh"]
+    if not shutil.which("unshare") or subprocess.run([*mount, "true"], capture_output=True).returncode:
+        pytest.skip("a small disk needs a mount namespace")
+    room = {"nodes": 4, "talkers": 2, "at_once": 1.7, "size_m": [7, 5, 3], "rt60_s": 0.3}
+    scene = Scene.load(render(parse({"duration_s": 14, "room": [room]}))["aspen"])
+    soundfile.write(tmp_path / "all.wav", np.array([scene.mic(node, 0, scene.samples) for node in range(4)]).T, RATE_HZ)
+    words = [*mount, sys.executable, "-m", "micmesh", "separate", str(tmp_path / "all.wav")]
+    ended = subprocess.run(words, capture_output=True, text=True)
+    assert (ended.returncode, "No space left" in ended.stderr) == (2, True)
 
 
 def test_copied_and_empty_channels_are_not_taken_for_microphones(tmp_path: Path) -> None:

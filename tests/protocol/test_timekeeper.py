@@ -1,10 +1,12 @@
 """Room time, held against the true clock while masters die, sleep and meet, and the radio misbehaves."""
 
+from functools import cache, partial
 from random import Random
 
 import numpy as np
 import pytest
 
+from micmesh.gateway.playout.stream import MOST_DRIFT
 from micmesh.lab.emulation.channel import Partition
 from micmesh.lab.scenario import Radio
 from micmesh.protocol.plan import GATEWAY_ID
@@ -361,3 +363,67 @@ def test_a_follower_gives_up_a_clock_that_is_too_far_out_to_slew(error_s: float,
     follower = Follower(BareLink(2), Random(0), claim, claim.beacon(1000, 0.003, None), 0)
     follower.steer(20, CountClock(20, follower.count_s(20) + error_s))
     assert follower.out_of_step == is_given_up
+
+
+def ahead_s(room: ClockRoom, station: int, of: int = 0) -> float:
+    return room.lives[station].readings[room.now_s] - room.lives[of].readings[room.now_s]
+
+
+def test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(ClockRoom, "_crowd", lambda *_: None)  # this and the pause only make the test quick
+    room = ClockRoom(seed=7, nodes=1)
+    room.run_to(60)
+    room.lives[0].paused_until_s = 1855
+    room.impose(None, Partition(frozenset({GATEWAY_ID})))
+    room.run_to(1860)
+    room.impose()
+    room.run_to(1860 + 300)
+    assert abs(ahead_s(room, GATEWAY_ID)) < 2e-3
+
+
+def test_nodes_that_boot_while_the_radio_is_slow_do_not_keep_that_error() -> None:
+    room = ClockRoom(seed=0)
+    room.run_to(10)
+    room.impose(Radio(delay_ms=5.5))
+    room.run_to(10.5)
+    for node in NODES[4:]:
+        room.boot(node)
+    room.run_to(13)
+    room.impose()
+    room.run_to(13 + 90)
+    assert max(abs(ahead_s(room, node)) for node in NODES[4:]) < 2e-3
+
+
+@pytest.mark.parametrize("is_in_use", [False, True])
+def test_a_clock_that_is_proven_to_be_6_ms_out_is_given_up_unless_its_signal_is_in_use(is_in_use: bool) -> None:
+    room = settled_room(8)
+    life = room.lives[3]
+    life.jump_s, life.keeper.is_exacting = 0.006, is_in_use
+    room.run_to(70)
+    assert abs(ahead_s(room, 3)) < 1e-3
+    assert life.keeper.generation == (0 if is_in_use else 1)
+
+
+@cache
+def after_masters_died_every_five_seconds(seed: int) -> tuple[float, float]:
+    """The error of room time's rate in the end, and the furthest that two stations were apart."""
+    room, apart_s = settled_room(seed), 0.0
+    for at_s in range(20, 500, 5):
+        for master in [station for station, life in room.lives.items() if life.keeper.master == station]:
+            del room.lives[master]
+            room._at(at_s + 1, partial(room.boot, master))
+        room.run_to(at_s + 5)
+        apart_s = max(apart_s, np.ptp([it.readings[at_s + 5] for it in room.lives.values() if at_s + 5 in it.readings]))
+    room.run_to(560)
+    return 1e-6 * true_rate_ppm(room, 0, 530), apart_s
+
+
+def test_room_time_keeps_its_rate_while_the_master_dies_again_and_again() -> None:
+    assert abs(after_masters_died_every_five_seconds(2)[0]) < MOST_DRIFT * 0.75
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="G11: each handover makes followers coast on their errors"
+)
+def test_clocks_stay_together_while_the_master_dies_again_and_again() -> None:
+    assert after_masters_died_every_five_seconds(2)[1] < 2e-3

@@ -41,6 +41,7 @@ from micmesh.devices.sound import LiveSound, SoundEndedError, pipe, sound_card
 from micmesh.node.enrolment import Enrolment
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
+from micmesh.protocol.messages import MOST_CARD_DELAY_MS
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.security.lobby import HELLO_EVERY_S, TO_NODES
@@ -63,6 +64,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     stations.add_radio_arguments(parser)
     stations.add_settings(parser)
     add("--channels", type=int, default=1, metavar="N", help="how many microphones it has (default: 1)")
+    add("--card-delay-ms", type=int, metavar="N", help="how late its card is; give it to all nodes or none")
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--device", help="a sound card's number, or part of its name (default: the system's)")
     source.add_argument("--stdin", action="store_true", help="take the sound from standard input")
@@ -70,7 +72,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     name, channels = _name(arguments.name), arguments.channels
-    settings = replace(stations.settings_from(arguments), listens_from_boot=False)
+    settings = replace(
+        stations.settings_from(arguments), listens_from_boot=False, card_delay_ms=arguments.card_delay_ms
+    )
+    if not 0 <= (settings.card_delay_ms or 0) <= MOST_CARD_DELAY_MS:
+        raise InputError(f"--card-delay-ms must be from 0 to {MOST_CARD_DELAY_MS}")
     if arguments.trust and not re.fullmatch("[0-9a-f]{16}", arguments.trust):
         raise InputError("--trust takes the 16 characters that the page Nodes shows for the room's gateway")
     if not 1 <= channels <= _MOST_MICROPHONES:

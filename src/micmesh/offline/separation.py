@@ -89,6 +89,8 @@ def _at_least_two(recordings: list[Recording]) -> list[Recording]:
 def _share_a_clock(channels: list[Recording]) -> bool:
     try:
         found = alignment.align(channels, lambda _: None)
+    except alignment.CopyError:
+        raise
     except InputError:
         return True  # the sound says nothing of their clocks, and their lengths are the same
     starts, ends = found.positions[:, [0, -1]].T
