@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from micmesh.commands.cli import main
+from micmesh.common import RATE_HZ
 
 ROOM = "[[room]]\nnodes = 14\ntalkers = 3\nat_once = 2\nsize_m = [9, 7, 3]\nrt60_s = 0.45\n"
 
@@ -61,8 +62,9 @@ WIPED = pytest.mark.xfail(
 @pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", pytest.param("empty", marks=WIPED)])
 def test_late_cards_are_still_allowed_for_after_a_power_cut(tmp_path: Path, disk: str) -> None:
+    """The cards are up to 77 ms late. What is left is the survey's own error, as in a room with no power cut."""
     cut = f'fault = [{{ at_s = 12, target = "any", count = 14, for_s = 0.5, disk = "{disk}" }}]'
-    report = measure(tmp_path, f"duration_s = 20\n{cut}", 'name = "birch"\ncapture_delay_ms = 80')
+    measure(tmp_path, f"duration_s = 20\n{cut}", 'name = "birch"\ncapture_delay_ms = 80')
     frames = np.genfromtxt(tmp_path / "run/detail/birch.csv", delimiter=",", names=True)
     assert np.abs(frames["claimed_error_ms"][frames["anchor"] == 1]).max() < 15
-    assert not [breach for breach in report["broken"] if breach.startswith("order")]
+    assert (frames["anchor"][frames["true_sample"] > 14 * RATE_HZ] == 1).sum() > 30

@@ -67,6 +67,12 @@ def test_late_cards_are_withheld_until_each_knows_its_delay_to_within_the_rooms_
     assert cards.worst_error_ms() < 12 and not cards.survey.withheld and cards.suspicions == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G10: the survey takes sound's travel for a card's delay")
+def test_late_cards_are_found_closely_enough_for_a_stream_to_change_its_reference() -> None:
+    (cards := Cards(LATE_MS)).play(28)
+    assert cards.worst_error_ms() < 2
+
+
 def test_a_successor_surveys_only_a_node_that_joins_and_a_node_that_reboots_is_told_again() -> None:
     cards, joiner = Cards(LATE_MS), int(np.argsort(LATE_MS)[-3])
     cards.play(28, [node for node in NODES if node != joiner])
