@@ -122,3 +122,14 @@ The system passed each of these in its stricter form.
 `test_a_split_room_goes_on_when_a_machine_dies_and_rejoins` failed once, on its offsets, and left no figures. It had assumed that the host's wall clock never steps.
 Its launchers now count from the monotonic clock (231ba90), and no assertion changed. A second reader found that a step of 20 ms fails the old form with correct code,
 and that a planted error of 30 ms fails the new one. That a step caused the one failure is not proved.
+
+## Frames beside rumble or a knock (G9)
+Two changes ended false alarms: a frame of one node is measured alone wherever a run of such frames stops, and a frame that is no anchor is
+looked for by normalised correlation. The first is as strict. The second alone was **weaker**: it moved a frame that was displaced by 20 samples
+beside a knock, and `order_jump` never saw it (0 caught of 51, where it had been 48). An amendment makes a frame that is so moved an anchor (51 of 51).
+
+A second reader, who wrote neither, found the pair **as strict**, with one gap. The amendment asked for a match within 5% of the frame's energy, but a quiet
+frame passes the check of its recording with up to 55% of coding noise. Planted with 7% to 50%, a displaced frame passed both the amended checker and the old one.
+Now a moved frame is an anchor if it is within that same allowance (`coding_allowance`). That only adds anchors; its author is that reader. `tests/check/test_beside_a_knock.py` has these cases.
+
+The gap that both old and new have: deep in a silence a stream may slew by up to 20 ms, so a lone frame that is displaced there by under 4 ms passes.

@@ -104,5 +104,6 @@ reference can break the promise of order. `tests/lab/test_sound.py` keeps such a
   talkers lose their best microphone. It is in 42d26dc.
 - **That delays could be clipped at zero.** The earliest node of a table was then 10 ms off its neighbours, and was taken for the nearest to their talker.
 
-What is left: keep the delays on the nodes' disks, so that only the first meeting waits; refine them between meetings; and send a
-late card's signal twice.
+- **That the card's own report could replace the survey.** [bugs/G10-missed-card-delays.md](bugs/G10-missed-card-delays.md) says why not.
+
+What is left: refine the delays as more talkers are heard, and send a late card's signal twice.

@@ -9,15 +9,12 @@ import numpy as np
 
 from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.history import History, Stream
+from micmesh.lab.check.matching import coding_allowance
 from micmesh.lab.check.run import Run
 from micmesh.lab.check.signals import Mask, decibels
 from micmesh.lab.check.sound import Sound
 from micmesh.lab.check.truth import Truth
 
-# A node's signal may differ from its recording by coding noise, and by no more.
-_CODING_SHARE_OF_FRAME = 0.05
-_CODING_SHARE_OF_QUIET = 0.5
-_ROUNDING_POWER = (1 / 32768) ** 2
 _MOST_CLEANING_DB = 3.0
 
 
@@ -48,10 +45,8 @@ def differs_from_recording(sound: Sound, truth: Truth) -> Mask:
     """The frames that name one node, are not silent, and are not what that node's microphone recorded."""
     sums, frames = sound.sums, sound.stream.frames
     single = sound.stream.single & ~sound.silent
-    allowed = _CODING_SHARE_OF_FRAME * sums["mic"] + _ROUNDING_POWER * frames["samples"]
-    for node in np.unique(frames["reference"][single]):
-        mine = single & (frames["reference"] == node)
-        allowed[mine] += _CODING_SHARE_OF_QUIET * truth.quiet_power(int(node)) * frames["samples"][mine]
+    allowed = np.zeros(len(frames))
+    allowed[single] = coding_allowance(truth, frames[single], sums["mic"][single])
     cleaned = sound.in_turn & (decibels(sums["mic_noise"], sums["plain_error"]) > _MOST_CLEANING_DB)
     # A loud neighbour's ringing can feign that. To be so much cleaner, a frame must differ from the recording.
     cleaned &= sums["mic_error"] > (1 - 10 ** (-_MOST_CLEANING_DB / 20)) ** 2 * sums["mic_noise"]
