@@ -119,5 +119,6 @@ def test_the_desks_node_and_another_that_join_a_room_of_prompt_cards_end_no_stre
     room = {"nodes": 24, "talkers": 2, "at_once": 1, "skew": 3, "size_m": [20, 14, 4], "rt60_s": 0.6}
     room |= {"layout": "classroom", "pa": "presenter", "desk_feed": True}
     scene = Scene.load(render(parse({"seed": 2, "duration_s": 10, "room": [room]}), None)["aspen"])
-    assert (desk := scene.truth.desk_node) is not None
+    desk = scene.truth.desk_node
+    assert desk is not None
     assert not any(raises_alarm(scene, {desk, other}) for other in range(0, 24, 4))
