@@ -123,3 +123,16 @@ def test_a_node_that_was_paused_does_not_take_its_sound_to_have_ended(monkeypatc
         for _ in range(6):
             card.now_s += 1
             card.read()
+
+
+def test_a_source_that_is_starved_for_twenty_seconds_and_then_catches_up_is_heard_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    (card := Card(monkeypatch)).listen(5)
+    for piece in range(2000):
+        card.play(0, held_s=piece * 0.002)
+        card.read()
+    card.listen(10)
+    card.errors_s.clear()
+    card.listen(2)
+    assert len(card.errors_s) == 250 and max(card.errors_s) < CAPTURED_AT_S
