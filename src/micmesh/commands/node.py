@@ -13,7 +13,6 @@ import fcntl
 import gc
 import logging
 import os
-import re
 import select
 import socket
 import subprocess
@@ -59,7 +58,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("name", nargs="?", metavar="NAME", help="how the page first lists it (default: the machine's name)")
     add("--disk", type=Path, required=True, metavar="DIR", help="where it keeps frames, encrypted")
     add("--key", type=Path, metavar="FILE", help="its key, made if missing (default: DIR/node.key)")
-    add("--trust", metavar="FINGERPRINT", help="while new, let only this gateway enrol it (default: the first to)")
+    stations.add_trust_argument(parser)
     add("--identify", default=_BEEP, metavar="COMMAND", help="what makes it blink or beep (default: %(default)s)")
     stations.add_radio_arguments(parser)
     stations.add_settings(parser)
@@ -77,8 +76,7 @@ def run(arguments: argparse.Namespace) -> int:
     )
     if not 0 <= (settings.card_delay_ms or 0) <= MOST_CARD_DELAY_MS:
         raise InputError(f"--card-delay-ms must be from 0 to {MOST_CARD_DELAY_MS}")
-    if arguments.trust and not re.fullmatch("[0-9a-f]{16}", arguments.trust):
-        raise InputError("--trust takes the 16 characters that the page Nodes shows for the room's gateway")
+    trusted = stations.trusted_gateway(arguments)
     if not 1 <= channels <= _MOST_MICROPHONES:
         raise InputError(f"--channels must be from 1 to {_MOST_MICROPHONES}")
     sound = LiveSound(pipe(sys.stdin.fileno()) if arguments.stdin else sound_card(arguments.device, channels), channels)
@@ -87,7 +85,7 @@ def run(arguments: argparse.Namespace) -> int:
     identity, roster_file = read_identity(key), RosterFile(key)
     _lock(arguments.disk)
     identify = _Identifier(arguments.identify).start
-    enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify, arguments.trust)
+    enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify, trusted)
     log_as_json(stations.log_level(arguments))
     sound.settle()
     _log.info("announcing", extra={"node_name": name, "fingerprint": fingerprint(identity.public_key)})

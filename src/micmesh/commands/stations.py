@@ -2,6 +2,7 @@
 
 import argparse
 import logging
+import re
 from collections.abc import Callable
 
 from micmesh.common import InputError
@@ -47,3 +48,14 @@ def log_level(arguments: argparse.Namespace) -> int:
 
 def log_note(note: Note) -> None:
     _log.log(logging.DEBUG if note.kind in ("clock", "danse") else logging.INFO, note.kind, extra=note.fields)
+
+
+def add_trust_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--trust", metavar="FINGERPRINT", help="let only this gateway enrol a node that is new")
+
+
+def trusted_gateway(arguments: argparse.Namespace) -> str | None:
+    trust: str | None = arguments.trust
+    if trust and not re.fullmatch("[0-9a-f]{16}", trust):
+        raise InputError("--trust takes the 16 characters that the page Nodes shows for the room's gateway")
+    return trust

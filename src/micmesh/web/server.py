@@ -4,8 +4,8 @@ import asyncio
 import logging
 import os
 import socket
-from collections.abc import AsyncIterator, Callable, Iterable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from dataclasses import replace
 from typing import TypeVar
 
@@ -22,6 +22,7 @@ MAX_LINE_BYTES = 32_768  # room for a `from=` that names a thousand streams
 MAX_BODY_BYTES = 16_384
 CLOSING_S = 1.0  # for a WebSocket's closing handshake
 HUNG_UP = 499  # no answer was sent; the number is nginx's
+PORTS_HELD = "MICMESH_PORTS_HELD"  # in the environment of a server whose parent is `holding` its ports
 _BODY_WITHIN_S = 10.0
 _BUFFER_BYTES = 131_072
 _BACKLOG = 4096  # a hall scans its QR code all at once
@@ -126,13 +127,34 @@ async def http_protocol(
         await runner.cleanup()
 
 
+@contextmanager
+def holding(port: int) -> Iterator[None]:
+    """Keeps other users off a port, also while its server restarts. That server needs `PORTS_HELD` set.
+
+    Linux shares such a port only among one user's sockets. This one does not listen, so it takes no connection.
+    """
+    bind(access := Access(port=port)).close()  # fails even if it is this user who holds the port
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        try:
+            holder.bind(("0.0.0.0", port))
+        except OSError as error:
+            raise _cannot_listen(access, error) from None
+        yield
+
+
+def _cannot_listen(access: Access, error: OSError) -> InputError:
+    problem = os.strerror(error.errno) if error.errno and error.errno > 0 else "no such address"
+    return InputError(f"cannot listen on {access.url} ({problem}); choose another port or host")
+
+
 def bind(access: Access) -> socket.socket:
     family = socket.AF_INET6 if ":" in access.host else socket.AF_INET
+    is_held = access.port != 0 and PORTS_HELD in os.environ
     try:
-        listener = socket.create_server((access.host, access.port), family=family, backlog=_BACKLOG)
+        listener = socket.create_server((access.host, access.port), family=family, backlog=_BACKLOG, reuse_port=is_held)
     except OSError as error:
-        problem = os.strerror(error.errno) if error.errno and error.errno > 0 else "no such address"
-        raise InputError(f"cannot listen on {access.url} ({problem}); choose another port or host") from None
+        raise _cannot_listen(access, error) from None
     listener.setblocking(False)
     _log.info("listening", extra={"url": url_of(listener, access)})
     return listener

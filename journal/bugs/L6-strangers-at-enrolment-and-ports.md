@@ -1,0 +1,19 @@
+# L6: A stranger could be approved, take new nodes, or race for a port
+
+State: fixed
+
+**How it showed.** By reading, and then by the tests. **Approve all** let in whoever waited. The nodes of `host --join` obeyed the first gateway to answer.
+Another user who took a port of `micmesh host` while its server restarted was sent a secret.
+
+**Cause.** Each trusted whoever came first.
+
+**Fix.** Many nodes are approved by pasting the fingerprints that they printed, and one by confirming its fingerprint. New nodes of a joining host
+need `--trust`. The host holds the ports of the gateway and the proxy for as long as it runs, so that only its own user can listen there. NATS
+cannot share a port, so the archive speaks TLS, with a certificate that follows from its token.
+
+**Test.** `tests/trust/test_fleet_page.py::test_a_stranger_who_waits_is_not_approved_with_the_others`,
+`tests/field/test_guide.py::test_new_microphones_do_not_join_without_a_gateway_to_trust`,
+`tests/field/test_guide.py::test_another_user_who_races_for_a_port_while_its_server_restarts_is_sent_no_secret`
+
+**Cost.** One more thing to copy each way. The cost of TLS to the archive was not measured. Another user can still keep an archive server
+from restarting, by sitting on its port, or pose as the pages while `micmesh host` is not running and has no `--tls-cert`.

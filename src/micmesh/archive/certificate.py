@@ -1,0 +1,37 @@
+"""A TLS certificate that follows from the archive's token, so that every machine with the token makes the same one.
+
+A client that trusts it sends its password, and the room's sound, only to a server that knows the token too.
+"""
+
+import hashlib
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from ipaddress import ip_address
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+_ALWAYS = datetime(1970, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)  # a machine may boot with any date
+
+
+def write_certificate(path: Path, token: str, hosts: Sequence[str]) -> None:
+    """The file has the key too."""
+    key = Ed25519PrivateKey.from_private_bytes(hashlib.sha256(b"archive certificate" + token.encode()).digest())
+    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "micmesh archive")])
+    certificate = (
+        x509.CertificateBuilder(name, name, key.public_key(), 1, *_ALWAYS)
+        .add_extension(x509.SubjectAlternativeName(map(_general_name, hosts)), critical=False)
+        .sign(key, None)
+    )
+    secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    path.touch(mode=0o600)
+    path.write_bytes(certificate.public_bytes(Encoding.PEM) + secret)
+
+
+def _general_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ip_address(host))
+    except ValueError:
+        return x509.DNSName(host.encode("idna").decode())
