@@ -6,8 +6,8 @@ State: fixed
 
 **Cause.** The latest meeting's opening bounds such a token, and with no meeting the bound was 0.
 
-**Fix.** With no meeting, the bound is the present.
+**Fix.** The bound is the present if there is no meeting, or if the latest closed over an hour ago, as in a folder that was restored.
 
-**Test.** `tests/proxy/test_access.py::test_an_audio_token_gets_no_past_meeting_when_the_proxy_has_lost_its_folder`
+**Test.** `tests/proxy/test_access.py::test_an_audio_token_gets_no_past_meeting_that_the_proxys_folder_lacks`
 
-**Cost.** None.
+**Cost.** A listener that has fallen behind has an hour after the close to catch up.

@@ -14,6 +14,7 @@ from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError, room_secret
 from micmesh.proxy import tokens
+from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.proxy.tokens import Role
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected, venue
 from tests.proxy.recognisers import script_captions
@@ -133,13 +134,18 @@ def test_only_an_archivist_hears_what_was_said_before_their_token_and_each_liste
     assert "eyJ" not in log  # with which every token begins
 
 
-def test_an_audio_token_gets_no_past_meeting_when_the_proxy_has_lost_its_folder() -> None:
+@pytest.mark.parametrize("folder", ["lost", "old"])
+def test_an_audio_token_gets_no_past_meeting_that_the_proxys_folder_lacks(folder: str, tmp_path: Path) -> None:
     issued_at = time.time() - 7 * 86_400
     with patch("time.time", lambda: issued_at):
         desk = token("audio", for_s=90 * 86_400)
 
+    if folder == "old":
+        earlier = Meeting("m", "aspen", "Monday", issued_at + 60, None, closed_at=issued_at + 120)
+        asyncio.run(Meetings(tmp_path / "meetings").save(earlier))
+
     async def story() -> int:
-        async with venue(meeting(now=issued_at + 86_400), SECRET, lab_opens_at=None) as access:
+        async with venue(meeting(now=issued_at + 86_400), SECRET, lab_opens_at=None, state=tmp_path) as access:
             return len([it async for it in Client(access.url, desk).frames("aspen", from_start=True)])
 
     assert asyncio.run(story()) == 0

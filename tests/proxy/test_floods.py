@@ -11,12 +11,17 @@ import socket
 import ssl
 import subprocess
 import sys
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Coroutine, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
+from urllib.parse import quote
 
 import pytest
+import uvloop
 
 from micmesh.client import Client
 from micmesh.web import connections
@@ -29,6 +34,8 @@ from tests.proxy.test_access import SECRET
 
 DEEP_PATH = b"GET " + b"/a" * 16_000 + b" HTTP/1.1\r\nHost: x\r\n\r\n"
 CHUNKED_HEAD = b"POST /v1/tokens HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n"
+LOOPS = pytest.mark.parametrize("run", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+Runner = Callable[[Coroutine[Any, Any, object]], object]
 
 
 def tls_greeting() -> bytes:
@@ -107,7 +114,8 @@ def test_bodies_that_all_end_at_once_are_handled_one_to_a_round_of_the_loop(monk
     assert asyncio.run(asyncio.wait_for(story(), 60)) == 1
 
 
-def test_of_a_volley_of_tls_greetings_only_a_few_are_answered_in_a_round_of_the_loop(tmp_path: Path) -> None:
+@LOOPS
+def test_a_volley_of_tls_greetings_is_answered_one_to_a_round_of_the_loop(tmp_path: Path, run: Runner) -> None:
     async def story() -> int:
         async with proxy({}, outer := replace(free_access(SECRET), tls_cert=self_signed(tmp_path / "venue.pem"))):
             with ExitStack() as held, selectors.DefaultSelector() as answers:
@@ -124,14 +132,12 @@ def test_of_a_volley_of_tls_greetings_only_a_few_are_answered_in_a_round_of_the_
                 return most
 
     greeting = tls_greeting()
-    assert asyncio.run(asyncio.wait_for(story(), 60)) <= 40
+    assert run(asyncio.wait_for(story(), 60)) == 1
 
 
-def test_a_burst_of_honest_tls_clients_do_not_cut_each_other_off(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+@LOOPS
+def test_a_burst_of_honest_tls_clients_do_not_cut_each_other_off(tmp_path: Path, run: Runner) -> None:
     """As when every listener comes back after a takeover."""
-    monkeypatch.setattr(connections, "_HANDSHAKE_S", 60)  # however busy this machine is
 
     async def visit(outer: Access) -> int:
         reader, writer = await asyncio.open_connection(outer.host, outer.port)
@@ -147,4 +153,34 @@ def test_a_burst_of_honest_tls_clients_do_not_cut_each_other_off(
             return await asyncio.gather(*(visit(outer) for _ in range(100)))
 
     trusting = ssl.create_default_context(cafile=(pem := self_signed(tmp_path / "venue.pem")))
-    assert asyncio.run(story()) == [200] * 100
+    assert run(story()) == [200] * 100
+
+
+@LOOPS
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3], ids=["1.2", "1.3"])
+def test_a_request_is_served_whole_whether_it_comes_with_the_handshakes_end_or_after_it(
+    version: ssl.TLSVersion, tmp_path: Path, run: Runner
+) -> None:
+    body = b'{"who": "Ada", "role": "audio", "room": "aspen", "days": 1}' + b" " * 15_000
+    head = f"POST /v1/tokens?token={quote(SECRET)} HTTP/1.1\r\nHost: x\r\nContent-Length: {len(body)}\r\n\r\n".encode()
+
+    def visit(outer: Access, pause_s: float) -> bytes:
+        with trusting.wrap_socket(
+            socket.create_connection((outer.host, outer.port), 60), server_hostname=outer.host
+        ) as it:
+            it.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            for part in (head, body[:9], body[9:]):
+                time.sleep(pause_s)
+                it.sendall(part)
+            return it.recv(12)
+
+    async def story() -> set[bytes]:
+        async with proxy({"aspen": "http://127.0.0.1:1"}, outer := replace(free_access(SECRET), tls_cert=pem)):
+            pauses_s = [0, 0.0001, 0.001, 0.02] * 15
+            with ThreadPoolExecutor(4) as clients:  # the proxy needs the loop's own threads
+                visits = [asyncio.wrap_future(clients.submit(visit, outer, it)) for it in pauses_s]
+                return set(await asyncio.gather(*visits))
+
+    trusting = ssl.create_default_context(cafile=(pem := self_signed(tmp_path / "venue.pem")))
+    trusting.maximum_version = version
+    assert run(story()) == {b"HTTP/1.1 201"}

@@ -92,6 +92,26 @@ def test_a_false_report_neither_ends_the_proxy_nor_spoils_its_folder(lie: dict[s
     asyncio.run(story())
 
 
+def test_a_report_of_thousands_of_streams_is_taken_in_small_parts(tmp_path: Path) -> None:
+    """Each new stream is compared with all the others, in the loop that copies every room's frames."""
+    streams = dict.fromkeys(map(str, range(3000)), False)
+
+    async def story() -> int:
+        def answer(head: bytes) -> bytes:
+            return reporting(streams=streams, revision=Meetings(tmp_path / "meetings").listening("birch").revision)(
+                head
+            )
+
+        async with gateway(answer) as birch, proxy({"birch": birch}, outer := free_access(), state=tmp_path):
+            while not (
+                talkers := (await Client(outer.url).request("GET", "rooms", "birch", "meetings", "current"))["talkers"]
+            ):
+                await asyncio.sleep(0.05)
+            return len(talkers)
+
+    assert asyncio.run(asyncio.wait_for(story(), 120)) < 1100
+
+
 def test_a_gateway_cannot_speak_for_another_room() -> None:
     async def story() -> list[tuple[str, bool]]:
         async with (

@@ -1,0 +1,38 @@
+"""Numbers the talkers that a room's gateway reports, in bounded time: every room's sound passes through this process.
+
+No honest room comes near these limits. What lies beyond one waits for a later report.
+"""
+
+import time
+
+from micmesh.proxy.meetings import Meeting
+from micmesh.web.status import ListeningReport
+
+_STREAMS_AT_ONCE = 64  # new ones, links or live ones, from one report
+_MOST_CREDIT = 1024  # new streams
+_CREDIT_PER_S = 0.2
+
+
+class StreamIntake:
+    def __init__(self) -> None:
+        self._credit, self._credited_at_s = float(_MOST_CREDIT), time.monotonic()
+
+    def take(self, meeting: Meeting, report: ListeningReport) -> None:
+        now_s, known = time.monotonic(), _numbers(meeting)
+        self._credit = min(self._credit + (now_s - self._credited_at_s) * _CREDIT_PER_S, _MOST_CREDIT)
+        new = [stream for stream in report.streams if stream not in known][: min(int(self._credit), _STREAMS_AT_ONCE)]
+        self._credit, self._credited_at_s = self._credit - len(new), now_s
+        for stream in new:
+            meeting.talker_of(stream)
+        known = _numbers(meeting)
+        links = [(one, other) for one, other in report.same_talker if one in known and other in known]
+        for stream, earlier in [(one, other) for one, other in links if known[one] != known[other]][-_STREAMS_AT_ONCE:]:
+            if not meeting.are_known_apart(stream, earlier):
+                meeting.link(stream, earlier)
+        live = [stream for stream, has_ended in report.streams.items() if not has_ended]
+        meeting.assign_channels(set(live[-_STREAMS_AT_ONCE:]))
+
+
+def _numbers(meeting: Meeting) -> dict[str, int]:
+    """Each stream's talker."""
+    return {stream: number for number, talker in meeting.talkers.items() for stream in talker.streams}
