@@ -9,6 +9,7 @@ no node learned of it.
 
 **Fix.** The proxy tells the standby too, which tells the nodes. While the leader does not answer, the standby's count of the
 nodes confirms a mute, and the answer is 200.
+A leader that is of no use now also gives way to its standby, which is Y1.
 
 **Test.** `tests/proxy/test_missed_mutes.py::test_a_mute_is_confirmed_through_the_standby_when_the_leader_does_not_answer`
 and `tests/field/test_site_mutes.py::test_a_room_whose_leader_has_lost_the_wired_network_is_muted_through_its_standby`.

@@ -179,6 +179,20 @@ def test_a_mute_is_confirmed_through_the_standby_when_the_leader_does_not_answer
     asyncio.run(story())
 
 
+def test_a_mute_that_reaches_no_gateway_is_left_for_them_in_the_archive(archive: Archive) -> None:
+    async def story() -> None:
+        async with meeting_behind_a_cable(room := ScriptedRoom(now=time.time())) as (client, link):
+            link.cut()
+            await unheard_order(client, "mute")
+            union = archive.memory.open("aspen")
+            while not union.rules.stop.revision:
+                await asyncio.gather(union.look(), asyncio.sleep(0.01))
+            room.listening.learn_of(union.rules.stop.state, time.time())
+            assert room.listening.state.stop
+
+    asyncio.run(asyncio.wait_for(story(), 60))
+
+
 def test_a_gateway_that_has_lost_its_roster_confirms_no_mute() -> None:
     async def story() -> None:
         async with venue(room := ScriptedRoom(), lab_opens_at=None) as access:

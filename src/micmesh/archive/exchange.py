@@ -41,6 +41,7 @@ class Known:
     holds: Holds | None  # None until the servers have been surveyed in this term
     losses: int  # rises whenever `holds` shrinks because the servers have lost something
     is_whole: bool = True  # no server, silent or just back, may have more than the summary says
+    stop: str = ""  # the listening state of the last mute or close that the proxy has noted, in JSON
 
 
 @dataclass(frozen=True, slots=True)

@@ -172,10 +172,11 @@ class Eraser:
         while True:
             with suppress(InputError):
                 await self._check_the_folder(room)
+                stop = self._meetings.dated_stop(room)
                 if (news := self._meetings.unregistered(room)) and all(
                     [await self.save(it) for it in self._meetings.of(room)]
                 ):
-                    self._meetings.registered(room, news, await self._archive.register(room, news))
+                    self._meetings.registered(room, news, await self._archive.register(room, news, stop))
             self.tried_to_check.add(room)
             await self._release(room)
             await asyncio.sleep(_SWEEP_EVERY_S)
