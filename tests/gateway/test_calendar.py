@@ -10,6 +10,7 @@ from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.clock import CountClock
+from micmesh.tombstones import Tombstone
 
 
 def set_the_machines_clocks(room: StubbedRoom, ahead_s: float) -> None:
@@ -90,3 +91,17 @@ def test_a_restart_on_a_machine_whose_clock_is_ahead_does_not_make_epochs_fall_l
             room.strike(do="kill", target=target, count=6, for_s=20 if target == "archive" else 2)
         room.run(12)
         assert room.gateway.term > term
+
+
+@pytest.mark.parametrize("known_from", ["the proxy", "a tombstone"])
+def test_an_idle_leader_sets_its_clock_on_past_a_time_that_the_room_has_already_had(known_from: str) -> None:
+    """No disk of its own keeps an idle room's time, so after a blackout it may lead before it learns of it."""
+    with StubbedRoom(talkers=0) as room:
+        room.run(5)
+        assert room.gateway.leads
+        if known_from == "the proxy":
+            room.gateway.listening.not_before = room.now + 3600
+        else:
+            room._room.archive.memory.delete("stubbed", [Tombstone(room.now + 60, room.now + 3600)])
+        room.run(8)
+        assert room.gateway.leads and 3590 < room.world.clocks_ahead_s[GATEWAY_ID] < 3610

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from micmesh.archive.history import History, Page, read_summary_at
 from micmesh.archive.nats_replica import NatsReplica
+from micmesh.archive.servers import have_own_clocks
 from micmesh.archive.summary import Summary
 from micmesh.archive.union import Union
 from micmesh.archive.writer import Writer
@@ -24,8 +25,9 @@ class RoomArchive:
     def __init__(
         self, urls: Sequence[str], room: str, token: str | None = None, unix_s: Callable[[], float] = time.time
     ) -> None:
-        self.replicas = [NatsReplica(url, room, token) for url in sorted(set(urls))]
-        self.union = Union(self.replicas, self.gather, unix_s)
+        own_clocks = have_own_clocks(urls)
+        self.replicas = [NatsReplica(url, room, token, has_own_clock=own_clocks) for url in sorted(set(urls))]
+        self.union = Union(self.replicas, self.gather, unix_s, None if own_clocks else time.monotonic)
         self.writer = Writer(self.union)
         self._room = room
         self._is_first_use = True

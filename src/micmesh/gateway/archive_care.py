@@ -3,21 +3,24 @@
 import asyncio
 import logging
 from collections.abc import Iterator
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
 
 from micmesh import vital
+from micmesh.archive.expiry import Expiry
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.scrub import REST_S, Scrubber
+from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.web.alarms import Alarm, Alarms
 
 _BEHIND_SEGMENTS = 64
 _ROT_SHOWN_S = 600.0
+_EXPIRE_EVERY_S = 15.0
 
 _log = logging.getLogger(__name__)
 
 
 def caring(archive: RoomArchive, alarms: Alarms) -> AbstractAsyncContextManager[None]:
-    return vital.alongside(_care(archive, alarms))
+    return vital.alongside(_care(archive, alarms), _expire(archive, alarms))
 
 
 async def _care(archive: RoomArchive, alarms: Alarms) -> None:
@@ -31,6 +34,17 @@ async def _care(archive: RoomArchive, alarms: Alarms) -> None:
         for alarm, text in _troubles(archive, scrubber):
             alarms.report(alarm, text, archive.union.unix_s())
         await asyncio.sleep(rest_s)
+
+
+async def _expire(archive: RoomArchive, alarms: Alarms) -> None:
+    expiry = Expiry(archive.union)
+    while True:
+        await asyncio.sleep(_EXPIRE_EVERY_S)
+        with suppress(ArchiveUnreachableError):
+            await expiry.remove()
+            if await expiry.is_held_up():
+                text = "no second clock says that old sound has expired; check the date, then run `archive retain`"
+                alarms.report(Alarm.ERASURE_HELD, text, archive.union.unix_s(), 2 * _EXPIRE_EVERY_S)
 
 
 def _troubles(archive: RoomArchive, scrubber: Scrubber) -> Iterator[tuple[Alarm, str]]:

@@ -1,0 +1,123 @@
+"""No single clock makes the archive destroy sound, and none keeps a deletion from its work."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+import msgspec
+import pytest
+
+from micmesh.archive.expiry import Expiry
+from micmesh.archive.replica import Retention, Rules, State
+from micmesh.archive.servers import have_own_clocks
+from micmesh.archive.stores import Servers as Archivist
+from micmesh.archive.union import Union
+from micmesh.events import Frame
+from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
+from micmesh.tombstones import Tombstone
+from tests.archive.fir import archive_command, frames_in, store, this_machines_clock
+from tests.archive.servers import TOKEN, Servers
+from tests.gateway.scripted_room import ScriptedRoom, meeting
+
+DAY_S, YEAR_S = 86_400, 365 * 86_400
+
+
+def frames_on_disk(room: ScriptedRoom) -> int:
+    return sum(isinstance(it, Frame) for it in room.archive.servers[0].events("fir"))
+
+
+def kept_for_a_day() -> ScriptedRoom:
+    room = meeting("fir")
+    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, DAY_S))))
+    return room
+
+
+def cared_for(room: ScriptedRoom, steady_s: Callable[[], float] | None) -> Union:
+    at_once((union := room.archive.open("fir", steady_s)).look())
+    at_once(Expiry(union).remove())
+    return union
+
+
+@pytest.mark.parametrize("wrong", ["standby", "every server", "one server"])
+def test_one_machines_date_expires_nothing_of_a_rooms_archive(wrong: str) -> None:
+    room = kept_for_a_day()
+    true, ahead = room.now, room.now + YEAR_S
+    room.now = ahead if wrong == "standby" else true
+    for at, server in enumerate(room.archive.servers):
+        server.now_s = (lambda: ahead) if wrong == "every server" or (wrong, at) == ("one server", 0) else lambda: true
+    union = cared_for(room, None)
+    assert frames_on_disk(room) == 300 and not union.tombstones[0].overlaps(true - 60, true)
+    assert at_once(Expiry(union).is_held_up()) == (wrong == "standby")
+
+
+def test_on_one_machine_a_date_that_has_jumped_only_withholds_the_archive(monkeypatch: pytest.MonkeyPatch) -> None:
+    room = kept_for_a_day()
+    room.now += YEAR_S
+    union = cared_for(room, lambda: 0)
+    assert frames_on_disk(room) == 300 and at_once(Expiry(union).is_held_up())
+    assert not any(isinstance(it, Frame) for page in room.pages for it in page.events)
+    monkeypatch.setattr(time, "time", lambda: room.now)
+    archivist = MemoryServers(room.archive, have_own_clocks=False)
+    assert asyncio.run(archivist.has_sound_before("fir", room.now - DAY_S))
+    asyncio.run(archivist.retain("fir", DAY_S))  # a person confirms the date
+    assert frames_on_disk(room) == 0
+
+
+def test_on_one_machine_the_archive_expires_by_the_time_that_gateways_have_seen_pass() -> None:
+    room = kept_for_a_day()
+    for half in range(2):
+        union = cared_for(room, lambda: room.now)
+        assert frames_on_disk(room) == 300, half
+        room.now += DAY_S / 2 + 30
+        at_once(union.look())
+    assert not at_once(Expiry(cared_for(room, lambda: 0)).is_held_up()) and frames_on_disk(room) == 0
+
+
+def test_on_one_machine_no_server_drops_sound_by_its_own_date(servers: Servers) -> None:
+    async def max_age() -> float | None:
+        async with await servers.connect(servers.urls[0], "fir") as client:
+            return (await client.jetstream(timeout=30).stream_info("micmesh-fir-segments")).config.max_age
+
+    asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))
+    assert archive_command("retain", servers, "--days", 30) == 0 and not asyncio.run(max_age())
+    assert not have_own_clocks(["nats://127.0.0.1:1", "nats://localhost:2", "nats://alder:3"])
+    assert have_own_clocks(["nats://127.0.0.1:1", "nats://birch:1", "nats://alder:1"])
+
+
+@pytest.mark.parametrize("words", [("scrub",), ("retain", "--days", "inf")])
+def test_an_archivists_date_expires_nothing(servers: Servers, words: tuple[str, ...]) -> None:
+    asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))
+    assert archive_command("retain", servers, "--days", 30) == 0
+    with this_machines_clock(YEAR_S):
+        archive_command(words[0], servers, *words[1:])
+    assert asyncio.run(frames_in(servers)) == 300
+
+
+@pytest.mark.parametrize("ahead_s", [-300, YEAR_S])
+@pytest.mark.parametrize("into_the_page_s", [2.28, 9], ids=["it ends just after a page", "within one"])
+def test_a_deletion_takes_all_of_the_past_and_none_of_the_future_whatever_the_archivists_date(
+    servers: Servers, ahead_s: float, into_the_page_s: float
+) -> None:
+    asyncio.run(store(servers, meeting("fir", (time.time() - 80) // 15 * 15 + into_the_page_s).requests))
+    with this_machines_clock(ahead_s):
+        assert archive_command("delete", servers, "--stream", "2", "--yes") == 0
+    assert asyncio.run(frames_in(servers)) == 200
+    assert all(it.stop <= time.time() for it in asyncio.run(Archivist(servers.urls, TOKEN).tombstones("fir")))
+
+
+@pytest.mark.parametrize("ahead_s", [-YEAR_S, YEAR_S])
+def test_on_one_machine_a_deletion_goes_by_the_newest_frame(ahead_s: float) -> None:
+    room = meeting("fir", 1_700_000_000 // 15 * 15 + 2.28)
+    true, room.now = room.now, room.now + ahead_s
+    archivist = MemoryServers(room.archive, have_own_clocks=False)
+    asyncio.run(archivist.delete("fir", [Tombstone(0, math.inf)]))
+    assert frames_on_disk(room) == 0 and asyncio.run(archivist.tombstones("fir"))[0].stop < true + 61
+
+
+def test_the_rules_and_tombstones_of_the_last_version_are_read() -> None:
+    rules = {"term": 7, "deletions": ["0123456789ab"], "retention": [1.5, 86400.0, 0.0]}
+    state = {"format": 2, "rules": rules, "unswept": [], "boot": "b", "sure_from": 0, "scrubbed": 0}
+    read = msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=State)
+    assert read.rules == Rules(7, frozenset(["0123456789ab"]), Retention(1.5, DAY_S))
+    assert msgspec.msgpack.encode(Tombstone(1.0, 2.0, "7")) == msgspec.msgpack.encode([1.0, 2.0, "7", "deleted"])
