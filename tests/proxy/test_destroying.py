@@ -92,6 +92,100 @@ def test_a_meeting_that_only_its_sound_bears_witness_to_is_withheld_until_a_pers
     venue.play(story)
 
 
+@BACKUPS
+def test_a_backup_that_is_copied_over_the_folder_harms_no_meeting_that_it_lacks(
+    venue: VirtualVenue, moment: str
+) -> None:
+    async def story() -> None:
+        monday, backup = await back_up_monday(venue, moment)
+        tuesday = await venue.hold("702")
+        await venue.hold("704")
+        await venue.start_the_proxy(backup, empties=False)
+        assert await venue.delete(tuesday) == 200 and venue.whole == {"701", "703", "704"}
+        assert await venue.delete(monday) == 200 and venue.on_disk == venue.whole == {"704"}
+
+    venue.play(story)
+
+
+def test_a_backup_of_a_folder_that_ran_for_longer_ages_no_other_meeting(host: VirtualVenue) -> None:
+    async def story() -> None:
+        await host.start_the_proxy()
+        empty = host.back_up()
+        await host.hold("701")
+        await asyncio.sleep(700)
+        backup = host.back_up()
+        await host.start_the_proxy(empty)
+        await host.hold("702", days=MINUTES_10)
+        await host.start_the_proxy(backup, empties=False)
+        assert host.whole == {"701", "702"}
+
+    host.play(story)
+
+
+@pytest.mark.parametrize("stream", ["701-later", "702"])
+def test_sound_that_a_keeper_hands_over_after_a_deletion_in_a_blind_span_does_not_go_unnoticed(
+    venue: VirtualVenue, stream: str
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.stop_the_proxy()
+        venue.room.archive_is_up = venue.room.recovers = False
+        await venue.speak(stream)
+        venue.replace_the_gateway()
+        venue.room.archive_is_up = True
+        await venue.start_the_proxy()
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 200
+        venue.room.recovers = True
+        venue.room.store()
+        await asyncio.sleep(15)
+        assert (venue.on_disk, meeting in venue.troubles) == (({"702"}, True) if stream == "702" else (set(), False))
+        assert venue.on_disk <= venue.withheld
+
+    venue.play(story)
+
+
+def test_a_gateway_that_has_lost_its_date_does_not_move_a_guessed_mute_back_over_saved_sound(
+    venue: VirtualVenue,
+) -> None:
+    """It goes on from the last frame that it knows of, though it was off for ten minutes."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        await venue.speak("701")
+        await venue.stop_the_proxy()
+        await venue.speak("701-later")
+        venue.gateway_answers = False
+        await venue.start_the_proxy()
+        await venue.switch("mute")
+        await asyncio.sleep(600)
+        venue.ahead_s["gateway"], venue.gateway_answers = -604, True
+        venue.replace_the_gateway()
+        await asyncio.sleep(5)
+        assert venue.whole == {"701", "701-later"}
+
+    venue.play(story)
+
+
+def test_a_gateway_that_was_cut_off_during_a_deletion_is_told_of_it_though_it_reaches_no_archive(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.hold("701")
+        venue.gateway_answers = False
+        assert await venue.delete(meeting) == 200 and not venue.withheld
+        await venue.start_the_proxy()
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        assert venue.withheld == {"701"} and not venue.meetings.all()
+
+    venue.play(story)
+
+
 def test_a_meeting_that_the_archive_hears_of_late_is_spared_with_no_doubt(venue: VirtualVenue) -> None:
     async def story() -> None:
         _, backup = await back_up_monday(venue, "closed")
@@ -159,6 +253,7 @@ def test_no_order_is_dated_by_a_gateway_whose_clock_has_gone_back(venue: Virtual
         await venue.start_the_proxy()
         await venue.switch("close") if meeting else (meeting := await venue.open())
         assert venue.room.listening.not_before > venue.clock("servers") - 60 and ROOM in venue.reconciler.behind
+        assert not venue.room.listening.state.meeting  # it would date that meeting's sound wrongly
         venue.ahead_s["gateway"] = 0
         venue.replace_the_gateway()
         await asyncio.sleep(3)

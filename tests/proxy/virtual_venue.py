@@ -113,12 +113,13 @@ class VirtualVenue:
         ):
             return runner.run(told())
 
-    async def start_the_proxy(self, backup: Path | None = None) -> None:
-        """Or starts it again, perhaps from a backup, and gives it a few seconds."""
+    async def start_the_proxy(self, backup: Path | None = None, *, empties: bool = True) -> None:
+        """Or starts it again, and gives it a few seconds. A backup replaces its folder, or is only copied over it."""
         await self.stop_the_proxy()
         if backup:
-            shutil.rmtree(self.folder)
-            shutil.copytree(backup, self.folder)
+            if empties:
+                shutil.rmtree(self.folder)
+            shutil.copytree(backup, self.folder, dirs_exist_ok=True)
         self.meetings, gateways = Meetings(self.folder / "meetings"), _Gateways(self)
         self.reconciler = Reconciler(self.meetings, gateways, self.archive, Mock(speech=self._speech), Mock())
         self.api = MeetingApi(self.meetings, self.reconciler, gateways, 0)

@@ -21,7 +21,7 @@ from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.erasures import Doubt, Erasure, narrowed
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meetings import Meeting, Meetings
+from micmesh.proxy.meetings import DAY_S, Meeting, Meetings
 from micmesh.tombstones import Tombstone
 from micmesh.web.status import ListeningReport
 
@@ -29,6 +29,8 @@ _SWEEP_EVERY_S = 1.0
 _SWEPT_WITHIN_S = 5.0  # after that, the answer to an erasure says that it is still under way
 _SWEPT_POLL_S = 0.04
 _READ_CLOCKS_EVERY_S = 10.0
+_WATCH_EVERY_S = 10.0
+_WATCHED_FOR_S = 7 * DAY_S  # after a meeting's close
 _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
 _MOST_WITHHELD = 100  # tombstones in one request; a voice's own streams come last
 
@@ -53,7 +55,7 @@ class Eraser:
         self._servers_offset_s: dict[str, float | None] = {}  # by room: their time less the monotonic clock's
 
     async def run(self, room: str) -> None:
-        async with vital.alongside(self._keep_noting(room), self._keep_expiring(room)):
+        async with vital.alongside(self._keep_noting(room), self._keep_expiring(room), self._keep_watching(room)):
             await self._keep_sweeping(room)
 
     def withheld(self, room: str) -> list[Tombstone]:
@@ -128,6 +130,8 @@ class Eraser:
             kept, doubts = narrowed([it for it in near if it in meeting.erasures], unsure, heard)
             meeting.erasures = [*dict.fromkeys([*kept, *(it for it in meeting.erasures if it not in near)])]
             meeting.hold_back(doubts)
+            if meeting.deleted and not doubts:
+                meeting.watched = [*{*meeting.watched, *(unsure.part_of(it) for it in near if not it.is_missed)}]
         return due()
 
     async def _find_moments(self, meeting: Meeting) -> None:
@@ -206,8 +210,19 @@ class Eraser:
                 if meeting.closing != closing:
                     await self.save(meeting)
             with suppress(OSError):  # it then counts too little
-                await self._meetings.uptime.save_if_due()
+                await self._meetings.uptime.save_if_due(it.id for it in self._meetings.all() if it.closing)
             await asyncio.sleep(_SWEEP_EVERY_S)
+
+    async def _keep_watching(self, room: str) -> None:
+        """A keeper that was off may hand over more of a deleted meeting, on streams that no tombstone names."""
+        while True:
+            await asyncio.sleep(_WATCH_EVERY_S)
+            for meeting in [it for it in self._meetings.of(room) if it.watched and not it.erasures]:
+                with suppress(InputError):
+                    found = [it for it in meeting.watched if await self._archive.heard(room, it.start, it.stop)]
+                    is_over = self._meetings.uptime.seen_s(meeting.id) > _WATCHED_FOR_S
+                    meeting.erasures += found
+                    meeting.watched = [it for it in meeting.watched if it not in found and not is_over]
 
     def _by_servers(self, room: str) -> float | None:
         return None if (offset_s := self._servers_offset_s.get(room)) is None else time.monotonic() + offset_s
@@ -231,8 +246,8 @@ class Eraser:
         if entombed := set(self._entombed[meeting.id]):
             await self._archive.sweep(meeting.room)
             meeting.erasures = [it for it in meeting.erasures if it not in entombed]
-            done = sorted([*meeting.untold, *(it for it in entombed if it.is_missed)], key=lambda it: it.stop)
-            meeting.untold = [*{(it.start, it.stream): it for it in done}.values()]
+            done = sorted([*meeting.untold, *entombed] * (meeting.room in self._gateways), key=lambda it: it.stop)
+            meeting.untold = [*{(it.start, it.stream): it for it in done}.values()][-_MOST_WITHHELD:]
             self._entombed[meeting.id] -= entombed
 
 

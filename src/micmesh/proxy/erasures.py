@@ -60,6 +60,9 @@ class Unsure(NamedTuple):
     streams: Sequence[str] | None  # None: all are, but the clock is in doubt, so the span may hold others later
     why: str
 
+    def part_of(self, erasure: Erasure) -> Erasure:
+        return replace(erasure, start=max(erasure.start, self.start), stop=min(erasure.stop, self.stop))
+
     def met(self, erasures: Iterable[Erasure]) -> list[Erasure]:
         """Those that would take every stream in some of it."""
         wide = (it for it in erasures if it.stream is None and not it.is_confirmed)
@@ -76,7 +79,7 @@ def narrowed(
     """
     kept, doubts, own = list[Erasure](), list[Doubt](), set(map(plan_id_of, unsure.streams or ()))
     for erasure in erasures:
-        within = replace(erasure, start=max(erasure.start, unsure.start), stop=min(erasure.stop, unsure.stop))
+        within = unsure.part_of(erasure)
         around = replace(erasure, stop=within.start), replace(erasure, start=within.stop)
         found = {stream for stream, (first, last) in heard.items() if first < within.stop and last > within.start}
         named = {it for it in found if unsure.streams is None or plan_id_of(it) in own}
