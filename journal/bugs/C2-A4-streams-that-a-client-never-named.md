@@ -8,14 +8,14 @@ State: partly fixed
 It took the oldest named stream for the moment of joining, even if the client had gone live without its history.
 
 **Fix.** A client says when it joined (`since=`), and whether it has left streams out (`forgot=`). It is then owed every stream that it does not
-name, and presumed to have no link or `end`. The Python client does so. For older clients, an empty `from=` waits for the archive, and a stream is not
+name, and presumed to have no link or `end`. The Python client does so. If it has left streams out, it is still owed all since its last plan, and
+drops what it has had. For older clients, an empty `from=` waits for the archive, and a stream is not
 taken for forgotten if it ran while the client was missing an earlier gateway's frames.
 
-Two cases remain. A client gives neither `since=` nor `epoch=`, names no ended stream, goes live while the archive is away, and reconnects.
+One case remains, for clients of your own. A client gives neither `since=` nor `epoch=`, names no ended stream, goes live while the archive is away, and reconnects.
 Its query is then the same, byte for byte, as that of a client which had a stream and forgot it, so any answer repeats for one or skips for the other.
 Only holding all such clients until the archive is back would settle it, and they are promised live sound.
-And a client that leaves streams out is owed only those since the oldest of its last 32. So it misses an older stream that it has still not been
-sent, if 32 others finish first and it then reconnects. Left to try: an event that tells a client up to when it has everything.
+
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_asked_for_the_whole_history_gets_it_after_a_reconnection` and
 `test_a_client_gets_a_stream_that_was_rescued_while_it_was_away`. The expected failure is `test_a_client_gets_the_only_stream_of_a_gateway_that_it_never_met`.

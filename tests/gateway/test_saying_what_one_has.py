@@ -1,6 +1,7 @@
 """What a client is owed when its frames alone do not show where it is."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncGenerator, Iterator
 from random import Random
 from unittest.mock import patch
@@ -15,7 +16,7 @@ from micmesh.archive.writer import Writer
 from micmesh.client import Client
 from micmesh.client.progress import Progress
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, from_message
+from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved, from_message
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
@@ -120,6 +121,33 @@ def test_a_client_gets_the_only_stream_of_a_gateway_that_it_never_met(
     room.advance(8)
     loop.run(visitor.visit(20))
     assert seqs(visitor.got, "1-2") == [*range(40)]
+
+
+@pytest.mark.parametrize("has_had_a_plan", [False, True])
+def test_a_client_that_has_left_streams_out_still_gets_an_older_one_that_it_missed_and_nothing_twice(
+    loop: asyncio.Runner, has_had_a_plan: bool
+) -> None:
+    visitor = Visitor(room := ScriptedRoom())
+    if has_had_a_plan:
+        room.regroup()
+        room.store()
+        loop.run(visitor.visit(4))
+    room.begin("1-1")
+    room.advance(40)
+    room.end("1")
+    room.advance(200)
+    room.archive_is_up = False
+    room.restart()
+    for talker in range(2, 72):
+        room.begin(f"{talker}-100")
+        loop.run(visitor.visit(8))
+        room.end(str(talker))
+    assert "forgot" in visitor.progress.query() and not seqs(visitor.got, "1-1")
+    room.archive_is_up = True
+    room.advance(8)
+    loop.run(visitor.visit(20))
+    for kind in (Frame, Saved, End):
+        assert Counter(map(repr, of_kind(visitor.got, kind))) == Counter(map(repr, of_kind(room.history, kind)))
 
 
 @pytest.mark.parametrize("restarts", [False, True])
