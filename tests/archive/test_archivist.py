@@ -225,7 +225,7 @@ def test_verifying_tells_a_segment_on_its_way_from_one_that_stays_away(
 def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(
     server: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("micmesh.archive.jetstream.have_own_clocks", lambda _: True)
+    monkeypatch.setattr("micmesh.archive.jetstream.are_apart", lambda _: True)
 
     async def held() -> int:
         async with await nats.connect(server) as client:

@@ -10,7 +10,7 @@ import pytest
 
 from micmesh.archive.expiry import Expiry
 from micmesh.archive.replica import Retention, Rules, State
-from micmesh.archive.servers import have_own_clocks
+from micmesh.archive.servers import are_apart
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.union import Union
 from micmesh.events import Frame
@@ -33,7 +33,7 @@ def kept_for_a_day() -> ScriptedRoom:
     return room
 
 
-def cared_for(room: ScriptedRoom, steady_s: Callable[[], float] | None) -> Union:
+def cared_for(room: ScriptedRoom, steady_s: Callable[[], float | None]) -> Union:
     at_once((union := room.archive.open("fir", steady_s)).look())
     at_once(Expiry(union).remove())
     return union
@@ -46,7 +46,7 @@ def test_one_machines_date_expires_nothing_of_a_rooms_archive(wrong: str) -> Non
     room.now = ahead if wrong == "standby" else true
     for at, server in enumerate(room.archive.servers):
         server.now_s = (lambda: ahead) if wrong == "every server" or (wrong, at) == ("one server", 0) else lambda: true
-    union = cared_for(room, None)
+    union = cared_for(room, lambda: None)
     assert frames_on_disk(room) == 300 and not union.tombstones[0].overlaps(true - 60, true)
     assert at_once(Expiry(union).is_held_up()) == (wrong == "standby")
 
@@ -74,15 +74,21 @@ def test_on_one_machine_the_archive_expires_by_the_time_that_gateways_have_seen_
     assert not at_once(Expiry(cared_for(room, lambda: 0)).is_held_up()) and frames_on_disk(room) == 0
 
 
-def test_on_one_machine_no_server_drops_sound_by_its_own_date(servers: Servers) -> None:
+@pytest.mark.parametrize("addresses_differ", [False, True], ids=["on the loopback", "in containers"])
+def test_on_one_machine_no_server_drops_sound_by_its_own_date_or_confirms_one(
+    servers: Servers, monkeypatch: pytest.MonkeyPatch, addresses_differ: bool
+) -> None:
+    monkeypatch.setattr("micmesh.archive.jetstream.are_apart", lambda _: addresses_differ)
+
     async def max_age() -> float | None:
         async with await servers.connect(servers.urls[0], "fir") as client:
             return (await client.jetstream(timeout=30).stream_info("micmesh-fir-segments")).config.max_age
 
     asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))
     assert archive_command("retain", servers, "--days", 30) == 0 and not asyncio.run(max_age())
-    assert not have_own_clocks(["nats://127.0.0.1:1", "nats://localhost:2", "nats://alder:3"])
-    assert have_own_clocks(["nats://127.0.0.1:1", "nats://birch:1", "nats://alder:1"])
+    assert asyncio.run(Archivist(servers.urls, TOKEN).agreed_unix_s("fir")) is None
+    assert not are_apart(["nats://127.0.0.1:1", "nats://localhost:2", "nats://alder:3"])
+    assert are_apart(["nats://127.0.0.1:1", "nats://birch:1", "nats://alder:1"])
 
 
 @pytest.mark.parametrize("words", [("scrub",), ("retain", "--days", "inf")])

@@ -186,6 +186,22 @@ def test_a_gateway_that_was_cut_off_during_a_deletion_is_told_of_it_though_it_re
     venue.play(story)
 
 
+def test_an_old_folders_stop_that_was_taken_for_missed_while_the_archive_was_away_is_dropped(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        _, backup = await back_up_monday(venue, "muted in the gateway's absence")
+        await venue.hold("702")
+        await venue.switch_off_for(20)
+        venue.room.archive_is_up = False
+        await venue.start_the_proxy(backup)
+        venue.room.archive_is_up = True
+        await asyncio.sleep(5)
+        assert venue.whole - venue.withheld == {"701", "702", "703"} and not venue.troubles
+
+    venue.play(story)
+
+
 def test_a_meeting_that_the_archive_hears_of_late_is_spared_with_no_doubt(venue: VirtualVenue) -> None:
     async def story() -> None:
         _, backup = await back_up_monday(venue, "closed")
@@ -259,6 +275,22 @@ def test_no_order_is_dated_by_a_gateway_whose_clock_has_gone_back(venue: Virtual
         await asyncio.sleep(3)
         await venue.switch("close")
         assert await venue.delete(meeting) == 200 and venue.whole == {"701"} and not venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("machine", ["proxy", "gateway", "servers"])
+@pytest.mark.parametrize("ahead_s", [-DAY_S, DAY_S])
+def test_a_gateway_is_told_the_date_only_if_it_is_behind_all_other_clocks(
+    venue: VirtualVenue, machine: str, ahead_s: float
+) -> None:
+    """The room's own retention goes by the dates of its sound."""
+
+    async def story() -> None:
+        venue.ahead_s[machine] = ahead_s
+        await venue.start_the_proxy()
+        is_told = abs(venue.room.listening.not_before - venue.clock("servers")) < 5
+        assert is_told if (machine, ahead_s) == ("gateway", -DAY_S) else not venue.room.listening.not_before
 
     venue.play(story)
 

@@ -31,6 +31,7 @@ _SWEPT_POLL_S = 0.04
 _READ_CLOCKS_EVERY_S = 10.0
 _WATCH_EVERY_S = 10.0
 _WATCHED_FOR_S = 7 * DAY_S  # after a meeting's close
+_CLOCKS_AGREE_S = 60.0
 _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
 _MOST_WITHHELD = 100  # tombstones in one request; a voice's own streams come last
 
@@ -66,6 +67,11 @@ class Eraser:
             self._withheld[room].update(_tombstones(meeting, unsure))
             tombstones += _tombstones(meeting, meeting.withheld)
         return tombstones[-_MOST_WITHHELD:]
+
+    def agreed_date(self, room: str) -> float | None:
+        """If the archive's servers and this machine have clocks of their own, and agree."""
+        by_servers = self._by_servers(room)
+        return by_servers if by_servers and abs(by_servers - time.time()) < _CLOCKS_AGREE_S else None
 
     def troubles(self, room: str) -> Iterator[str]:
         """What is neither erased nor let be, so that a person must look at it."""
