@@ -343,6 +343,24 @@ def test_full_servers_that_take_no_erased_copy_never_both_give_up_the_stream_tha
     assert min(copies[it] for it in spared) == 2
 
 
+def test_a_request_that_two_full_servers_refuse_again_and_again_does_not_fill_the_third() -> None:
+    rig, full = Rig(), AsyncMock(return_value=False)
+    with patch.object(rig.union.replicas[0], "put", full), patch.object(rig.union.replicas[1], "put", full):
+        assert not any(rig.exchange(REQUESTS[9]).stored for _ in range(20))
+    assert len(rig.held_by(2)) == 1
+
+
+def test_on_full_servers_saving_gives_way_to_an_erasure_but_not_for_ever() -> None:
+    rig = Rig()
+    rig.store(REQUESTS[:20])
+    with patch.object(MemoryReplica, "put", AsyncMock(return_value=False)):
+        assert not rig.exchange(REQUESTS[20]).stored
+    at_once(scrub.entomb(rig.union, [Tombstone(0, rig.now, "2")]))
+    assert not rig.exchange(REQUESTS[20]).stored
+    rig.now += 121
+    assert rig.exchange(REQUESTS[20]).stored
+
+
 def test_of_two_decodings_of_a_frame_the_one_that_fits_its_digest_is_read() -> None:
     frame = Frame(
         "fir", "1", 0, 1, (1,), (), 1, False, False, 1024, "", MEETING.now, MEETING.now, bytes(range(2)) * 1024
