@@ -12,6 +12,9 @@ as it starts. Three servers on one disk each took three quarters of it for their
 up a reserve if something else does. It restarts a server that reports a failed write, but only once there is room, so that
 it can be read meanwhile. On a server that refuses an erased copy, `mending.restore` removes the old one first, if nothing in
 it is to stay or both others have it. A deletion whose tombstone does not fit does that until it fits.
+On a real `micmesh host` that was not enough: the gateway's retries took each bit of room as it was made, with further copies
+of segments that it had stored already. So no server is sent a segment twice, and saving gives way to the erasure, for two
+minutes at a time.
 
 **Test.**
 `tests/archive/test_supervisor.py::test_a_disk_that_three_servers_find_full_is_freed_by_deleting_and_saving_goes_on_by_itself`,

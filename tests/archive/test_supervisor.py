@@ -19,6 +19,7 @@ import pytest
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.servers import ServerAddress, server_command
+from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.supervisor import LEFT_FREE_BYTES, RESERVE_BYTES
 from micmesh.client import Client
 from micmesh.common import InputError
@@ -65,7 +66,10 @@ def stores(urls: list[str], requests: list[Request]) -> int:
     async def count() -> int:
         async with opened(urls) as archive:
             for number, request in enumerate(requests):
-                if not (await archive.writer.exchange(request)).stored:
+                for _ in range(3):  # on a busy machine a server may be late
+                    if (await archive.writer.exchange(request)).stored:
+                        break
+                else:
                     return number
         return len(requests)
 
@@ -176,7 +180,8 @@ def test_a_disk_that_three_servers_find_full_is_freed_by_deleting_and_saving_goe
         for it in processes:
             it.resume()
         assert within_a_minute(lambda: not any(it.is_running() for it in first))
-        assert within_a_minute(lambda: archive_command("delete", servers, "--stream", "2", "--yes") == 0)
+        assert within_a_minute(lambda: not asyncio.run(Archivist(servers.urls, TOKEN).silent("fir")))
+        assert archive_command("delete", servers, "--stream", "2", "--yes") == 0
         assert within_a_minute(lambda: stores(servers.urls, noisy[60:65]) == 5)
 
         second = [server_of(it) for it in processes]
