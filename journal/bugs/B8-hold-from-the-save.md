@@ -11,7 +11,7 @@ restarted. No node was touched, and 727 saved frames were lost.
 again. A log that is nine tenths full does not wait, since it would soon refuse new frames.
 
 **Test.**
-`tests/gateway/test_safeguards.py::test_keepers_hold_a_frame_for_three_minutes_after_it_is_saved_however_old_it_is_by_then`,
+`tests/gateway/test_holding.py::test_keepers_hold_a_frame_for_three_minutes_after_it_is_saved_however_old_it_is_by_then`,
 `tests/node/test_keeper.py::test_a_frame_that_the_archive_has_lost_and_been_given_again_is_held_for_the_whole_time_again`
 
 **Cost.** Logs stay fuller for three minutes after an outage or a takeover. Not measured.
