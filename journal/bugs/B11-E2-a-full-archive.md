@@ -8,7 +8,7 @@ State: fixed
 **Cause.** Erasing wrote before it removed. NATS refuses a stream for good after one failed write, and measures its disk only
 as it starts. Three servers on one disk each took three quarters of it for their own.
 
-**Fix.** `archive/supervisor.py` raises the server's limit step by step, so that audio never takes the last 128 MB, and gives
+**Fix.** `archive/supervisor.py` raises the server's limit step by step, so that audio leaves the last 128 MB, and gives
 up a reserve if something else does. It restarts a server that reports a failed write, but only once there is room, so that
 it can be read meanwhile. On a server that refuses an erased copy, `mending.restore` removes the old one first, if nothing in
 it is to stay or both others have it. A deletion whose tombstone does not fit does that until it fits.
