@@ -8,14 +8,15 @@ State: partly fixed
 
 **Fix.** Each append to a spool carries the Unix time at which its time base began. Room time now begins at 3,048 s, so that the 45 minutes before
 have slots. A node answers for such a slot by cutting two spooled frames to fit, and erases and releases by the same dates. A successor owes each open
-stream's sound up to the new time base. Left: a talker who first spoke in the outage gets no stream, since nodes keep no plan on disk. They could
-write each `Lifetime` beside the audio, and tell it as they tell of streams that ended unattended. What a power cut takes from memory is gone: up to 2
-s, or all of an outage of under 6 s.
+stream's sound up to the new time base. Nodes also note the lifetime of each stream that was born in the outage, and two that agree get it a stream.
+Left: nothing is fetched if the power was off for over 45 minutes, since no slot can name it. What a power cut takes from memory is gone: up to 2 s,
+or all of an outage of under 6 s.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage`,
-`::test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base`, and the expected failure
-`::test_a_talker_who_began_in_an_outage_has_a_stream_though_every_node_has_rebooted_since`.
+`::test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base`,
+`::test_talkers_who_began_in_an_outage_have_streams_though_every_node_has_rebooted_since`, and the expected failure
+`::test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour`.
 
-**Cost.** The spool's format gains a record. Such frames are coded twice, the second time with half the step, and are dated only to within the clocks'
-drift. An erasure takes 1 s more on each side of them. A node that stays silent keeps that sound owed, so the others spool for up to 45 minutes. None
-of this was measured.
+**Cost.** The spool's format gains two records. Such frames are coded twice, the second time with half the step, and are dated only to within the
+clocks' drift. An erasure takes 1 s more on each side of them. A node that stays silent keeps that sound owed, so the others spool for up to 45
+minutes. None of this was measured.

@@ -119,13 +119,27 @@ def test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage(fa
         assert_all_is_saved(room)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: nodes keep no plan on their disks")
-def test_a_talker_who_began_in_an_outage_has_a_stream_though_every_node_has_rebooted_since() -> None:
+@pytest.mark.parametrize("do", ["kill", "partition"])
+def test_talkers_who_began_in_an_outage_have_streams_though_every_node_has_rebooted_since(do: str) -> None:
     with StubbedRoom(nodes=4, talkers=0) as room:
-        room.cast.append(ScriptedTalker(8, math.inf, math.inf))
-        reboot_every_node_in_an_outage(room, do="kill")
+        room.cast.extend([ScriptedTalker(5, 14, math.inf), ScriptedTalker(8, 25, math.inf)])
+        reboot_every_node_in_an_outage(room, do=do)
+        room.run(20)
+        left, stayed = sorted(times_by_talker(room))
+        assert left[0] < 7 and left[-1] > 14 and stayed[0] < 10 and stayed[-1] > 21.5
+        assert not (holes_s(left) or holes_s(stayed) or any(frame.lost for frame, _ in room.frames))
+        assert_all_is_saved(room)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: no slot is that long before room time began")
+def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(4)
+        room.strike(do="kill", target="gateway", for_s=3615)
         room.run(15)
-        assert heard_s(room)[0] < 10
+        room.strike(do="kill", target="any", count=4, for_s=3600)
+        room.run(3615)
+        assert holes_s(heard_s(room))[0][0] > 16.5
 
 
 def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base() -> None:

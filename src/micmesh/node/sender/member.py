@@ -112,7 +112,7 @@ class Member:
         if due := [slot for slot in self._asked_ahead if slot <= recorded]:
             self._asked_ahead -= {*due}
             self._backfill([max(due)], now_slot - 3)
-        self._spool.step(now_slot, self._code_for_the_spool)
+        self._spool.step(now_slot, self._plans.newest, self._code_for_the_spool)
         return self._capture.frame_recorded_at_s(min(self._asked_ahead)) if self._asked_ahead else math.inf
 
     def _code_for_the_spool(self, slot: int) -> bytes | None:

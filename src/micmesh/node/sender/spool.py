@@ -4,7 +4,8 @@ While a gateway keeps up, nothing is coded or written, and no audio lies on the 
 boot, so the spool is also held in memory: 14 MB when it is full.
 
 Each time base is dated by the room's calendar. So audio outlives a reboot of every node, after which room time begins
-anew: a gateway asks for it by the slots that it would have had in the present time base.
+anew: a gateway asks for it by the slots that it would have had in the present time base. The streams that were born
+with no gateway there are noted beside their audio, since the reboot also takes every plan.
 """
 
 import math
@@ -12,13 +13,15 @@ import re
 import struct
 from collections.abc import Callable, Iterator, Mapping
 
+import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Erase, Listening, ReplicaSet
-from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.messages import Erase, Lifetime, Listening, ReplicaSet
+from micmesh.protocol.plan import GATEWAY_ID, Plan
 from micmesh.protocol.station import Append, Remove
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.protocol.timing import SPOOL_S
@@ -27,6 +30,8 @@ _FILE = re.compile(r"audio-(\d+)-(\d+)")  # time base, segment
 _RECORD = struct.Struct(">QH")  # slot, and the length of the coded frame that follows
 _DATE = struct.Struct(">d")  # the Unix time at which room time was 0
 _DATE_SLOT = 2**64 - 1  # marks the record that holds a date, and no frame
+_STREAMS_SLOT = 2**64 - 2  # and the one that holds lifetimes
+_MOST_STREAMS, _NODES_NAMED = 40, 3
 _UNSURE_SLOTS = round(1 / SLOT_S)  # by which two time bases may drift apart in the life of a spool
 _SEGMENT_SLOTS = 512
 _MOST_SEGMENTS = math.ceil(SPOOL_S / SLOT_S / _SEGMENT_SLOTS)
@@ -37,6 +42,7 @@ _CUT_LAG_SLOTS = 4
 _BEFORE_LOCK_SLOTS = 48  # a node records from its boot, and takes seconds to find room time
 _RELEASE_AFTER_S = 10.0  # the gateway may yet learn of a stream that was born out of its range
 _NO_TOKEN = -1
+_decode_lifetimes = msgspec.msgpack.Decoder(list[Lifetime]).decode
 
 
 class AudioSpool:
@@ -45,16 +51,21 @@ class AudioSpool:
         self._time = time
         self._segments: dict[tuple[int, int], dict[int, bytes]] = {}  # by time base and number, then by slot
         self._dates: dict[int, float] = {}  # by time base
+        self._recalled: dict[tuple[int, int], Lifetime] = {}  # from before the boot, by time base and plan id
         for name, data in sorted(files.items()):
             if found := _FILE.fullmatch(name):
                 frames = self._segments[int(found[1]), int(found[2])] = dict(_parse(data))
                 if date := frames.pop(_DATE_SLOT, None):
                     (self._dates[int(found[1])],) = _DATE.unpack(date)
+                if lifetimes := frames.pop(_STREAMS_SLOT, None):
+                    self._recalled |= {(int(found[1]), it.stream): it for it in _decode_lifetimes(lifetimes)}
+        self._unattended: dict[int, Lifetime] = {}  # by plan id: born since a gateway was last heard
+        self._attended_slot = 0
         self._unwritten: dict[int, bytes] = {}
         self._time_base = 0
         self._needed_from_slot = self._next_slot = 0
         self._unneeded_since_s: dict[tuple[int, int], float] = {}
-        self._leader = 0, 0  # its term and time base
+        self._leader = 0, -1  # its term and time base
         self._shifts: dict[int, float] = {}  # as its first announcement showed them, so that frames join up
 
     def get(self, slot: int) -> bytes | None:
@@ -74,6 +85,18 @@ class AudioSpool:
         is_undated = self._leader[1] != self._time.time_base and slot < self._first_slot
         return is_undated and any(time_base != self._time.time_base for time_base, _ in self._segments)
 
+    def take_recalled(self) -> list[Lifetime]:
+        """The streams of earlier time bases that no gateway attended, in the present one's slots, once it can."""
+        if not self._recalled or self._leader[1] != self._time.time_base:
+            return []
+        recalled, self._recalled = self._recalled, {}
+        shifted = ((it, round(self._shifts[base])) for (base, _), it in recalled.items() if base in self._shifts)
+        return [  # another node may have written for a little longer
+            replace(it, born_slot=max(it.born_slot - shift, 0), ended_slot=it.ended_slot - shift + _APPEND_SLOTS)
+            for it, shift in shifted
+            if 0 < it.ended_slot - shift < self._first_slot
+        ]
+
     def receive(self, heard: Heard) -> None:
         if heard.sender != GATEWAY_ID or not self._time.locked:
             return
@@ -83,17 +106,24 @@ class AudioSpool:
             case ReplicaSet(term, progress=progress) if progress.time_base == self._time.time_base:
                 if progress.room_s is not None:
                     self._date(term, progress.at - progress.room_s)
+                    self._attended_slot, self._unattended = int(progress.room_s / SLOT_S), {}
                 if progress.needed_from_slot and self._time_base == self._time.time_base:
                     self._release_before(progress.needed_from_slot, heard.at_s)
 
-    def step(self, slot: int, code: Callable[[int], bytes | None]) -> None:
+    def step(self, slot: int, plan: Plan | None, code: Callable[[int], bytes | None]) -> None:
         """`slot` is the present one. `code` gives a past slot's frame, if the capture buffer has it."""
         if self._time_base != self._time.time_base:
             self._time_base, self._unwritten = self._time.time_base, {}
             self._needed_from_slot, self._next_slot = slot - _BEFORE_LOCK_SLOTS, 0
+            self._attended_slot, self._unattended = self._needed_from_slot, {}
         if slot - self._needed_from_slot < _BEHIND_SLOTS:
             self._write()
             return
+        for group in plan.published if plan else ():
+            if group.nodes and self._attended_slot - _APPEND_SLOTS < group.born_slot <= slot:
+                self._unattended[group.stream] = Lifetime(
+                    group.stream, group.born_slot, slot, group.nodes[:_NODES_NAMED]
+                )
         first = max(self._next_slot, self._needed_from_slot, slot - _SEGMENT_SLOTS)
         self._next_slot = max(first, min(first + _SLOTS_A_STEP, slot - _CUT_LAG_SLOTS))
         for each in range(first, self._next_slot):
@@ -166,8 +196,13 @@ class AudioSpool:
             self._append((self._time_base, number), own)
 
     def _append(self, key: tuple[int, int], frames: Mapping[int, bytes]) -> None:
-        date = {_DATE_SLOT: _DATE.pack(self._dates[key[0]])} if key[0] in self._dates else {}
-        data = b"".join(_RECORD.pack(slot, len(coded)) + coded for slot, coded in {**frames, **date}.items())
+        records = dict(frames)
+        if key[0] in self._dates:
+            records[_DATE_SLOT] = _DATE.pack(self._dates[key[0]])
+        lifetimes = [it for it in self._unattended.values() if it.ended_slot >= key[1] * _SEGMENT_SLOTS]
+        if lifetimes and key[0] == self._time_base:
+            records[_STREAMS_SLOT] = msgspec.msgpack.encode(lifetimes[-_MOST_STREAMS:])
+        data = b"".join(_RECORD.pack(slot, len(coded)) + coded for slot, coded in records.items())
         self._link.emit(Append(_name(*key), data, _NO_TOKEN))
 
     def _remove(self, key: tuple[int, int]) -> None:
