@@ -9,6 +9,7 @@ merged two tracks by place alone, though their voices were known to differ. In t
 which adds to the odds that far talkers are one, is the suspect.
 
 **Fix.** Two tracks whose whole voiceprints differ are never merged. The two halls went from 9 and 8 streams to 6 and 7, for six talkers. The other 23 had no such merge.
+As a whole mesh, the hall that first showed it now has no change of stream, where it had five, and its worst talker gains 7.8 dB, not -9.7.
 Not tried yet: to give a track of their own to a stranger who takes turns with its holder, or to let the silent one keep a stream. No hall had a presenter who walks.
 
 **Test.** `tests/dsp/test_tracker.py::test_two_tracks_whose_voices_differ_are_not_joined_though_they_sound_as_one_place`. The rest is
