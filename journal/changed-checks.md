@@ -133,3 +133,8 @@ frame passes the check of its recording with up to 55% of coding noise. Planted 
 Now a moved frame is an anchor if it is within that same allowance (`coding_allowance`). That only adds anchors; its author is that reader. `tests/check/test_beside_a_knock.py` has these cases.
 
 The gap that both old and new have: deep in a silence a stream may slew by up to 20 ms, so a lone frame that is displaced there by under 4 ms passes.
+
+## A lone sound placed at a knock (L11)
+The rough search took a correlation's peak for a match if it stood 9 deviations over all lags. A knock raises a thousand neighbouring lags, so a stream's only
+sounding frame was placed 290 ms late, at the knock. The peak must now also stand 5 deviations over its neighbours. A piece with no match takes its neighbours'
+time or its claimed one, and its frames must then still match their recordings there. In three runs, none of 198 searches changed its answer. **It has had no second reader.**

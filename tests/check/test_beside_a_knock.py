@@ -44,9 +44,9 @@ def quietest(frames: list[Draft]) -> int:
     return min(range(20, len(frames) - 20), key=lambda seq: frames[seq].waveform.std())
 
 
-def knock_after(patch: pytest.MonkeyPatch, frame: Draft) -> None:
+def knock_after(patch: pytest.MonkeyPatch, frame: Draft, gap: int = 40) -> None:
     knock = np.zeros(30 * RATE_HZ)
-    knock[(frame.seq + 1) * BLOCK + 40 :][:800] = np.random.default_rng(0).normal(0, 300 * frame.waveform.std(), 800)
+    knock[(frame.seq + 1) * BLOCK + gap :][:800] = np.random.default_rng(0).normal(0, 300 * frame.waveform.std(), 800)
     add_to_the_recording(patch, frame.reference, knock)
 
 
@@ -61,6 +61,18 @@ def test_a_lone_quiet_frame_is_found_beside_a_knock(tmp_path: Path, monkeypatch:
     frames[seq] = lone[seq]
     knock_after(monkeypatch, frames[seq])
     assert "labels_single_node" not in MadeUpRun(scene, frames).report(tmp_path)["broken"]
+
+
+def test_a_streams_only_sound_is_not_placed_at_a_knock_300_ms_later(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    scene = small_room(12, 2, 1.5)
+    frames = drafts(scene, 0, quieter_db=0)
+    lone = frames[quietest(frames)]
+    for frame in frames:
+        frame.waveform = frame.waveform * (frame is lone)
+    knock_after(monkeypatch, lone, gap=3776)
+    assert MadeUpRun(scene, frames).report(tmp_path)["broken"] == {}
 
 
 @pytest.mark.parametrize("coding_share", [0, 0.1])

@@ -18,6 +18,7 @@ from micmesh.protocol.messages import Sketches
 from tests.node.toy_room import ToyRoom
 
 NODES = range(20)
+DESK = 19  # of the hall
 LATE_MS = np.random.default_rng(0).integers(0, 80, len(NODES))
 
 
@@ -104,21 +105,31 @@ def test_the_largest_room_is_surveyed_in_turns_that_are_short_enough_for_a_coord
     assert max(compared) <= 96
 
 
-def raises_alarm(scene: Scene, newcomers: Collection[int]) -> bool:
-    """Every card is prompt. An alarm makes the coordinator drop every track."""
+@cache
+def hall() -> Scene:
+    room = {"nodes": 24, "talkers": 2, "at_once": 1, "skew": 3, "size_m": [20, 14, 4], "rt60_s": 0.6}
+    room |= {"layout": "classroom", "pa": "presenter", "desk_feed": True}
+    scene = Scene.load(render(parse({"seed": 2, "duration_s": 10, "room": [room]}), None)["aspen"])
+    assert scene.truth.desk_node == DESK
+    return scene
+
+
+def raises_alarm(newcomers: Collection[int], nodes: Collection[int] = range(24)) -> bool:
+    """Every card in the hall is prompt. An alarm makes the coordinator drop every track."""
     survey, alarm = CardSurvey(), False
-    for slot in range(0, scene.samples // BLOCK - 4, 4):
-        for node in range(scene.room.nodes):
-            sketches = tuple(sketch(scene.mic(node, slot * BLOCK, (slot + 4) * BLOCK).reshape(4, BLOCK)))
+    for slot in range(0, 152, 4):
+        for node in nodes:
+            sketches = tuple(sketch(hall().mic(node, slot * BLOCK, (slot + 4) * BLOCK).reshape(4, BLOCK)))
             survey.note(node, Sketches(slot, sketches, None, 0, 0, True, None if node in newcomers else 0))
         alarm |= survey.refresh(slot + 4)
     return alarm
 
 
 def test_the_desks_node_and_another_that_join_a_room_of_prompt_cards_end_no_streams() -> None:
-    room = {"nodes": 24, "talkers": 2, "at_once": 1, "skew": 3, "size_m": [20, 14, 4], "rt60_s": 0.6}
-    room |= {"layout": "classroom", "pa": "presenter", "desk_feed": True}
-    scene = Scene.load(render(parse({"seed": 2, "duration_s": 10, "room": [room]}), None)["aspen"])
-    desk = scene.truth.desk_node
-    assert desk is not None
-    assert not any(raises_alarm(scene, {desk, other}) for other in range(0, 24, 4))
+    assert not any(raises_alarm({DESK, other}) for other in range(0, 24, 4))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G8: a few nodes far apart look like late cards")
+def test_a_desks_node_and_a_few_scattered_ones_are_not_taken_for_late_cards() -> None:
+    rooms = (1, 14, 16, DESK), (1, 5, 16, DESK), (2, 3, 12, DESK, 23), (1, 6, DESK, 23)
+    assert not any(raises_alarm(nodes, nodes) for nodes in rooms)

@@ -17,6 +17,8 @@ from micmesh.lab.check.truth import Truth
 _PIECE_S = 2.0
 _REACH = 8192  # samples either side of a guess
 _LEAST_PEAK = 9.0  # standard deviations of the correlation; chance reaches about 5
+_NEARBY = 512  # lags. A knock in the recording raises all of them, so that chance looks like a match
+_LEAST_NEARBY_PEAK = 5.0
 _PIECES_THAT_VOTE = 5
 _LONGEST_TRAVEL = 2048  # samples from a mouth to a microphone
 _CONTENDERS, _LEAST_LIKENESS = 3, 0.2  # of the best
@@ -67,8 +69,10 @@ def _first_match(audio: Samples, truth: Truth, node: int, position: int, guesses
         cross = spectrum * fft.rfft(truth.mic(node, start, start + len(audio) + 2 * _REACH), size)
         whitened = cross * band_gain(size) / (np.abs(cross) ** 0.8 + 1e-12)
         correlation = fft.irfft(whitened, size)[: 2 * _REACH + 1]
-        if correlation.max() > _LEAST_PEAK * correlation.std():
-            return guess - _REACH + int(correlation.argmax())
+        peak = int(correlation.argmax())
+        nearby = correlation[max(peak - _NEARBY, 0) : peak + _NEARBY]
+        if correlation[peak] > max(_LEAST_PEAK * correlation.std(), _LEAST_NEARBY_PEAK * nearby.std()):
+            return guess - _REACH + peak
     return None
 
 

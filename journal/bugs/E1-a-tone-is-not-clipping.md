@@ -1,0 +1,14 @@
+# E1: A tone of 3 s turned the room's filtering off for five minutes
+
+State: fixed
+
+**How it showed.** After an alarm or a howl, all 12 nodes were called faulty, and most stayed so for 315 s.
+
+**Cause.** A steady tone is flat-topped and has one peak, which is how clipping is known.
+
+**Fix.** A block with 97% of its power in two neighbouring bands is a tone, and does not count. Nor does a moment at which most nodes are flat-topped,
+as when an alarm does clip them all. An alarm that truly clips only a few nodes still sets those aside.
+
+**Test.** `tests/node/test_places.py::test_an_alarm_breaks_no_microphone_that_it_reaches`
+
+**Cost.** A room in which most nodes always clip together gets no alarm.

@@ -1,0 +1,19 @@
+# G1, A10: Old sound was fetched from where the talker is now
+
+State: fixed
+
+**How it showed.** The gateway was down for 34 s and a talker walked 5 m. Their 23 s before the walk were saved from a node 12 to 20 dB under the
+best. Audits had 25 seconds of 2,264 that were over 6 dB under.
+
+**Cause.** A fallback went by the present ranking, or by the last plan that the gateway knew, for a slot of any age.
+
+**Fix.** Nodes note every change of reference since they last heard a gateway, up to 1,000, and keepers tell one that returns. An old slot goes by
+those, or by the plan of its own time. That room's `fallback_loss_db` is now 1.0. In a jam the gateway still takes the best node that it heard, since
+asking for a better one would lengthen the queue: A10's worst second was of that kind, and the audits were not played again. If every node has
+rebooted meanwhile, the moves are forgotten.
+
+**Test.** `tests/gateway/test_old_sound.py::test_a_talker_who_moved_in_an_outage_is_fetched_from_where_they_then_were`,
+`::test_more_moves_are_remembered_than_one_datagram_holds`
+
+**Cost.** Protocol: `EndedUnattended.stays`, which each keeper sends four times a second for about 4 s after an outage with moves. One node's word is
+believed, so a stolen node can choose the microphone for an outage's sound.

@@ -1,0 +1,20 @@
+# G10: The survey misses some late cards, and fits the rest only roughly
+
+State: open
+
+**How it showed.** Cards that are 34 to 79 ms late are taken for prompt. A delay that all cards share is never found. Where delays are found they are
+wrong by about 7 ms, so a change of reference can make a stream jump.
+
+**Cause.** Three seconds of sound cannot tell a card's delay from the sound's travel, and no sound shows a delay that all share.
+
+**Fix.** Tried: (1) the latency that the card reports. By PortAudio's source, on ALSA that is the buffer's size less one period: how long samples
+*may* wait, which the sample clock already leaves out by going by the quickest deliveries. It says nothing of the converter, and a pipe reports
+nothing. To subtract it would misdate prompt cards, so it is not used; no real card was at hand. (2) Other tests for lateness, on 150 rooms. With
+cards up to 45 ms late, today's finds 74 and raises no false alarm. Others found 75 or 76 with none, 99 with 2, and 118 with 5. So the limit stays.
+What was added: an operator who knows the delays gives them as `--card-delay-ms`, and then nothing is guessed. Left to try: go on fitting as talkers
+at other places are heard, since travel changes with the talker and a card's delay does not.
+
+**Test.** The expected failures `tests/lab/test_sound.py::test_frames_of_late_sound_cards_say_when_they_were_captured[aspen-34]` and
+`tests/node/test_card_survey.py::test_late_cards_are_found_closely_enough_for_a_stream_to_change_its_reference`
+
+**Cost.** One option of `micmesh node`.

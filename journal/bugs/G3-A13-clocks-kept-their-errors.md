@@ -1,0 +1,18 @@
+# G3, A13: A clock kept its error for ever
+
+State: fixed
+
+**How it showed.** A minute after 45 s of random faults, 15 rooms of 100 had clocks 2 to 4.4 ms apart, and audits had `order_jump` of up to 4.9 ms. A
+gateway that had been cut off for 30 minutes stayed 62 ms ahead.
+
+**Cause.** While it coasts, a follower takes any error for a change of the radio's delay, and nothing took that out again.
+
+**Fix.** A follower that disagrees by 0.8 ms asks for a round trip, and slews the error away once one has met no queue. Over 3 ms it gives up its
+time, unless its signal is in use: a step would then make a stream jump for certain, so up to 10 ms are slewed, in 10 s. After five minutes alone it
+finds room time afresh. None of those 100 rooms now ends apart, and nodes are over 2 ms apart for 268 s in all, where it was 625. Clocks still part
+during a jam and for some seconds after it, when no round trip can show an error ([G11](G11-the-rate-of-room-time.md) has the expected failure). The
+audits were not played again.
+
+**Test.** `tests/protocol/test_timekeeper.py::test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again`, and the two after it
+
+**Cost.** A question every 2 s from each station in doubt. A station that gives up its time is away for about half a second.
