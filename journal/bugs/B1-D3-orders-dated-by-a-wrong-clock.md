@@ -12,6 +12,8 @@ and gives it no order to listen until it has set its clock on. An order whose ti
 last sure time. If the guess is an earlier start's, or the gateway may have lost its date, what it would erase is in doubt. No
 erasure takes another meeting's time.
 
+A deletion of a meeting whose times were so guessed reaches over the whole of that span, so that no sound of it is passed over.
+
 **Test.** `tests/proxy/test_destroying.py::test_no_order_is_dated_by_a_gateway_whose_clock_has_gone_back`,
 `tests/proxy/test_destroying.py::test_a_mute_that_an_earlier_start_dated_by_a_guess_destroys_nothing_before_it`,
 `tests/proxy/test_destroying.py::test_a_gateway_that_has_lost_its_date_does_not_move_a_guessed_mute_back_over_saved_sound`,

@@ -147,25 +147,48 @@ def test_sound_that_a_keeper_hands_over_after_a_deletion_in_a_blind_span_does_no
     venue.play(story)
 
 
+@pytest.mark.parametrize("folder", ["kept", "lost"])
 def test_a_gateway_that_has_lost_its_date_does_not_move_a_guessed_mute_back_over_saved_sound(
-    venue: VirtualVenue,
+    venue: VirtualVenue, folder: str
 ) -> None:
     """It goes on from the last frame that it knows of, though it was off for ten minutes."""
 
     async def story() -> None:
         await venue.start_the_proxy()
+        empty = venue.back_up()
         await venue.open()
         await venue.speak("701")
         await venue.stop_the_proxy()
         await venue.speak("701-later")
         venue.gateway_answers = False
-        await venue.start_the_proxy()
+        await venue.start_the_proxy(empty if folder == "lost" else None)
+        if folder == "lost":
+            await venue.open()
         await venue.switch("mute")
         await asyncio.sleep(600)
         venue.ahead_s["gateway"], venue.gateway_answers = -604, True
         venue.replace_the_gateway()
         await asyncio.sleep(5)
         assert venue.whole == {"701", "701-later"}
+
+    venue.play(story)
+
+
+def test_a_meeting_that_a_backup_dates_by_a_guess_is_not_called_deleted_while_sound_of_it_is_left(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        venue.gateway_answers = False
+        await venue.start_the_proxy()
+        meeting, backup = await venue.open(), venue.back_up()
+        venue.gateway_answers = True
+        await venue.speak("701")
+        await venue.switch("close")
+        await asyncio.sleep(30)
+        await venue.start_the_proxy(backup)
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 409
+        assert await venue.settle(meeting, erase=True) == 200 and not venue.on_disk
 
     venue.play(story)
 

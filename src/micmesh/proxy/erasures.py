@@ -45,6 +45,7 @@ class BlindSpan(Struct):
     stop: float | None = None  # None until a gateway has told the time
     witnessed: int | None = None  # the revision that the first gateway to answer held; 0 is no evidence
     is_checked: bool = False  # against the archive's register
+    is_misdated: bool = False  # the meeting's orders in it were dated by a guess, and may be of any time in it
 
     @property
     def is_cleared(self) -> bool:
