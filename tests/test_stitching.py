@@ -95,6 +95,13 @@ def test_what_a_plain_link_repeats_is_dropped_and_the_end_of_a_successor_with_no
     assert slots(late) == {"7-a": [*range(20)], "7-b": [*range(20, 29)]} and late[-1] == End("r", "7-a", 19)
 
 
+def test_frames_that_are_rescued_after_their_stream_has_been_ended_get_an_end_of_their_own() -> None:
+    """Captions would otherwise wait for the rest of that phrase, and hold every later subtitle back."""
+    ended: list[Event] = [*timed("7-a", range(20)), takeover("7-b", "7-a", 19), End("r", "7-b", -1)]
+    events = stitched([*ended, *timed("9-b", range(9)), *timed("7-a", range(20, 25)), *timed("9-b", range(9, 300))])
+    assert slots(events)["7-a+20"] == [*range(20, 25)] and End("r", "7-a+20", 4) in events
+
+
 def test_where_two_gateways_both_went_on_the_earlier_one_only_fills_in() -> None:
     random = Random(1)
     both = [*timed("7-a", range(500)), *timed("7-b", range(400), 50, epoch=2)]

@@ -9,6 +9,7 @@ from unittest.mock import patch
 import aiohttp
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.history import Page
@@ -170,6 +171,44 @@ def test_a_client_that_loses_its_connection_in_a_quiet_room_misses_nothing_and_g
     loop.run(visitor.visit(4))
     assert (seqs(visitor.got, "1-1"), seqs(visitor.got, "2-1")) == ([], [*range(200)])
     assert of_kind(visitor.got, Groups) == of_kind(room.history, Groups)[1:]
+
+
+def test_a_client_gets_sound_from_before_it_joined_that_was_published_while_it_was_away(loop: asyncio.Runner) -> None:
+    """A gateway fetches owed sound late, and dies. A client that had stayed would have been sent that stream."""
+    visitor = Visitor(room := ScriptedRoom(), from_start=False)
+    room.begin("1-1")
+    room.advance(300)
+    loop.run(visitor.visit(20))
+    room.advance(20)
+    room._next_seq["1-1-1"] = 0
+    for _ in range(10):
+        frame = room._next_frame("1-1-1", degraded=True)
+        room._unstored.append((room.now, replace(frame, captured_at=room.now - 15 + frame.seq * SLOT_S)))
+    del room._next_seq["1-1-1"]
+    room.advance(60)
+    room.restart()
+    loop.run(visitor.visit(8))
+    assert seqs(visitor.got, "1-1-1") == [*range(10)]
+
+
+def test_a_fresh_client_that_leaves_among_a_young_streams_first_frames_is_not_taken_back_to_an_earlier_plan() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        for _ in range(3):
+            room.advance(20)
+            room.regroup()
+        room.advance(20)
+        async with connected(room, None) as before:
+            pass
+        assert of_kind(before, Groups)[-1] == room.recent.groups
+        del before[before.index(of_kind(before, Frame)[10]) :]
+        async with connected(room, {"from": "1:10"}) as after:
+            pass
+        epochs = [event.epoch for event in before + after if isinstance(event, Groups)]
+        assert epochs == sorted(epochs)
+
+    asyncio.run(story())
 
 
 def test_only_a_client_that_asks_is_told_when_it_joined_and_the_python_client_resumes_from_there() -> None:

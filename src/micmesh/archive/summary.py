@@ -23,10 +23,11 @@ class Extent(Struct, array_like=True, frozen=True):
     frames: int
     ended: bool = False
     published: int = 0  # frames, as its `end` or a takeover says; the last of them may not be stored
+    emitted_from: float = 0.0  # the earliest `emitted_at` that is known of it, or 0
 
     @staticmethod
-    def up_to(seq: int, captured_at: float) -> "Extent":
-        return Extent(captured_at - seq * FRAME_S, captured_at, seq + 1)
+    def up_to(seq: int, captured_at: float, emitted_from: float = 0.0) -> "Extent":
+        return Extent(captured_at - seq * FRAME_S, captured_at, seq + 1, emitted_from=emitted_from)
 
     @property
     def whole(self) -> "Extent":
@@ -46,7 +47,8 @@ class Extent(Struct, array_like=True, frozen=True):
     def merged(self, other: "Extent") -> "Extent":
         shorter, longer = (self, other) if self.frames <= other.frames else (other, self)
         ended, published = self.ended or other.ended, max(self.published, other.published)
-        return Extent(shorter.began_at, longer.reached_at, longer.frames, ended, published)
+        emitted_from = min(filter(None, (self.emitted_from, other.emitted_from)), default=0.0)
+        return Extent(shorter.began_at, longer.reached_at, longer.frames, ended, published, emitted_from)
 
 
 class Summary(Struct, frozen=True):
@@ -77,7 +79,8 @@ class Summary(Struct, frozen=True):
         for event in events:
             match event:
                 case Frame() if event.stream not in streams or event.seq >= streams[event.stream].frames:
-                    streams[event.stream] = Extent.up_to(event.seq, event.captured_at)
+                    emitted_from = streams[event.stream].emitted_from if event.stream in streams else event.emitted_at
+                    streams[event.stream] = Extent.up_to(event.seq, event.captured_at, emitted_from)
                 case End():
                     ends.append((event.stream, event.seq + 1, True))
                 case SameTalker():
