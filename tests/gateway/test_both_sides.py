@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.writer import Writer
-from micmesh.events import Frame, Saved, plan_id_of
+from micmesh.events import End, Frame, Saved, plan_id_of
 from micmesh.gateway.terms import Names
 from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import at_once
@@ -41,6 +41,23 @@ def test_history_has_what_a_stream_saved_long_after_it_was_taken_over(query: dic
             await live(room, 8)
         first = 50 if query["from"] else 0
         assert seqs(received, "1") == saves(received, "1") == [*range(first, 400)]
+
+    asyncio.run(story())
+
+
+def test_a_stream_that_was_taken_over_gets_no_end_though_the_other_side_of_a_split_ended_it() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(50)
+        room.store()
+        room.restart()
+        room.advance(10)
+        async with connected(room, {"from": ""}) as received:
+            await live(room, 8)
+            room._note(End("aspen", "1", 49))
+            await live(room, 8)
+        assert seqs(received, "1") == [*range(50)] and not any(isinstance(it, End) for it in received)
 
     asyncio.run(story())
 

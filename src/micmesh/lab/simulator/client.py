@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
+from micmesh.gateway.terms import term_of
 
 
 class VirtualClient:
@@ -15,6 +16,8 @@ class VirtualClient:
         self._unsaved: defaultdict[str, set[int]] = defaultdict(set)
         self._taken_over: dict[str, int] = {}  # by stream, the frame that its successor begins with
         self._told: set[End | SameTalker] = set()
+        self._out_of_turn: dict[tuple[str, int], list[Event]] = {}  # rescued frames, each with its `saved`
+        self._early_ends: dict[str, End] = {}
         self._epoch = -1
 
     def resume(self, history: Iterable[Event]) -> None:
@@ -30,8 +33,20 @@ class VirtualClient:
             is_rescued = isinstance(event, Frame | Saved) and (event.stream, event.seq) in rescued
             if not (is_rescued or isinstance(event, End | SameTalker)) or self._lacks(event):
                 self._deliver(event)
+            elif is_rescued and isinstance(event, Frame | Saved) and event.seq > self._next_seq[event.stream]:
+                self._out_of_turn.setdefault((event.stream, event.seq), []).append(event)
+        for stream in sorted({stream for stream, _ in rescued}):  # the live API would read those from history
+            while held := self._out_of_turn.pop((stream, self._next_seq[stream]), None):
+                self.resume(held)
 
     def _deliver(self, event: Event) -> None:
+        if (
+            isinstance(event, End)
+            and term_of(event.stream) < self.term
+            and self._next_seq[event.stream] == 0 <= event.seq
+        ):
+            self._early_ends[event.stream] = event  # of a stream from the other side of a split, yet to be rescued
+            return
         match event:
             case Frame():
                 self._next_seq[event.stream] = event.seq + 1
@@ -47,6 +62,8 @@ class VirtualClient:
         if isinstance(event, SameTalker) and event.from_seq is not None:
             self._taken_over[event.earlier] = event.from_seq
         self._receive(event)
+        if isinstance(event, Frame) and (end := self._early_ends.get(event.stream)) and end.seq == event.seq:
+            self._deliver(self._early_ends.pop(event.stream))
 
     def _lacks(self, event: Event) -> bool:
         match event:
@@ -58,7 +75,7 @@ class VirtualClient:
                 return event.seq in self._unsaved[event.stream]
             case Groups():
                 return event.epoch > self._epoch
-            case End() if event.stream in self._taken_over and event.seq >= self._next_seq[event.stream]:
-                return False  # the other side of a split went on with it, and this client did not
+            case End() if term_of(event.stream) < self.term and event.stream in self._taken_over:
+                return False  # the other side of a split has ended it
             case _:
                 return event not in self._told
