@@ -6,8 +6,11 @@ State: open
 
 **Cause.** `PlanPacer` presumes that a plan was told within 0.1 s of being stored.
 
-**Fix.** None yet. A client that gives `epoch=`, as the Python client does, gets every plan. Without it, a client that had the plan and one that did not
-send the same query, so the plan must go to both or to neither. Left to try: store each plan again when it has been told, so that a successor knows which are in doubt.
+**Fix.** None has been built. A client that gives `epoch=`, as the Python client does, gets every plan. Without it, a client that had the plan and one that did not
+send the same query, so the plan must go to both or to neither.
+Sending a dead gateway's last plan to everyone would break the rule that a client which kept up gets no stale plan. Taking the archive's next summary as
+evidence that a plan was told can make epochs fall, where that summary is late. Left to try: the announcement says that a plan awaits the archive's answer,
+and only then does a successor publish that plan again.
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_gets_a_plan_that_was_stored_and_never_told`, which is an expected failure without `epoch=`.
 

@@ -10,7 +10,8 @@ It took the oldest named stream for the moment of joining, even if the client ha
 **Fix.** A client says when it joined (`since=`), and whether it has left streams out (`forgot=`). It is then owed every stream that it does not
 name, and presumed to have no link or `end`. The Python client does so. If it has left streams out, it is still owed all since its last plan, and
 drops what it has had. For older clients, an empty `from=` waits for the archive, and a stream is not
-taken for forgotten if it ran while the client was missing an earlier gateway's frames.
+taken for forgotten if it ran while the client was missing an earlier gateway's frames. An earlier gateway's takeovers are
+sent again, since a link may be rescued after its frames.
 
 One case remains, for clients of your own. A client gives neither `since=` nor `epoch=`, names no ended stream, goes live while the archive is away, and reconnects.
 Its query is then the same, byte for byte, as that of a client which had a stream and forgot it, so any answer repeats for one or skips for the other.

@@ -319,6 +319,25 @@ def test_a_link_that_is_published_while_history_is_read_comes_before_its_streams
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("says", [{}, {"saved": "1:40,1-2:20,1-3:8", "epoch": "3"}, {"epoch": "3", "since": "0"}])
+def test_a_client_that_had_a_successors_frames_before_its_link_was_rescued_gets_the_link(says: dict[str, str]) -> None:
+    async def story() -> None:
+        room, link = ScriptedRoom(), SameTalker("aspen", "1-2", "1", takeover=True, from_seq=40)
+        room.begin("1")
+        room.advance(40)
+        room.store()
+        room.restart()
+        room.advance(20)
+        room.store()
+        room.restart()
+        room.advance(8)
+        async with connected(room, {"from": "1:40,1-2:20,1-3:8", **says}) as received:
+            await live(room, 8)
+        assert link in received
+
+    asyncio.run(story())
+
+
 def test_a_stream_of_which_nothing_survives_is_ended_for_the_client_that_names_it_once_keepers_are_done() -> None:
     async def story() -> None:
         room = ScriptedRoom()
