@@ -154,7 +154,7 @@ def test_a_pure_vowel_is_not_taken_for_clipping() -> None:
     assert not tracker.faulty
 
 
-@pytest.mark.parametrize(("nodes", "limit"), [(20, 9.0), (4, 9.0), (20, 0.02)])
+@pytest.mark.parametrize(("nodes", "limit"), [(20, 9.0), (4, 9.0), (20, 0.08)])
 def test_an_alarm_breaks_no_microphone_that_it_reaches(nodes: int, limit: float) -> None:
     """It reaches the whole room, or a few nodes, or clips the whole room."""
     room, tracker = ToyRoom(24), new_tracker()

@@ -426,4 +426,4 @@ def test_room_time_keeps_its_rate_while_the_master_dies_again_and_again() -> Non
     strict=True, raises=AssertionError, reason="G11: each handover makes followers coast on their errors"
 )
 def test_clocks_stay_together_while_the_master_dies_again_and_again() -> None:
-    assert after_masters_died_every_five_seconds(2)[1] < 2e-3
+    assert all(after_masters_died_every_five_seconds(seed)[1] < 2e-3 for seed in (2, 1, 0))
