@@ -381,7 +381,11 @@ def test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again(monke
     assert abs(ahead_s(room, GATEWAY_ID)) < 2e-3
 
 
-def test_nodes_that_boot_while_the_radio_is_slow_do_not_keep_that_error() -> None:
+AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="G3: an error takes seconds to prove and mend")
+
+
+@pytest.mark.parametrize("after_s", [90, pytest.param(1, marks=AT_ONCE)])
+def test_nodes_that_boot_while_the_radio_is_slow_do_not_keep_that_error(after_s: float) -> None:
     room = ClockRoom(seed=0)
     room.run_to(10)
     room.impose(Radio(delay_ms=5.5))
@@ -390,7 +394,7 @@ def test_nodes_that_boot_while_the_radio_is_slow_do_not_keep_that_error() -> Non
         room.boot(node)
     room.run_to(13)
     room.impose()
-    room.run_to(13 + 90)
+    room.run_to(13 + after_s)
     assert max(abs(ahead_s(room, node)) for node in NODES[4:]) < 2e-3
 
 
