@@ -10,7 +10,7 @@ meanwhile had 194 (D6). A first trial held clients until the gateway knew. It le
 **Cause.** Hiding depended on the proxy noticing that a stop had been missed, before any client came. It could not notice a
 gateway that restarted between two of its requests.
 
-**Fix.** A gateway that holds a stop withholds all that follows. It is told what is yet to be erased before it may listen
+**Fix.** A gateway that is told of a stop withholds all that follows. It is told what is yet to be erased before it may listen
 again, and also what was erased while it was away, since it may not reach the archive. The router connects first, then has
 the gateway told, and only then passes the request on. Where there is nothing to hide, no client waits. Exports, clips and
 transcripts end at the meeting's stop.

@@ -8,7 +8,7 @@ node off, all of it stayed in the archive, and a client was sent it.
 **Cause.** The proxy erased only when every node had confirmed, or when the gateway that it followed changed. A gateway
 withheld only what it had been told was to be erased.
 
-**Fix.** A gateway that holds a stop withholds all that follows it, with no margin: a first trial left one second, and a
+**Fix.** A gateway that is told of a stop withholds all that follows it, with no margin: a first trial left one second, and a
 client was sent that. The proxy also erases when any gateway's term changes, when the other gateway is not known to stand by,
 and whenever the archive shows a later frame. So the other gateway need never answer again.
 The proxy also leaves the stop in the archive, so a gateway that can still save learns of it there, and mutes its nodes.

@@ -8,12 +8,14 @@ from pathlib import Path
 from unittest.mock import patch
 
 import aiohttp
+import msgspec
 import pytest
 
 from micmesh.archive.stores import Servers
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import End, Frame
+from micmesh.protocol.messages import ListeningState
 from micmesh.proxy import reconciler
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
@@ -179,7 +181,7 @@ def test_a_mute_is_confirmed_through_the_standby_when_the_leader_does_not_answer
     asyncio.run(story())
 
 
-def test_a_mute_that_reaches_no_gateway_is_left_for_them_in_the_archive(archive: Archive) -> None:
+def test_a_mute_that_reaches_no_gateway_is_left_in_the_archive_until_the_unmute(archive: Archive) -> None:
     async def story() -> None:
         async with meeting_behind_a_cable(room := ScriptedRoom(now=time.time())) as (client, link):
             link.cut()
@@ -189,6 +191,9 @@ def test_a_mute_that_reaches_no_gateway_is_left_for_them_in_the_archive(archive:
                 await asyncio.gather(union.look(), asyncio.sleep(0.01))
             room.listening.learn_of(union.rules.stop.state, time.time())
             assert room.listening.state.stop
+            await unheard_order(client, "unmute")
+            while union.rules.stop.state:
+                await asyncio.gather(union.look(), asyncio.sleep(0.01))
 
     asyncio.run(asyncio.wait_for(story(), 60))
 
@@ -214,6 +219,23 @@ def test_an_order_to_listen_that_was_held_up_on_its_way_switches_no_node_on(age_
     room.clock = lambda: now
     asyncio.run(story())
     assert room.listening._may_order(now) == is_fresh
+
+
+@pytest.mark.parametrize("how", ["overheard", "held up on its way"])
+def test_a_stop_that_comes_after_its_end_hides_nothing_that_was_said_since(how: str) -> None:
+    async def story() -> set[str]:
+        room, path = ScriptedRoom(now=time.time()), "/v1/rooms/aspen/listening"
+        stop = ListeningState(2, "m", room.now - 30, room.now - 20)
+        async with room.serving(access := free_access()), aiohttp.ClientSession(access.url) as session:
+            await say(room, "702")
+            if how == "overheard":
+                room.listening.set(stop, time.time(), is_hearsay=True)
+            else:
+                await session.put(f"{path}?sent_at={stop.stop}", data=msgspec.json.encode(stop), raise_for_status=True)
+            await session.put(path, json={"revision": 3, "meeting": "m", "start": room.now - 10}, raise_for_status=True)
+            return await replayed(Client(access.url), "702")
+
+    assert asyncio.run(story()) == {"702"}
 
 
 @pytest.mark.parametrize("since", ["closed", "left open"])
