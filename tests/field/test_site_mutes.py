@@ -61,6 +61,21 @@ def test_a_mute_that_half_of_a_split_room_missed_is_not_replayed_after_the_unmut
     assert not broken(play(story, tmp_path), "mute", "crash")
 
 
+def test_the_time_between_two_meetings_that_half_of_a_split_room_missed_is_not_replayed(tmp_path: Path) -> None:
+    async def story(site: Site) -> None:
+        old, new = site.sides(await site.begin(), servers=2)
+        site.cut([*old, "door"], new)
+        await sleep(12)
+        await site.order("close")
+        await sleep(8)
+        await site.order("open")
+        await sleep(10)
+        site.heal()
+        await site.finish(25)
+
+    assert not broken(play(story, tmp_path), "mute", "crash")
+
+
 def test_a_standby_that_missed_a_confirmed_close_switches_no_microphone_on(tmp_path: Path) -> None:
     async def story(site: Site) -> None:
         leader, standby = await site.begin()

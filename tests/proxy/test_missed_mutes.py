@@ -17,6 +17,7 @@ from micmesh.common import InputError
 from micmesh.events import End, Frame
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy import reconciler
+from micmesh.proxy.gateways import Gateways
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.proxy.test_meetings import CURRENT, MEETINGS, Archive, archive, opening, until
@@ -91,6 +92,37 @@ def test_a_missed_mute_that_has_been_erased_is_not_replayed_by_a_gateway_that_re
             link.mend()
             return await replayed(client, "702")
 
+    assert asyncio.run(story()) == {"701"} and archive.entombed
+
+
+def test_a_missed_mute_that_has_been_erased_is_not_replayed_by_the_other_gateway_when_that_is_followed(
+    archive: Archive, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> set[str]:
+        near, far = ScriptedRoom(now=time.time()), ScriptedRoom(now=time.time())
+        near.deaf_nodes, (inner, other, outer) = {4}, [free_access() for _ in range(3)]
+        async with near.serving(inner), proxy({"aspen": f"{inner.url},{other.url}"}, outer, lab_opens_at=None):
+            await opening(client := Client(outer.url))
+            await say(far, "701")
+            await client.request("POST", *CURRENT, "mute")
+            await say(far, "702")
+            await client.request("POST", *CURRENT, "unmute")
+            while (await client.request("GET", *CURRENT))["erasing"]:
+                await asyncio.sleep(0.01)
+            await asyncio.sleep(0.3)  # the near gateway is told
+            async with far.serving(other):
+                has_healed.set()
+                await asyncio.sleep(0)
+                return await replayed(client, "702")
+
+    async def follow_on_cue(gateways: Gateways) -> None:
+        await has_healed.wait()
+        gateways._leaders["aspen"] = 1
+        await asyncio.Future()
+
+    has_healed = asyncio.Event()
+    monkeypatch.setattr(Gateways, "follow_the_leaders", follow_on_cue)
+    monkeypatch.setattr("micmesh.proxy.meetings._PROMPT_S", 0)
     assert asyncio.run(story()) == {"701"} and archive.entombed
 
 
@@ -223,7 +255,7 @@ def test_an_order_to_listen_that_was_held_up_on_its_way_switches_no_node_on(age_
 
 @pytest.mark.parametrize("how", ["overheard", "held up on its way"])
 def test_a_stop_that_comes_after_its_end_hides_nothing_that_was_said_since(how: str) -> None:
-    async def story() -> set[str]:
+    async def story() -> int:
         room, path = ScriptedRoom(now=time.time()), "/v1/rooms/aspen/listening"
         stop = ListeningState(2, "m", room.now - 30, room.now - 20)
         async with room.serving(access := free_access()), aiohttp.ClientSession(access.url) as session:
@@ -233,9 +265,9 @@ def test_a_stop_that_comes_after_its_end_hides_nothing_that_was_said_since(how: 
             else:
                 await session.put(f"{path}?sent_at={stop.stop}", data=msgspec.json.encode(stop), raise_for_status=True)
             await session.put(path, json={"revision": 3, "meeting": "m", "start": room.now - 10}, raise_for_status=True)
-            return await replayed(Client(access.url), "702")
+        return sum(isinstance(event, Frame) for _, event in room.recent.since(0))
 
-    assert asyncio.run(story()) == {"702"}
+    assert asyncio.run(story()) == 8
 
 
 @pytest.mark.parametrize("since", ["closed", "left open"])
