@@ -193,6 +193,27 @@ def test_a_meeting_that_a_backup_dates_by_a_guess_is_not_called_deleted_while_so
     venue.play(story)
 
 
+def test_the_sound_of_a_mute_whose_end_was_guessed_too_early_is_withheld(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        venue.gateway_answers = False
+        await venue.switch("mute")
+        await asyncio.sleep(20)
+        await venue.speak("701")
+        venue.ahead_s["proxy"] = -HOUR_S
+        await venue.start_the_proxy()
+        await venue.switch("unmute")
+        await asyncio.sleep(1)
+        venue.ahead_s["proxy"] = 0
+        await venue.start_the_proxy()
+        venue.gateway_answers = True
+        await asyncio.sleep(5)
+        assert venue.withheld == {"701"} and venue.troubles
+
+    venue.play(story)
+
+
 def test_a_gateway_that_was_cut_off_during_a_deletion_is_told_of_it_though_it_reaches_no_archive(
     venue: VirtualVenue,
 ) -> None:
