@@ -18,5 +18,5 @@ theirs, and a successor makes new streams for an earlier meeting's sound.
 `tests/proxy/test_destroying.py::test_a_backup_that_is_copied_over_the_folder_harms_no_meeting_that_it_lacks`,
 `tests/proxy/test_restoring.py::test_a_meeting_that_was_open_in_the_backup_is_deleted_alone`
 
-**Cost.** The archive's rules have up to 128 entries more, about 5 kB, which every look reads; its time was not measured. If a
-talker first spoke while the proxy was down, and the gateway and every node then rebooted, deleting that meeting needs a person.
+**Cost.** The archive's rules have up to 128 entries more, about 5 kB, which every look reads; its time was not measured.
+If a talker first spoke while the proxy was down, and the room's gateway was replaced too, deleting that meeting needs a person.

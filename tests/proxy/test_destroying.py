@@ -246,6 +246,30 @@ def test_an_old_folders_stop_that_was_taken_for_missed_while_the_archive_was_awa
     venue.play(story)
 
 
+@BACKUPS
+@pytest.mark.parametrize("closes", [False, True])
+def test_what_one_restore_has_told_the_gateway_and_the_archive_does_not_vouch_for_the_next(
+    venue: VirtualVenue, moment: str, closes: bool
+) -> None:
+    async def story() -> None:
+        venue.room.archive_is_up = False
+        monday, backup = await back_up_monday(venue, moment)
+        await venue.hold("702")
+        await venue.switch_off_for(20)
+        venue.room.archive_is_up = True
+        venue.room.store()
+        for _ in range(2):
+            await venue.start_the_proxy(backup)
+            if closes:
+                await venue.switch("close")
+                await asyncio.sleep(2)
+        await venue.switch("close")
+        await venue.delete(monday)
+        assert "702" in venue.whole
+
+    venue.play(story)
+
+
 def test_a_meeting_that_the_archive_hears_of_late_is_spared_with_no_doubt(venue: VirtualVenue) -> None:
     async def story() -> None:
         _, backup = await back_up_monday(venue, "closed")

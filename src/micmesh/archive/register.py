@@ -15,6 +15,7 @@ class Entry(Struct, array_like=True, frozen=True, order=True):
     meeting: str
     opened_at: _UnixTime
     closed_at: _UnixTime = 0.0  # 0 while it is open
+    is_unsure: bool = False  # it has a blind span, in which other meetings may have been held
 
 
 def newest(entries: Iterable[Entry]) -> tuple[Entry, ...]:

@@ -48,9 +48,13 @@ class BlindSpan(Struct):
     is_misdated: bool = False  # the meeting's orders in it were dated by a guess, and may be of any time in it
 
     @property
+    def is_vouched(self) -> bool:
+        """Neither the archive nor the gateway has told of another meeting, and the gateway would have heard of one."""
+        return 0 < (self.witnessed or 0) <= self.revision
+
+    @property
     def is_cleared(self) -> bool:
-        """Neither the archive nor the gateway has heard of another meeting, and the gateway would have."""
-        return self.is_checked and self.stop is not None and 0 < (self.witnessed or 0) <= self.revision
+        return self.is_vouched and self.is_checked and self.stop is not None
 
 
 class Unsure(NamedTuple):
