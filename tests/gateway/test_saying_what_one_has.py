@@ -21,7 +21,7 @@ from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved, fr
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
-from tests.gateway.test_resuming import connected, live, no_waiting, of_kind, seqs
+from tests.gateway.test_resuming import connected, live, no_waiting, of_kind, saves, seqs
 
 __all__ = ["no_waiting"]
 
@@ -45,6 +45,15 @@ class Visitor:
         async with connected(self._room, query) as received:
             await live(self._room, slots)
         self.got += filter(self.progress.record, received)
+
+
+def fetch_owed_sound(room: ScriptedRoom, stream: str) -> None:
+    """Publishes ten frames that were captured 15 s ago, and their end."""
+    room._next_seq[stream] = 0
+    for seq in range(10):
+        frame = replace(room._next_frame(stream, degraded=True), captured_at=room.now - 15 + seq * SLOT_S)
+        room._note(frame)
+    room._note(End(room.name, stream, room._next_seq.pop(stream) - 1))
 
 
 @pytest.mark.parametrize("knows", [(), ("from",), ("from", "saved", "epoch")])
@@ -180,15 +189,43 @@ def test_a_client_gets_sound_from_before_it_joined_that_was_published_while_it_w
     room.advance(300)
     loop.run(visitor.visit(20))
     room.advance(20)
-    room._next_seq["1-1-1"] = 0
-    for _ in range(10):
-        frame = room._next_frame("1-1-1", degraded=True)
-        room._unstored.append((room.now, replace(frame, captured_at=room.now - 15 + frame.seq * SLOT_S)))
-    del room._next_seq["1-1-1"]
+    fetch_owed_sound(room, "1-1-1")
     room.advance(60)
     room.restart()
     loop.run(visitor.visit(8))
     assert seqs(visitor.got, "1-1-1") == [*range(10)]
+
+
+def test_a_client_that_names_only_frames_gets_the_saves_of_owed_sound_that_it_had_after_later_frames() -> None:
+    """History is read by time of capture, so it can bring the present before memory brings such a stream."""
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1-1")
+        room.advance(300)
+        fetch_owed_sound(room, "1-1-1")
+        room.advance(60)
+        async with connected(room, {"from": "1-1:360,1-1-1:10"}) as received:
+            await live(room, 4)
+        assert saves(received, "1-1-1") == [*range(10)]
+
+    asyncio.run(story())
+
+
+def test_a_client_gets_a_stream_that_is_rescued_late_and_is_older_than_all_that_it_names(loop: asyncio.Runner) -> None:
+    visitor = Visitor(room := ScriptedRoom())
+    room.archive_is_up = room.recovers = False
+    room.begin("1-1")
+    room.advance(20)
+    room.end("1")
+    room.archive_is_up = True
+    room.restart(after_s=30)
+    room.begin("2-2")
+    loop.run(visitor.visit(100))
+    room.recovers = True
+    room.advance(8)
+    loop.run(visitor.visit(8))
+    assert seqs(visitor.got, "1-1") == [*range(20)]
 
 
 def test_a_fresh_client_that_leaves_among_a_young_streams_first_frames_is_not_taken_back_to_an_earlier_plan() -> None:
