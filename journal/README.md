@@ -82,6 +82,7 @@ current, or names the page that replaced it.
 | [audit-0.3.md](audit-0.3.md) | With moving talkers and lasting faults the audit made 23 findings. No saved frame was lost, but no run was clean, and 0.5% of frames miss the 1 dB promise. |
 | [audit-0.4.md](audit-0.4.md) | The checkers excuse a missing frame only if faults took its every copy, and the explorer softens no fault. Every run is listed. |
 | [changed-checks.md](changed-checks.md) | Every check that changed was reviewed, in three rounds. Most weakened ones are restored; the rest are listed. |
+| [floods.md](floods.md) | No flood makes a frame late, and one kind still slows a mute. |
 | [hostile-clients.md](hostile-clients.md) | Attendees get a process of their own, every client gets a share, and a background job that dies ends its process. |
 | [erasure.md](erasure.md) | A talker is erased by erasing their moments from every stream. That leaves 3 words of 2,231, and takes half of the others' speech. |
 | [order.md](order.md) | The rare `order_jump` was a stray anchor in the checker. One cause of `order_degraded` was the square band edges of the codec. |

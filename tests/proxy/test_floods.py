@@ -184,3 +184,35 @@ def test_a_request_is_served_whole_whether_it_comes_with_the_handshakes_end_or_a
     trusting = ssl.create_default_context(cafile=(pem := self_signed(tmp_path / "venue.pem")))
     trusting.maximum_version = version
     assert run(story()) == {b"HTTP/1.1 201"}
+
+
+SAME_ADDRESS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="S2: a client waits behind a flood of TLS greetings from its own address"
+)
+
+
+@pytest.mark.parametrize("addresses", [1, 200, pytest.param(0, marks=SAME_ADDRESS, id="the operator's own")])
+def test_an_operator_does_not_wait_for_a_volley_of_tls_greetings(addresses: int, tmp_path: Path) -> None:
+    async def ask(outer: Access) -> None:
+        reader, writer = await asyncio.open_connection(outer.host, outer.port, ssl=trusting)
+        writer.write(f"GET /v1/tokens?token={quote(SECRET)} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
+        await reader.readuntil(b"200 OK")
+        writer.transport.abort()
+
+    async def story() -> int:
+        async with proxy({}, outer := replace(free_access(SECRET), tls_cert=pem)):
+            await ask(outer)  # as an open page does every second
+            with ExitStack() as held, selectors.DefaultSelector() as answers:
+                for number in range(400):
+                    source = f"127.0.1.{1 + number % addresses}" if addresses else outer.host
+                    stranger = held.enter_context(socket.create_connection((outer.host, outer.port), 60, (source, 0)))
+                    answers.register(stranger, selectors.EVENT_READ)
+                await asyncio.sleep(0.3)
+                for key in answers.get_map().values():
+                    os.write(key.fd, greeting)
+                await ask(outer)
+                return len(answers.select(0))
+
+    file_limit()
+    greeting, trusting = tls_greeting(), ssl.create_default_context(cafile=(pem := self_signed(tmp_path / "venue.pem")))
+    assert asyncio.run(story()) < 200, "greetings that were answered first"
