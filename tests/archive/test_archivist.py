@@ -19,6 +19,7 @@ import soundfile
 from meeteval.io import RTTM
 from msgspec.structs import replace
 
+from audit.system import export_archive
 from micmesh.archive.copy import write_copy
 from micmesh.archive.exchange import Request
 from micmesh.archive.history import Page
@@ -161,6 +162,19 @@ def test_a_changed_frame_fails_verification_and_is_not_exported(run: Path, capsy
     audio = soundfile.read(run / "out/1.flac", dtype="int16")[0]
     assert frame.audio and not audio[1024 * frame.seq + 20 : 1024 * (frame.seq + 1) - 20].any()
     assert len((run / "out/provenance.jsonl").read_text().splitlines()) == 300 - 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X1: the audit takes the export's status 1 for a failure")
+def test_the_audit_goes_on_to_judge_an_archive_that_lacks_a_frame(run: Path) -> None:
+    frame = [event for event in meeting().history if isinstance(event, Frame)][12]
+    write_copy(
+        run / "archive", "aspen", changed(lambda it: replace(frame, audio=frame.audio[::-1]) if it == frame else it)
+    )
+    try:
+        export_archive(run, "aspen", run / "out")
+    except subprocess.CalledProcessError as error:
+        raise AssertionError("the audit ends with no verdict") from error
+    assert (run / "out/MISSING.txt").exists()
 
 
 @pytest.mark.parametrize(
