@@ -119,6 +119,17 @@ def test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage(fa
         assert_all_is_saved(room)
 
 
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_stream_that_no_node_remembers_is_fetched_from_its_talkers_own_microphone(disk: str) -> None:
+    with StubbedRoom(nodes=4, talkers=3) as room:
+        reboot_every_node_in_an_outage(room, do="kill", disk=disk)
+        references = {plan_id_of(frame.stream): frame.reference for frame, _ in room.frames if not frame.degraded}
+        room.run(15)
+        fetched = [it for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 21]
+        assert any(references.values()) and len(fetched) > 700
+        assert sum(it.reference != references[plan_id_of(it.stream)] for it in fetched) < 0.05 * len(fetched)
+
+
 @pytest.mark.parametrize("do", ["kill", "partition"])
 def test_talkers_who_began_in_an_outage_have_streams_though_every_node_has_rebooted_since(do: str) -> None:
     with StubbedRoom(nodes=4, talkers=0) as room:
