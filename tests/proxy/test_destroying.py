@@ -7,7 +7,10 @@ from pathlib import Path
 import pytest
 
 from micmesh.events import Frame
+from micmesh.protocol.messages import ListeningState
+from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.web.access import RefusalError
+from tests.archive.fir import kept_on_disk
 from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
 
 MINUTES_10 = 600 / DAY_S  # as a retention
@@ -610,6 +613,16 @@ def test_erasing_a_talker_waits_for_what_an_outage_has_left_unsaved(venue: Virtu
         assert {it.stream for it in saved} == {"702"} and len(saved) > 150
 
     venue.play(story)
+
+
+@pytest.mark.parametrize("ids", ["ab", "ba"])
+def test_of_two_meetings_whose_guessed_openings_became_one_time_the_later_stays_the_latest(
+    tmp_path: Path, ids: str
+) -> None:
+    closed, opened = (Meeting(id, ROOM, id, 100, 30, listening=ListeningState(1 + ids.index(id))) for id in ids)
+    closed.closed_at = 100
+    kept_on_disk(tmp_path, closed, opened)
+    assert Meetings(tmp_path / "meetings").find(ROOM, "current").id == opened.id
 
 
 def test_a_folder_of_the_last_version_is_read_and_its_orders_are_carried_out(venue: VirtualVenue) -> None:
