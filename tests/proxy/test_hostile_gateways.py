@@ -74,7 +74,7 @@ def test_a_gateway_can_neither_serve_a_page_nor_be_sent_a_browsers_next_request(
 
 
 @pytest.mark.parametrize(
-    "lie", [{"streams": {"x": False}}, {"now": 1e308, "revision": 2**52}, {"revision": 2**60}], ids=str
+    "lie", [{"streams": {"x": False, "y": False}}, {"now": 1e308, "revision": 2**52}, {"revision": 2**60}], ids=str
 )
 def test_a_false_report_neither_ends_the_proxy_nor_spoils_its_folder(lie: dict[str, object], tmp_path: Path) -> None:
     async def story() -> None:
