@@ -538,6 +538,21 @@ def test_a_link_by_the_voice_never_widens_an_erasure(venue: VirtualVenue, linked
     venue.play(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H4: a wrong link lists an unnamed talker as another")
+def test_a_wrong_link_from_before_the_order_does_not_erase_an_unnamed_talker(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.speak("702")
+        venue.room.link("702", "701")
+        await venue.speak()
+        await venue.erase(meeting, "701")
+        assert "702" in venue.on_disk
+
+    venue.play(story)
+
+
 def test_a_link_does_not_overrule_two_names_and_a_number_is_never_given_again(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
