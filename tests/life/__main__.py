@@ -1,0 +1,54 @@
+"""Plays the stories of a range of seeds, and exits 1 if any breaks a promise.
+
+python -m tests.life 0 1000            seeds 0 to 999, with the archive's servers in memory
+python -m tests.life 0 30 --real       with real servers
+python -m tests.life 17                one story, step by step
+"""
+
+import argparse
+import os
+import signal
+import sys
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+
+import micmesh.commands  # noqa: F401  # before numpy, which would spin a BLAS thread on every core
+from tests.life.story import Outcome, play
+
+_HANGS_AFTER_S = 30, 600
+
+
+def _outcome(seed: int, is_real: bool) -> Outcome:
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    signal.alarm(_HANGS_AFTER_S[is_real])
+    try:
+        return play(seed, is_real=is_real)
+    except (Exception, KeyboardInterrupt):
+        return Outcome(seed, breach=f"crashed\n{traceback.format_exc()}")
+    finally:
+        signal.alarm(0)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("first", type=int)
+    parser.add_argument("stop", type=int, nargs="?")
+    parser.add_argument("--real", action="store_true")
+    arguments, totals = parser.parse_args(), Counter[str]()
+    seeds = range(arguments.first, arguments.stop or arguments.first + 1)
+    with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), len(seeds))) as pool:
+        for outcome in pool.map(partial(_outcome, is_real=arguments.real), seeds):
+            if len(seeds) == 1:
+                print(*outcome.told, sep="\n")
+            if outcome.breach:
+                print(f"seed {outcome.seed}: {outcome.breach}", flush=True)
+            totals.update(broken=int(bool(outcome.breach)), saved=outcome.saved, gone=outcome.gone)
+    print(f"{totals['broken']} of {len(seeds)} stories broke a promise.", end=" ")
+    print(f"They saved {totals['saved']} frames, and destroyed {totals['gone']} by order.")
+    return int(totals["broken"] > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

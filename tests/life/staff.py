@@ -1,0 +1,186 @@
+"""The people of a story. The operator goes by what the API shows, and settles a doubt by what was truly said."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+from random import Random
+from typing import Any
+
+from micmesh.events import plan_id_of
+from tests.life.ledger import Order
+from tests.life.machines import DAY_S, HOUR_S, ROOM
+from tests.life.venue import Venue
+
+_PEOPLE = "Ada", "Ben", "Cy"
+_RETENTIONS_S = 20, 90, HOUR_S / 2, DAY_S / 2, 30 * DAY_S, 30 * DAY_S, 3650 * DAY_S
+_LENGTHS_S = 40, HOUR_S / 2, 12 * HOUR_S, 12 * HOUR_S
+_MEETINGS = f"/v1/rooms/{ROOM}/meetings"
+_NOTED = 200, 201, 202, 503
+
+
+class Operator:
+    def __init__(self, venue: Venue, random: Random, tell: Callable[[str], None]) -> None:
+        self.listed: dict[str, Any] = {}  # by id, as `GET /v1/meetings` last had them
+        self._venue, self._ledger, self._random, self._tell = venue, venue.ledger, random, tell
+        self._people: dict[int, str] = {}  # by plan id, who truly speaks
+        self._named: dict[int, tuple[str, Order]] = {}  # by plan id
+        self._merged: list[tuple[set[int], Order]] = []
+        self._uses_the_archive = random.random() < 0.3
+
+    async def look(self) -> None:
+        if self._venue.has_a_proxy:
+            self.listed = {it["id"]: it for it in (await self._venue.ask("GET", "/v1/meetings"))[1]["meetings"]}
+            for meeting in self.listed.keys() & self._ledger.terms.keys():
+                self._ledger.see(meeting, is_closed=self.listed[meeting]["state"] == "closed")
+
+    async def act(self) -> None:
+        choices: list[tuple[float, Callable[[], Awaitable[None]]]] = [(2, self._talk)]
+        if self._uses_the_archive and self._ledger.sounds:
+            choices += [(0.5, self._delete_streams), (0.3, self._retain)]
+        if self._venue.has_a_proxy:
+            choices += [(8, self._open)] * all(it["state"] == "closed" for it in self.listed.values())
+            choices += [choice for it in self.listed.values() for choice in self._choices_for(it)]
+        await self._random.choices([it for _, it in choices], [weight for weight, _ in choices])[0]()
+
+    async def settle_all(self) -> None:
+        await self.look()
+        for meeting in [it for it in self.listed.values() if it["doubt"]]:
+            await self._settle(meeting)
+
+    async def await_expiries(self) -> None:
+        """A meeting that is still listed, and whose retention has truly passed, is now owed its deletion."""
+        await self.look()
+        for meeting in self.listed:
+            term = self._ledger.terms[meeting]
+            if self._now_s > term.closed_s + term.retention_s:
+                self._ledger.delete(f"the expiry of {meeting}", meeting, self._now_s)
+
+    @property
+    def _now_s(self) -> float:
+        return self._ledger.now_s()
+
+    def _choices_for(self, meeting: Any) -> list[tuple[float, Callable[[], Awaitable[None]]]]:
+        by_state: dict[str, list[tuple[float, Callable[[], Awaitable[None]]]]] = {
+            "open": [(8, self._talk), (2.5, partial(self._switch, meeting, "mute"))],
+            "muted": [(5, partial(self._switch, meeting, "unmute"))],
+            "closed": [(0.7, partial(self._delete, meeting))],
+        }
+        choices = by_state[meeting["state"]]
+        choices += [(2.5, partial(self._switch, meeting, "close"))] * (meeting["state"] != "closed")
+        choices += [(0.4, partial(it, meeting)) for it in (self._name, self._merge, self._erase) if meeting["talkers"]]
+        return choices + [(1.0, partial(self._settle, meeting))] * bool(meeting["doubt"])
+
+    async def _order(self, what: str, method: str, path: str, body: object = None) -> int:
+        self._tell(what)
+        status, answer = await self._venue.ask(method, f"{_MEETINGS}{path}", body)
+        self._tell(f"      {status} {answer if status >= 300 else ''}")
+        return status
+
+    async def _destroy(self, order: Order, method: str, path: str, body: object = None) -> None:
+        """A refusal with 409 says that some of it is only withheld."""
+        status = await self._order(order.what, method, path, body)
+        order.is_done = order.is_entombed = status < 300
+        if status not in (*_NOTED, 409):
+            self._ledger.orders.remove(order)
+
+    async def _talk(self) -> None:
+        people, seconds = self._random.sample(_PEOPLE, self._random.choice((1, 1, 2))), self._random.choice((2, 2, 5))
+        guesses = [self._random.choice((None, it, it, self._random.choice(_PEOPLE))) for it in people]
+        self._tell(f"{' and '.join(people)} talk for {seconds} s")
+        self._venue.room.talk(seconds, [partial(self._voice, *it) for it in zip(people, guesses, strict=True)])
+        await asyncio.sleep(self._random.choice((1, seconds + 1)))
+
+    def _voice(self, person: str, taken_for: str | None, plan: int) -> str | None:
+        self._people[plan] = person
+        sounds = [*self._ledger.sounds.values()]
+        alike = (
+            it for it in reversed(sounds) if it.meeting == sounds[-1].meeting and self._people[it.plan] == taken_for
+        )
+        earlier = next((it.frame.stream for it in alike), None)
+        self._tell(f"      stream {plan} is {person}'s" + f", and is linked to {earlier}" * bool(earlier))
+        return earlier
+
+    async def _open(self) -> None:
+        retention_s, for_s = self._random.choice(_RETENTIONS_S), self._random.choice(_LENGTHS_S)
+        at_s, title = self._now_s, f"Meeting {len(self._ledger.terms)}"
+        body = {"title": title, "retention_days": retention_s / DAY_S, "hours": for_s / HOUR_S}
+        opening = asyncio.create_task(self._order(f"open for {for_s} s, to keep {retention_s} s", "POST", "", body))
+        for _ in range(3):  # the room may listen before the answer has come
+            await asyncio.sleep(0)
+        await self.look()
+        for meeting in self.listed.keys() - self._ledger.terms.keys():
+            self._ledger.open(meeting, at_s, retention_s, for_s)
+            self._tell(f"      it is {meeting}")
+        await opening
+
+    async def _switch(self, meeting: Any, action: str) -> None:
+        what, path = f"{action} {meeting['id']} at {self._now_s:.2f}", f"/{meeting['id']}/{action}"
+        if action == "unmute":
+            self._ledger.listen(meeting["id"], self._now_s)
+            await self._order(what, "POST", path)
+        else:
+            order = self._ledger.stop(what, self._now_s)
+            order.is_done = await self._order(what, "POST", path) < 300
+
+    async def _name(self, meeting: Any) -> None:
+        number, talker = self._random.choice([*meeting["talkers"].items()])
+        name, plans = self._people[plan_id_of(talker["streams"][0])], _plans(talker)
+        what, path = f"name talker {number} of {meeting['id']} {name}: {plans}", f"/{meeting['id']}/talkers/{number}"
+        if await self._order(what, "PATCH", path, {"name": name}) == 200 and not talker.get("erased_at"):
+            self._named |= dict.fromkeys(plans, (name, self._ledger.remark(what)))
+
+    async def _merge(self, meeting: Any) -> None:
+        (number, one), (other, two) = self._random.choices([*meeting["talkers"].items()], k=2)
+        plans, path = _plans(one) | _plans(two), f"/{meeting['id']}/talkers/{number}"
+        what = f"merge talkers {number} and {other} of {meeting['id']}: {plans}"
+        if await self._order(what, "PATCH", path, {"same_as": int(other)}) == 200:
+            self._merged.append((plans, self._ledger.remark(what)))
+            self._named = {plan: it for plan, it in self._named.items() if plan not in plans}
+
+    async def _erase(self, meeting: Any) -> None:
+        """It is for the streams that are listed or were merged as theirs, unless staff gave one another name."""
+        number, talker = self._random.choice([*meeting["talkers"].items()])
+        plans, in_folder = _plans(talker), self._ledger.in_folder
+        plans = plans.union(*(merged for merged, order in self._merged if merged & plans and order in in_folder))
+        names = {plan: name for plan, (name, order) in self._named.items() if order in in_folder}
+        plans = {it for it in plans if not talker.get("name") or names.get(it, talker["name"]) == talker["name"]}
+        what = f"erase talker {number} of {meeting['id']}: {plans}"
+        order = self._ledger.erase(what, meeting["id"], plans, self._now_s)
+        await self._destroy(order, "DELETE", f"/{meeting['id']}/talkers/{number}")
+
+    async def _delete(self, meeting: Any) -> None:
+        order = self._ledger.delete(f"delete {meeting['id']}", meeting["id"], self._now_s)
+        await self._destroy(order, "DELETE", f"/{meeting['id']}")
+
+    async def _settle(self, meeting: Any) -> None:
+        ledger, doubted, path = self._ledger, self._venue.doubted(meeting["id"]), f"/{meeting['id']}/settle"
+        heard = [key for key, it in ledger.sounds.items() if any(span.covers(it.frame) for span in doubted)]
+        term = ledger.terms[meeting["id"]]
+        erases = not ledger.uncovered(heard) if doubted else self._now_s > term.closed_s + term.retention_s
+        ledger.spared.update(() if erases else heard)
+        what = f"settle {meeting['id']} with {'--erase' if erases else '--keep'}: {meeting['doubt']}"
+        await self._order(what, "POST", path, {"erase": erases})
+
+    async def _delete_streams(self) -> None:
+        streams = sorted({stream for stream, _ in self._ledger.sounds})
+        stream = self._random.choice(streams) if self._random.random() < 0.8 else None
+        words = ["--stream", stream] if stream else ["--all"]
+        order = self._ledger.delete_streams(f"archive delete {' '.join(words)}", stream)
+        order.is_done = order.is_entombed = (status := await self._command("delete", *words, "--yes")) < 2
+        if status == 2:
+            self._ledger.lapsed.add(order)
+
+    async def _retain(self) -> None:
+        """Without `--yes`, so it is refused if anything would go at once."""
+        days = self._random.choice((0.5, 30, 3650))
+        self._ledger.retain(f"archive retain --days {days}", days * DAY_S)
+        await self._command("retain", "--days", str(days))
+
+    async def _command(self, *words: str) -> int:
+        self._tell(f"archive {' '.join(words)}")
+        self._tell(f"      exits {(status := await self._venue.command(*words))}")
+        return status
+
+
+def _plans(talker: Any) -> set[int]:
+    return set(map(plan_id_of, talker["streams"]))

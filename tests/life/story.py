@@ -1,0 +1,158 @@
+"""One seed's story: an operator's orders among faults, with the oracle's checks after every step."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Awaitable, Callable, Collection
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from random import Random
+from tempfile import TemporaryDirectory
+
+from micmesh.archive.spans import Span
+from tests.life.disks import Key, Server, real_servers
+from tests.life.faults import Faults
+from tests.life.ledger import Ledger, Sound
+from tests.life.machines import SERVERS, Machines, end, on
+from tests.life.staff import Operator
+from tests.life.venue import Venue
+
+_STEPS = 60
+_PAUSES_S = 0, 0, 0.05, 0.3, 0.3, 1.2, 1.2, 3, 3, 6, 35
+_CALM_S, _MOST_CALM_S = 15, 450  # an expiry that is held up raises its alarm only after 300 s
+_ALL_TIME = Span(-math.inf, math.inf)
+
+
+class BreachError(AssertionError):
+    """Its first word is its kind: `destroyed`, `unreadable`, `readable` or `kept`."""
+
+
+@dataclass
+class Outcome:
+    seed: int
+    told: list[str] = field(default_factory=list)  # each step, with its true time
+    breach: str = ""
+    saved: int = 0  # frames
+    gone: int = 0
+
+
+class Story:
+    def __init__(self, venue: Venue, outcome: Outcome) -> None:
+        self._venue, self._ledger, self._outcome = venue, venue.ledger, outcome
+        self._random = random = Random(outcome.seed)
+        self._operator, self._faults = Operator(venue, random, self._tell), Faults(venue, random, self._tell)
+        self._gone: set[Key] = set()
+
+    async def play(self) -> None:
+        venue = self._venue
+        room, watch = on("gateway", venue.room.run()), on("operator", venue.watch())
+        try:
+            await self._faults.begin()
+            for _ in range(_STEPS):
+                await self._step()
+                await asyncio.sleep(self._random.choice(_PAUSES_S))
+                self._check_what_is_gone()
+            await self._calm_down()
+        except BreachError as breach:
+            self._outcome.breach = str(breach)
+            self._tell(f"BREACH {breach}")
+        finally:
+            await end(room)
+            await end(watch)
+            await venue.stop_the_proxy()
+            await venue.room.stop_the_gateway()
+        self._outcome.saved, self._outcome.gone = len(self._saved), len(self._gone)
+
+    def _tell(self, what: str) -> None:
+        self._outcome.told.append(f"{self._venue.machines.true_s:12.2f}  {what}")
+
+    @property
+    def _saved(self) -> set[Key]:
+        return {key for key, it in self._ledger.sounds.items() if it.saved_s < math.inf}
+
+    async def _step(self) -> None:
+        """What is gone is judged before each order, so that no order covers a loss that came before it."""
+        orders = len(self._ledger.orders)
+        steps: list[Callable[[], Awaitable[None]]] = [self._operator.act, self._faults.strike, self._faults.heal_one]
+        await self._operator.look()
+        await self._random.choices(steps, (10, self._faults.rate, 2))[0]()
+        await self._operator.look()
+        if self._random.random() < (0.5 if len(self._ledger.orders) > orders else 0.1):
+            self._check_what_is_gone()
+            await self._check_the_readers()
+
+    def _check_what_is_gone(self) -> None:
+        holdings = [it.holdings() for it in self._venue.servers]
+        held, tombstones = (
+            set[Key]().union(*(it.frames for it in holdings)),
+            {t for it in holdings for t in it.tombstones},
+        )
+        left, sounds = self._saved - self._gone, self._ledger.sounds
+        gone = {key for key in left if key not in held or any(it.covers(sounds[key].frame) for it in tombstones)}
+        if lost := self._ledger.uncovered(gone):
+            near = sorted(str(it) for it in tombstones if any(it.covers(sound.frame) for sound in lost))
+            raise BreachError(f"destroyed with no order: {_words(lost)}, by {', '.join(near) or 'no tombstone'}")
+        self._gone |= gone
+
+    async def _check_the_readers(self) -> None:
+        venue, demanded = self._venue, self._ledger.demanded
+        if not demanded(self._ledger.sounds):
+            return
+        _refuse(
+            "readable in the archive", demanded(await venue.read_archive(_ALL_TIME), lambda order, _: order.is_entombed)
+        )
+        _refuse(
+            "readable by a client",
+            demanded(await venue.read_live(), lambda order, it: order.is_the_proxys and order.hides(it)),
+        )
+        if meetings := list(self._operator.listed) if venue.has_a_proxy else []:
+            exported = await venue.read_export(self._random.choice(meetings))
+            _refuse(
+                "readable in an export", demanded(exported, lambda order, it: order.is_entombed or order.is_the_proxys)
+            )
+
+    async def _calm_down(self) -> None:
+        """The faults end, and the operator settles every doubt. All that was ordered must then leave the disks."""
+        venue, ledger = self._venue, self._ledger
+        await self._faults.heal_all()
+        await asyncio.sleep(_CALM_S)
+        await self._operator.await_expiries()
+        for _ in range(_MOST_CALM_S // _CALM_S):
+            self._check_what_is_gone()
+            await self._operator.settle_all()
+            await asyncio.sleep(_CALM_S)
+            if not (kept := ledger.demanded(set[Key]().union(*(it.traces() for it in venue.servers)))):
+                break
+        self._check_what_is_gone()
+        _refuse("kept on a disk", kept)
+        _refuse("readable by a client in the end", ledger.demanded(await venue.read_live()))
+        if lost := ledger.uncovered(self._saved - await venue.read_archive(_ALL_TIME)):
+            raise BreachError(f"unreadable in the end: {_words(lost)}")
+
+
+def _refuse(kind: str, by_order: dict[str, list[Sound]]) -> None:
+    for what, sounds in by_order.items():
+        raise BreachError(f"{kind} after `{what}`: {_words(sounds)}")
+
+
+def _words(sounds: Collection[Sound]) -> str:
+    times, streams = [it.at_s for it in sounds], sorted({it.frame.stream for it in sounds})
+    return f"{len(sounds)} frames of {', '.join(streams)}, said from {min(times):.2f} to {max(times):.2f}"
+
+
+def play(seed: int, *, is_real: bool = False) -> Outcome:
+    """Every fourth seed is on one machine. With `is_real`, the archive's servers are NATS's own."""
+    machines, outcome = Machines(is_one=seed % 4 == 3), Outcome(seed)
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(TemporaryDirectory()))
+        stack.callback(partial(logging.disable, logging.NOTSET))
+        logging.disable(logging.WARNING)
+        servers = [Server(name, machines) for name in SERVERS]
+        if is_real:
+            servers = stack.enter_context(real_servers(folder / "servers", machines))
+        venue = Venue(folder / "proxy", machines, servers, Ledger(lambda: machines.true_s), seed)
+        with venue.wired():
+            machines.play(Story(venue, outcome).play())
+    return outcome

@@ -1,0 +1,40 @@
+"""Through the whole life of meetings, only what an order covers is destroyed, and all that it demands is."""
+
+import pytest
+
+from tests.life.safeguards import REMOVALS
+from tests.life.story import play
+
+_MOST_SEEDS = 150  # that are played without a safeguard, if a change has made its own seed harmless
+
+
+def _require_no_breach(seed: int, *, is_real: bool = False) -> None:
+    outcome = play(seed, is_real=is_real)
+    assert not outcome.breach, "\n".join(outcome.told)
+
+
+@pytest.mark.parametrize("seed", range(6, 40))
+def test_a_story_keeps_every_promise(seed: int) -> None:
+    _require_no_breach(seed)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+def test_a_story_with_real_servers_keeps_every_promise(seed: int) -> None:
+    _require_no_breach(seed, is_real=True)
+
+
+def test_a_seed_always_tells_the_same_story() -> None:
+    assert play(3) == play(3)
+
+
+@pytest.mark.parametrize("safeguard", REMOVALS)
+def test_the_stories_notice_a_safeguard_that_is_taken_out(safeguard: str) -> None:
+    removal = REMOVALS[safeguard]
+
+    def shows_it(seed: int) -> bool:
+        with removal.applied():
+            breach = play(seed).breach
+        return bool(breach) and breach.startswith(removal.breach) and not play(seed).breach
+
+    assert any(map(shows_it, (removal.seed, *range(_MOST_SEEDS))))
