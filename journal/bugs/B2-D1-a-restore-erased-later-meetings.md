@@ -14,6 +14,9 @@ folder is current, a tombstone there names the meeting's own streams, and other 
 backup that is only copied over the folder is treated alike. Tombstones that name a meeting were considered: frames do not carry
 theirs, and a successor makes new streams for an earlier meeting's sound.
 
+The test of whole meetings then found three more ways. A restored meeting listed a later one's talkers, so a named stream is vetted too.
+A mute that the proxy only presumed erased sound, and now makes a doubt. And an erasure of no length took a frame.
+
 **Test.** `tests/proxy/test_destroying.py::test_a_restored_meeting_ends_when_it_really_did_and_takes_no_later_one`,
 `tests/proxy/test_destroying.py::test_a_backup_that_is_copied_over_the_folder_harms_no_meeting_that_it_lacks`,
 `tests/proxy/test_restoring.py::test_a_meeting_that_was_open_in_the_backup_is_deleted_alone`

@@ -8,6 +8,7 @@ import pytest
 
 from micmesh.events import Frame
 from micmesh.protocol.messages import ListeningState
+from micmesh.proxy.erasures import Erasure
 from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.web.access import RefusalError
 from tests.archive.fir import kept_on_disk
@@ -269,6 +270,50 @@ def test_what_one_restore_has_told_the_gateway_and_the_archive_does_not_vouch_fo
         await venue.switch("close")
         await venue.delete(monday)
         assert "702" in venue.whole
+
+    venue.play(story)
+
+
+def test_a_later_meetings_talker_whom_a_restored_one_lists_is_not_erased_from_it(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        monday, backup = await back_up_monday(venue, "open")
+        await venue.hold("702")
+        await venue.switch_off_for(20)
+        venue.room.archive_is_up = False
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(10)
+        venue.meetings.find(ROOM, monday).talker_of("702")  # as the gateway reports it
+        await venue.erase(monday, "702")
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await asyncio.sleep(5)
+        assert "702" in venue.whole and venue.troubles
+
+    venue.play(story)
+
+
+def test_a_mute_that_the_proxy_only_presumed_withholds_and_does_not_erase(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        venue.gateway_answers = False
+        venue.meetings.outbid(ROOM, venue.room.listening.state.revision + 1)
+        await asyncio.sleep(2)
+        await venue.speak("701")
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        assert venue.whole == venue.withheld == {"701"} and "presumed" in venue.troubles
+
+    venue.play(story)
+
+
+def test_an_erasure_whose_times_have_become_one_makes_no_tombstone(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = venue.meetings.find(ROOM, await venue.hold("701"))
+        meeting.erasures.append(Erasure(meeting.opened_at + 1, meeting.opened_at + 1))
+        await asyncio.sleep(3)
+        assert venue.whole == {"701"} and not meeting.erasures
 
     venue.play(story)
 

@@ -129,6 +129,8 @@ class Eraser:
         def due() -> list[Erasure]:
             return [it for it in meeting.dated_erasures if not it.is_voice and it not in self._entombed[meeting.id]]
 
+        for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
+            await self._doubt(meeting, guess, "is from after a mute that the proxy only presumed")
         while met := next(((it, near) for it in self._meetings.unsure(meeting) if (near := it.met(due()))), None):
             unsure, near = met
             start, stop = min(it.start for it in near), max(it.stop for it in near)
@@ -138,17 +140,23 @@ class Eraser:
             meeting.hold_back(doubts)
             if meeting.deleted and not doubts:
                 meeting.watched = [*{*meeting.watched, *(unsure.part_of(it) for it in near if not it.is_missed)}]
-        return due()
+        empty = {it for it in due() if it.start >= it.stop}  # a tombstone of one moment would still take a frame
+        meeting.erasures = [it for it in meeting.erasures if it not in empty]
+        return [it for it in due() if not it.is_guess]
+
+    async def _doubt(self, meeting: Meeting, guess: Erasure, why: str) -> None:
+        """A guess becomes a doubt if there is sound that it would take."""
+        heard = await self._archive.heard(meeting.room, guess.start, guess.stop)
+        if guess in meeting.erasures and (guess.stream in heard if guess.stream else heard):
+            meeting.hold_back([Doubt(guess, why)])
+        meeting.erasures = [it for it in meeting.erasures if it != guess]
 
     async def _find_moments(self, meeting: Meeting) -> None:
         """They are noted on disk before a voice's own streams go, since only those streams can show them."""
         while first := next((it for it in meeting.dated_erasures if it.is_voice), None):
             await self._require_saved(meeting.room, first.stop)
             if first.is_guess:
-                heard = await self._archive.heard(meeting.room, first.start, first.stop)
-                is_doubt = first in meeting.erasures and first.stream in heard
-                meeting.hold_back([Doubt(first, "may be an erased talker's, by its voice")] * is_doubt)
-                meeting.erasures = [it for it in meeting.erasures if it != first]
+                await self._doubt(meeting, first, "may be an erased talker's, by its voice")
                 continue
             voice = [it for it in meeting.erasures if replace(it, stream=first.stream) == first]
             streams = [str(it.stream) for it in voice]

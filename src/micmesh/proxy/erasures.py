@@ -16,7 +16,7 @@ class Erasure(Struct, frozen=True, omit_defaults=True):
     stop: float
     stream: str | None = None  # None: every stream
     is_voice: bool = False  # the moments in which that stream's talker spoke must go too, and are yet to be found
-    is_guess: bool = False  # only a recognised voice says that the stream is an erased talker's
+    is_guess: bool = False  # it rests only on a recognised voice, or on a mute that the proxy presumed
     is_missed: bool = False  # nobody ordered it: the room may have listened after a mute or a close
     is_confirmed: bool = False  # it was in doubt, and a person has said that it is right
 
@@ -69,10 +69,12 @@ class Unsure(NamedTuple):
         return replace(erasure, start=max(erasure.start, self.start), stop=min(erasure.stop, self.stop))
 
     def met(self, erasures: Iterable[Erasure]) -> list[Erasure]:
-        """Those that would take every stream in some of it."""
-        wide = (it for it in erasures if it.stream is None and not it.is_confirmed)
-        near = (it for it in wide if max(it.start, self.start) < min(it.stop, self.stop))
-        return [it for it in near if self.streams is not None or it.is_missed]
+        """Those that would take more in some of it than the streams that are known."""
+        near = (it for it in erasures if max(it.start, self.start) < min(it.stop, self.stop) and not it.is_confirmed)
+        if self.streams is None:
+            return [it for it in near if it.is_missed and it.stream is None]
+        own = set(map(plan_id_of, self.streams))
+        return [it for it in near if it.stream is None or plan_id_of(it.stream) not in own]
 
 
 def narrowed(
@@ -87,8 +89,11 @@ def narrowed(
         within = unsure.part_of(erasure)
         around = replace(erasure, stop=within.start), replace(erasure, start=within.stop)
         found = {stream for stream, (first, last) in heard.items() if first < within.stop and last > within.start}
+        found &= {erasure.stream} if erasure.stream else found
         named = {it for it in found if unsure.streams is None or plan_id_of(it) in own}
         kept += [it for it in around if it.start < it.stop]
-        kept += [replace(within, stream=stream) for stream in sorted(named.union(unsure.streams or ()))]
+        kept += [
+            replace(within, stream=stream) for stream in sorted(named.union(unsure.streams or ())) if not erasure.stream
+        ]
         doubts += [Doubt(within, unsure.why)] * (found != named)
     return kept, doubts
