@@ -53,7 +53,9 @@ def _start(client: Callable[..., Coroutine[None, None, None]], *arguments: objec
 
 def export_archive(run: Path, room: str, folder: Path) -> None:
     words = ["archive", "export", str(run), room, "--ungated", "--out", str(folder)]
-    subprocess.run([_MICMESH, *words], check=True, stdout=subprocess.DEVNULL)
+    exported = subprocess.run([_MICMESH, *words], stdout=subprocess.DEVNULL)
+    if not (exported.returncode == 1 and (folder / "MISSING.txt").exists()):  # the audit judges what is missing
+        exported.check_returncode()
 
 
 def _free_port() -> int:

@@ -1,15 +1,14 @@
 # X1: The audit gives no verdict on a run that has lost frames
 
-State: open
+State: fixed
 
 **How it showed.** `python -m audit` ends with a `CalledProcessError`, and writes no `verdict.json`, if any room's history has a `damaged` gap.
 
 **Cause.** Since [B9](B9-an-export-says-what-is-missing.md), `micmesh archive export` writes such an export and exits 1. `audit.system.export_archive` takes
 any status but 0 for a failure.
 
-**Fix.** Not yet tried: go on if the status is 1 and the folder is there. The audit judges each missing frame itself. Until then, the same command
-judges the run at a second try, since it finds the export.
+**Fix.** The audit goes on if the status is 1 and the export says what it lacks. It judges each missing frame itself.
 
-**Test.** The expected failure `tests/archive/test_archivist.py::test_the_audit_goes_on_to_judge_an_archive_that_lacks_a_frame`.
+**Test.** `tests/archive/test_archivist.py::test_the_audit_goes_on_to_judge_an_archive_that_lacks_a_frame`.
 
 **Cost.** None.

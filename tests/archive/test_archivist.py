@@ -164,16 +164,12 @@ def test_a_changed_frame_fails_verification_and_is_not_exported(run: Path, capsy
     assert len((run / "out/provenance.jsonl").read_text().splitlines()) == 300 - 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X1: the audit takes the export's status 1 for a failure")
 def test_the_audit_goes_on_to_judge_an_archive_that_lacks_a_frame(run: Path) -> None:
     frame = [event for event in meeting().history if isinstance(event, Frame)][12]
     write_copy(
         run / "archive", "aspen", changed(lambda it: replace(frame, audio=frame.audio[::-1]) if it == frame else it)
     )
-    try:
-        export_archive(run, "aspen", run / "out")
-    except subprocess.CalledProcessError as error:
-        raise AssertionError("the audit ends with no verdict") from error
+    export_archive(run, "aspen", run / "out")
     assert (run / "out/MISSING.txt").exists()
 
 
