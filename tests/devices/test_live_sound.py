@@ -18,7 +18,15 @@ CAPTURED_AT_S = 0.01  # audit/PROMISES.md
 class Card:
     """Feeds a `LiveSound` on virtual time, in place of its thread. Each piece holds its own number."""
 
-    def __init__(self, patch: pytest.MonkeyPatch, rate_hz: float = RATE_HZ, jitter_s: float = 3e-4) -> None:
+    def __init__(
+        self,
+        patch: pytest.MonkeyPatch,
+        rate_hz: float = RATE_HZ,
+        jitter_s: float = 3e-4,
+        early_drop: tuple[float, float] = (-1, 0),
+    ) -> None:
+        """An `early_drop` is when, and for how many seconds."""
+        self._early_drop = early_drop
         self.now_s = self._delivered_s = 500.0
         self.errors_s: list[float] = []  # of each piece that the node was given
         self.waits_s: list[float] = []  # from its last sample until then
@@ -33,6 +41,8 @@ class Card:
     def play(self, seconds: float, held_s: float = 0) -> None:
         """The last piece comes `held_s` late."""
         for _ in range(max(round(seconds / self._piece_s), 1)):
+            if self._pieces == round(self._early_drop[0] / self._piece_s):
+                self.drop(self._early_drop[1], says_so=False)
             self._pieces += 1
             self.now_s = max(self.now_s, self._taken_s(self._pieces) + held_s + self._random.uniform(0, self._jitter_s))
             self.sound._deliveries.append((self.now_s, self._kind(np.full(PIECE, self._pieces, "<i2").tobytes())))
@@ -84,7 +94,7 @@ def test_a_piece_that_is_held_up_keeps_no_earlier_sound_waiting_and_is_not_lost(
 ) -> None:
     (card := Card(monkeypatch)).listen(8)
     card.play(0.064)
-    card.play(0, held_s=0.005)
+    card.play(0, held_s=0.012)
     card.read()
     assert len(card.errors_s) == 1000 + 8
     card.listen(0.008)
@@ -136,3 +146,33 @@ def test_a_source_that_is_starved_for_twenty_seconds_and_then_catches_up_is_hear
     card.errors_s.clear()
     card.listen(2)
     assert len(card.errors_s) == 250 and max(card.errors_s) < CAPTURED_AT_S
+
+
+def test_a_source_that_a_busy_machine_holds_up_by_a_few_milliseconds_loses_no_sound(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """A node denies having sound that it is 0.2 s late with, and all the nodes of one machine are busy together."""
+    (card := Card(monkeypatch)).listen(10)
+    for held_s in np.random.default_rng(0).uniform(0.004, 0.012, 1000):
+        card.play(0, held_s)
+        card.read()
+    card.listen(5)
+    assert len(card.errors_s) > 1250 + 1000 + 625 - 4
+    assert max(card.waits_s) < 0.1 and max(card.errors_s) < CAPTURED_AT_S
+
+
+@pytest.mark.parametrize("dropped_s", [0.024, 0.4])
+@pytest.mark.parametrize("at_s", [1.5, 2.2, 2.6])
+def test_samples_that_are_dropped_while_a_node_starts_misdate_nothing_later(
+    monkeypatch: pytest.MonkeyPatch, at_s: float, dropped_s: float
+) -> None:
+    (card := Card(monkeypatch, early_drop=(at_s, dropped_s))).listen(10)
+    assert len(card.errors_s) == 1250 and max(card.errors_s) < CAPTURED_AT_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G2: a drop of under 10 ms passes for lateness")
+def test_after_a_pipe_drops_one_piece_no_sound_is_given_as_another_moments(monkeypatch: pytest.MonkeyPatch) -> None:
+    (card := Card(monkeypatch)).listen(10)
+    card.drop(PIECE / RATE_HZ, says_so=False)
+    card.listen(10)
+    assert max(card.errors_s) < 0.001  # the most that a stream may jump
