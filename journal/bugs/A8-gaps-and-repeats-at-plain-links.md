@@ -10,7 +10,7 @@ of range over 30 s before, or in another time base. And holes up to 10 s apart s
 **Fix.** The sound between a talker's last stream and their next is owed. A stream that was born out of range is fetched from its birth, or from the
 start of the gateway's absence. Holes share a refetch only while it repeats at most 15 frames. A successor in doubt may still repeat any length, which
 listeners drop (C5). The room that first showed the holes was of real processes, and does not play the same way twice, so these causes were found with
-the explorer (brief seed 730102, lasting seed 330907).
+the explorer (brief seeds 730102 and 730403, lasting seed 330907).
 
 **Test.** `tests/gateway/test_owed_sound.py::test_a_talker_whom_the_plans_lose_for_a_while_goes_on_with_no_gap`,
 `::test_a_talker_who_began_among_nodes_that_were_cut_off_for_long_is_fetched_whole`, and

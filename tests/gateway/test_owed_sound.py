@@ -16,8 +16,10 @@ from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.playout import streams as playouts
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.lab.fuzz.schedule import draw
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, level
+from micmesh.lab.fuzz.trial import play
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.protocol.messages import Frontier, ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
@@ -263,3 +265,7 @@ def test_a_successor_learns_of_every_stream_though_they_fill_several_datagrams()
         room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
         room.run(3)
         assert {plan_id_of(it.stream) for it in leader_of(room)._streams.owed} > set(range(1, 60))
+
+
+def test_a_talker_whose_stream_outlives_a_brief_new_time_base_leaves_no_gap() -> None:
+    assert not play(draw(730403)).broken
