@@ -15,5 +15,5 @@ such a link gives way, and starts again with a new term.
 `test_a_leader_gives_way_when_it_rescues_a_link_that_takes_over_its_own_stream`, and
 `tests/field/test_site_splits.py::test_a_room_is_heard_after_the_side_that_took_it_over_has_lost_power`.
 
-**Cost.** One more takeover. `Client.events` and raw clients get the moments of a split twice, once from each gateway. That is more than the second
+**Cost.** One more takeover, which made clients wait 5 s in one play. `Client.events` and raw clients get the moments of a split twice, once from each gateway. That is more than the second
 that a takeover may repeat, but the only other choice is to hide saved frames.

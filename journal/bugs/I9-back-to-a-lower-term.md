@@ -12,4 +12,4 @@ silent for as long as the newer gateway is away.
 **Test.** `tests/proxy/test_leaders.py::test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards` and
 `tests/field/test_site_splits.py::test_epochs_do_not_fall_when_the_proxy_loses_the_newer_leader`.
 
-**Cost.** One more takeover, and one new request from the proxy to a gateway.
+**Cost.** One more takeover, which made clients wait 10 s in one play, and one new request from the proxy to a gateway.
