@@ -219,7 +219,7 @@ def test_a_mute_that_reaches_no_gateway_is_left_in_the_archive_until_the_unmute(
             link.cut()
             await unheard_order(client, "mute")
             union = archive.memory.open("aspen")
-            while not union.rules.stop.revision:
+            while not union.rules.stop.state:
                 await asyncio.gather(union.look(), asyncio.sleep(0.01))
             room.listening.learn_of(union.rules.stop.state, time.time())
             assert room.listening.state.stop
