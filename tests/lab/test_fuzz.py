@@ -82,9 +82,9 @@ def _epoch_from_one(names: Names) -> int:
 
 SABOTAGE = {
     "stream ids from the term": Sabotage(Names, "_suffix", "same", "two contents"),
-    "epochs from the term": Sabotage(Names, "_next_epoch", _epoch_from_one, "labels_epoch_down", likely_seed=76),
+    "epochs from the term": Sabotage(Names, "_next_epoch", _epoch_from_one, "labels_epoch_down", likely_seed=95),
     "the author in a plan's epoch": Sabotage(
-        coordinator, "next_serial", lambda old, *_: old + 1, "two groups", likely_seed=6
+        coordinator, "next_serial", lambda old, *_: old + 1, "two groups", likely_seed=11
     ),
     "the second keeper": Sabotage(Unsaved, "needs_copies", property(lambda it: not it.synced_by), "saved_not_synced"),
     "the second server": Sabotage(Union, "store", _store_on_one_server, "before two servers have it"),
