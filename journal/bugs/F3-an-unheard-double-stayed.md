@@ -10,4 +10,5 @@ State: fixed
 
 **Test.** `tests/dsp/test_talkers.py::test_a_double_that_no_head_reported_on_does_not_stay_for_ever`
 
-**Cost.** If a fault loses every voiceprint, silent talkers change streams.
+**Cost.** If a fault loses every voiceprint, silent talkers change streams. On virtual time that showed when nodes rebooted one after another, and when the
+coordinator came back at once with no gateway. The new streams were linked to the old.

@@ -17,4 +17,4 @@ at other places are heard, since travel changes with the talker and a card's del
 **Test.** The expected failures `tests/lab/test_sound.py::test_frames_of_late_sound_cards_say_when_they_were_captured[aspen-34]` and
 `tests/node/test_card_survey.py::test_late_cards_are_found_closely_enough_for_a_stream_to_change_its_reference`
 
-**Cost.** One option of `micmesh node`.
+**Cost.** One option of `micmesh node`. It is the only remedy for a delay that all cards share.

@@ -8,11 +8,13 @@ import pytest
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 from micmesh.events import Frame
+from micmesh.gateway.stays import Stays
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker, level
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.keeper import unattended
 from micmesh.node.sender.capture_buffer import CaptureBuffer
+from micmesh.protocol.messages import Lifetime
 
 CAPTURED_AT_MS = 10  # audit/PROMISES.md
 
@@ -50,6 +52,41 @@ def test_a_talker_who_moved_in_an_outage_is_fetched_from_where_they_then_were(do
         room.strike(do=do, target="gateway", for_s=89 - away_from_s)
         room.run(99 - away_from_s)
         assert poor_share(room, 25, away_from_s + 1, 89) < 0.04
+
+
+@pytest.mark.parametrize(("moves_every_s", "keeper"), [(10, 6), (100, 3)])
+def test_a_keeper_that_was_cut_off_in_an_outage_does_not_say_where_the_talker_was(
+    moves_every_s: float, keeper: int
+) -> None:
+    """Alone, it makes plans in which it is the talker's best node."""
+    with StubbedRoom(nodes=10, talkers=1) as room:
+        room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s)
+        room.run(8)
+        room.strike(do="kill", target="gateway", for_s=24)
+        room.run(1)
+        room.strike(do="partition", target=keeper, for_s=19)
+        room.run(31)
+        assert poor_share(room, moves_every_s, 9, 32) < 0.04
+
+
+def test_the_smaller_side_of_a_room_that_split_in_an_outage_does_not_say_where_the_talker_was() -> None:
+    with StubbedRoom(nodes=10, talkers=1) as room:
+        room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=100)
+        room.run(8)
+        room.strike(do="kill", target="gateway", for_s=24)
+        room.run(1)
+        room.strike(do="partition", target="any", count=4, for_s=19)
+        room.run(31)
+        assert poor_share(room, 100, 9, 32) < 0.04
+
+
+def test_one_keepers_word_does_not_choose_the_microphone() -> None:
+    stays = Stays()
+    stays.note(1, [Lifetime(7, 0, 2**30, (1,))])
+    assert not stays.nodes_at(7, 50)
+    for keeper in (2, 3):
+        stays.note(keeper, [Lifetime(7, 0, 100, (5, 6))])
+    assert (stays.nodes_at(7, 50), stays.nodes_at(7, 100)) == ((5, 6), ())
 
 
 def test_more_moves_are_remembered_than_one_datagram_holds(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -251,6 +251,8 @@ def test_a_phone_that_reconnects_keeps_every_line(monkeypatch: pytest.MonkeyPatc
     async def story() -> None:
         async with site(tmp_path) as it, it.on_a_phone() as wifi:
             before = await it.page.until(f"{LINES}.length === 260 && {LINES}")
+            nameless = "[...document.querySelectorAll('#lines b span')].filter((it) => it.textContent === 'Someone')"
+            await it.page.until(f"{nameless}.length === {len(range(0, 260, 7))}")
             wifi.cut()
             await it.page.until(f"{STATE}.includes('lost')")
             wifi.mend()

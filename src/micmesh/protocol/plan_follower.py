@@ -17,7 +17,7 @@ class PlanFollower:
     def __init__(self, link: Link) -> None:
         self._link = link
         self._plans: deque[Plan] = deque(maxlen=32)
-        self._following = 0
+        self.following = 0  # how many nodes follow the newest plan's author
         self._protested_at_s = self._vouched_at_s = -math.inf
         self.heard_at_s = -math.inf  # when the newest plan's author last spoke
         self.gateway_heard_at_s: float | None = None  # when a gateway did, if one ever has
@@ -60,7 +60,7 @@ class PlanFollower:
     def obey(self, beat: Heartbeat, at_s: float) -> None:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""
         self._append(beat.plan)
-        self._following, self.congestion_level, self.doubts = beat.following, beat.congestion_level, beat.doubts
+        self.following, self.congestion_level, self.doubts = beat.following, beat.congestion_level, beat.doubts
         self.heard_at_s = max(self.heard_at_s, at_s)
 
     def adopt(self, plan: Plan) -> None:
@@ -86,7 +86,7 @@ class PlanFollower:
         if newest is None or beat.plan.epoch == newest.epoch:
             self.obey(beat, at_s)
         elif beat.plan.epoch > newest.epoch:
-            if leaderless or beat.plan.coordinator == newest.coordinator or beat.following >= self._following:
+            if leaderless or beat.plan.coordinator == newest.coordinator or beat.following >= self.following:
                 self.obey(beat, at_s)
         elif leaderless and at_s - self._protested_at_s > _PROTEST_EVERY_S:
             self._protested_at_s = at_s
