@@ -137,4 +137,15 @@ The gap that both old and new have: deep in a silence a stream may slew by up to
 ## A lone sound placed at a knock (L11)
 The rough search took a correlation's peak for a match if it stood 9 deviations over all lags. A knock raises a thousand neighbouring lags, so a stream's only
 sounding frame was placed 290 ms late, at the knock. The peak must now also stand 5 deviations over its neighbours. A piece with no match takes its neighbours'
-time or its claimed one, and its frames must then still match their recordings there. In three runs, none of 198 searches changed its answer. **It has had no second reader.**
+time or its claimed one, and its frames must then still match their recordings there. In three runs, none of 198 searches changed its answer.
+
+## A second reading of the checks of sound
+| Change | Verdict | Why |
+|---|---|---|
+| F1 and its amendment, in `audit/verdict.py` | As strict | Old and new judged 150 random chains. The new rule passed only two that the old failed, and in both the old misses were in a successor that was right. |
+| `sure` in `lab/check/timing.py` | As strict | It only adds anchors, and an anchor excuses nothing: `order.py` holds it to more. |
+| `_LEAST_NEARBY_PEAK` in `lab/check/search.py` | Stricter | Of 24 sounds displaced beside a knock, 21 now get the verdict that they get with the knock far away, where 12 did. Four late frames that had passed are caught. |
+| `VirtualClient` holds rescued frames and early ends, and drops the end of a stream that was taken over | Justified | By reading: the live API's cursor does each of these. |
+| `test_guide.py` takes a caption's fourth item, and `_ScriptedFinder.refresh` one more argument | As strict | No limit changed. |
+| G6's test leaves its two `order_*` breaches to G10 | Justified | They are G10's expected failure. |
+| The held piece in `test_live_sound.py` is 12 ms late, not 5 | Justified | A piece that is under 10 ms late is no longer held (G2). The assertions are the same. **It has had no second reader.** |

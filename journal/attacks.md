@@ -1,0 +1,18 @@
+# Attacks on the fixes
+
+## Sound, clocks and names
+**What broke.**
+- [G1](bugs/G1-A10-where-the-talker-was.md) did new harm when nodes were cut off during an outage: up to 75% of a talker's sound was fetched from a poor node. Mended.
+- [G2](bugs/G2-dropped-samples.md) did new harm on a busy machine: a source that was 4 to 20 ms late for ten seconds in twenty lost 12 s of 150. It now loses 0.1 s, and drops of under 10 ms are open again.
+- A drop while a node starts misdated up to 38 s: [Z1](bugs/Z1-a-drop-while-a-node-starts.md). Mended.
+- [F3](bugs/F3-an-unheard-double-stayed.md) ended a silent talker's stream in 3 of 12 kinds of fault. Each new stream was linked, so that is kept as its cost.
+
+**What held.**
+- No simulated source of 26 kinds made a node exit: bursts, stalls, starvation, and errors of rate up to 0.09%. One whose delays average 30 ms is still misdated by over 10 ms, as it was, and loses 4 s of 150 if that begins suddenly.
+- In three calm rooms, none of 383 phrases went under "Someone". In Chromium the attendee's page shows that name on just the right lines.
+- In one outage, with the real recogniser, `Claims` left out only copies. Four threads neither stalled nor left a draft. In two runs with faults, each talker's erasure overlapped every line under "Someone" from their streams' time.
+- On speech that rose or fell by 20 to 35 dB, the new cutter captioned at least as much as the old. It does send a bare microphone's noise to the recogniser, which made no words of it.
+- A talker who walks to another's seat is heard on that seat's track, at most 0.8 s later with `two_people` than without. That was the tracker alone.
+
+**Only read:** held samples at a mute, which the gate judges by their own time, and a torn `card-delay` file. **Not tried:** a real sound card, an alarm that clips only a few nodes, the archivist's
+page, whole rooms in which people change seats, and the fixes of G3 to G5, G7, G11, E7, E9, E13, E15, F2, H2, H6, H7, H10 and H11, beyond their own tests.
