@@ -8,7 +8,7 @@
 - [F3](bugs/F3-an-unheard-double-stayed.md) ended a silent talker's stream in 3 of 12 kinds of fault. Each new stream was linked, so that is kept as its cost.
 
 **What held.**
-- No simulated source of 26 kinds made a node exit: bursts, stalls, starvation, and errors of rate up to 0.09%. One whose delays average 30 ms is still misdated by over 10 ms, as it was, and loses 4 s of 150 if that begins suddenly.
+- No simulated source of 29 kinds made a node exit: bursts, stalls, starvation, and errors of rate up to 0.09%. One whose delays average 30 ms is still misdated by over 10 ms, as it was, and loses 4 s of 150 if that begins suddenly.
 - In three calm rooms, none of 383 phrases went under "Someone". In Chromium the attendee's page shows that name on just the right lines.
 - In one outage, with the real recogniser, `Claims` left out only copies. Four threads neither stalled nor left a draft. In two runs with faults, each talker's erasure overlapped every line under "Someone" from their streams' time.
 - On speech that rose or fell by 20 to 35 dB, the new cutter captioned at least as much as the old. It does send a bare microphone's noise to the recogniser, which made no words of it.

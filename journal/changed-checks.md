@@ -144,7 +144,7 @@ time or its claimed one, and its frames must then still match their recordings t
 |---|---|---|
 | F1 and its amendment, in `audit/verdict.py` | As strict | Old and new judged 150 random chains. The new rule passed only two that the old failed, and in both the old misses were in a successor that was right. |
 | `sure` in `lab/check/timing.py` | As strict | It only adds anchors, and an anchor excuses nothing: `order.py` holds it to more. |
-| `_LEAST_NEARBY_PEAK` in `lab/check/search.py` | Stricter | Of 24 sounds displaced beside a knock, 21 now get the verdict that they get with the knock far away, where 12 did. Four late frames that had passed are caught. |
+| `_LEAST_NEARBY_PEAK` in `lab/check/search.py` | Stricter | Of 24 sounds displaced beside a knock, 21 now get the verdict that they get with the knock far away, where 9 did. Four late frames that had passed are caught. |
 | `VirtualClient` holds rescued frames and early ends, and drops the end of a stream that was taken over | Justified | By reading: the live API's cursor does each of these. |
 | `test_guide.py` takes a caption's fourth item, and `_ScriptedFinder.refresh` one more argument | As strict | No limit changed. |
 | G6's test leaves its two `order_*` breaches to G10 | Justified | They are G10's expected failure. |
