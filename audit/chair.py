@@ -49,9 +49,10 @@ class Chair:
             "unmute": ("POST", "/unmute", None),
             "erase": ("DELETE", f"/talkers/{talker}", None),
         }[order.do]
-        line = {"type": order.do, "talker": talker, "path": path, "sent_at": now()}
-        line["streams"] = talkers.get(talker, {}).get("streams", [])
-        async with self._session.request(method, self._url + path, json=body) as answer:
+        streams = talkers.get(talker, {}).get("streams", [])
+        line = {"type": order.do, "talker": talker, "path": path, "sent_at": now(), "streams": streams}
+        named = {"streams": ",".join(streams)} if order.do == "erase" else {}
+        async with self._session.request(method, self._url + path, json=body, params=named) as answer:
             self._note(line | {"status": answer.status, "answer": await answer.json()})
 
     async def look(self) -> None:

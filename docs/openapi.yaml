@@ -179,11 +179,11 @@ paths:
   /v1/rooms/{room}/meetings/{meeting}/settle:
     parameters: *of_a_meeting
     post:
-      summary: Erase or keep what the meeting's `doubt` is about.
+      summary: Erase or keep those of the meeting's `doubts` that are named, or decide its expiry if it has none.
       requestBody:
         content:
           application/json:
-            schema: { type: object, required: [erase], properties: { erase: { type: boolean } } }
+            schema: { type: object, required: [erase], properties: { erase: { type: boolean }, doubts: { type: array, items: { type: string } } } }
       responses: *the_meeting
   /v1/rooms/{room}/meetings/{meeting}/invitation:
     parameters: *of_a_meeting
@@ -257,6 +257,8 @@ paths:
       responses: *the_meeting
     delete:
       summary: Erase the moments in which a talker has spoken, from every stream.
+      parameters:
+        - { name: streams, in: query, description: "With commas between. Of a talker who `is_guessed`, the others are only withheld.", schema: { type: string } }
       responses: *erased
   /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}/erasure:
     parameters: *of_a_talker
@@ -393,9 +395,11 @@ components:
               streams: { type: array, items: { type: string } }
               name: { type: string }
               erased_at: { type: number }
+              is_guessed: { type: boolean, description: The mesh has joined some of the streams by their voice alone. }
         confirmed: { type: boolean }
         nodes: { type: [integer, "null"] }
         unmuted_nodes: { type: object, additionalProperties: { type: string } }
         erasing: { type: boolean }
         unswept_servers: { type: integer, description: "Only in the answer to an erasure: the archive servers that were silent." }
         doubt: { type: [string, "null"] }
+        doubts: { type: object, description: Each doubt about a span or a stream by its id., additionalProperties: { type: string } }

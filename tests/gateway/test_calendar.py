@@ -93,7 +93,7 @@ def test_a_restart_on_a_machine_whose_clock_is_ahead_does_not_make_epochs_fall_l
         assert room.gateway.term > term
 
 
-@pytest.mark.parametrize("known_from", ["the proxy", "a tombstone"])
+@pytest.mark.parametrize("known_from", ["the proxy", "a tombstone", "a tombstone of the whole room"])
 def test_an_idle_leader_sets_its_clock_on_past_a_time_that_the_room_has_already_had(known_from: str) -> None:
     """No disk of its own keeps an idle room's time, so after a blackout it may lead before it learns of it."""
     with StubbedRoom(talkers=0) as room:
@@ -102,6 +102,7 @@ def test_an_idle_leader_sets_its_clock_on_past_a_time_that_the_room_has_already_
         if known_from == "the proxy":
             room.gateway.listening.not_before = room.now + 3600
         else:
-            room._room.archive.memory.delete("stubbed", [Tombstone(room.now + 60, room.now + 3600)])
+            start = room.now + 60 if known_from == "a tombstone" else 0.0
+            room._room.archive.memory.delete("stubbed", [Tombstone(start, room.now + 3600)])
         room.run(8)
         assert room.gateway.leads and 3590 < room.world.clocks_ahead_s[GATEWAY_ID] < 3610

@@ -146,7 +146,7 @@ class Operator:
         plans = {it for it in plans if not talker.get("name") or names.get(it, talker["name"]) == talker["name"]}
         what = f"erase talker {number} of {meeting['id']}: {plans}"
         order = self._ledger.erase(what, meeting["id"], plans, self._now_s)
-        await self._destroy(order, "DELETE", f"/{meeting['id']}/talkers/{number}")
+        await self._destroy(order, "DELETE", f"/{meeting['id']}/talkers/{number}?streams={','.join(talker['streams'])}")
 
     async def _delete(self, meeting: Any) -> None:
         order = self._ledger.delete(f"delete {meeting['id']}", meeting["id"], self._now_s)
@@ -159,7 +159,7 @@ class Operator:
         erases = not ledger.uncovered(heard) if doubted else self._now_s > term.closed_s + term.retention_s
         ledger.spared.update(() if erases else heard)
         what = f"settle {meeting['id']} with {'--erase' if erases else '--keep'}: {meeting['doubt']}"
-        await self._order(what, "POST", path, {"erase": erases})
+        await self._order(what, "POST", path, {"erase": erases, "doubts": [*meeting["doubts"]]})
 
     async def _delete_streams(self) -> None:
         streams = sorted({stream for stream, _ in self._ledger.sounds})

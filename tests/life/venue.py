@@ -158,7 +158,7 @@ class Venue:
         return 2
 
     def doubted(self, meeting: str) -> list[Tombstone]:
-        """What a person must hear in order to settle it. The API words only the first of them."""
+        """What a person must hear in order to settle it."""
         erasures = (it.erasure for it in self._meetings.find(ROOM, meeting).doubts)
         return [Tombstone(it.start, it.stop, it.stream) for it in erasures]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 from pathlib import Path
 
 import pytest
@@ -583,7 +584,6 @@ def test_a_link_by_the_voice_never_widens_an_erasure(venue: VirtualVenue, linked
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H4: a wrong link lists an unnamed talker as another")
 def test_a_wrong_link_from_before_the_order_does_not_erase_an_unnamed_talker(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
@@ -594,6 +594,117 @@ def test_a_wrong_link_from_before_the_order_does_not_erase_an_unnamed_talker(ven
         await venue.speak()
         await venue.erase(meeting, "701")
         assert "702" in venue.on_disk
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("named", ["", "701", "702", "701,702"])
+def test_of_streams_that_the_mesh_has_joined_only_those_go_that_a_person_names(venue: VirtualVenue, named: str) -> None:
+    """Whoever gave the name may have heard any of them."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        for stream in (streams := ["701", "702", "703"]):
+            await venue.speak(stream)
+        for stream in streams[1:]:
+            venue.room.link(stream, "701")
+        await venue.speak()
+        await venue.order("PATCH", "/{talker}", {"name": "Ada"}, meeting=meeting, talker="1")
+        assert await venue.erase(meeting, "1", named) == 409
+        await asyncio.sleep(3)
+        assert venue.on_disk == {*streams} - {*named.split(",")} <= venue.withheld
+        *hers, bobs = venue.doubts(meeting)
+        for doubt in hers:
+            assert await venue.settle(meeting, erase=True, doubts=[doubt]) == 200
+        assert await venue.settle(meeting, erase=False, doubts=[bobs]) == 200
+        await asyncio.sleep(3)
+        assert venue.on_disk == venue.whole == {"703"} and "703" not in venue.withheld and not venue.troubles
+        assert "Ada" not in venue.meetings.find(ROOM, meeting).names.values()
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("joined_by", ["staff", "the mesh"])
+def test_a_talker_whose_streams_a_person_vouches_for_goes_at_once(venue: VirtualVenue, joined_by: str) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.speak("702")
+        if joined_by == "staff":
+            await venue.order("PATCH", "/{talker}", {"same_as": 1}, meeting=meeting, talker="2")
+        venue.room.link("702", "701")
+        await venue.speak()
+        assert await venue.erase(meeting, "1", "" if joined_by == "staff" else "701,702") == 200
+        assert not venue.on_disk and not venue.troubles
+
+    venue.play(story)
+
+
+def test_a_verdict_on_the_rest_of_a_restored_meeting_spares_the_next_meeting(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        venue.room.archive_is_up = False
+        monday, backup = await back_up_monday(venue, "open")
+        await asyncio.sleep(30)
+        await venue.hold("702")
+        await venue.switch_off_for(20)
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await venue.start_the_proxy(backup)
+        await venue.switch("close")
+        assert await venue.delete(monday) == 409
+        assert await venue.settle(monday, erase=True, doubts=[]) == 409 and venue.whole == {"702", "703"}
+        assert await venue.settle(monday, erase=True, doubts=venue.doubts(monday)[:1]) == 200
+        assert venue.on_disk == venue.whole == {"702"} and "702" in venue.withheld
+        assert await venue.settle(monday, erase=False) == 200
+        await asyncio.sleep(3)
+        assert "702" in venue.whole - venue.withheld and not venue.troubles
+
+    venue.play(story)
+
+
+def test_a_verdict_that_is_repeated_does_not_decide_the_meetings_expiry(host: VirtualVenue) -> None:
+    async def story() -> None:
+        await host.start_the_proxy()
+        meeting = await host.open(days=1)
+        for stream in ("701", "702", "703"):
+            await host.speak(stream)
+        await host.erase(meeting, "701")
+        host.room.link("702", "701")
+        await host.speak()
+        await host.switch("close")
+        host.ahead_s["proxy"] = YEAR_S
+        await host.start_the_proxy()
+        doubts = host.doubts(meeting)
+        assert [await host.settle(meeting, erase=True, doubts=doubts) for _ in range(2)] == [200, 409]
+        assert host.on_disk == {"703"}
+
+    host.play(story)
+
+
+def test_every_overdue_meeting_is_withheld_however_many_there_are(host: VirtualVenue) -> None:
+    async def story() -> None:
+        await host.start_the_proxy()
+        for stream in range(701, 803):
+            await host.hold(str(stream), days=1)
+        await host.switch_off_for(2 * DAY_S)
+        await host.start_the_proxy()
+        assert len(host.withheld) == 102
+
+    host.play(story)
+
+
+def test_an_upgrade_expires_no_meeting_of_a_room_whose_clock_was_behind(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        venue.ahead_s["gateway"] = -YEAR_S
+        await venue.speak("701")
+        closed_at = venue.clock("gateway")
+        kept_on_disk(venue.folder, Meeting("b0a2d", ROOM, "Board", closed_at - 4, 30, closed_at=closed_at))
+        os.utime(venue.folder / "meetings/b0a2d.json", (venue.clock("proxy"), venue.clock("proxy")))
+        await venue.start_the_proxy()
+        assert venue.whole == {"701"} and "no second clock" in venue.troubles
 
     venue.play(story)
 
@@ -692,7 +803,8 @@ def test_a_folder_of_the_last_version_is_read_and_its_orders_are_carried_out(ven
         meeting = {"id": id, "room": ROOM, "title": id, "retention_days": days, "code": "0123456789"[:9], **times}
         meeting |= {"listening": listening, "talkers": {"1": {"streams": [id], "channel": 1}}, "erased": []}
         meeting |= {"erasures": [], "unconfirmed_stop": None, "stop_was_missed": False, "guessed_from": None}
-        (venue.folder / "meetings" / f"{id}.json").write_text(json.dumps(meeting | {"deleted": False} | more))
+        (file := venue.folder / "meetings" / f"{id}.json").write_text(json.dumps(meeting | {"deleted": False} | more))
+        os.utime(file, (opened_at + 3, opened_at + 3))
 
     async def story() -> None:
         (venue.folder / "meetings").mkdir(parents=True)

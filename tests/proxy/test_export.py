@@ -38,7 +38,7 @@ def two_meetings(state: Path) -> ScriptedRoom:
     talkers = {1: Talker(["701", "703"], "Ada <Byron>"), 2: Talker(["702"], "Bob")}
     board = Meeting("b0a2d", "aspen", "Board", room.now - 1, 30, talkers=talkers)
     for stream in ("701", "702", "703", "704"):
-        board.closed_at, room.now = room.now, room.now + 1
+        board.closed_at, board.known_at, room.now = room.now, room.now, room.now + 1
         room.begin(stream)
         room.advance(48)
         room.end(stream)

@@ -36,9 +36,9 @@ _BEGINS_AT = 1_800_000_000.0
 
 
 async def _call(routes: Sequence[web.RouteDef], method: str, path: str, body: object, **names: str) -> bytes:
-    """Gives a request to its handler, with no socket. `path` is the end of the route's pattern."""
+    """Gives a request to its handler, with no socket. `path` ends the route's pattern; `names` are also the query."""
     route = next(it for it in routes if it.method == method and it.path.endswith(path))
-    request = Mock(match_info={"room": ROOM, **names}, query={}, rel_url=URL(path), body=msgspec.json.encode(body))
+    request = Mock(match_info={"room": ROOM, **names}, query=names, rel_url=URL(path), body=msgspec.json.encode(body))
     request.__getitem__ = Mock()
     handler: Callable[[Any], Awaitable[Any]] = route.handler
     return bytes((await handler(request)).body)
@@ -167,11 +167,16 @@ class VirtualVenue:
     async def delete(self, meeting: str) -> int:
         return await self.order("DELETE", "/{meeting}", meeting=meeting)
 
-    async def erase(self, meeting: str, talker: str) -> int:
-        return await self.order("DELETE", "/{talker}", meeting=meeting, talker=talker)
+    async def erase(self, meeting: str, talker: str, streams: str = "") -> int:
+        return await self.order("DELETE", "/{talker}", meeting=meeting, talker=talker, streams=streams)
 
-    async def settle(self, meeting: str, *, erase: bool) -> int:
-        return await self.order("POST", "/settle", {"erase": erase}, meeting=meeting)
+    async def settle(self, meeting: str, *, erase: bool, doubts: Sequence[str] | None = None) -> int:
+        """All of its doubts, unless some are named."""
+        named = self.doubts(meeting) if doubts is None else doubts
+        return await self.order("POST", "/settle", {"erase": erase, "doubts": named}, meeting=meeting)
+
+    def doubts(self, meeting: str) -> list[str]:
+        return [it.id for it in self.meetings.find(ROOM, meeting).doubts]
 
     async def speak(self, *streams: str) -> None:
         """Each has 16 frames, and ends. It takes 3.5 s."""

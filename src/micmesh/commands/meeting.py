@@ -76,7 +76,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("--out", type=Path, required=True, metavar="FILE.zip", help="a new file")
             add_ungated(sub)
         add_client_arguments(sub)
+    heard = "if the mesh has joined their streams by voice: those that you have heard to be theirs"
+    actions.choices["erase"].add_argument("--streams", default="", metavar="ID,...", help=heard)
     (settle := actions.choices["settle"]).add_argument("--id", required=True, help="of the meeting")
+    settle.add_argument("--doubt", action="append", default=[], metavar="ID", help="as `show` lists it; may repeat")
     verdict = settle.add_mutually_exclusive_group(required=True)
     verdict.add_argument("--erase", action="store_true", help="destroy it; this cannot be undone")
     verdict.add_argument("--keep", action="store_true", help="keep it, and let it be read again")
@@ -116,7 +119,8 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
             body = {"title": arguments.title, "retention_days": arguments.retain_days, "hours": arguments.hours}
             return await client.request("POST", *path[:-1], body=body)
         case "settle":
-            return await client.request("POST", *path, "settle", body={"erase": arguments.erase})
+            verdict = {"erase": arguments.erase, "doubts": arguments.doubt}
+            return await client.request("POST", *path, "settle", body=verdict)
         case "show":
             return await client.request("GET", *path)
         case "name" | "channel" | "merge":
@@ -125,12 +129,12 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
         case "erase" | "delete":
             if not arguments.yes:
                 raise InputError(f"this would erase {await _what_would_go(client, path, talker)}; add --yes to do so")
-            return await client.request("DELETE", *path, *talker)
+            return await client.request("DELETE", *path, *talker, **({"streams": arguments.streams} if talker else {}))
     return await client.request("POST", *path, arguments.action)
 
 
 async def _what_would_go(client: Client, path: tuple[str, ...], talker: tuple[str, ...]) -> str:
-    title = (await client.request("GET", *path))["title"]
+    title = (meeting := await client.request("GET", *path))["title"]
     if not talker:
         return f"all of {title!r} for good"
     cost = await client.request("GET", *path, *talker, "erasure")
@@ -138,7 +142,12 @@ async def _what_would_go(client: Client, path: tuple[str, ...], talker: tuple[st
         f"talker {talker[1]}'s {cost['own_s']:.0f} s of speech",
         f"{cost['others_s']:.0f} s of other people's",
     )
-    return f"{theirs} from {title!r} for good, and with it {others}, who spoke at the same moments"
+    listed = (it for number, it in meeting["talkers"].items() if talker[1] in (number, *it["streams"]))
+    guessed = next((",".join(it["streams"]) for it in listed if it.get("is_guessed")), None)
+    care = f" (their streams {guessed} were joined by voice, so those not named with --streams are only withheld)"
+    return (
+        f"{theirs} from {title!r} for good, and with it {others}, who spoke at the same moments{care * bool(guessed)}"
+    )
 
 
 async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bool) -> bool:
@@ -167,7 +176,9 @@ def _show(meeting: dict[str, Any]) -> None:
     for number, talker in meeting["talkers"].items():
         fate = time.strftime("erased up to %H:%M:%S", time.localtime(at)) if (at := talker.get("erased_at")) else ""
         print(f"  talker {number}\tchannel {talker.get('channel', '-')}\t{talker.get('name', '')}\t{fate}".rstrip())
-    if meeting["doubt"]:
+    for id, doubt in meeting["doubts"].items():
+        print(f"In doubt, until `micmesh meeting settle --doubt {id}` decides: {doubt}.", file=sys.stderr)
+    if meeting["doubt"] and not meeting["doubts"]:
         print(f"In doubt, until `micmesh meeting settle` decides: {meeting['doubt']}.", file=sys.stderr)
     if meeting["erasing"]:
         print("An erasure is under way. `micmesh meeting show` says so until the disks are swept.", file=sys.stderr)

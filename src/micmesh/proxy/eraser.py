@@ -33,7 +33,7 @@ _WATCH_EVERY_S = 10.0
 _WATCHED_FOR_S = 7 * DAY_S  # after a meeting's close
 _CLOCKS_AGREE_S = 60.0
 _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
-_MOST_WITHHELD = 100  # tombstones in one request; a voice's own streams come last
+_MOST_WITHHELD = 100  # tombstones in one request
 
 _log = logging.getLogger(__name__)
 
@@ -59,14 +59,24 @@ class Eraser:
         async with vital.alongside(self._keep_noting(room), self._keep_expiring(room), self._keep_watching(room)):
             await self._keep_sweeping(room)
 
-    def withheld(self, room: str) -> list[Tombstone]:
-        """What the room's gateways must keep from their clients. It is released again if it is not destroyed."""
-        tombstones = [one for it in self._meetings.of(room) for one in _tombstones(it, it.untold)]
+    async def withhold(self, room: str, at: int | None = None) -> bool:
+        """Tells a gateway what to keep from its clients, until it is destroyed or released. False if it is silent.
+
+        Of what has been entombed it is told only the last, since the archive tells it the rest.
+        """
+        done = [one for it in self._meetings.of(room) for one in _tombstones(it, it.untold)]
+        pending = list[Tombstone]()
         for meeting in self._meetings.of(room):
-            unsure = [it for it in meeting.withheld if it not in self._entombed[meeting.id]]
-            self._withheld[room].update(_tombstones(meeting, unsure))
-            tombstones += _tombstones(meeting, meeting.withheld)
-        return tombstones[-_MOST_WITHHELD:]
+            entombed = self._entombed[meeting.id]
+            done += _tombstones(meeting, [it for it in meeting.withheld if it in entombed])
+            pending += _tombstones(meeting, [it for it in meeting.withheld if it not in entombed])
+        self._withheld[room].update(pending)
+        tombstones = [*pending, *done[-_MOST_WITHHELD:]]
+        for first in range(0, len(tombstones), _MOST_WITHHELD):
+            some = tombstones[first : first + _MOST_WITHHELD]
+            if not await self._gateways.ask("PUT", room, "withheld", ListeningReport, some, at):
+                return False
+        return True
 
     def agreed_date(self, room: str) -> float | None:
         """If the archive's servers and this machine have clocks of their own, and agree."""
@@ -202,12 +212,11 @@ class Eraser:
     async def _release(self, room: str) -> None:
         """Gateways serve again what was withheld and has turned out not to be for erasing."""
         wanted = {one for it in self._meetings.of(room) for one in _tombstones(it, it.withheld)}
-        if (spared := self._withheld[room] - wanted) and room in self._gateways:
-            change = [("PUT", self.withheld(room)), ("DELETE", list(spared)[:_MOST_WITHHELD])]
-            for method, tombstones in change:
-                if not await self._gateways.ask(method, room, "withheld", ListeningReport, tombstones):
-                    return
-            self._withheld[room].difference_update(tombstones)
+        spared = list(self._withheld[room] - wanted)[:_MOST_WITHHELD]
+        if not (spared and room in self._gateways and await self.withhold(room)):
+            return
+        if await self._gateways.ask("DELETE", room, "withheld", ListeningReport, spared):
+            self._withheld[room].difference_update(spared)
 
     async def _keep_expiring(self, room: str) -> None:
         read_at_s = -_READ_CLOCKS_EVERY_S

@@ -1,14 +1,19 @@
 """What is to be erased from a meeting, and what stands between that and a tombstone, which cannot be taken back."""
 
+import hashlib
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from micmesh.archive.moments import Moment
+from micmesh.archive.moments import Moment, Moments
 from micmesh.archive.spans import Span
 from micmesh.events import plan_id_of
+
+_MOST_CUTS = 31  # of one span in doubt
 
 
 class Erasure(Struct, frozen=True, omit_defaults=True):
@@ -26,6 +31,11 @@ class Doubt(Struct, frozen=True):
 
     erasure: Erasure
     why: str
+
+    @property
+    def id(self) -> str:
+        """A verdict names it, and so decides nothing that has been added since a person looked."""
+        return hashlib.blake2b(msgspec.json.encode(self.erasure), digest_size=4).hexdigest()
 
     def __str__(self) -> str:
         whose = f"stream {self.erasure.stream}" if self.erasure.stream else "sound"
@@ -95,5 +105,13 @@ def narrowed(
         kept += [
             replace(within, stream=stream) for stream in sorted(named.union(unsure.streams or ())) if not erasure.stream
         ]
-        doubts += [Doubt(within, unsure.why)] * (found != named)
+        if others := [heard[it] for it in found - named]:
+            doubts += [Doubt(it, unsure.why) for it in _cut_at_silences(within, others)]
     return kept, doubts
+
+
+def _cut_at_silences(erasure: Erasure, sounds: Iterable[Moment]) -> list[Erasure]:
+    """No stream goes on from one meeting into the next. So each part has one meeting's sound, and its own verdict."""
+    silences = sorted((one[1] - other[0], other[0]) for one, other in pairwise(Moments(sounds).spans))
+    cuts = sorted(at for _, at in silences[:_MOST_CUTS])
+    return [replace(erasure, start=start, stop=stop) for start, stop in pairwise([erasure.start, *cuts, erasure.stop])]

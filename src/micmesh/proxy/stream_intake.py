@@ -28,7 +28,7 @@ class StreamIntake:
         links = [(one, other) for one, other in report.same_talker if one in known and other in known]
         for stream, earlier in [(one, other) for one, other in links if known[one] != known[other]][-_STREAMS_AT_ONCE:]:
             if not meeting.are_known_apart(stream, earlier):
-                meeting.link(stream, earlier)
+                meeting.link(stream, earlier, is_guess=True)
         live = [stream for stream, has_ended in report.streams.items() if not has_ended]
         meeting.assign_channels(set(live[-_STREAMS_AT_ONCE:]))
 
