@@ -3,6 +3,7 @@
 State: fixed
 
 **How it showed.** `python -m audit` ends with a `CalledProcessError`, and writes no `verdict.json`, if any room's history has a `damaged` gap.
+Both audits of [the check of seed 850001](../promise-checks.md) did.
 
 **Cause.** Since [B9](B9-an-export-says-what-is-missing.md), `micmesh archive export` writes such an export and exits 1. `audit.system.export_archive` takes
 any status but 0 for a failure.

@@ -475,3 +475,28 @@ def test_a_client_gets_a_plan_that_was_stored_and_never_told(says: dict[str, str
         assert [it.epoch for it in received if isinstance(it, Groups)] == [2, 3]
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize(
+    "knows",
+    [
+        ("from", "epoch"),
+        pytest.param(
+            ("from",),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="X2: an empty from= reads as if it had had the first plans"
+            ),
+        ),
+    ],
+)
+def test_a_client_that_asks_for_the_whole_history_gets_the_plans_from_before_the_first_frame(
+    loop: asyncio.Runner, knows: tuple[str, ...]
+) -> None:
+    visitor = Visitor(room := ScriptedRoom(), *knows)
+    room.regroup()
+    room.advance(8)
+    room.begin("1")
+    room.store()
+    room.advance(8)
+    loop.run(visitor.visit(20))
+    assert of_kind(visitor.got, Groups) == of_kind(room.history, Groups)

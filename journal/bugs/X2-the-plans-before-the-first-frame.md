@@ -1,0 +1,17 @@
+# X2: A client that asks for the whole history without `epoch=` misses the first plans
+
+State: open
+
+**How it showed.** In [the check of seed 850001](../promise-checks.md), a client connected with an empty `from=` just as the room's first stream opened. It never
+got the room's first `groups`, which named no stream. 0b20f5c does the same.
+
+**Cause.** Of the plans from before the first frame, `PlanPacer` gives such a client only the last. A client that had those plans, and left before any frame,
+sends the same query, and its epochs must not fall.
+
+**Fix.** None is possible for that query: one answer must serve both clients. One that gives `epoch=`, as the Python client does, gets every plan.
+[C10](C10-a-plan-that-was-never-told.md) is of the same kind.
+
+**Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_asks_for_the_whole_history_gets_the_plans_from_before_the_first_frame`, which is an
+expected failure without `epoch=`.
+
+**Cost.** None.
