@@ -1,0 +1,80 @@
+*Current.*
+
+# The independent check of the promises
+
+Someone who wrote none of the system listed the 87 things that the brief and the documents promised at 0b20f5c, each in its strictest form. That list is frozen.
+The check plays rooms as real processes under faults, records what clients send and get, and holds the record against the 56 promises that it can see. It has three parts:
+
+- **The audit:** four rooms of about 20 nodes, with random faults, mutes, erasures and tokens.
+- **The aimed rooms:** five of 12 nodes, each under the faults behind one known bug.
+- **A room of 60 nodes** and 8 talkers, under crashes, partitions or a storm of faults.
+
+Beside the audit and `micmesh check`, a third checker reads the raw records, and imports nothing from the project. It and the aimed rooms are not in this repository yet.
+Each seed is written down beforehand and played once, and every run is on this page. Numbers such as P5 are the list's.
+
+| Commit | Seeds | Rooms | Broken | Held | Saved frames | Lost or changed |
+|---|---|--:|--:|--:|--:|--:|
+| 0b20f5c | 840001 to 840008, and 105 | 55 | 23 | 33 | 533,561 | 0 |
+| 3d6d4c4 | [850001](#seed-850001-at-3d6d4c4) | 10 | 13 | 43 | 105,746 | 0 |
+
+Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
+
+## Seed 850001, at 3d6d4c4
+
+There were 298 faults, 211 takeovers and 106,177 frames. The large room had the storm. The run had 8 of a machine's 32 cores, and other work filled the rest: the load average was 29 to 58.
+The run itself kept its cores 70 to 96% busy in the first two parts, so heads were overloaded, and rested 117 times. In the large room they were about half busy, and no head rested.
+
+Both audits ended with no verdict, which is [X1](bugs/X1-the-audit-stops-at-a-damaged-export.md). Their records were then judged by the same command, and nothing was played again.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Bug |
+|---|--:|---|---|
+| P24: every live frame ends up in the archive | 2 of 10 | 408 frames. Other streams have all their moments. | [B13](bugs/B13-A3-live-frames-in-a-jam.md) |
+| P28: no `saved` is passed over | 2 of 10 | 26 times, over all readers, for such frames | B13 |
+| P29: `saved` comes soon | 1 of 10 | 17 frames behind such a hole waited until the room closed, up to 142 s | B13 |
+| P4: a saved frame is on two nodes | 1 of 10 | 230 frames were called saved on nodes that had been wiped 0.6 to 1.1 s before. The archive has them. | [A11](bugs/A11-wiped-keepers-and-booted-leaders.md) |
+| P25: only faults take a live frame | 1 of 10 | 1 frame, and a false alarm | [X3](bugs/X3-a-kill-is-dated-before-it-lands.md) |
+| P50: resuming misses nothing | 2 of 9 | 1 plan, and X3's frame | [X2](bugs/X2-the-plans-before-the-first-frame.md), X3 |
+| P43: a takeover keeps the talker | 2 of 10 | 2 successors of 152 carry another talker, by sound that includes their fallbacks | Not traced. One is in a jam, as in X4, and one in X5's room. |
+| P20: a fault costs no right answer | 3 of 10 | Those two, and X3's frame | As above |
+| P13: never 1 dB below the best microphone | 8 of 10 | 319 of 15,313 frames in the audits, and 78 of 2,392 in the storm | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
+| P12: a fallback is the best microphone | 7 of 9 | 35 of 417 seconds were over 6 dB below it | [X4](bugs/X4-the-best-microphone-coordinates.md) |
+| P15: a talker's streams are linked | 2 of 9 | 4 talkers, three of them after every living node had rebooted | [A12](bugs/H2-A12-a-link-was-never-told.md) |
+| P48: live again within 30 s | 1 of 7 | 4 streams | [X5](bugs/X5-too-many-streams-in-an-echoing-room.md) |
+| P10: no frame is withheld | 10 of 10 | 9,507 frames in 474 spells, up to 17 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+- Of P24's frames, 24 were in jams. The other 384 were in one room, and nearly all had been synced by keepers. Most came while the archive was away. Two gateways in turn then led for 7 and 13 s,
+  and neither finished the rescue: a rescued frame waits for spare air and for two keepers anew, even if the gateway's own disk has it. Then 19 of the 23 nodes were wiped.
+- P4's count was 11 at 0b20f5c. Here one wipe came just as the archive returned, with 4 s of frames waiting. A11 gives 0.7 s for missing a keeper; here it took up to 1.1 s.
+- P13's audits now judge a chain of takeovers by its filtered frames ([F1](bugs/F1-a-successor-judged-by-its-fallbacks.md)). By the old rule they have 559 misses, or 3.7%, where 0b20f5c had 2.4% in other rooms.
+- Of P10's frames, 6,220 were catching up, 2,800 were in a fault of the radio, 364 waited for the lease, 98 followed struck nodes, and 25 had no fault.
+
+### What held
+
+No saved frame was lost or changed, no label was wrong, no epoch fell, and no process crashed. No speech that a living node had recorded was missing, and no takeover or plain link left a gap.
+Mutes and erasures held in the 2 rooms that had them, and tokens in 1.
+
+- **Broken at 0b20f5c, and held here:** P7, P11, P21, P22, P23, P39, P45, P46, P54 and P60. P22 and P39 still have expected failures.
+- **Held at both:** P1 to P3, P5, P6, P8, P9, P14, P17, P26, P27, P30, P35, P36, P38, P40 to P42, P44, P47, P51, P52, P55, P59, P61 to P63, P69, P70, P72, P77, P79 and P83.
+
+`Client.frames` may now change a talker's id, and P54's check looks only within one id. So its record was also compared by talker with the steady client's. No moment was missing, repeated or out of order.
+
+### Did a fix cause any of it?
+
+Only X1. X2 shows at 0b20f5c too, and the code behind X3 and X4's first cause is older. The aimed rooms were also played on virtual time, once at each commit, with the same sound and faults:
+
+| | 0b20f5c | 3d6d4c4 |
+|---|--:|--:|
+| Stretches of speech in no stream | 4 | 0 |
+| Seconds of fallback over 6 dB down | 16 of 200 | 7 of 197 |
+| Most streams at once in X5's room | 7 | 7 |
+| Live frames that the archive lacks, all in jams | 27 | 52 |
+
+The last row is one room, and such counts scatter widely. Ten stubbed rooms, each wiped twice in a jam, lost 234 frames at 0b20f5c and 158 at 3d6d4c4.
+The storm on virtual time, once at each, had 34 and 9 misses of the 1 dB promise, 7 and 20 live frames that faults took, and gains of -5.6 and -6.0 dB.
+Its worst second on the air rose from 4,191 to 4,998 kbps ([L12](bugs/L12-over-4-mbps-for-a-second.md)). One pair cannot say whether a fix did that.
+
+### What this run does not cover
+
+No room was split with a gateway on each side, and no clock was wrong, folder restored or disk full. The other 31 promises have no check here.
