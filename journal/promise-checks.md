@@ -62,7 +62,7 @@ Mutes and erasures held in the 2 rooms that had them, and tokens in 1.
 
 ### Did a fix cause any of it?
 
-Only X1. X2 shows at 0b20f5c too, and the code behind X3 and X4's first cause is older. The aimed rooms were also played on virtual time, once at each commit, with the same sound and faults:
+Only X1, which has since been fixed. X2 shows at 0b20f5c too, and the code behind X3 and X4's first cause is older. The aimed rooms were also played on virtual time, once at each commit, with the same sound and faults:
 
 | | 0b20f5c | 3d6d4c4 |
 |---|--:|--:|
