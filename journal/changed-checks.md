@@ -147,5 +147,6 @@ time or its claimed one, and its frames must then still match their recordings t
 | `_LEAST_NEARBY_PEAK` in `lab/check/search.py` | Stricter | Of 24 sounds displaced beside a knock, 21 now get the verdict that they get with the knock far away, where 9 did. Four late frames that had passed are caught. |
 | `VirtualClient` holds rescued frames and early ends, and drops the end of a stream that was taken over | Justified | By reading: the live API's cursor does each of these. |
 | `test_guide.py` takes a caption's fourth item, and `_ScriptedFinder.refresh` one more argument | As strict | No limit changed. |
-| G6's test leaves its two `order_*` breaches to G10 | Justified | They are G10's expected failure. |
+| G6's test leaves its two `order_*` breaches to G10 | Justified | By reading only: G10's expected failure shows their cause. The 15 ms stay. |
 | The held piece in `test_live_sound.py` is 12 ms late, not 5 | Justified | A piece that is under 10 ms late is no longer held (G2). The assertions are the same. **It has had no second reader.** |
+| G8's test tried 6 of the 23 pairs | Restored | It tries them all, in 5 s. |

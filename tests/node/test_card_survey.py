@@ -126,7 +126,7 @@ def raises_alarm(newcomers: Collection[int], nodes: Collection[int] = range(24))
 
 
 def test_the_desks_node_and_another_that_join_a_room_of_prompt_cards_end_no_streams() -> None:
-    assert not any(raises_alarm({DESK, other}) for other in range(0, 24, 4))
+    assert not any(raises_alarm({DESK, other}) for other in range(24) if other != DESK)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="G8: a few nodes far apart look like late cards")
