@@ -7,7 +7,7 @@ tombstone that reached a year on. New sound was erased as it was stored.
 
 **Cause.** A tombstone was cut at the time of whoever made it.
 
-**Fix.** A command's deletion ends at the servers' time, and on one machine within a minute of the newest frame. After the
+**Fix.** A command's deletion ends at the archive's newest frame (Q1). After the
 room's clock has leapt, a missed stop's tombstones name the streams that are there. A gateway with no stream sets its clock on
 past every tombstone, which also saves a room that has such a tombstone already.
 
@@ -16,5 +16,5 @@ past every tombstone, which also saves a room that has such a tombstone already.
 `tests/archive/test_wrong_clocks.py::test_on_one_machine_a_deletion_goes_by_the_newest_frame`,
 `tests/proxy/test_destroying.py::test_a_gateway_that_boots_once_a_year_ahead_erases_no_future`
 
-**Cost.** A room in which an order was given at a date that was ahead keeps that calendar until the true time has caught up. On
-one machine, `archive delete` leaves what keepers hand over later from more than a minute after the newest frame.
+**Cost.** A room in which an order was given at a date that was ahead keeps that calendar until the true time has caught up. And
+`archive delete` leaves what keepers hand over later from after the newest frame.

@@ -29,6 +29,12 @@ def test_whatever_is_not_saved_yet_may_be_the_talkers_speech() -> None:
     assert speech("." * 14).moments == [(14, 20)]
 
 
+def test_a_word_of_another_between_two_holes_is_no_speech_of_the_talkers() -> None:
+    finder = SpeechFinder()
+    finder.receive(Frame("aspen", "2", 0, 1, (0,), (), 0, False, False, RATE_HZ // 4, "", 10, 10))
+    assert finder.speech_of(["1-0"], 0, 20).moments == [(0, 10), (10.25, 20)]
+
+
 def test_frames_that_wait_on_the_keepers_after_a_takeover_may_be_the_talkers_speech() -> None:
     assert speech(WHOLE, "....____", "        ............").moments == [(4, 8)]
     assert speech(WHOLE, "  ___...............").moments == [(2, 5)]

@@ -121,6 +121,19 @@ def test_on_one_machine_a_deletion_goes_by_the_newest_frame(ahead_s: float) -> N
     assert frames_on_disk(room) == 0 and asyncio.run(archivist.tombstones("fir"))[0].stop < true + 61
 
 
+@pytest.mark.parametrize("have_own_clocks", [False, True])
+def test_a_deletion_spares_what_a_room_whose_clock_is_behind_says_next(have_own_clocks: bool) -> None:
+    room = meeting("fir")
+    for server in room.archive.servers:
+        server.now_s = lambda: room.now + DAY_S
+    asyncio.run(MemoryServers(room.archive, have_own_clocks=have_own_clocks).delete("fir", [Tombstone(0, math.inf)]))
+    room.restart(after_s=1)
+    room.begin("3")
+    room.advance(20)
+    room.close()
+    assert frames_on_disk(room) == 20
+
+
 def test_the_rules_and_tombstones_of_the_last_version_are_read() -> None:
     rules = {"term": 7, "deletions": ["0123456789ab"], "retention": [1.5, 86400.0, 0.0]}
     state = {"format": 2, "rules": rules, "unswept": [], "boot": "b", "sure_from": 0, "scrubbed": 0}

@@ -106,3 +106,27 @@ def test_an_idle_leader_sets_its_clock_on_past_a_time_that_the_room_has_already_
             room._room.archive.memory.delete("stubbed", [Tombstone(start, room.now + 3600)])
         room.run(8)
         assert room.gateway.leads and 3590 < room.world.clocks_ahead_s[GATEWAY_ID] < 3610
+
+
+def test_an_idle_rooms_time_goes_on_while_its_gateway_is_replaced_by_one_that_is_behind() -> None:
+    """The proxy dates its orders by that time meanwhile, and may erase up to it."""
+    with StubbedRoom(talkers=0) as room:
+        room.run(5)
+        set_the_machines_clocks(room, -86_400)
+        room.strike(do="kill", target="gateway", for_s=20, disk="empty")
+        room.run(26)
+        assert room.gateway.leads and abs(room.world.clocks_ahead_s[GATEWAY_ID]) < 1
+
+
+def test_after_a_blackout_no_new_frame_is_dated_under_a_tombstone() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(5)
+        set_the_machines_clocks(room, -86_400)
+        room.strike(do="kill", target="gateway", for_s=30)
+        room.strike(do="kill", target="any", count=6, for_s=30)
+        before, erased = len(room.frames), Tombstone(room.now, room.now + 25)
+        room.run(26)
+        room._room.archive.memory.delete("stubbed", [erased])
+        room.run(20)
+        times = [it.captured_at for it, _ in room.frames[before:] if not it.lost]
+        assert times and max(times) > erased.stop and not any(erased.start + 1 < at < erased.stop for at in times)

@@ -110,8 +110,9 @@ class SpeechFinder:
             last = track[-1][1]
             saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
             found += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S else []
-        found = spoken + Moments(found).without(Moments((first - FRAME_S, last + FRAME_S) for first, last in erased))
-        moments = Moments(((max(first, start), min(last, stop)) for first, last in found), _JOINED_WITHIN_S)
+        found = Moments(found).without(Moments((first - FRAME_S, last + FRAME_S) for first, last in erased))
+        found += Moments(spoken, _JOINED_WITHIN_S).spans  # others' sound between two holes is no pause in their speech
+        moments = Moments(((max(first, start), min(last, stop)) for first, last in found), _SAME_TIME_S)
         speech_s = {
             stream: sum(it[2] - it[1] for it in frames if it[3] >= _SPEAKS and moments.overlap(it[1], it[2]))
             for stream, frames in self._frames.items()

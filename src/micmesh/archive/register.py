@@ -1,6 +1,7 @@
 """A room's latest meetings, as its proxy notes them in the archive. They show a proxy that its own folder is old."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Collection, Iterable
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
@@ -21,3 +22,10 @@ class Entry(Struct, array_like=True, frozen=True, order=True):
 def newest(entries: Iterable[Entry]) -> tuple[Entry, ...]:
     """The last entry of each of the last meetings. So registers merge in any order."""
     return tuple(sorted({entry.meeting: entry for entry in sorted(entries)}.values())[-REGISTERED:])
+
+
+def ended_at(meeting: str, opened_at: float, entries: Collection[Entry]) -> float:
+    """Its own close, or else the next opening since its last order. A restore may have let it go on after another."""
+    own = max((it for it in entries if it.meeting == meeting), default=Entry(0, meeting, opened_at))
+    openings = (it.opened_at for it in entries if it.revision > own.revision and it.opened_at >= opened_at)
+    return own.closed_at or min(openings, default=math.inf)

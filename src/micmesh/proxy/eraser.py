@@ -16,6 +16,7 @@ from micmesh import vital
 from micmesh.archive.moments import Moments
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
+from micmesh.archive.summary import FRAME_S
 from micmesh.common import InputError
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.archive_reader import ArchiveReader
@@ -114,6 +115,14 @@ class Eraser:
                     self._entombed[meeting.id].update(due)
                     self._withheld[meeting.room].difference_update(tombstones)
 
+    async def require_seen(self, meeting: Meeting) -> None:
+        """Raises InputError if the gateway may have sound to erase that no tombstone names. Only the folder says so."""
+        if meeting.watched and meeting.room in self._gateways:
+            report = await self._report(meeting.room)
+            due = min(report.heard_until, max((it.stop for it in meeting.watched), default=0.0))
+            if (await self._archive.summary(meeting.room)).heard_until(report.now) < due - FRAME_S:
+                raise InputError("saving has yet to catch up")
+
     async def await_sweep(self, meeting: Meeting) -> None:
         """Gives the sweep of a short meeting the time to finish."""
         with suppress(TimeoutError):
@@ -148,18 +157,26 @@ class Eraser:
             kept, doubts = narrowed([it for it in near if it in meeting.erasures], unsure, heard)
             meeting.erasures = [*dict.fromkeys([*kept, *(it for it in meeting.erasures if it not in near)])]
             meeting.hold_back(doubts)
-            if meeting.deleted and not doubts:
-                meeting.watched = [*{*meeting.watched, *(unsure.part_of(it) for it in near if not it.is_missed)}]
+            if unsure.streams is not None:
+                parts = map(unsure.part_of, near)
+                self._meetings.watch(
+                    meeting, (it for it in parts if it not in [*meeting.spared, *(one.erasure for one in doubts)])
+                )
         empty = {it for it in due() if it.start >= it.stop}  # a tombstone of one moment would still take a frame
         meeting.erasures = [it for it in meeting.erasures if it not in empty]
         return [it for it in due() if not it.is_guess]
 
     async def _doubt(self, meeting: Meeting, guess: Erasure, why: str) -> None:
         """A guess becomes a doubt if there is sound that it would take."""
-        heard = await self._archive.heard(meeting.room, guess.start, guess.stop)
-        if guess in meeting.erasures and (guess.stream in heard if guess.stream else heard):
+        if await self._has_sound(meeting.room, guess) and guess in meeting.erasures:
             meeting.hold_back([Doubt(guess, why)])
+        elif guess in meeting.erasures and guess.is_missed:
+            self._meetings.watch(meeting, [guess])
         meeting.erasures = [it for it in meeting.erasures if it != guess]
+
+    async def _has_sound(self, room: str, erasure: Erasure) -> bool:
+        heard = await self._archive.heard(room, erasure.start, erasure.stop)
+        return erasure.stream in heard if erasure.stream else bool(heard)
 
     async def _find_moments(self, meeting: Meeting) -> None:
         """They are noted on disk before a voice's own streams go, since only those streams can show them."""
@@ -184,11 +201,14 @@ class Eraser:
 
     async def _require_saved(self, room: str, until: float) -> None:
         """A search takes whatever the archive lacks for the talker's speech, so it waits for what is on its way."""
-        report = await self._gateways.ask("GET", room, "listening", ListeningReport)
-        if report is None:
-            raise InputError("the gateway does not answer, and may have sound that the archive lacks")
+        report = await self._report(room)
         if report.behind_from is not None and report.behind_from < until:
             raise InputError("saving has yet to catch up")
+
+    async def _report(self, room: str) -> ListeningReport:
+        if (report := await self._gateways.ask("GET", room, "listening", ListeningReport)) is None:
+            raise InputError("the gateway does not answer, and may have sound that the archive lacks")
+        return report
 
     async def _check_the_folder(self, room: str) -> None:
         if room not in self._checked:
@@ -237,12 +257,12 @@ class Eraser:
             await asyncio.sleep(_SWEEP_EVERY_S)
 
     async def _keep_watching(self, room: str) -> None:
-        """A keeper that was off may hand over more of a deleted meeting, on streams that no tombstone names."""
+        """A keeper that was off may hand over more of what was erased, on streams that no tombstone names."""
         while True:
             await asyncio.sleep(_WATCH_EVERY_S)
             for meeting in [it for it in self._meetings.of(room) if it.watched and not it.erasures]:
                 with suppress(InputError):
-                    found = [it for it in meeting.watched if await self._archive.heard(room, it.start, it.stop)]
+                    found = [it for it in meeting.watched if await self._has_sound(room, it)]
                     is_over = self._meetings.uptime.seen_s(meeting.id) > _WATCHED_FOR_S
                     meeting.erasures += found
                     meeting.watched = [it for it in meeting.watched if it not in found and not is_over]

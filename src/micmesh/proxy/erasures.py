@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from micmesh.archive.moments import Moment, Moments
 from micmesh.archive.spans import Span
 from micmesh.events import plan_id_of
+from micmesh.protocol.messages import ListeningState
 
 _MOST_CUTS = 31  # of one span in doubt
 
@@ -65,6 +66,10 @@ class BlindSpan(Struct):
     @property
     def is_cleared(self) -> bool:
         return self.is_vouched and self.is_checked and self.stop is not None
+
+    def precedes(self, state: ListeningState, at: float) -> bool:
+        """Whether the order of that state and time was given after the folder was read. A guessed time cannot tell."""
+        return at > self.start and not (self.is_misdated and state.stop is None and state.revision == self.revision)
 
 
 class Unsure(NamedTuple):

@@ -1,0 +1,157 @@
+"""What the stories of tests/life found about restarts and restores, each in its shortest form."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from tests.proxy.virtual_venue import ROOM, VirtualVenue
+
+
+@pytest.fixture
+def venue(tmp_path: Path) -> VirtualVenue:
+    return VirtualVenue(tmp_path)
+
+
+def test_a_restored_meeting_is_deleted_whole_though_an_earlier_one_had_later_orders(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        first = venue.back_up()
+        await venue.switch("close")
+        meeting = await venue.open()
+        second = venue.back_up()
+        await venue.speak("701")
+        await venue.switch("close")
+        await asyncio.sleep(2)
+        await venue.start_the_proxy(first)
+        await venue.delete(venue.meetings.all()[0].id)
+        for path in second.glob("meetings/*.json"):
+            if path.stem != meeting:
+                path.unlink()  # it had been deleted by then
+        await venue.start_the_proxy(second)
+        assert await venue.delete(meeting) == 200 and not venue.on_disk
+
+    venue.play(story)
+
+
+def test_a_restored_meeting_is_deleted_whole_though_it_once_went_on_after_another(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        backup = venue.back_up()
+        await venue.switch("close")
+        await venue.open()
+        await asyncio.sleep(2)
+        venue.room.archive_is_up = False
+        await venue.start_the_proxy(backup)
+        await venue.switch("unmute")
+        venue.room.archive_is_up = True
+        await venue.speak("701")
+        await venue.switch("close")
+        await asyncio.sleep(2)
+        await venue.start_the_proxy(backup)
+        assert await venue.delete(meeting) == 409
+        await asyncio.sleep(2)
+        assert "701" in venue.withheld
+
+    venue.play(story)
+
+
+def test_a_new_gateway_that_is_a_moment_behind_the_last_erasure_is_set_on_before_it_listens(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.erase(meeting, "1")
+        await venue.stop_the_proxy()
+        erased_until = max(it.stop for it in await venue.archive.tombstones(ROOM))
+        venue.ahead_s["gateway"] = erased_until - 0.9 - venue.clock("gateway")
+        venue.replace_the_gateway()
+        await venue.start_the_proxy()
+        assert venue.room.listening.not_before >= erased_until
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("gateway", ["remembers", "has rebooted"])
+def test_a_backup_of_a_meeting_that_opened_at_a_guessed_time_does_not_undo_its_close(
+    venue: VirtualVenue, gateway: str
+) -> None:
+    async def story() -> None:
+        venue.gateway_answers = False
+        await venue.start_the_proxy()
+        await venue.open()
+        backup, venue.gateway_answers = venue.back_up(), True
+        await venue.speak("701")
+        await venue.switch("close")
+        await asyncio.sleep(2)
+        if gateway == "has rebooted":
+            await venue.switch_off_for(10)
+        await venue.start_the_proxy(backup)
+        assert venue.room.listening.state.stop and venue.whole == {"701"}
+
+    venue.play(story)
+
+
+def test_what_was_missed_of_a_close_is_erased_though_the_proxy_restarts_in_the_next_meeting(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        venue.gateway_answers = venue.room.archive_is_up = False
+        await venue.switch("close")
+        await venue.speak("701")
+        venue.gateway_answers = True
+        await venue.open()
+        await venue.start_the_proxy()
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await asyncio.sleep(3)
+        assert not venue.on_disk
+
+    venue.play(story)
+
+
+async def say_unsaved_while_the_proxy_is_down(venue: VirtualVenue) -> None:
+    """The gateway is new, so it cannot vouch that the room held no other meeting."""
+    await venue.stop_the_proxy()
+    venue.replace_the_gateway()
+    venue.room.archive_is_up = False
+    await venue.speak("702")
+    venue.room.archive_is_up = True
+
+
+def test_sound_from_a_missed_mute_that_reaches_the_archive_late_is_withheld_for_a_person(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        venue.gateway_answers = False
+        await venue.switch("mute")
+        await say_unsaved_while_the_proxy_is_down(venue)
+        venue.gateway_answers = True
+        await venue.start_the_proxy()
+        await venue.switch("unmute")
+        await asyncio.sleep(3)
+        venue.room.store()
+        await asyncio.sleep(15)
+        assert "702" in venue.withheld and meeting in venue.troubles
+
+    venue.play(story)
+
+
+def test_a_deletion_is_not_called_done_while_the_gateway_has_sound_that_no_tombstone_names(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await say_unsaved_while_the_proxy_is_down(venue)
+        await venue.start_the_proxy()
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 503
+        await asyncio.sleep(2)
+        assert "702" in venue.withheld
+
+    venue.play(story)
