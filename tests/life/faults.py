@@ -21,7 +21,9 @@ class Faults:
         self._has_wiped = False
         kinds = [self._set_a_clock, self._restore, self._lose_the_folder, self._restart_the_proxy, self._switch_a_node]
         kinds += [self._silence, self._wipe, self._fill, self._replace_the_gateway, self._cut, self._cut_the_power]
-        self._kinds = [it for it in (*kinds, self._set_a_clock, self._restore) if random.random() < 0.6] or kinds
+        self._kinds = [
+            it for it in (*kinds, self._set_a_clock, self._restore, self._cut) if random.random() < 0.6
+        ] or kinds
 
     async def begin(self) -> None:
         if self._random.random() < 0.2:
@@ -91,7 +93,7 @@ class Faults:
 
     async def _replace_the_gateway(self) -> None:
         room = self._venue.room
-        await room.stop_the_gateway()
+        await room.take_the_gateway_away()
         self._note("the gateway is gone", room.start_a_gateway)
         if self._random.random() < 0.7:
             await self._heal("the gateway is gone")
@@ -125,8 +127,9 @@ class Faults:
             self._note(f"{server.name} is full", partial(server.fill, False))
 
     async def _cut(self) -> None:
-        self._machines.cut.add(cable := self._random.choice(_CABLES))
-        self._note(f"the {cable[0]} cannot reach the {cable[1]}", partial(self._machines.cut.discard, cable))
+        for cable in self._random.sample(_CABLES, self._random.choice((1, 2))):
+            self._machines.cut.add(cable)
+            self._note(f"the {cable[0]} cannot reach the {cable[1]}", partial(self._machines.cut.discard, cable))
 
     async def _cut_the_power(self) -> None:
         """Of everything, for a moment or for so long that meetings truly expire."""

@@ -1,29 +1,32 @@
 """The oracle. It knows what was said and ordered, by the true time, and nothing of what the system has noted.
 
 Each order *covers* the sound that the system may destroy for it, and *demands* the sound that it must.
+journal/life.md lists what it excuses, and why.
 """
 
 import math
 from bisect import bisect
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
+from operator import attrgetter
 
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import Frame, plan_id_of
 from tests.life.disks import Key
 
-TOLD_WITHIN_S = 3.0
+TOLD_WITHIN_S = 3.0  # a proxy with no fault has passed an order on by then
 _EDGE_S = 2 * FRAME_S  # a frame across an order's edge may go or stay
 _BESIDE_S = 0.5 + _EDGE_S  # an erasure takes half a second on each side of the talker's speech
+_AT = attrgetter("at_s")
 
 
 @dataclass(eq=False)
 class Sound:
     frame: Frame
     at_s: float
-    meeting: str  # the last that the operator had opened or unmuted
+    heard_for: str  # the meeting that the nodes had last been told of
     saved_s: float = math.inf
 
     @property
@@ -35,16 +38,23 @@ class Sound:
         return plan_id_of(self.frame.stream)
 
 
+def _nothing(_: Sound) -> bool:
+    return False
+
+
 @dataclass(eq=False)
 class Order:
     what: str
-    covers: Callable[[Sound], bool]
-    demands: Callable[[Sound], bool]
-    stops_at_s: float | None = None  # of a mute or a close
+    at_s: float
+    covers: Callable[[Sound], bool] = _nothing
+    demands: Callable[[Sound], bool] = _nothing
+    hides: Callable[[Sound], bool] = lambda _: True  # what of that no client gets, from the answer on
+    listens_for: str = ""  # the meeting that it opens or unmutes
+    revives: bool = False  # one that had ended, and that a backup showed as muted
+    stops: bool = False  # a mute or a close
+    is_the_proxys: bool = True  # a gateway hears of any other only from the archive
     is_done: bool = False  # it was answered with success; any other answer says only that the proxy has noted it
     is_entombed: bool = False  # so not even the archive's own token may read it
-    is_the_proxys: bool = True  # a gateway hears of any other only from the archive
-    hides: Callable[[Sound], bool] = lambda _: True  # what of that no client gets, from the answer on
 
 
 @dataclass
@@ -56,120 +66,140 @@ class Term:
     open_s: float  # it had surely not ended before this
     closed_s: float = math.inf  # the proxy was last seen to have closed it by this
     has_ended: bool = False
+    is_misdated: bool = False  # the only clock was wrong at its close
 
 
-@dataclass
 class Ledger:
-    now_s: Callable[[], float]
-    sounds: dict[Key, Sound] = field(default_factory=dict)
-    orders: list[Order] = field(default_factory=list)
-    terms: dict[str, Term] = field(default_factory=dict)  # by meeting
-    in_folder: frozenset[Order] = frozenset()  # those that the proxy's present folder has been given
-    lapsed: set[Order] = field(default_factory=set)
-    spared: set[Key] = field(default_factory=set)  # a person has since said that they stay
-    noted_s: float = -math.inf  # the proxy has had the chance to tell the archive of every order before this
-    _unnoted: set[Order] = field(default_factory=set)  # stops that only the gateway and the nodes remember
-    _power_cut_s = -math.inf
-    _listens: list[tuple[float, str]] = field(default_factory=list)  # each order to listen, and its meeting
-    _spoken: defaultdict[tuple[int, str], list[float]] = field(default_factory=lambda: defaultdict(list))
+    def __init__(self, now_s: Callable[[], float]) -> None:
+        self.now_s = now_s
+        self.sounds: dict[Key, Sound] = {}
+        self.orders: list[Order] = []
+        self.terms: dict[str, Term] = {}  # by meeting
+        self.in_folder = frozenset[Order]()  # those that the proxy's present folder has been given
+        self.lapsed: set[Order] = set()  # they demand nothing any more
+        self.spared: set[Key] = set()  # a person has since said that they stay
+        self.noted_s = -math.inf  # the proxy has had the chance to tell the archive of every order before this
+        self._traceless: set[Order] = set()  # neither the folder nor the archive has them
+        self._power_cut_s = -math.inf
+        self._listens: list[Order] = []
+        self._spoken = defaultdict[int, list[Sound]](list)  # by plan id
 
-    def hear(self, frame: Frame, at_s: float) -> None:
-        meeting = next((meeting for since_s, meeting in reversed(self._listens) if since_s <= at_s + _EDGE_S), "")
-        sound = self.sounds[frame.stream, frame.seq] = Sound(frame, at_s, meeting)
-        self._spoken[sound.plan, meeting].append(at_s)
+    def hear(self, frame: Frame, at_s: float, heard_for: str) -> None:
+        sound = self.sounds[frame.stream, frame.seq] = Sound(frame, at_s, heard_for)
+        self._spoken[sound.plan].append(sound)
 
     def save(self, frame: Frame) -> None:
         sound = self.sounds[frame.stream, frame.seq]
         sound.saved_s = min(sound.saved_s, self.now_s())
 
-    def open(self, meeting: str, at_s: float, retention_s: float, for_s: float) -> None:
+    def meeting_of(self, sound: Sound, after_s: float = 0.0) -> str:
+        """The last that the operator had opened or unmuted."""
+        order = self._listen_at(sound.at_s + after_s)
+        return sound.heard_for if order in self._traceless else order.listens_for
+
+    def open(self, meeting: str, at_s: float, retention_s: float, for_s: float) -> Order:
         term = self.terms[meeting] = Term(retention_s, at_s + for_s, at_s)
-        self.listen(meeting, at_s)
-        self._note(Order("its hours", lambda it: it.meeting == meeting and it.at_s > term.closes_s - _EDGE_S, _nothing))
+
+        def is_too_late(sound: Sound) -> bool:
+            return sound.at_s > term.closes_s - _EDGE_S and self._may_be_of(meeting, sound)
 
         def has_expired(sound: Sound) -> bool:
-            return sound.meeting == meeting and self.now_s() > min(term.open_s, term.closes_s) + retention_s - _EDGE_S
+            expires_s = min(term.open_s, term.closes_s) + retention_s - _EDGE_S
+            return self.now_s() > expires_s and self._may_be_of(meeting, sound)
 
-        self._note(Order("its retention", has_expired, _nothing))
+        self.note(Order("its hours", at_s, is_too_late))
+        self.note(Order("its retention", at_s, has_expired))
+        return self.listen(meeting, at_s)
 
-    def listen(self, meeting: str, at_s: float) -> None:
-        self._listens.append((at_s, meeting))
-        self.terms[meeting].open_s, self.terms[meeting].has_ended = at_s, False
+    def listen(self, meeting: str, at_s: float) -> Order:
+        term, order = self.terms[meeting], Order("listen", at_s, listens_for=meeting)
+        order.revives = term.open_s < at_s and (term.has_ended or self._listens[-1].listens_for != meeting)
+        self._listens.append(order)
+        term.open_s, term.has_ended = at_s, False
+        return self.note(order)
 
-    def see(self, meeting: str, *, is_closed: bool) -> None:
-        """On the list of meetings. One that has been closed is not open again just because a backup says so."""
+    def reach_the_nodes(self) -> None:
+        """They have been given a new order to listen."""
+        for order in self._listens[-1:]:
+            order.is_done = True
+
+    def see(self, meeting: str, *, is_closed: bool, is_misdated: bool) -> None:
+        """On the list of meetings. One that has ended is not open again just because a backup says so."""
         term = self.terms[meeting]
-        term.open_s = term.open_s if is_closed or term.has_ended or meeting != self._listens[-1][1] else self.now_s()
+        if not (is_closed or term.has_ended) and meeting == self._listens[-1].listens_for:
+            term.open_s = self.now_s()
+        term.is_misdated = is_misdated if term.closed_s == math.inf else term.is_misdated
         term.closed_s = min(term.closed_s, self.now_s()) if is_closed else math.inf
         term.has_ended |= is_closed
 
-    def stop(self, what: str, at_s: float) -> Order:
+    def stop(self, what: str) -> Order:
         """A mute or a close is for all that is said until the next order to listen."""
-        later = len(self._listens)
+        later, at_s = len(self._listens), self.now_s()
 
-        def is_in_pause(sound: Sound, edge_s: float) -> bool:
-            until_s = self._listens[later][0] if later < len(self._listens) else math.inf
-            return at_s - edge_s < sound.at_s < until_s + edge_s
+        def covers(sound: Sound) -> bool:
+            ends_s = (it.at_s for it in self._listens[later:] if it.is_done or it not in self._traceless)
+            return at_s - _EDGE_S < sound.at_s < next(ends_s, math.inf) + _EDGE_S
 
-        return self._note(
-            Order(what, partial(is_in_pause, edge_s=_EDGE_S), partial(is_in_pause, edge_s=-_EDGE_S), at_s)
-        )
+        def demands(sound: Sound) -> bool:
+            return at_s + _EDGE_S < sound.at_s < next((it.at_s for it in self._listens[later:]), math.inf) - _EDGE_S
 
-    def delete(self, what: str, meeting: str, at_s: float) -> Order:
-        """What a gateway saved after the close is the close's."""
-        until_s = min(at_s, self.terms[meeting].open_s) - _EDGE_S
-        return self._note(
-            Order(what, lambda it: it.meeting == meeting, lambda it: it.meeting == meeting and it.at_s < until_s)
-        )
+        return self.note(Order(what, at_s, covers, demands, stops=True))
 
-    def erase(self, what: str, meeting: str, plans: Collection[int], at_s: float) -> Order:
+    def delete(self, what: str, meeting: str) -> Order:
+        return self.note(Order(what, self.now_s(), partial(self._may_be_of, meeting), self._held_so_far(meeting)))
+
+    def erase(self, what: str, meeting: str, plans: Collection[int]) -> Order:
         """The talker's streams, by plan id, and every stream in their moments."""
-
-        def is_in(sound: Sound, edge_s: float) -> bool:
-            return sound.meeting == meeting and sound.at_s < at_s + edge_s
-
-        def is_beside(sound: Sound, within_s: float) -> bool:
-            tracks, at_s = (self._spoken[plan, meeting] for plan in plans), sound.at_s
-            return any(bisect(it, at_s - within_s) < bisect(it, at_s + within_s) for it in tracks)
+        at_s, is_held = self.now_s(), self._held_so_far(meeting)
+        by_hand = [it for it in self.orders if not it.is_the_proxys]
+        own = (it for plan in plans for it in self._spoken[plan] if is_held(it))
+        shown = sorted((it for it in own if not any(order.covers(it) for order in by_hand)), key=_AT)
 
         def covers(sound: Sound) -> bool:
             """What is not saved when the order is given may be the talker's speech, for all that anyone can know."""
-            return is_in(sound, _EDGE_S) and (sound.saved_s > at_s or is_beside(sound, _BESIDE_S))
+            is_theirs = sound.saved_s > at_s or any(_is_near(self._spoken[it], sound, _BESIDE_S) for it in plans)
+            return sound.at_s < at_s + _EDGE_S and is_theirs and self._may_be_of(meeting, sound)
 
-        until_s = min(at_s, self.terms[meeting].open_s) - _EDGE_S
-        order = Order(what, covers, lambda it: is_in(it, until_s - at_s) and is_beside(it, FRAME_S / 2))
+        def demands(sound: Sound) -> bool:
+            return (sound.plan in plans or _is_near(shown, sound, FRAME_S / 2)) and is_held(sound)
+
+        order = Order(what, at_s, covers, demands)
         order.hides = lambda it: (
             order.is_done or it.plan in plans
         )  # a refusal says that the moments are yet to be found
-        return self._note(order)
+        return self.note(order)
 
     def delete_streams(self, what: str, stream: str | None) -> Order:
         """With `micmesh archive`, which knows of no meeting. None is the whole room."""
         at_s = self.now_s()
 
         def covers(sound: Sound) -> bool:
-            return stream in (None, sound.frame.stream) and sound.at_s < self.now_s() and sound.at_s < at_s + 1
+            return stream in (None, sound.frame.stream) and sound.at_s < at_s + 1
 
-        return self._note(Order(what, covers, lambda it: covers(it) and it.saved_s < at_s, is_the_proxys=False))
+        return self.note(Order(what, at_s, covers, lambda it: covers(it) and it.saved_s < at_s, is_the_proxys=False))
 
     def retain(self, what: str, seconds: float) -> Order:
-        return self._note(Order(what, lambda it: it.at_s < self.now_s() - seconds + _EDGE_S, _nothing))
+        def is_too_old(sound: Sound) -> bool:
+            return sound.at_s < self.now_s() - seconds + _EDGE_S
 
-    def remark(self, what: str) -> Order:
-        """A name or a merge destroys nothing, and lasts as long as the folder that has it."""
-        return self._note(Order(what, _nothing, _nothing))
+        return self.note(Order(what, self.now_s(), is_too_old, is_the_proxys=False))
+
+    def note(self, order: Order) -> Order:
+        self.orders.append(order)
+        self.in_folder |= {order}
+        return order
 
     def roll_back(self, in_folder: frozenset[Order]) -> None:
         """An order that the proxy said it had only noted is nowhere but in its folder, and is lost with that."""
         lost, self.in_folder = self.in_folder - in_folder, in_folder
         self.lapsed |= {it for it in lost if not it.is_done}
-        self._unnoted |= {it for it in lost if it.stops_at_s is not None and it.stops_at_s > self.noted_s}
+        self._traceless |= {it for it in lost if it.at_s > self.noted_s}
         if self.now_s() < self._power_cut_s + TOLD_WITHIN_S:
             self.cut_the_power()
 
     def cut_the_power(self) -> None:
         """A stop that neither the folder, the archive, the gateway nor a node has is like one that was never given."""
-        self.lapsed |= self._unnoted
+        self.lapsed |= {it for it in self._traceless if it.stops}
         self._power_cut_s = self.now_s()
 
     def uncovered(self, keys: Iterable[Key]) -> list[Sound]:
@@ -180,18 +210,29 @@ class Ledger:
     ) -> dict[str, list[Sound]]:
         """By order."""
         sounds = [it for it in self._of(keys) if it.key not in self.spared]
-        orders = (it for it in self.orders if it not in self.lapsed)
+        orders = (it for it in self.orders if it.demands is not _nothing and it not in self.lapsed)
         found = {order.what: [it for it in sounds if order.demands(it) and when(order, it)] for order in orders}
         return {what: its for what, its in found.items() if its}
+
+    def _may_be_of(self, meeting: str, sound: Sound) -> bool:
+        return meeting in (self.meeting_of(sound), self.meeting_of(sound, _EDGE_S))
+
+    def _held_so_far(self, meeting: str) -> Callable[[Sound], bool]:
+        """What a gateway saved after the close is the close's to demand."""
+        until_s = self.terms[meeting].open_s - _EDGE_S
+
+        def is_held(sound: Sound) -> bool:
+            is_its = sound.at_s < until_s and self.meeting_of(sound) == meeting == self.meeting_of(sound, _EDGE_S)
+            return is_its and not ((order := self._listen_at(sound.at_s)).revives and order in self._traceless)
+
+        return is_held
+
+    def _listen_at(self, at_s: float) -> Order:
+        return self._listens[max(bisect(self._listens, at_s, key=_AT) - 1, 0)]
 
     def _of(self, keys: Iterable[Key]) -> list[Sound]:
         return [self.sounds[key] for key in sorted(keys)]
 
-    def _note(self, order: Order) -> Order:
-        self.orders.append(order)
-        self.in_folder |= {order}
-        return order
 
-
-def _nothing(_: Sound) -> bool:
-    return False
+def _is_near(track: list[Sound], sound: Sound, within_s: float) -> bool:
+    return bisect(track, sound.at_s - within_s, key=_AT) < bisect(track, sound.at_s + within_s, key=_AT)

@@ -1,7 +1,7 @@
 """A room's gateway and nodes, with no radio and no signal processing.
 
-The gateway's routes, memory, feed, listening state, archive writer and scrubber are the real ones. In place of its
-core stands a script that makes frames, and keeps the room's time as `gateway/failover/calendar.py` does.
+The gateway's routes, memory, feed, listening state, calendar, archive writer and scrubber are the real ones.
+In place of its core stands a script that makes frames, and in place of the nodes one that holds the last order.
 """
 
 import asyncio
@@ -10,12 +10,13 @@ from collections.abc import Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from random import Random
+from unittest.mock import Mock
 
 import numpy as np
 
 from micmesh.archive.exchange import Known, Request
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.summary import FRAME_S, Record
+from micmesh.archive.summary import FRAME_S, Extent, Record, Summary
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, plan_id_of
 from micmesh.gateway import archive_care
@@ -23,12 +24,12 @@ from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.recent import Recent
-from micmesh.gateway.failover.calendar import overdue_s
+from micmesh.gateway.failover.calendar import correction_s, erased_until, overdue_s
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.terms import next_term
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import ListeningState, Muted
+from micmesh.protocol.messages import ListeningState, Muted, Progress
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.web.alarms import Alarms
@@ -39,7 +40,6 @@ from tests.life.machines import ROOM, Api, Machines, end, on
 _KEYS = LabKeys(bytes(32), ROOM, 4).of(GATEWAY_ID)
 _TICK_S = 4 * FRAME_S
 _IDLE_EXCHANGE_S = 1.0
-_LEAST_OUTAGE_S = 2.0
 _READS_FOR_S = 1.5
 
 
@@ -145,7 +145,8 @@ class Room:
         self._turn = asyncio.Lock()
         self._order = ListeningState()  # as the nodes hold it
         self._listens = False
-        self._last: tuple[int, float, float] | None = None  # the nodes' note of a gateway: term, offset and last time
+        self._last = Progress()  # as the last gateway announced it to the nodes
+        self._journal = Summary()  # of the last frames on the gateway's own disk
         self._kept: list[Record] = []  # on the keepers' disks, and not yet in the archive
         self._kept_back: list[Record] = []
         self._streams: list[_Stream] = []
@@ -153,8 +154,13 @@ class Room:
         self._talks_until_s = self._framed_s = -math.inf
         self._plans = 0
 
+    @property
+    def meeting(self) -> str:
+        """The one that the nodes were last told of."""
+        return self._order.meeting
+
     def talk(self, seconds: float, voices: list[Callable[[int], str | None]]) -> None:
-        """Each voice is told the plan id of its stream, and names the earlier stream that it is taken for, if any."""
+        """As its stream begins and ends, each voice is told the plan id, and may name a stream that it is taken for."""
         if not self._streams:
             self._voices, self._talks_until_s = voices, self.machines.true_s + seconds
 
@@ -176,6 +182,8 @@ class Room:
         if gateway := self.gateway:
             announcer, now = gateway.listening, gateway.now()
             if announcer.state.revision >= self._order.revision:
+                if announcer.state.revision > self._order.revision and announcer.state.stop is None:
+                    self.ledger.reach_the_nodes()
                 self._order = announcer.state
                 self._listens = self._order.stop is None and (self._listens or announcer.hears_the_proxy(now))
             else:
@@ -185,36 +193,43 @@ class Room:
             ):
                 announcer.receive(Heard(node, Muted(announcer.state.revision), now))
 
+    async def take_the_gateway_away(self) -> None:
+        await self.stop_the_gateway()
+        self._journal = Summary()
+
     async def stop_the_gateway(self) -> None:
         gateway, running, self.gateway, self._running = self.gateway, self._running, None, None
         await end(running)
         if gateway:
-            self._last = gateway.term, gateway.offset_s, gateway.now()
             left = [it for it in gateway.unstored if not isinstance(it[1], Groups)]
+            frontiers = (Mock(),) * bool(self._streams or any(isinstance(it, Frame) for _, it in left))
+            self._last = Progress(gateway.now(), 1, frontiers, epoch=gateway.term, room_s=self.machines.true_s)
             (self._kept_back if self.has_a_node_off else self._kept).extend(left)
 
     async def switch_off(self) -> None:
         """The nodes forget all but what is on their disks."""
         async with self._turn:
             await self.stop_the_gateway()
-            self._order, self._listens, self._last = ListeningState(), False, None
+            self._order, self._listens, self._last = ListeningState(), False, Progress()
 
     async def start_a_gateway(self, offset_s: float | None = None) -> None:
-        """In place of the one that runs, if one does. It has no journal."""
+        """In place of the one that runs, if one does."""
         async with self._turn:
             await self.stop_the_gateway()
-            true_s, (last_term, last_offset_s, last_at) = self.machines.true_s, self._last or (0, None, 0.0)
-            if last_offset_s is not None and offset_s is None and (self._streams or self._kept):
-                offset_s = last_offset_s
-            gateway = Gateway(self, offset_s or self.machines.date("gateway") - true_s, self._urls, self._random)
+            offset_s = offset_s or self.machines.date("gateway") - self.machines.true_s
+            gateway = Gateway(self, offset_s, self._urls, self._random)
             await on("gateway", gateway.look())
-            stored = (it.reached_at for it in gateway.known.summary.streams.values()) if gateway.known else ()
-            if (latest := max([last_at, self._order.stop or 0, *stored])) > gateway.now() + 0.2:
-                gateway.offset_s += latest + _LEAST_OUTAGE_S - gateway.now()
-            gateway.lead(last_term)
+            gateway.offset_s += self._correction_s(gateway)
+            gateway.lead(self._last.epoch)
             self.gateway, self._running = gateway, on("gateway", gateway.run())
             self.pass_on_the_order()
             self._take_over(gateway)
+
+    def _correction_s(self, gateway: Gateway) -> float:
+        """Room time is the true time, and the nodes bear it out."""
+        context = Mock(listening=Mock(state=self._order), time=Mock(time_base=1, room_s=lambda _: self.machines.true_s))
+        stored = self._journal.merged(gateway.known.summary) if gateway.known else self._journal
+        return correction_s(self._last, stored, context, gateway.now(), erased_until(gateway.known))
 
     def _take_over(self, gateway: Gateway) -> None:
         earlier, self._streams = self._streams, []
@@ -231,15 +246,18 @@ class Room:
         is_heard = self._listens and true_s < self._talks_until_s
         is_same_span = self._framed_s + gateway.offset_s >= state.start or state.start > gateway.now()
         if self._streams and not (is_heard and is_same_span):
-            for stream in self._streams:
+            for stream, voice in zip(self._streams, self._voices, strict=True):
+                if earlier := voice(plan_id_of(stream.name)):
+                    gateway.publish(SameTalker(ROOM, stream.name, earlier))
                 gateway.publish(End(ROOM, stream.name, stream.seq - 1))
             self._streams = []
             gateway.regroup([])
         while self._streams and self._framed_s + FRAME_S <= true_s:
             for stream in self._streams:
                 gateway.publish(frame := gateway.frame(stream, self._framed_s))
-                self.ledger.hear(frame, self._framed_s)
+                self.ledger.hear(frame, self._framed_s, self.meeting)
                 stream.seq += 1
+                self._journal = Summary({stream.name: Extent.up_to(frame.seq, frame.captured_at)})
             self._framed_s += FRAME_S
         if is_heard and not self._streams and true_s + 1 < self._talks_until_s:
             self._framed_s = true_s

@@ -1,8 +1,10 @@
 """The people of a story. The operator goes by what the API shows, and settles a doubt by what was truly said."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from functools import partial
+from itertools import takewhile
 from random import Random
 from typing import Any
 
@@ -15,6 +17,7 @@ _PEOPLE = "Ada", "Ben", "Cy"
 _RETENTIONS_S = 20, 90, HOUR_S / 2, DAY_S / 2, 30 * DAY_S, 30 * DAY_S, 3650 * DAY_S
 _LENGTHS_S = 40, HOUR_S / 2, 12 * HOUR_S, 12 * HOUR_S
 _MEETINGS = f"/v1/rooms/{ROOM}/meetings"
+_RUNS_FOR_S = 300  # a retention under this passes while the proxy runs on after the story
 _NOTED = 200, 201, 202, 503
 
 
@@ -23,18 +26,19 @@ class Operator:
         self.listed: dict[str, Any] = {}  # by id, as `GET /v1/meetings` last had them
         self._venue, self._ledger, self._random, self._tell = venue, venue.ledger, random, tell
         self._people: dict[int, str] = {}  # by plan id, who truly speaks
-        self._named: dict[int, tuple[str, Order]] = {}  # by plan id
-        self._merged: list[tuple[set[int], Order]] = []
+        self._merged: list[set[int]] = []  # plan ids
+        self._chattiness = random.choice((0.1, 0.3, 0.6))
         self._uses_the_archive = random.random() < 0.3
 
     async def look(self) -> None:
         if self._venue.has_a_proxy:
             self.listed = {it["id"]: it for it in (await self._venue.ask("GET", "/v1/meetings"))[1]["meetings"]}
+            is_misdated = self._venue.machines.is_one and self._venue.machines.wrong[1] > 0
             for meeting in self.listed.keys() & self._ledger.terms.keys():
-                self._ledger.see(meeting, is_closed=self.listed[meeting]["state"] == "closed")
+                self._ledger.see(meeting, is_closed=self.listed[meeting]["state"] == "closed", is_misdated=is_misdated)
 
     async def act(self) -> None:
-        choices: list[tuple[float, Callable[[], Awaitable[None]]]] = [(2, self._talk)]
+        choices: list[tuple[float, Callable[[], Awaitable[None]]]] = [(1, self._talk)]
         if self._uses_the_archive and self._ledger.sounds:
             choices += [(0.5, self._delete_streams), (0.3, self._retain)]
         if self._venue.has_a_proxy:
@@ -52,8 +56,9 @@ class Operator:
         await self.look()
         for meeting in self.listed:
             term = self._ledger.terms[meeting]
-            if self._now_s > term.closed_s + term.retention_s:
-                self._ledger.delete(f"the expiry of {meeting}", meeting, self._now_s)
+            can_be_known = not term.is_misdated or term.retention_s < _RUNS_FOR_S
+            if self._now_s > term.closed_s + term.retention_s and can_be_known:
+                self._ledger.delete(f"the expiry of {meeting}", meeting)
 
     @property
     def _now_s(self) -> float:
@@ -61,7 +66,7 @@ class Operator:
 
     def _choices_for(self, meeting: Any) -> list[tuple[float, Callable[[], Awaitable[None]]]]:
         by_state: dict[str, list[tuple[float, Callable[[], Awaitable[None]]]]] = {
-            "open": [(8, self._talk), (2.5, partial(self._switch, meeting, "mute"))],
+            "open": [(5, self._talk), (2.5, partial(self._switch, meeting, "mute"))],
             "muted": [(5, partial(self._switch, meeting, "unmute"))],
             "closed": [(0.7, partial(self._delete, meeting))],
         }
@@ -83,19 +88,24 @@ class Operator:
         if status not in (*_NOTED, 409):
             self._ledger.orders.remove(order)
 
-    async def _talk(self) -> None:
-        people, seconds = self._random.sample(_PEOPLE, self._random.choice((1, 1, 2))), self._random.choice((2, 2, 5))
-        guesses = [self._random.choice((None, it, it, self._random.choice(_PEOPLE))) for it in people]
-        self._tell(f"{' and '.join(people)} talk for {seconds} s")
-        self._venue.room.talk(seconds, [partial(self._voice, *it) for it in zip(people, guesses, strict=True)])
-        await asyncio.sleep(self._random.choice((1, seconds + 1)))
+    def chat(self) -> None:
+        """People talk whether or not the room should listen, and also while the next order or fault comes."""
+        if self._random.random() < self._chattiness:
+            self._begin_to_talk()
 
-    def _voice(self, person: str, taken_for: str | None, plan: int) -> str | None:
-        self._people[plan] = person
-        sounds = [*self._ledger.sounds.values()]
-        alike = (
-            it for it in reversed(sounds) if it.meeting == sounds[-1].meeting and self._people[it.plan] == taken_for
-        )
+    async def _talk(self) -> None:
+        await asyncio.sleep(self._random.choice((1, self._begin_to_talk() + 1)))
+
+    def _begin_to_talk(self) -> float:
+        people, seconds = self._random.sample(_PEOPLE, self._random.choice((1, 1, 2))), self._random.choice((2, 2, 5))
+        self._tell(f"{' and '.join(people)} talk for {seconds} s")
+        self._venue.room.talk(seconds, [partial(self._voice, it) for it in people])
+        return seconds
+
+    def _voice(self, person: str, plan: int) -> str | None:
+        self._people[plan], taken_for = person, self._random.choice((None, None, person, person, *_PEOPLE[:2]))
+        lately = takewhile(lambda it: it.heard_for == self._venue.room.meeting, reversed(self._ledger.sounds.values()))
+        alike = (it for it in lately if self._people[it.plan] == taken_for and it.plan != plan)
         earlier = next((it.frame.stream for it in alike), None)
         self._tell(f"      stream {plan} is {person}'s" + f", and is linked to {earlier}" * bool(earlier))
         return earlier
@@ -119,47 +129,58 @@ class Operator:
             self._ledger.listen(meeting["id"], self._now_s)
             await self._order(what, "POST", path)
         else:
-            order = self._ledger.stop(what, self._now_s)
+            order = self._ledger.stop(what)
             order.is_done = await self._order(what, "POST", path) < 300
 
     async def _name(self, meeting: Any) -> None:
         number, talker = self._random.choice([*meeting["talkers"].items()])
-        name, plans = self._people[plan_id_of(talker["streams"][0])], _plans(talker)
-        what, path = f"name talker {number} of {meeting['id']} {name}: {plans}", f"/{meeting['id']}/talkers/{number}"
-        if await self._order(what, "PATCH", path, {"name": name}) == 200 and not talker.get("erased_at"):
-            self._named |= dict.fromkeys(plans, (name, self._ledger.remark(what)))
+        name = self._people[plan_id_of(talker["streams"][0])]
+        what, path = f"name talker {number} of {meeting['id']} {name}", f"/{meeting['id']}/talkers/{number}"
+        await self._order(what, "PATCH", path, {"name": name})
 
     async def _merge(self, meeting: Any) -> None:
         (number, one), (other, two) = self._random.choices([*meeting["talkers"].items()], k=2)
         plans, path = _plans(one) | _plans(two), f"/{meeting['id']}/talkers/{number}"
         what = f"merge talkers {number} and {other} of {meeting['id']}: {plans}"
         if await self._order(what, "PATCH", path, {"same_as": int(other)}) == 200:
-            self._merged.append((plans, self._ledger.remark(what)))
-            self._named = {plan: it for plan, it in self._named.items() if plan not in plans}
+            self._merged.append(plans)
 
     async def _erase(self, meeting: Any) -> None:
-        """It is for the streams that are listed or were merged as theirs, unless staff gave one another name."""
+        """Of the streams that are listed, it is for those that are truly one person's, or that staff have merged."""
         number, talker = self._random.choice([*meeting["talkers"].items()])
-        plans, in_folder = _plans(talker), self._ledger.in_folder
-        plans = plans.union(*(merged for merged, order in self._merged if merged & plans and order in in_folder))
-        names = {plan: name for plan, (name, order) in self._named.items() if order in in_folder}
-        plans = {it for it in plans if not talker.get("name") or names.get(it, talker["name"]) == talker["name"]}
-        what = f"erase talker {number} of {meeting['id']}: {plans}"
-        order = self._ledger.erase(what, meeting["id"], plans, self._now_s)
-        await self._destroy(order, "DELETE", f"/{meeting['id']}/talkers/{number}?streams={','.join(talker['streams'])}")
+        person = self._people[plan_id_of(talker["streams"][0])]
+        plans = {it for it in _plans(talker) if self._people[it] == person}
+        for merged in self._merged * len(self._merged):
+            plans |= merged & _plans(talker) if merged & plans else set()
+        order = self._ledger.erase(f"erase talker {number} of {meeting['id']}: {plans}", meeting["id"], plans)
+        streams = ",".join(it for it in talker["streams"] if plan_id_of(it) in plans)
+        await self._destroy(order, "DELETE", f"/{meeting['id']}/talkers/{number}?streams={streams}")
 
     async def _delete(self, meeting: Any) -> None:
-        order = self._ledger.delete(f"delete {meeting['id']}", meeting["id"], self._now_s)
+        order = self._ledger.delete(f"delete {meeting['id']}", meeting["id"])
         await self._destroy(order, "DELETE", f"/{meeting['id']}")
 
     async def _settle(self, meeting: Any) -> None:
-        ledger, doubted, path = self._ledger, self._venue.doubted(meeting["id"]), f"/{meeting['id']}/settle"
-        heard = [key for key, it in ledger.sounds.items() if any(span.covers(it.frame) for span in doubted)]
-        term = ledger.terms[meeting["id"]]
-        erases = not ledger.uncovered(heard) if doubted else self._now_s > term.closed_s + term.retention_s
-        ledger.spared.update(() if erases else heard)
-        what = f"settle {meeting['id']} with {'--erase' if erases else '--keep'}: {meeting['doubt']}"
-        await self._order(what, "POST", path, {"erase": erases, "doubts": [*meeting["doubts"]]})
+        verdicts = [(self._judge(meeting["id"], id), [id], why) for id, why in meeting["doubts"].items()]
+        for erases, ids, why in verdicts or [(self._judge_the_expiry(meeting["id"]), [], meeting["doubt"])]:
+            what = f"settle {meeting['id']} with {'--erase' if erases else '--keep'}: {why}"
+            await self._order(what, "POST", f"/{meeting['id']}/settle", {"erase": erases, "doubts": ids})
+
+    def _judge(self, meeting: str, doubt: str) -> bool:
+        """Sound goes if orders cover all of it. A verdict on a voice is an order of its own, and may go either way."""
+        ledger, (span, is_of_a_voice) = self._ledger, self._venue.doubted(meeting, doubt)
+        heard = [key for key, it in ledger.sounds.items() if span.covers(it.frame)]
+        erases = self._random.random() < 0.3 if is_of_a_voice else not ledger.uncovered(heard)
+        if erases and is_of_a_voice:
+            ledger.lapsed.add(ledger.erase("a verdict", meeting, {plan_id_of(str(span.stream))}))
+        ledger.spared.update(() if erases or is_of_a_voice else heard)
+        return erases
+
+    def _judge_the_expiry(self, meeting: str) -> bool:
+        term = self._ledger.terms[meeting]
+        if not (erases := self._now_s > term.closed_s + term.retention_s):
+            term.closed_s = math.inf  # its time is counted afresh
+        return erases
 
     async def _delete_streams(self) -> None:
         streams = sorted({stream for stream, _ in self._ledger.sounds})

@@ -20,7 +20,7 @@ from tests.life.staff import Operator
 from tests.life.venue import Venue
 
 _STEPS = 60
-_PAUSES_S = 0, 0, 0.05, 0.3, 0.3, 1.2, 1.2, 3, 3, 6, 35
+_PAUSES_S = 0, 0, 0.05, 0.3, 0.3, 1.2, 1.2, 3, 3, 6, 0.05, 1.2, 3, 35
 _CALM_S, _MOST_CALM_S = 15, 450  # an expiry that is held up raises its alarm only after 300 s
 _ALL_TIME = Span(-math.inf, math.inf)
 
@@ -52,6 +52,7 @@ class Story:
             await self._faults.begin()
             for _ in range(_STEPS):
                 await self._step()
+                self._operator.chat()
                 await asyncio.sleep(self._random.choice(_PAUSES_S))
                 self._check_what_is_gone()
             await self._calm_down()

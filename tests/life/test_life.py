@@ -13,7 +13,7 @@ def _require_no_breach(seed: int, *, is_real: bool = False) -> None:
     assert not outcome.breach, "\n".join(outcome.told)
 
 
-@pytest.mark.parametrize("seed", range(6, 40))
+@pytest.mark.parametrize("seed", range(36))
 def test_a_story_keeps_every_promise(seed: int) -> None:
     _require_no_breach(seed)
 

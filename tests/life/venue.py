@@ -157,10 +157,10 @@ class Venue:
             return int(await arguments.action(Servers(self._urls, None), arguments))
         return 2
 
-    def doubted(self, meeting: str) -> list[Tombstone]:
-        """What a person must hear in order to settle it."""
-        erasures = (it.erasure for it in self._meetings.find(ROOM, meeting).doubts)
-        return [Tombstone(it.start, it.stop, it.stream) for it in erasures]
+    def doubted(self, meeting: str, doubt: str) -> tuple[Tombstone, bool]:
+        """What a person must hear in order to settle it, and whether that is for its voice. The API has it in words."""
+        erasure = next(it.erasure for it in self._meetings.find(ROOM, meeting).doubts if it.id == doubt)
+        return Tombstone(erasure.start, erasure.stop, erasure.stream), erasure.is_voice
 
     async def read_live(self) -> set[Key]:
         """As the router serves a client: it connects, and then has the gateway told what to withhold."""

@@ -158,10 +158,9 @@ class Eraser:
             meeting.erasures = [*dict.fromkeys([*kept, *(it for it in meeting.erasures if it not in near)])]
             meeting.hold_back(doubts)
             if unsure.streams is not None:
-                parts = map(unsure.part_of, near)
-                self._meetings.watch(
-                    meeting, (it for it in parts if it not in [*meeting.spared, *(one.erasure for one in doubts)])
-                )
+                doubted = Moments((it.erasure.start, it.erasure.stop) for it in doubts)
+                parts = (unsure.part_of(it) for it in near)
+                self._meetings.watch(meeting, [it for it in parts if not doubted.overlap(it.start, it.stop)])
         empty = {it for it in due() if it.start >= it.stop}  # a tombstone of one moment would still take a frame
         meeting.erasures = [it for it in meeting.erasures if it not in empty]
         return [it for it in due() if not it.is_guess]
@@ -265,6 +264,8 @@ class Eraser:
                     found = [it for it in meeting.watched if await self._has_sound(room, it)]
                     is_over = self._meetings.uptime.seen_s(meeting.id) > _WATCHED_FOR_S
                     meeting.erasures += found
+                    meeting.untold = [it for it in meeting.untold if it not in found]
+                    self._withheld[room].update(_tombstones(meeting, found))  # a person may yet spare it
                     meeting.watched = [it for it in meeting.watched if it not in found and not is_over]
 
     def _by_servers(self, room: str) -> float | None:
