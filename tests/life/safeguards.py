@@ -39,13 +39,13 @@ async def _store_one_copy(union: Union, segment: Segment) -> None:
 
 
 REMOVALS = {
-    "an old folder's erasures are vetted": Removal("destroyed", 25, "proxy.meetings.Meetings.unsure", lambda *_: []),
+    "an old folder's erasures are vetted": Removal("destroyed", 12, "proxy.meetings.Meetings.unsure", lambda *_: []),
     "no date alone expires a meeting": Removal("destroyed", 17, "proxy.ageing.Age", _by_the_date),
-    "a guessed link widens no erasure": Removal("destroyed", 10, "proxy.meetings.Erasure", _sure),
-    "orders go by the room's clock": Removal("", 11, "proxy.room_clock.RoomClock.now", lambda _: time.time()),
-    "a frame is stored twice": Removal("destroyed", 5, "archive.union.Union.store", _store_one_copy),
+    "a guessed link widens no erasure": Removal("destroyed", 11, "proxy.meetings.Erasure", _sure),
+    "orders go by the room's clock": Removal("", 23, "proxy.room_clock.RoomClock.now", lambda _: time.time()),
+    "a frame is stored twice": Removal("destroyed", 2, "archive.union.Union.store", _store_one_copy),
     "a gateway withholds": Removal("readable", 1, "gateway.api.recent.Recent.withhold", _nothing),
-    "a missed stop is erased": Removal("", 5, "proxy.meetings.Meeting.settle_stop", _nothing),
+    "a missed stop is erased": Removal("", 25, "proxy.meetings.Meeting.settle_stop", _nothing),
     "the disks are swept": Removal("kept", 0, "archive.segment.Segment.redacted", lambda segment, _: segment),
-    "meetings expire": Removal("kept", 8, "proxy.meetings.Meetings.expire_if_sure", _nothing),
+    "meetings expire": Removal("kept", 7, "proxy.meetings.Meetings.expire_if_sure", _nothing),
 }
