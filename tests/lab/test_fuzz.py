@@ -82,7 +82,6 @@ def _epoch_from_one(names: Names) -> int:
 
 SABOTAGE = {
     "stream ids from the term": Sabotage(Names, "_suffix", "same", "two contents"),
-    "epochs from the term": Sabotage(Names, "_next_epoch", _epoch_from_one, "labels_epoch_down", likely_seed=95),
     "the author in a plan's epoch": Sabotage(
         coordinator, "next_serial", lambda old, *_: old + 1, "two groups", likely_seed=11
     ),
@@ -149,6 +148,13 @@ def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
     seeds = sorted(range(100), key=lambda seed: seed != sabotage.likely_seed)
     with patch.object(sabotage.owner, sabotage.name, sabotage.stand_in):
         assert any(sabotage.symptom in line for seed in seeds for line in play(sabotage.draw(seed)).broken)
+
+
+def test_the_explorer_catches_the_lack_of_epochs_from_the_term() -> None:
+    """It also gives two groupings one epoch. That would end nearly every run before a takeover, so it is overlooked."""
+    seeds = sorted(range(100), key=lambda seed: seed != 6)  # about one in ten shows it
+    with patch.object(Names, "_next_epoch", _epoch_from_one), patch.object(Promises, "see_groups", _nothing):
+        assert any("labels_epoch_down" in line for seed in seeds for line in play(draw(seed)).broken)
 
 
 def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
