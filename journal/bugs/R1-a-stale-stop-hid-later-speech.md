@@ -10,6 +10,7 @@ the close, which replaces those frames in its memory for good.
 
 **Fix.** Any stop still mutes. Only one that the proxy has just sent makes a gateway withhold, and the proxy lets no client in
 until the gateway says that it does. The archive's note of a stop is cleared when the room listens again.
+A stop that was under 3 s late did the same: R15.
 
 **Test.** `tests/proxy/test_missed_mutes.py::test_a_stop_that_comes_after_its_end_hides_nothing_that_was_said_since`.
 

@@ -17,7 +17,9 @@ from micmesh.common import InputError
 from micmesh.events import End, Frame
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy import reconciler
+from micmesh.proxy.erasures import Doubt, Erasure
 from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meetings import Meetings
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.proxy.test_meetings import CURRENT, MEETINGS, Archive, archive, opening, until
@@ -334,3 +336,35 @@ def test_the_close_that_an_old_folder_remembers_hides_and_erases_no_later_meetin
             return await replayed(Client(access.url), "702")
 
     assert asyncio.run(story()) == {"701", "702"}
+
+
+def test_sound_that_was_in_doubt_and_is_kept_is_not_withheld_by_the_standby(archive: Archive, tmp_path: Path) -> None:
+    async def story() -> None:
+        leader, standby, (inner, spare, outer) = ScriptedRoom(), ScriptedRoom(), [free_access() for _ in range(3)]
+        standby.recent.opened_at = None
+        urls = {"aspen": f"{inner.url},{spare.url}"}
+        async with leader.serving(inner), standby.serving(spare), proxy(urls, outer, state=tmp_path):
+            await until(lambda: leader.recent.is_deleted("701", 10, 20) and standby.recent.is_deleted("701", 30, 40))
+            await Client(outer.url).request("POST", *CURRENT, "settle", body={"erase": False})
+            await until(lambda: not leader.recent.is_deleted("701", 10, 20))
+            assert not standby.recent.is_deleted("701", 10, 20)
+
+    meeting = (meetings := Meetings(tmp_path / "meetings")).open("aspen", "Board", None, None, at=1.0)
+    meeting.doubts, meeting.untold = [Doubt(Erasure(10, 20), "may be another meeting's")], [Erasure(30, 40)]
+    asyncio.run(meetings.save(meeting))
+    asyncio.run(story())
+
+
+def test_a_client_is_told_why_it_must_wait_for_a_gateway_that_hears_no_node_and_is_served_once_that_leads() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.recent.opened_at = None
+        async with venue(room, lab_opens_at=None) as access, aiohttp.ClientSession(access.url) as session:
+            await opening(client := Client(access.url))
+            await client.request("POST", *CURRENT, "close")
+            refusal = await session.get("/v1/rooms/aspen/live")
+            assert refusal.status == 503 and "hear its nodes" in await refusal.text()
+            room.recent.open(time.time())
+            await (await session.ws_connect("/v1/rooms/aspen/live")).close()
+
+    asyncio.run(story())

@@ -58,12 +58,15 @@ class _Gateways(Gateways):
         self._venue = venue
 
     async def _ask(self, method: str, room: str, url: URL, kind: type[T], body: object = None) -> T | None:
-        await asyncio.sleep(0.002)
+        await asyncio.sleep(self._venue.request_s)
         gateway = self._venue.room
         if not self._venue.gateway_answers:
             return None
         routes = listening_routes(ROOM, gateway.listening, gateway.recent, gateway.clock)
-        return msgspec.json.decode(await _call(routes, method, f"/{url.name}", body), type=kind)
+        answer = await _call(routes, method, f"/{url.name}", body, **url.query)
+        with suppress(msgspec.ValidationError):
+            return msgspec.json.decode(answer, type=kind)
+        return None
 
 
 class VirtualVenue:
@@ -73,6 +76,7 @@ class VirtualVenue:
         self.elapsed_s = 0.0
         self.ahead_s = {"proxy": 0.0, "gateway": 0.0, "servers": 0.0}
         self.gateway_answers = True
+        self.request_s = 0.002  # until the gateway has a request, or the proxy gives it up
         self.folder = folder / "state"
         self.room = ScriptedRoom(ROOM, _BEGINS_AT - 10)
         self.room.clock = partial(self.clock, "gateway")

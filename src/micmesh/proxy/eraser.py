@@ -63,7 +63,8 @@ class Eraser:
     async def withhold(self, room: str, at: int | None = None) -> bool:
         """Tells a gateway what to keep from its clients, until it is destroyed or released. False if it is silent.
 
-        Of what has been entombed it is told only the last, since the archive tells it the rest.
+        Of what has been entombed it is told only the last, since the archive tells it the rest. A standby is told
+        only that: nothing would release the others there, and it learns them when it is followed.
         """
         done = [one for it in self._meetings.of(room) for one in _tombstones(it, it.untold)]
         pending = list[Tombstone]()
@@ -71,6 +72,7 @@ class Eraser:
             entombed = self._entombed[meeting.id]
             done += _tombstones(meeting, [it for it in meeting.withheld if it in entombed])
             pending += _tombstones(meeting, [it for it in meeting.withheld if it not in entombed])
+        pending *= at not in self._gateways.standbys(room)
         self._withheld[room].update(pending)
         tombstones = [*pending, *done[-_MOST_WITHHELD:]]
         for first in range(0, len(tombstones), _MOST_WITHHELD):

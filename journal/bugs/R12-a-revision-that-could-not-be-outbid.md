@@ -1,0 +1,17 @@
+# R12: A stolen gateway left its room beyond orders for good
+
+State: fixed
+
+**How it showed.** On virtual time, a gateway named the highest revision that a report may have: in its report, in the
+archive's register, or in the archive's note of the last stop. After it had been replaced, the room could no longer be
+opened, or no longer be muted.
+
+**Cause.** The proxy outbid that revision, and kept the result through every later meeting. It then refused each report of
+the honest gateway as out of range. The note in the archive did the same to each new gateway.
+
+**Fix.** No revision over 2^50 is believed of a gateway or of the archive, which leaves room to outbid it.
+
+**Test.** `tests/proxy/test_pauses.py::test_no_revision_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted`.
+
+**Cost.** None in an honest room. After such a theft, the archive may no longer pass a stop on to a gateway, or show that a
+restored folder is old.

@@ -1,0 +1,168 @@
+"""A pause is erased and withheld however short it is, and whatever befalls the proxy or is told to it meanwhile."""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from micmesh.archive.register import Entry
+from micmesh.archive.replica import Stop
+from micmesh.events import Frame
+from micmesh.protocol.messages import ListeningState
+from micmesh.proxy.caption_board import Caption, CaptionBoard
+from micmesh.proxy.erasures import Erasure
+from tests.proxy.virtual_venue import ROOM, VirtualVenue
+
+
+@pytest.fixture
+def venue(tmp_path: Path) -> VirtualVenue:
+    return VirtualVenue(tmp_path)
+
+
+def in_memory(venue: VirtualVenue) -> set[str]:
+    """The streams whose sound the gateway would replay."""
+    return {it.stream for _, it in venue.room.recent.since(0) if isinstance(it, Frame)}
+
+
+async def begin(venue: VirtualVenue) -> None:
+    await venue.start_the_proxy()
+    await venue.open()
+    await venue.speak("701")
+
+
+async def say_a_word(venue: VirtualVenue, stream: str) -> None:
+    """It takes half a second, whatever the gateway has been told."""
+    room = venue.room
+    room.now = venue.clock("gateway") + 0.2
+    room.begin(stream)
+    room.advance(4)
+    room.end(stream)
+    room.store()
+    await asyncio.sleep(0.5)
+
+
+@pytest.mark.parametrize("after_s", [0, 0.3, 0.6])
+def test_a_mute_that_ends_before_the_gateway_is_found_silent_is_erased(venue: VirtualVenue, after_s: float) -> None:
+    async def story() -> None:
+        await begin(venue)
+        await asyncio.sleep(after_s)
+        venue.gateway_answers, venue.request_s = False, 0.8
+        muting = asyncio.create_task(venue.switch("mute"))
+        await say_a_word(venue, "702")
+        await asyncio.gather(muting, venue.switch("unmute"))
+        venue.gateway_answers, venue.request_s = True, 0.002
+        await venue.speak("703")
+        assert venue.on_disk == venue.whole == {"701", "703"}
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("stop", ["mute", "close"])
+@pytest.mark.parametrize("dies", ["as the gateway is told", "as it has answered"])
+def test_a_missed_stop_is_erased_though_the_proxy_dies_as_the_room_listens_again(
+    venue: VirtualVenue, stop: str, dies: str
+) -> None:
+    async def story() -> None:
+        await begin(venue)
+        venue.gateway_answers = False
+        await venue.switch(stop)
+        await asyncio.sleep(20.2)
+        await say_a_word(venue, "702")
+        venue.gateway_answers, backups = True, list[Path]()
+        venue.room.listening.revised.append(lambda: backups.append(venue.back_up()))
+        await (venue.open() if stop == "close" else venue.switch("unmute"))
+        await venue.start_the_proxy(backups[0] if dies == "as the gateway is told" else None)
+        await asyncio.sleep(5)
+        assert venue.on_disk == venue.whole == {"701"}
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("revision", [2**50, 2**52 - 1, 2**52, 2**53 - 1])
+@pytest.mark.parametrize("where", ["report", "register", "stop in the archive"])
+def test_no_revision_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted(
+    venue: VirtualVenue, where: str, revision: int
+) -> None:
+    async def story() -> None:
+        await begin(venue)
+        lie = ListeningState(revision, "", 0, 0)
+        if where == "report":
+            venue.room.listening.set(lie, venue.clock("gateway"))
+        elif where == "register":
+            entry = Entry(min(revision, 2**52 - 1), "thief", venue.clock("gateway"))
+            await venue.archive.register(ROOM, [entry], Stop())
+            await venue.start_the_proxy()
+        await asyncio.sleep(3)
+        venue.replace_the_gateway()
+        await asyncio.sleep(3)
+        if where == "stop in the archive":
+            venue.room.listening.learn_of(msgspec.json.encode(lie).decode(), venue.clock("gateway"))
+            await asyncio.sleep(3)
+        if venue.meetings.current(ROOM):
+            await venue.switch("close")
+        await venue.open()
+        assert venue.room.listening.state.stop is None
+        assert await venue.switch("mute") == 200 and venue.room.listening.state.stop
+
+    venue.play(story)
+
+
+def test_a_missed_mute_is_withheld_beside_hundreds_of_other_erasures(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await begin(venue)
+        venue.gateway_answers = False
+        await venue.switch("mute")
+        await venue.speak("702")
+        await venue.switch("unmute")
+        await asyncio.sleep(3)
+        venue.room.archive_is_up = False
+        meeting = venue.meetings.find(ROOM, "current")
+        meeting.erasures += [Erasure(meeting.opened_at, meeting.opened_at + n / 1000) for n in range(1, 300)]
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        assert in_memory(venue) == {"701"}
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("orders", ["mute", "mute unmute"])
+def test_no_caption_of_a_missed_mute_is_shown_while_the_archive_is_away(venue: VirtualVenue, orders: str) -> None:
+    async def story() -> bytes:
+        await begin(venue)
+        board, meeting, now = CaptionBoard(), venue.meetings.find(ROOM, "current"), venue.clock("gateway")
+        board.add(Caption(now - 2, now - 1, "701", "for the minutes", True))
+        board.tick(meeting)
+        venue.gateway_answers, venue.room.archive_is_up, venue.request_s = False, False, 0.8
+        for order in orders.split():
+            await venue.switch(order)
+        board.add(Caption(now + 0.1, now + 0.7, "701", "between ourselves", True))
+        return (board.tick(meeting) or b"") + board.snapshot()
+
+    shown = venue.play(story)
+    assert b"for the minutes" in shown and b"between ourselves" not in shown
+
+
+def test_a_mute_that_comes_just_after_its_end_hides_nothing_that_was_said_since(venue: VirtualVenue) -> None:
+    async def story() -> set[str]:
+        await venue.start_the_proxy()
+        await venue.open()
+        venue.request_s = 2
+        muting = asyncio.create_task(venue.switch("mute"))
+        await asyncio.sleep(0.5)
+        unmuting = asyncio.create_task(venue.switch("unmute"))
+        await say_a_word(venue, "702")
+        await asyncio.gather(muting, unmuting)
+        return in_memory(venue)
+
+    assert venue.play(story) == venue.whole == {"702"}
+
+
+def test_a_mute_that_was_slow_on_its_way_is_withheld_by_the_time_that_it_is_answered(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await begin(venue)
+        venue.request_s, venue.room.archive_is_up = 0.6, False
+        await asyncio.gather(venue.switch("mute"), say_a_word(venue, "702"))
+        assert venue.answer["confirmed"] and in_memory(venue) == {"701"}
+
+    venue.play(story)
