@@ -5,6 +5,7 @@ from itertools import pairwise
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import End, Event, Frame, Gap, SameTalker
@@ -109,6 +110,34 @@ def test_where_two_gateways_both_went_on_the_earlier_one_only_fills_in() -> None
     events = stitched([takeover("7-b", "7-a", 50), *both])
     assert slots(events) == {"7-a": [*range(450)], "7-a+450": [*range(450, 500)]}
     assert {it.epoch for it in events[52:450] if isinstance(it, Frame)} == {2}
+
+
+def given_before_the_room_closes(events: list[Event]) -> list[Event]:
+    stitcher = Stitcher()
+    return [it for event in events for it in stitcher.stitch(event)]
+
+
+@pytest.mark.parametrize("late_frames", [0, 5])
+def test_an_earlier_gateways_last_words_are_not_held_for_a_successor_that_has_died(late_frames: int) -> None:
+    """The talker has left by the time that a third gateway ends the successor's stream, with no frame of its own."""
+    split = [*timed("7-a", range(50)), takeover("7-b", "7-a", 50), *timed("7-b", range(20), 50, epoch=2)]
+    went_on: list[Event] = [*timed("7-a", range(50, 150)), takeover("7-c", "7-b", 25), End("r", "7-c", -1)]
+    late: list[Event] = [*timed("7-b", range(20, 20 + late_frames), 50, epoch=2), *timed("7-a", range(150, 200))]
+    given = slots(given_before_the_room_closes([*split, *went_on, *late]))
+    assert sorted(slot for its in given.values() for slot in its) == [*range(200)]
+
+
+def test_an_earlier_gateway_that_goes_on_alone_is_held_back_once_and_not_for_ever() -> None:
+    split = [*timed("7-a", range(50)), takeover("7-b", "7-a", 50), *timed("7-b", range(20), 50, epoch=2)]
+    given = slots(given_before_the_room_closes([*split, *timed("7-a", range(50, 500))]))
+    assert given == {"7-a": [*range(70)], "7-a+70": [*range(70, 500)]}
+
+
+def test_sound_that_only_the_earlier_gateway_had_is_given_though_its_successor_called_it_lost() -> None:
+    later = timed("7-b", range(100), 50, epoch=2)
+    later[30:60] = [replace(it, lost=True) for it in later[30:60]]
+    events = stitched([*timed("7-a", range(50)), takeover("7-b", "7-a", 50), *later, *timed("7-a", range(50, 140))])
+    assert slots(events) == {"7-a": [*range(150)], "7-a+80": [*range(80, 110)]}
 
 
 def test_another_talkers_frames_of_the_same_moment_are_no_repeat_even_if_their_voices_are_linked() -> None:

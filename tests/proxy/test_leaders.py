@@ -1,6 +1,8 @@
 """The proxy follows whichever of a room's gateways has the highest term."""
 
 import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from unittest.mock import Mock
 
 import aiohttp
@@ -8,7 +10,9 @@ import uvloop
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from micmesh import vital
 from micmesh.proxy.gateways import Gateways
+from tests.proxy.test_meetings import until
 
 
 def test_when_a_standby_takes_over_the_proxy_cuts_its_clients_off_from_the_frozen_leader() -> None:
@@ -53,6 +57,35 @@ def test_when_a_standby_takes_over_the_proxy_cuts_its_clients_off_from_the_froze
     uvloop.run(story())
 
 
+class _Pair:
+    """Two gateways that only tell their terms. One whose term is None does not answer properly."""
+
+    def __init__(self, first: int, second: int) -> None:
+        self.terms: list[int | None] = [first, second]
+        self.told: list[str] = []  # the paths of the requests that were no polls
+        self.redirects = False
+
+    @asynccontextmanager
+    async def followed(self) -> AsyncIterator[Gateways]:
+        async with self._server(0) as first, self._server(1) as second, aiohttp.ClientSession() as session:
+            gateways = Gateways({"aspen": f"{first.make_url('')},{second.make_url('')}"}, None, session)
+            async with asyncio.timeout(60), vital.alongside(gateways.follow_the_leaders()):
+                await until(lambda: gateways.leader("aspen") == 1)
+                yield gateways
+
+    def _server(self, index: int) -> TestServer:
+        async def answer(request: web.Request) -> web.Response:
+            if request.method != "GET":
+                self.told.append(request.path)
+                if self.redirects and request.path != "/elsewhere":
+                    return web.Response(status=307, headers={"Location": "/elsewhere"})
+            return web.json_response(self.terms[index])
+
+        application = web.Application()
+        application.router.add_route("*", "/{path:.*}", answer)
+        return TestServer(application)
+
+
 def test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards() -> None:
     terms, told = [5, 6], list[str]()
 
@@ -80,5 +113,29 @@ def test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_
             while gateways.leader("aspen") != 0:
                 await asyncio.sleep(0.01)
             following.cancel()
+
+    uvloop.run(story())
+
+
+def test_a_gateway_that_gave_way_once_is_told_again_if_a_successor_has_come_and_gone_since() -> None:
+    async def story() -> None:
+        async with (pair := _Pair(5, 6)).followed() as gateways:
+            pair.terms[1] = None
+            await until(lambda: pair.told)
+            pair.terms[:] = None, 8
+            await until(lambda: gateways.terms("aspen") == (-1, 8))
+            pair.terms[:] = 7, None
+            await until(lambda: pair.told.count("/v1/rooms/aspen/term/8") > 2 or gateways.leader("aspen") == 0)
+            assert gateways.leader("aspen") == 1
+
+    uvloop.run(story())
+
+
+def test_a_stolen_gateway_that_is_told_to_give_way_cannot_send_the_proxy_elsewhere() -> None:
+    async def story() -> None:
+        async with (pair := _Pair(5, 6)).followed():
+            pair.terms[1], pair.redirects = None, True
+            await until(lambda: len(pair.told) > 2)
+            assert "/elsewhere" not in pair.told
 
     uvloop.run(story())
