@@ -103,6 +103,12 @@ def test_frames_that_are_rescued_after_their_stream_has_been_ended_get_an_end_of
     assert slots(events)["7-a+20"] == [*range(20, 25)] and End("r", "7-a+20", 4) in events
 
 
+def test_a_late_stream_is_not_ended_by_a_backlog_of_other_frames_that_comes_at_once() -> None:
+    backlog = [replace(it, emitted_at=1030) for it in timed("7-b", range(400), 25) if isinstance(it, Frame)]
+    events = stitched([*timed("9-b", range(1)), *timed("7-a", range(20)), *backlog, *timed("7-a", range(20, 25))])
+    assert slots(events)["7-a"] == [*range(25)]
+
+
 def test_where_two_gateways_both_went_on_the_earlier_one_only_fills_in() -> None:
     random = Random(1)
     both = [*timed("7-a", range(500)), *timed("7-b", range(400), 50, epoch=2)]

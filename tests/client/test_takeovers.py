@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from micmesh.archive import spans
 from micmesh.archive.spans import Span
@@ -132,6 +133,14 @@ def test_listen_keeps_the_order_of_time_where_a_stream_is_finished_behind_the_ne
 def test_listen_waits_for_the_frames_from_before_a_takeover() -> None:
     events: list[Event] = [*said("7-a", range(20)), takeover("7-b", 90), *said("7-b", range(90, 300), 90)]
     assert listened(Replay([*events, *said("7-a", range(20, 95))])) == [*range(300)]
+
+
+def test_listen_does_not_count_a_new_gateways_backlog_as_time_that_it_has_waited() -> None:
+    """Ten seconds of sound come at once, and the two frames before them a moment later."""
+    backlog = said("7-b", range(22, 180), 22)
+    at_once = [replace(it, emitted_at=backlog[-1].emitted_at) for it in backlog]
+    events: list[Event] = [*said("7-a", range(20)), takeover("7-b", 22), *at_once, *said("7-a", range(20, 22))]
+    assert listened(Replay(events)) == [*range(180)]
 
 
 def test_listen_does_not_wait_long_for_one_frame_and_says_that_it_left_it_out() -> None:

@@ -20,7 +20,7 @@ class OneTalker:
         self._stitcher = Stitcher(kept=[stream])
         self._stream = stream  # the stitched stream that is being given
         self._given_until = -math.inf
-        self._newest_at = self._stuck_since = -math.inf  # of any frame; and that time when one was last given
+        self._newest_at = self._stuck_since = -math.inf  # the latest `emitted_at`; and that when one was last given
         self._waiting = defaultdict[str, list[Frame]](list)  # by stitched stream
         self._ended: set[str] = set()
         self._was_planned = self._is_planned = False
@@ -50,7 +50,7 @@ class OneTalker:
         for event in events:
             if isinstance(event, Frame) and is_same_plan(event.stream, self._stream):
                 self._waiting[event.stream].append(event)
-                self._newest_at = max(self._newest_at, event.captured_at)
+                self._newest_at = max(self._newest_at, event.emitted_at)
             elif isinstance(event, End) and is_same_plan(event.stream, self._stream):
                 self._ended.add(event.stream)
         frames = self._give()
@@ -75,6 +75,8 @@ class OneTalker:
         return frames
 
     def _has_waited_enough(self) -> bool:
-        start = min(it[0].captured_at for it in self._waiting.values())
-        waited_s = self._newest_at - max(start, self._stuck_since)
-        return waited_s > min(_LEAST_WAIT_S + _WAIT_FOR_EACH_MISSING_S * (start - self._given_until), _MOST_WAIT_S)
+        """By when frames were emitted, since a new gateway sends many seconds of sound at once."""
+        first = min((it[0] for it in self._waiting.values()), key=lambda it: it.captured_at)
+        waited_s = self._newest_at - max(first.emitted_at, self._stuck_since)
+        missing_s = first.captured_at - self._given_until
+        return waited_s > min(_LEAST_WAIT_S + _WAIT_FOR_EACH_MISSING_S * missing_s, _MOST_WAIT_S)
