@@ -1,6 +1,6 @@
 # C1, A5, K7: Readers dropped frames that came late at a takeover
 
-State: fixed
+State: partly fixed
 
 **How it showed.** A client was a little behind when its gateway died. `Client.frames` and captions then lacked up to 30 s, with no `gap`.
 
@@ -12,6 +12,11 @@ saved frames `damaged`. With none, a client that lacked one frame had no live so
 So the gateway's 2 s stay, and the stitcher never counts past a frame that may yet come. The successor goes on under its own id, and the late frames
 finish the old stream. `micmesh listen` has one output, so it waits, for a time that grows with what is missing.
 Frames that wait at the gateway are now checked for erasure again before they leave.
+A new gateway's backlog at first used up that wait in a moment, and had the stitcher end the late stream. Both now go by `emitted_at`.
+
+**What is left.** No frame is dropped, but [docs/client.md](../../docs/client.md) had also promised that a stream keeps its id through a takeover, and in this case it does not.
+One id needs the successor's frames to wait for the earlier ones, which is K7. Left to try: `Client.frames` alone waits for a few seconds more, where the caller asks for that.
+The expected failure is `tests/client/test_takeovers.py::test_a_talker_keeps_their_id_through_a_takeover_whose_earlier_frames_come_late`.
 
 **Test.** `tests/client/test_takeovers.py::test_frames_that_keepers_offer_only_after_a_takeovers_first_ones_are_not_dropped`,
 `tests/test_stitching.py::test_each_moment_is_given_once_however_a_talkers_streams_overlap_and_arrive`, and for K7

@@ -14,6 +14,7 @@ such a link gives way, and starts again with a new term.
 **Test.** `tests/gateway/test_both_sides.py::test_history_has_what_a_stream_saved_long_after_it_was_taken_over`,
 `test_a_leader_gives_way_when_it_rescues_a_link_that_takes_over_its_own_stream`, and
 `tests/field/test_site_splits.py::test_a_room_is_heard_after_the_side_that_took_it_over_has_lost_power`.
+That the earlier stream goes on at all is [T11](T11-a-stream-goes-on-after-its-takeover.md).
 
 **Cost.** One more takeover, which made clients wait 5 s in one play. `Client.events` and raw clients get the moments of a split twice, once from each gateway. That is more than the second
 that a takeover may repeat, but the only other choice is to hide saved frames.

@@ -8,6 +8,8 @@ State: fixed
 
 **Fix.** It knows which moments of a plan id it has given, whatever the link. `Forks` holds the earlier gateway's frames back, so that they
 only fill in. Every reader uses both.
+At first `Forks` waited for a successor that had died: it kept a talker's last 20 s until the room closed, or gave all that followed 20 s late. It now lets go
+at a later gateway's `end`, and once the successor is 20 s behind. And the earlier gateway's sound now fills in where the successor's frames are `lost`.
 
 **Test.** `tests/archive/test_export_files.py::test_an_export_neither_hops_between_two_gateways_that_both_went_on_nor_adds_them`
 

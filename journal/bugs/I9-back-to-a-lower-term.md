@@ -8,6 +8,8 @@ State: fixed
 
 **Fix.** It tells that gateway to give way instead, and follows it once it has a new term. Merely refusing to go back would leave the room
 silent for as long as the newer gateway is away.
+That request at first followed redirects, so a stolen gateway could send the proxy elsewhere. And a gateway that had been told once could be followed
+untold, behind a later successor. Both are mended. A proxy that restarts forgets the highest term, so a restart while the successor is out of reach can still make epochs fall; that was not played.
 
 **Test.** `tests/proxy/test_leaders.py::test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards` and
 `tests/field/test_site_splits.py::test_epochs_do_not_fall_when_the_proxy_loses_the_newer_leader`.

@@ -39,7 +39,8 @@ def test_an_export_neither_hops_between_two_gateways_that_both_went_on_nor_adds_
     for file in ("talker-1-a", "mixdown"):
         sound = soundfile.read(tmp_path / f"out/{file}.flac", dtype="int16")[0]
         assert set(sound) == {100, 200} and len(sound) == 500 * 1024, "each moment is there once"
-        assert np.count_nonzero(np.diff(sound)) == 2, "it hops"
+        first, second = (np.flatnonzero(np.diff(sound)) + 1) / 1024
+        assert first in (50, 51) and second == 450, "it hops"
     assert set(soundfile.read(tmp_path / "out/1-a.flac", dtype="int16")[0]) == {100}
 
 

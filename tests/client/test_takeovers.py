@@ -20,7 +20,7 @@ from micmesh.common import InputError
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Talkers
 from micmesh.proxy import archive_reader
 from tests.gateway.scripted_room import ScriptedRoom
-from tests.gateway.test_resuming import connected, live, no_waiting, of_kind
+from tests.gateway.test_resuming import connected, live, no_waiting, of_kind, seqs
 from tests.speech import STARTED_AT, frames_of, voice
 
 __all__ = ["no_waiting"]
@@ -59,33 +59,45 @@ def listened(client: Client, heard: list[int] | None = None) -> list[int]:
     return asyncio.run(story([] if heard is None else heard))
 
 
+async def rescued_late(lacks: int) -> tuple[list[Frame], list[float]]:
+    """The client is away as its gateway dies, and the rescue of the last frames takes 4 s.
+
+    Returns what `Client.frames` gives, and the moments that were published.
+    """
+    room, progress = ScriptedRoom(), Progress(from_start=True)
+    room.begin("1")
+    room.advance(40)
+    async with connected(room, progress.query()) as first:
+        room.store()
+    assert all(progress.record(it) for it in first)
+    room.archive_is_up = room.recovers = False
+    room.advance(lacks)
+    room.archive_is_up = True
+    room.restart()
+    async with connected(room, progress.query()) as second:
+        await live(room, 64)
+        room.recovers = True
+        await live(room, 16)
+        room.close()
+    assert seqs(first + second, "1") == [*range(40 + lacks)] and not of_kind(second, Gap)
+    frames = [it async for it in Replay(first + second).frames("aspen")]
+    return frames, [it.captured_at for it in room.history if isinstance(it, Frame)]
+
+
 @pytest.mark.parametrize("lacks", [5, 200])
 def test_frames_that_keepers_offer_only_after_a_takeovers_first_ones_are_not_dropped(lacks: int) -> None:
-    """The client is away as its gateway dies, and the rescue of the last frames takes 4 s."""
+    frames, published = asyncio.run(rescued_late(lacks))
+    assert sorted(it.captured_at for it in frames) == published and len(frames) == 40 + lacks + 80
+    for stream in {it.stream for it in frames}:
+        assert (own := [it.seq for it in frames if it.stream == stream]) == [*range(len(own))]
+        assert (times := [it.captured_at for it in frames if it.stream == stream]) == sorted(times)
 
-    async def story() -> None:
-        room, progress = ScriptedRoom(), Progress(from_start=True)
-        room.begin("1")
-        room.advance(40)
-        async with connected(room, progress.query()) as first:
-            room.store()
-        assert all(progress.record(it) for it in first)
-        room.archive_is_up = room.recovers = False
-        room.advance(lacks)
-        room.archive_is_up = True
-        room.restart()
-        async with connected(room, progress.query()) as second:
-            await live(room, 64)
-            room.recovers = True
-            await live(room, 16)
-            room.close()
-        frames = [it async for it in Replay(first + second).frames("aspen")]
-        published = [it.captured_at for it in room.history if isinstance(it, Frame)]
-        assert sorted(it.captured_at for it in frames) == published and not of_kind(second, Gap)
-        for stream in {it.stream for it in frames}:
-            assert (own := [it.seq for it in frames if it.stream == stream]) == [*range(len(own))]
 
-    asyncio.run(story())
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C1: the successor goes on under its own id")
+@pytest.mark.parametrize("lacks", [5, 200])
+def test_a_talker_keeps_their_id_through_a_takeover_whose_earlier_frames_come_late(lacks: int) -> None:
+    frames, _ = asyncio.run(rescued_late(lacks))
+    assert [(it.stream, it.seq) for it in frames] == [("1", seq) for seq in range(40 + lacks + 80)]
 
 
 def test_captions_have_the_words_that_come_late_at_a_takeover_under_the_same_talker() -> None:

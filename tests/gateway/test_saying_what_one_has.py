@@ -387,6 +387,10 @@ def test_a_stream_of_which_nothing_survives_is_ended_for_the_client_that_names_i
             room.advance(930)
             await live(room, 16)
         assert of_kind(received, End) == [End("aspen", "7-1", 11)]
+        async with connected(room, {"from": "1-1:40,7-1:12"}) as later:
+            await live(room, 16)
+            room.close()
+        assert End("aspen", "7-1", 11) in later
 
     asyncio.run(story())
 

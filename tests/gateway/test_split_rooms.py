@@ -80,6 +80,34 @@ def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
         assert repeated_s([it for it in map(Stitcher().push, events) if isinstance(it, Frame)]) <= 1
 
 
+def split_with_no_archive(standby_ahead_s: float) -> tuple[list[Frame], SameTalker]:
+    """Both gateways go on. Returns all their frames, and the takeover."""
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
+        room.run(3)
+        room.world.clocks_ahead_s[standby_seat(room)] = standby_ahead_s
+        room.world.restart(standby_seat(room))
+        room.run(4)
+        room.strike(do="kill", target="archive", count=3, for_s=30)
+        room.run(1)
+        split(room, nodes_with_the_leader=5, for_s=18)
+        room.run(22)
+        (takeover,) = takeovers(room)
+        return [frame for frame, _ in room.frames], takeover
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T10: repeats are told by two clocks that may differ")
+def test_listeners_lose_no_sound_at_a_plain_link_between_gateways_whose_clocks_differ() -> None:
+    frames, takeover = split_with_no_archive(standby_ahead_s=-0.18)
+    given = [it for it in map(Stitcher().push, frames) if it]
+    assert len(given) >= (takeover.from_seq or 0) + sum(it.stream != takeover.earlier for it in frames)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T11: a standby cannot stop a leader that it cannot hear")
+def test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames() -> None:
+    frames, takeover = split_with_no_archive(standby_ahead_s=0)
+    assert sum(it.stream == takeover.earlier for it in frames) <= (takeover.from_seq or 0) + 16
+
+
 def test_one_split_makes_one_takeover_however_long_it_lasts() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
         room.run(7)
