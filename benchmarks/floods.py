@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import json
 import multiprocessing
+import selectors
 import socket
 import ssl
 import sys
@@ -64,6 +65,16 @@ class Stranger:
             held.append(connection)
             time.sleep(0.0005)
 
+    def steady_greetings(self, greeting: bytes) -> None:
+        """As soon as one of them is answered it sends another, so that a volley's worth always waits."""
+        with selectors.DefaultSelector() as answers:
+            for connection in self.connections(PROXY):
+                with suppress(OSError):
+                    connection.sendall(greeting)
+                answers.register(connection, selectors.EVENT_READ, connection)
+                for key, _ in answers.select() if len(answers.get_map()) >= VOLLEY else ():
+                    answers.unregister(key.fd).data.close()
+
     def volleys(self, to: tuple[str, int], size: int, first: bytes, then: bytes, is_http: bool = True) -> None:
         """Sends `first` on so many connections, and after a pause `then` on all at once."""
         held = list[socket.socket]()
@@ -113,6 +124,7 @@ def floods_by(stranger: Stranger, url: str) -> dict[str, Callable[[], None]]:
     }
     if stranger.tls:
         floods["TLS greetings"] = partial(stranger.volleys, PROXY, VOLLEY, b"", tls_greeting(), is_http=False)
+        floods["steady greetings"] = partial(stranger.steady_greetings, tls_greeting())
     return floods
 
 

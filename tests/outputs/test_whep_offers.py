@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import socket
 
 import pytest
 from aiortc import AudioStreamTrack, RTCConfiguration, RTCPeerConnection, VideoStreamTrack
@@ -50,3 +51,28 @@ def test_datagrams_that_come_before_the_handshake_do_not_pile_up() -> None:
         return kept
 
     assert asyncio.run(story()) < 100
+
+
+@pytest.mark.parametrize(("before", "after"), [("\r\n", "\r\n"), ("\r\n", ""), ("\r", "\r\n"), ("\x1c", "\r\n")])
+def test_no_offer_makes_this_host_probe_an_address(before: str, after: str) -> None:
+    async def story(port: int) -> None:
+        sdp = (await offer("audio")).rstrip() + f"{before}a=candidate:1 1 udp 1 127.0.0.1 {port} typ host{after}"
+        async with webrtc.session(sdp, "127.0.0.1", asyncio.Queue()):
+            await asyncio.sleep(0.5)
+
+    with socket.socket(type=socket.SOCK_DGRAM) as bystander:
+        bystander.bind(("127.0.0.1", 0))
+        asyncio.run(story(bystander.getsockname()[1]))
+        with pytest.raises(BlockingIOError):
+            bystander.recv(1, socket.MSG_DONTWAIT)
+
+
+@pytest.mark.parametrize("line", ["a=rtpmap:97 VP8/90000", "a=mid:1"])
+def test_an_offer_that_would_hold_up_every_listener_for_seconds_is_refused(line: str) -> None:
+    async def story() -> None:
+        sdp = (await offer("audio", "video")).replace(line, "\r\n".join([line] * 400))
+        async with webrtc.session(sdp, "127.0.0.1", asyncio.Queue()):
+            pass
+
+    with pytest.raises(InputError, match="more than"):
+        asyncio.run(story())

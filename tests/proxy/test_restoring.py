@@ -4,15 +4,19 @@ import asyncio
 import shutil
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
+from micmesh.archive.register import Entry
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.client import Client
+from micmesh.proxy import tokens
 from micmesh.proxy.meetings import Meeting
 from tests.archive.fir import MEETINGS, door, frames_in, kept_on_disk, store, this_machines_clock, true_clock
 from tests.archive.servers import TOKEN, Servers
-from tests.gateway.scripted_room import ScriptedRoom, meeting
+from tests.gateway.scripted_room import ScriptedRoom, meeting, venue
+from tests.proxy.test_access import SECRET
 from tests.proxy.test_meetings import until
 
 YEAR_S = 365 * 86_400
@@ -49,6 +53,27 @@ def test_a_meeting_that_was_open_in_the_backup_is_deleted_alone(servers: Servers
         assert await frames_in(servers) == 16
 
     asyncio.run(asyncio.wait_for(story(), 90))
+
+
+@pytest.mark.parametrize("closed_s_ago", [3600 * 24, 50], ids=["yesterday", "just now"])
+def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_to_an_audio_token(
+    servers: Servers, tmp_path: Path, closed_s_ago: float
+) -> None:
+    """The listener knocks from the first moment, before the archive has been asked."""
+
+    async def story() -> int:
+        now = time.time()
+        room, began = meeting("fir", now - closed_s_ago + 10), now - closed_s_ago - 1000
+        with patch("time.time", lambda: began - 60):
+            desk = tokens.issue(SECRET, "a desk", "audio", "fir", YEAR_S)
+        kept_on_disk(tmp_path, Meeting("b0a2d", "fir", "Open to all", began, None))
+        held = [Entry(1, "b0a2d", began, now - closed_s_ago), Entry(2, "c105e", now - closed_s_ago + 5, room.now + 1)]
+        await Archivist(servers.urls, TOKEN, 30).register("fir", [*held, Entry(3, "1a7e5", now - 9, now - 8)])
+        settings = {"archive_urls": servers.urls, "archive_token": TOKEN, "lab_opens_at": None}
+        async with venue(room, SECRET, state=tmp_path, **settings) as access:
+            return len([it async for it in Client(access.url, desk).frames("fir", from_start=True)])
+
+    assert asyncio.run(asyncio.wait_for(story(), 90)) == 0
 
 
 @pytest.mark.parametrize("wrong", ["proxy", "gateway", "both"])

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import re
 from collections.abc import AsyncIterator
 
 import aioice.ice
@@ -13,9 +12,10 @@ from micmesh.common import InputError, Samples
 from micmesh.outputs.ogg import audio_frame
 
 _CONNECT_WITHIN_S = 20.0
-_CANDIDATES = re.compile(r"^a=(candidate:|end-of-candidates).*\n", re.MULTILINE)
-_MEDIA = re.compile(r"(?<!\S)m=")
-_MOST_MEDIA = 4  # each may take a socket
+_CANDIDATES = "a=candidate", "a=end-of-candidates"
+# Lines of an offer, by how they begin. A medium may take a socket, and aiortc's work grows with the others' squares.
+_MOST_LINES = {"": 512, "m=": 4, "a=mid": 4, "a=group": 4, "a=rtpmap": 96, "a=rtcp-fb:*": 16}
+_MOST_WORDS = 128  # of a line
 _MOST_UNREAD_DATAGRAMS = 64
 _gathering = asyncio.Lock()
 
@@ -54,10 +54,21 @@ async def session(offer: str, address: str, blocks: asyncio.Queue[Samples]) -> A
 
     peer.add_listener("connectionstatechange", on_change)
     try:
-        yield await _answer(peer, _CANDIDATES.sub("", offer), address, _Track(blocks)), ended
+        yield await _answer(peer, offer, address, _Track(blocks)), ended
     finally:
         timeout.cancel()
         await asyncio.shield(peer.close())
+
+
+def _checked(offer: str) -> str:
+    """Without its candidates. It is split into lines as aiortc splits it, so that none can hide."""
+    lines = [line for line in offer.splitlines() if not line.startswith(_CANDIDATES)]
+    for start, most in _MOST_LINES.items():
+        if sum(line.startswith(start) for line in lines) > most:
+            raise ValueError(f"it has more than {most} lines {start}".strip())
+    if any(len(line.split()) > _MOST_WORDS for line in lines):
+        raise ValueError(f"a line has more than {_MOST_WORDS} words")
+    return "\r\n".join([*lines, ""])
 
 
 def _take_nothing_in(peer: RTCPeerConnection) -> None:
@@ -82,9 +93,7 @@ def _bound_the_queue(connection: aioice.Connection) -> None:
 
 async def _answer(peer: RTCPeerConnection, offer: str, address: str, track: _Track) -> str:
     try:
-        if len(_MEDIA.findall(offer)) > _MOST_MEDIA:
-            raise ValueError(f"it has more than {_MOST_MEDIA} media")
-        await peer.setRemoteDescription(RTCSessionDescription(offer, "offer"))
+        await peer.setRemoteDescription(RTCSessionDescription(_checked(offer), "offer"))
         if not any(transceiver.kind == "audio" for transceiver in peer.getTransceivers()):
             raise ValueError("it asks for no audio")
         _take_nothing_in(peer)

@@ -44,7 +44,7 @@ class Turnstile(asyncio.Protocol):
     ) -> None:
         """Connects `served`, which may be given its first bytes just before its transport. Raises OSError."""
         loop, raw = asyncio.get_running_loop(), self.transport
-        await self._has_news.wait()
+        await self._wait_for_news()
         async with turn():
             self._require_open()
             upgrade = asyncio.create_task(loop.start_tls(raw, served, context, server_side=True))
@@ -55,7 +55,7 @@ class Turnstile(asyncio.Protocol):
             self._tls = cast(asyncio.BufferedProtocol, raw.get_protocol())
             raw.set_protocol(self)
             while not upgrade.done():
-                await self._has_news.wait()
+                await self._wait_for_news()
                 async with turn():
                     if not upgrade.done():
                         self._pass_on()
@@ -67,6 +67,10 @@ class Turnstile(asyncio.Protocol):
         except BaseException:
             upgrade.cancel()
             raise
+
+    async def _wait_for_news(self) -> None:
+        await self._has_news.wait()
+        self._require_open()  # or a client that has gone would keep its seat until its turn
 
     def _pass_on(self) -> None:
         self._require_open()
