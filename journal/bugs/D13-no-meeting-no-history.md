@@ -7,7 +7,11 @@ State: fixed
 **Cause.** The latest meeting's opening bounds such a token, and with no meeting the bound was 0.
 
 **Fix.** The bound is the present if there is no meeting, or if the latest closed over an hour ago, as in a folder that was restored.
+A backup whose meeting was still open opened every later one. So the latest meeting is now sought in the archive's register too, and if a folder
+is over five minutes old, clients are held until the archive has been asked.
 
-**Test.** `tests/proxy/test_access.py::test_an_audio_token_gets_no_past_meeting_that_the_proxys_folder_lacks`
+**Test.** `tests/proxy/test_access.py::test_an_audio_token_gets_no_past_meeting_that_the_proxys_folder_lacks`,
+`tests/proxy/test_restoring.py::test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_to_an_audio_token`
 
-**Cost.** A listener that has fallen behind has an hour after the close to catch up.
+**Cost.** A listener that has fallen behind has an hour after the close to catch up. Until the register has been read, a backup of an open meeting cannot be told
+from a proxy that was down, and is believed: when the archive is away, or at once if the folder is under five minutes old.

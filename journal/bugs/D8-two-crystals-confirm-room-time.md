@@ -15,3 +15,4 @@ that has asked nobody yet goes by the announcement that it heard itself.
 
 **Cost.** Nine bytes in each answer. A restarted gateway waits for three answers, or 0.2 s, before it checks its clock. If fewer than
 two nodes remember a leader, it keeps its machine's time, as after a blackout. A thief can still use the 0.3 s of tolerance, and two thieves can confirm each other.
+After a blackout, so can a recording ([S11](S11-a-recorded-announcement-sets-the-clock-back.md)).

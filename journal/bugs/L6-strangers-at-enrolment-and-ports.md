@@ -10,10 +10,12 @@ Another user who took a port of `micmesh host` while its server restarted was se
 **Fix.** Many nodes are approved by pasting the fingerprints that they printed, and one by confirming its fingerprint. New nodes of a joining host
 need `--trust`. The host holds the ports of the gateway and the proxy for as long as it runs, so that only its own user can listen there. NATS
 cannot share a port, so the archive speaks TLS, with a certificate that follows from its token.
+At first the closed connections of an older version kept the host from holding its ports, for a minute after an upgrade.
 
 **Test.** `tests/trust/test_fleet_page.py::test_a_stranger_who_waits_is_not_approved_with_the_others`,
 `tests/field/test_guide.py::test_new_microphones_do_not_join_without_a_gateway_to_trust`,
-`tests/field/test_guide.py::test_another_user_who_races_for_a_port_while_its_server_restarts_is_sent_no_secret`
+`tests/field/test_guide.py::test_another_user_who_races_for_a_port_while_its_server_restarts_is_sent_no_secret`,
+`tests/field/test_guide.py::test_the_host_can_hold_a_port_that_an_earlier_server_has_just_left`
 
 **Cost.** One more thing to copy each way. The cost of TLS to the archive was not measured. Another user can still keep an archive server
 from restarting, by sitting on its port, or pose as the pages while `micmesh host` is not running and has no `--tls-cert`.

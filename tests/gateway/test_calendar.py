@@ -1,6 +1,7 @@
 """A gateway whose machine has another time than its predecessor's keeps the room's."""
 
 from itertools import pairwise
+from unittest.mock import patch
 
 import pytest
 
@@ -8,8 +9,11 @@ from micmesh.events import Frame, Saved
 from micmesh.gateway.terms import began_at
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.messages import Message, Progress, ReplicaSet
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.station import Send
 from micmesh.protocol.timesync.clock import CountClock
+from micmesh.protocol.timesync.master import Claim, TimeMaster
 from micmesh.tombstones import Tombstone
 
 
@@ -77,6 +81,47 @@ def test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good(
         room.run(33)
         assert not any(room.world.clocks_ahead_s.values())
         assert room.recovery_s(room.now - 3) < 1
+
+
+def replay_an_announcement_after_a_blackout(room: StubbedRoom, spoken_after_s: float, disk: str) -> list[Frame]:
+    """A stolen node tells the others the room time of its recording, and plays it. Gives the frames that follow."""
+    room.run(5)
+    link, recorded = room.gateway.link, list[tuple[Send, Progress]]()
+    offer = link._offer
+
+    def record(send: Send, message: Message) -> None:
+        offer(send, message)
+        if isinstance(message, ReplicaSet):
+            recorded.append((send, message.progress))
+
+    with patch.object(link, "_offer", record):
+        room.run(spoken_after_s)
+    room.strike(do="kill", target="gateway", for_s=112, disk=disk)
+    room.strike(do="kill", target="any", count=6, for_s=100)
+    room.run(101)
+    before, thief, (send, old) = len(room.frames), room.node(0)._time, recorded[0]
+    thief._begin_time_base(thief._stepped_s, (old.room_s or 0) - 6)
+    thief._master = TimeMaster(thief._link, Claim(0, 0, old.time_base), None, None, thief._stepped_s)
+    room.run(5.9)
+    for _ in range(3):
+        thief._link.emit(send)
+        room.run(0.02)
+    room.run(20)
+    return [frame for frame, _ in room.frames[before:] if not frame.lost]
+
+
+OF_THE_LAST_SECONDS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="S11: a recording of a leader's last announcements sets the clock back"
+)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+@pytest.mark.parametrize("spoken_after_s", [30, pytest.param(1, marks=OF_THE_LAST_SECONDS)])
+def test_a_recorded_announcement_does_not_set_the_rooms_clock_back(spoken_after_s: float, disk: str) -> None:
+    with StubbedRoom(talkers=1) as room:
+        frames = replay_an_announcement_after_a_blackout(room, spoken_after_s, disk)
+        assert frames and min(it.captured_at for it in frames) > room.now - 30
+        assert not any(room.world.clocks_ahead_s.values())
 
 
 def test_a_restart_on_a_machine_whose_clock_is_ahead_does_not_make_epochs_fall_later() -> None:

@@ -16,6 +16,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -186,31 +187,49 @@ def test_a_request_is_served_whole_whether_it_comes_with_the_handshakes_end_or_a
     assert run(story()) == {b"HTTP/1.1 201"}
 
 
-SAME_ADDRESS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="S2: a client waits behind a flood of TLS greetings from its own address"
+AMID_THE_FLOOD = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="S2: a client waits while a flood from its own address goes on connecting",
 )
 
 
-@pytest.mark.parametrize("addresses", [1, 200, pytest.param(0, marks=SAME_ADDRESS, id="the operator's own")])
-def test_an_operator_does_not_wait_for_a_volley_of_tls_greetings(addresses: int, tmp_path: Path) -> None:
-    async def ask(outer: Access) -> None:
-        reader, writer = await asyncio.open_connection(outer.host, outer.port, ssl=trusting)
+@pytest.mark.parametrize(
+    ("addresses", "is_known", "later"),
+    [
+        pytest.param(1, True, 200, id="one address"),
+        pytest.param(200, True, 200, id="200 addresses"),
+        pytest.param(200, False, 0, id="200 addresses and a new operator"),
+        pytest.param(0, True, 0, id="the operator's own"),
+        pytest.param(0, True, 200, id="the operator's own and goes on", marks=AMID_THE_FLOOD),
+    ],
+)
+def test_an_operator_does_not_wait_for_a_volley_of_tls_greetings(
+    addresses: int, is_known: bool, later: int, tmp_path: Path
+) -> None:
+    """Of the flood's 400 connections, so many are made `later` than the operator's."""
+
+    async def ask(outer: Access, connection: socket.socket) -> None:
+        reader, writer = await asyncio.open_connection(sock=connection, ssl=trusting, server_hostname=outer.host)
         writer.write(f"GET /v1/tokens?token={quote(SECRET)} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
         await reader.readuntil(b"200 OK")
         writer.transport.abort()
 
     async def story() -> int:
         async with proxy({}, outer := replace(free_access(SECRET), tls_cert=pem)):
-            await ask(outer)  # as an open page does every second
+            connect = partial(socket.create_connection, (outer.host, outer.port), 60)
+            if is_known:
+                await ask(outer, connect())  # as an open page does every second
+            sources = [f"127.0.1.{1 + number % addresses}" if addresses else outer.host for number in range(400)]
+            sources.insert(place := len(sources) - later, outer.host)
             with ExitStack() as held, selectors.DefaultSelector() as answers:
-                for number in range(400):
-                    source = f"127.0.1.{1 + number % addresses}" if addresses else outer.host
-                    stranger = held.enter_context(socket.create_connection((outer.host, outer.port), 60, (source, 0)))
-                    answers.register(stranger, selectors.EVENT_READ)
+                strangers = [held.enter_context(connect((source, 0))) for source in sources]
+                operator = strangers.pop(place)
                 await asyncio.sleep(0.3)
-                for key in answers.get_map().values():
-                    os.write(key.fd, greeting)
-                await ask(outer)
+                for stranger in strangers:
+                    answers.register(stranger, selectors.EVENT_READ)
+                    stranger.sendall(greeting)
+                await ask(outer, operator)
                 return len(answers.select(0))
 
     file_limit()

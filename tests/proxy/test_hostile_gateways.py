@@ -7,6 +7,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
+from unittest.mock import Mock, patch
 
 import aiohttp
 import pytest
@@ -18,7 +19,8 @@ from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Frame, Saved, Talkers, digest
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meetings import Meetings
+from micmesh.proxy.meetings import Meeting, Meetings, Talker
+from micmesh.proxy.stream_intake import StreamIntake
 from tests.gateway.scripted_room import free_access, meeting, proxy
 
 PAGE = b"Content-Type: text/html\r\nContent-Length: 25\r\n\r\n<script>alert(1)</script>"
@@ -110,6 +112,20 @@ def test_a_report_of_thousands_of_streams_is_taken_in_small_parts(tmp_path: Path
             return len(talkers)
 
     assert asyncio.run(asyncio.wait_for(story(), 120)) < 1100
+
+
+def test_a_report_takes_no_more_work_when_a_hostile_meeting_has_gone_on_for_hours() -> None:
+    """The work is a pass over all the meeting's streams, for each stream that is looked up."""
+
+    def streams_passed(known: int) -> int:
+        meeting = Meeting("m", "birch", "Long", 1, None, talkers={it: Talker([str(it)]) for it in range(known)})
+        links = [(str(2 * it), str(2 * it + 1)) for it in range(64)]
+        report = Mock(streams=dict.fromkeys(map(str, range(known, known + 64)), False), same_talker=links)
+        with patch.object(Meeting, "talker_of", autospec=True, side_effect=Meeting.talker_of) as looked_up:
+            StreamIntake().take(meeting, report)
+        return known * looked_up.call_count
+
+    assert 0 < streams_passed(4096) <= streams_passed(256)
 
 
 def test_a_gateway_cannot_speak_for_another_room() -> None:

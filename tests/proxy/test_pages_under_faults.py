@@ -171,6 +171,33 @@ def test_a_second_click_where_mute_was_leaves_the_room_muted(tmp_path: Path) -> 
     asyncio.run(story())
 
 
+def test_an_unmute_that_was_held_up_does_not_undo_the_mute_that_was_pressed_after_it(tmp_path: Path) -> None:
+    """Each order has a connection of its own, so a lost packet or a flood can change their order."""
+    holding = """window.unheld = fetch;
+    window.fetch = async (url, options) => {
+      if (url.endsWith("/unmute")) await new Promise((resolve) => (window.release = resolve));
+      const answer = await unheld(url, options);
+      if (url.endsWith("mute")) window.answered = [...(window.answered ?? []), url.split("/").pop()];
+      return answer;
+    }"""
+
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.open_the_room()
+            await it.owner.request("POST", *CURRENT, "mute")
+            await it.page.evaluate(holding)
+            await it.page.until(f"{STATE} === 'Muted'")
+            await it.page.click("[data-do=unmute]:enabled")
+            await it.page.click("[data-do=mute]")
+            await it.page.until("window.answered?.length")
+            await it.page.evaluate("release()")
+            await it.page.until("answered.includes('unmute')")
+            await it.page.until(f"answered.at(-1) === 'mute' && {STATE} === 'Muted'")
+            assert (await it.owner.request("GET", *CURRENT))["state"] == "muted"
+
+    asyncio.run(story())
+
+
 def test_a_raw_microphone_stops_with_its_lane(tmp_path: Path) -> None:
     async def story() -> None:
         async with site(tmp_path) as it:

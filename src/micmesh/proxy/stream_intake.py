@@ -9,6 +9,7 @@ from micmesh.proxy.meetings import Meeting
 from micmesh.web.status import ListeningReport
 
 _STREAMS_AT_ONCE = 64  # new ones, links or live ones, from one report
+_FEWEST_AT_ONCE, _MOST_COMPARED = 4, 16_384  # each new stream or link is compared with every known stream
 _MOST_CREDIT = 1024  # new streams
 _CREDIT_PER_S = 0.2
 
@@ -20,13 +21,14 @@ class StreamIntake:
     def take(self, meeting: Meeting, report: ListeningReport) -> None:
         now_s, known = time.monotonic(), _numbers(meeting)
         self._credit = min(self._credit + (now_s - self._credited_at_s) * _CREDIT_PER_S, _MOST_CREDIT)
-        new = [stream for stream in report.streams if stream not in known][: min(int(self._credit), _STREAMS_AT_ONCE)]
+        at_once = min(max(_MOST_COMPARED // max(len(known), 1), _FEWEST_AT_ONCE), _STREAMS_AT_ONCE)
+        new = [stream for stream in report.streams if stream not in known][: min(int(self._credit), at_once)]
         self._credit, self._credited_at_s = self._credit - len(new), now_s
         for stream in new:
             meeting.talker_of(stream)
         known = _numbers(meeting)
         links = [(one, other) for one, other in report.same_talker if one in known and other in known]
-        for stream, earlier in [(one, other) for one, other in links if known[one] != known[other]][-_STREAMS_AT_ONCE:]:
+        for stream, earlier in [(one, other) for one, other in links if known[one] != known[other]][-at_once:]:
             if not meeting.are_known_apart(stream, earlier):
                 meeting.link(stream, earlier, is_guess=True)
         live = [stream for stream, has_ended in report.streams.items() if not has_ended]

@@ -136,8 +136,11 @@ def holding(port: int) -> Iterator[None]:
     bind(access := Access(port=port)).close()  # fails even if it is this user who holds the port
     with socket.socket() as holder:
         holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # to bind beside connections that have closed
         try:
             holder.bind(("0.0.0.0", port))
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+            socket.create_server(("0.0.0.0", port), reuse_port=True).close()  # fails if anyone came in between
         except OSError as error:
             raise _cannot_listen(access, error) from None
         yield

@@ -5,7 +5,7 @@ import math
 import msgspec
 from aiohttp import web
 
-from micmesh.common import InputError
+from micmesh.common import MALFORMED, InputError
 from micmesh.lab import scenario as scenarios
 from micmesh.lab.realtime.fault_injector import FaultInjector
 from micmesh.lab.realtime.labtime import LabTime
@@ -56,6 +56,6 @@ class LabService:
             table = msgspec.json.decode(await request.read(), type=dict[str, object])
             scenario = scenarios.parse(msgspec.to_builtins(self._scenario) | {"fault": [table | {"at_s": 0}]})
             struck = await self.injector.strike_now(scenario.faults[0])
-        except (msgspec.DecodeError, InputError) as error:
+        except (*MALFORMED, InputError) as error:
             raise RefusalError(400, str(error)) from None
         return json_response({"faults": [injected.record(self._status.started_at) for injected in struck]})

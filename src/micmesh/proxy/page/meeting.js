@@ -19,7 +19,7 @@ function describeMeeting(meeting, status) {
 }
 
 export class MeetingBar {
-  #bar; #path; #meeting; #status;
+  #bar; #path; #meeting; #status; #isMuteLast;
 
   constructor(bar, roomPath) {
     this.#bar = bar;
@@ -30,8 +30,8 @@ export class MeetingBar {
       this.#send("", { title: fields.get("title"), retention_days: Number(fields.get("days")) });
     };
     // Two buttons that never move, so that neither a double click nor a colleague's click undoes a mute.
-    bar.querySelector("[data-do=mute]").onclick = () => this.#send("/current/mute");
-    bar.querySelector("[data-do=unmute]").onclick = () => this.#send(`/${this.#meeting.id}/unmute`);
+    bar.querySelector("[data-do=mute]").onclick = () => this.#mute();
+    bar.querySelector("[data-do=unmute]").onclick = () => this.#unmute();
     bar.querySelector("[data-do=close]").onclick = () =>
       confirm(`End “${this.#meeting.title}”?`) && this.#send(`/${this.#meeting.id}/close`);
     bar.querySelector("[data-do=invite]").onclick = () => this.#invite("GET").catch((error) => notify(error.message));
@@ -61,9 +61,21 @@ export class MeetingBar {
     this.#bar.querySelector(".state").textContent = text;
   }
 
+  #mute() {
+    this.#isMuteLast = true;
+    this.#send("/current/mute");
+  }
+
+  // A mute that is pressed while this is on its way may arrive first, so it is then sent again.
+  async #unmute() {
+    this.#isMuteLast = false;
+    await this.#send(`/${this.#meeting.id}/unmute`);
+    if (this.#isMuteLast) this.#mute();
+  }
+
   #send(path, body) {
     this.#show("unknown", "Waiting for the server…");
-    order(this.#path + path, "POST", body).then(
+    return order(this.#path + path, "POST", body).then(
       (meeting) => this.#status && this.update(meeting, this.#status),
       (error) => notify(error.message),
     );
