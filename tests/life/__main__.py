@@ -17,7 +17,7 @@ from functools import partial
 import micmesh.commands  # noqa: F401  # before numpy, which would spin a BLAS thread on every core
 from tests.life.story import Outcome, play
 
-_HANGS_AFTER_S = 30, 600
+_HANGS_AFTER_S = 180, 900
 
 
 def _outcome(seed: int, is_real: bool) -> Outcome:

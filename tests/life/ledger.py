@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 from operator import attrgetter
 
+from micmesh.archive.segment import PAGE_S
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import Frame, plan_id_of
 from tests.life.disks import Key
@@ -19,6 +20,7 @@ from tests.life.disks import Key
 TOLD_WITHIN_S = 3.0  # a proxy with no fault has passed an order on by then
 _EDGE_S = 2 * FRAME_S  # a frame across an order's edge may go or stay
 _BESIDE_S = 0.5 + _EDGE_S  # an erasure takes half a second on each side of the talker's speech
+_PAGES_S = 2 * PAGE_S  # the room's retention takes whole pages
 _AT = attrgetter("at_s")
 
 
@@ -183,6 +185,15 @@ class Ledger:
             return sound.at_s < self.now_s() - seconds + _EDGE_S
 
         return self.note(Order(what, self.now_s(), is_too_old, is_the_proxys=False))
+
+    def outlive(self, what: str, seconds: float, date: float) -> None:
+        """The room's retention is now owed. Sound that a wrong clock has dated ahead has nothing else to go by."""
+        at_s, kept_s = self.now_s(), seconds + _PAGES_S
+
+        def is_too_old(sound: Sound) -> bool:
+            return sound.at_s < at_s - kept_s and sound.frame.captured_at < date - kept_s
+
+        self.note(Order(what, at_s, demands=is_too_old))
 
     def note(self, order: Order) -> Order:
         self.orders.append(order)

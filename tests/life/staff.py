@@ -27,6 +27,7 @@ class Operator:
         self._venue, self._ledger, self._random, self._tell = venue, venue.ledger, random, tell
         self._people: dict[int, str] = {}  # by plan id, who truly speaks
         self._merged: list[set[int]] = []  # plan ids
+        self._retained_s = math.inf  # by `micmesh archive retain`
         self._chattiness = random.choice((0.1, 0.3, 0.6))
         self._uses_the_archive = random.random() < 0.3
 
@@ -54,6 +55,8 @@ class Operator:
     async def await_expiries(self) -> None:
         """A meeting that is still listed, and whose retention has truly passed, is now owed its deletion."""
         await self.look()
+        if not self._venue.machines.is_one:
+            self._ledger.outlive("archive retain", self._retained_s, self._venue.machines.date("operator"))
         for meeting in self.listed:
             term = self._ledger.terms[meeting]
             can_be_known = not term.is_misdated or term.retention_s < _RUNS_FOR_S
@@ -195,7 +198,7 @@ class Operator:
         """Without `--yes`, so it is refused if anything would go at once."""
         days = self._random.choice((0.5, 30, 3650))
         self._ledger.retain(f"archive retain --days {days}", days * DAY_S)
-        await self._command("retain", "--days", str(days))
+        self._retained_s = days * DAY_S if await self._command("retain", "--days", str(days)) < 2 else math.inf
 
     async def _command(self, *words: str) -> int:
         self._tell(f"archive {' '.join(words)}")

@@ -19,7 +19,14 @@ def test_a_story_keeps_every_promise(seed: int) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("first", range(100, 200, 25))
+def test_more_stories_keep_every_promise(first: int) -> None:
+    for seed in range(first, first + 25):
+        _require_no_breach(seed)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(8))
 def test_a_story_with_real_servers_keeps_every_promise(seed: int) -> None:
     _require_no_breach(seed, is_real=True)
 
