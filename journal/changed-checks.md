@@ -150,3 +150,16 @@ time or its claimed one, and its frames must then still match their recordings t
 | G6's test leaves its two `order_*` breaches to G10 | Justified | By reading only: G10's expected failure shows their cause. The 15 ms stay. |
 | The held piece in `test_live_sound.py` is 12 ms late, not 5 | Justified | A piece that is under 10 ms late is no longer held (G2). The assertions are the same. **It has had no second reader.** |
 | G8's test tried 6 of the 23 pairs | Restored | It tries them all, in 5 s. |
+
+## A second reading of the tests of destroying and of the archive
+| Change | Verdict | Why |
+|---|---|---|
+| `test_meetings.py`'s archive is the real logic on servers in memory | Stricter | Every assertion on the tombstones is the same, and they now pass the real vetting. |
+| An unconfirmed mute exits with 1 | Stricter | It had to exit with 0, its job undone. |
+| The test of retention says that its servers are apart | As strict | The assertions are the same. `test_wrong_clocks.py` has one machine. |
+| A changed frame leaves an export with a hole, not no export | As strict | It still must not be exported, and now must be named, silent and absent from the provenance. |
+| A keeper lets go 180 s later | Stricter | It must also still have its files before that. |
+| The stubbed audit uses the real servers' logic and the real search | Stricter | It had its own copy of the search. |
+| B11's test limits NATS, not `archive-server` | Justified | Limiting the parent makes no write fail, so the first form fails before it tests anything. |
+| The audit's chair, the stubbed audit, the whole-life staff and one test of `test_meetings.py` name the streams that they see listed; verdicts name their doubts (H4, M10) | As strict | They order the same sound destroyed, and no assertion changed. **This and the next row have had no second reader.** |
+| `test_export.py`'s meeting has `known_at`, and the older folder of `test_destroying.py` has the date of its close (H4, M12) | As strict | The first would count as an older file, whose joined streams are guesses. No assertion changed. |

@@ -26,6 +26,7 @@ from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.proxy.eraser import Eraser
 from micmesh.proxy.meetings import Meeting, Talker
+from micmesh.tombstones import Tombstone
 from tests.archive.fir import (
     MEETINGS,
     archive_command,
@@ -180,9 +181,31 @@ def test_a_deleted_meeting_that_a_silent_server_still_has_is_not_called_gone(
     assert "1 of the archive's servers does not answer" in capsys.readouterr().err
 
 
+def test_a_deletion_that_was_cut_short_is_finished_by_giving_it_again(servers: Servers) -> None:
+    asyncio.run(fill_with(servers, meeting("fir").requests))
+    asyncio.run(Archivist(servers.urls, TOKEN).entomb("fir", [Tombstone(0, time.time(), "2")]))
+    archive_command("delete", servers, "--stream", "2", "--yes")
+    assert not asyncio.run(Archivist(servers.urls, TOKEN).heard("fir", 0, time.time())).keys() - {"1"}
+
+
+def test_a_deletion_of_a_span_whose_end_is_yet_to_be_saved_is_not_called_done(servers: Servers) -> None:
+    async def save(requests: list[Request]) -> None:
+        """All in one page, with its summaries."""
+        async with aclosing(RoomArchive(servers.urls, "fir", TOKEN, lambda: began + 13)) as archive:
+            await write_all(archive, requests)
+
+    requests = meeting("fir", began := 1_699_999_996.0).requests
+    asyncio.run(save(requests[:20]))
+    assert archive_command("delete", servers, "--start", "+1", "--stop", "+20", "--yes") == 1
+    asyncio.run(save(requests[20:]))
+    assert archive_command("delete", servers, "--start", "+1", "--stop", "+20", "--yes") == 0
+    assert max(it.captured_at for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)) < began + 1
+
+
+@pytest.mark.parametrize("behind_s", [0, 86_400], ids=["right clocks", "a gateway boots a day behind"])
 @pytest.mark.parametrize("first_disk", ["kept", "new"])
 def test_a_meeting_that_only_a_silent_server_has_is_not_taken_for_silence(
-    servers: Servers, tmp_path: Path, first_disk: str
+    servers: Servers, tmp_path: Path, first_disk: str, behind_s: float
 ) -> None:
     """Server 0 was off during the meeting, and server 1 has had a new disk since. While 2 is off, Ada is erased."""
 
@@ -193,6 +216,8 @@ def test_a_meeting_that_only_a_silent_server_has_is_not_taken_for_silence(
         servers.kill(2)
         servers.kill(1, wipe=True)
         await servers.restart(0, 1)
+        async with aclosing(RoomArchive(servers.urls, "fir", TOKEN, true_clock(-behind_s))) as booted:
+            await write_all(booted, [Request(0)] if behind_s else [])
         await store(servers, [Request(1)])  # its gateway sees them come back, and a minute later the room is used
         async with aclosing(RoomArchive(servers.urls, "fir", TOKEN, true_clock(60))) as later:
             await write_all(later, meeting("fir", time.time() + 45).requests)
