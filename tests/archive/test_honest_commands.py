@@ -189,15 +189,15 @@ def test_a_deletion_that_was_cut_short_is_finished_by_giving_it_again(servers: S
 
 
 def test_a_deletion_of_a_span_whose_end_is_yet_to_be_saved_is_not_called_done(servers: Servers) -> None:
-    async def save(requests: list[Request]) -> None:
+    async def save(requests: list[Request], after_s: float) -> None:
         """All in one page, with its summaries."""
-        async with aclosing(RoomArchive(servers.urls, "fir", TOKEN, lambda: began + 13)) as archive:
+        async with aclosing(RoomArchive(servers.urls, "fir", TOKEN, lambda: began + after_s)) as archive:
             await write_all(archive, requests)
 
     requests = meeting("fir", began := 1_699_999_996.0).requests
-    asyncio.run(save(requests[:20]))
+    asyncio.run(save(requests[:20], 5))
     assert archive_command("delete", servers, "--start", "+1", "--stop", "+20", "--yes") == 1
-    asyncio.run(save(requests[20:]))
+    asyncio.run(save(requests[20:], 13))
     assert archive_command("delete", servers, "--start", "+1", "--stop", "+20", "--yes") == 0
     assert max(it.captured_at for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)) < began + 1
 
