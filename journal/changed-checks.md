@@ -163,3 +163,13 @@ time or its claimed one, and its frames must then still match their recordings t
 | B11's test limits NATS, not `archive-server` | Justified | Limiting the parent makes no write fail, so the first form fails before it tests anything. |
 | The audit's chair, the stubbed audit, the whole-life staff and one test of `test_meetings.py` name the streams that they see listed; verdicts name their doubts (H4, M10) | As strict | They order the same sound destroyed, and no assertion changed. **This and the next row have had no second reader.** |
 | `test_export.py`'s meeting has `known_at`, and the older folder of `test_destroying.py` has the date of its close (H4, M12) | As strict | The first would count as an older file, whose joined streams are guesses. No assertion changed. |
+## A second reading of the readers' tests
+Each was compared with the case that first showed its bug. No test that was already in `tests/` had been changed.
+
+| Change | Verdict | Why |
+|---|---|---|
+| C1's test lets the talker's id change | Was weaker; now as strict | The first case wanted one stream in order, and still fails. Its form had also lost the check of the raw frames, which is back. The rest of the first case is now an expected failure, and [C1](bugs/C1-A5-K7-late-frames-at-a-takeover.md) is only partly fixed. |
+| I7's test wants two changes of source | Was weaker in one way; now stricter | It did not say where they lie, and the first case allowed one after slot 100. It now names both places. |
+| C11's test waits for the keepers' minute | As strict | It adds that no `end` comes early. The first case's client, which comes later and stays until the room closes, has been added. |
+| J13's test hangs the archive's summary | As strict | An answer that never comes is harder than one that takes 5 s, and no wall clock is read. The first case passes unchanged. |
+| H12's test allows 64 more open files | As strict | Both limits are far under its 200 streams, and it also checks the mixdown. The first case passes unchanged. |

@@ -481,6 +481,57 @@ def test_a_client_gets_a_plan_that_was_stored_and_never_told(says: dict[str, str
     asyncio.run(story())
 
 
+def test_a_client_that_names_its_epoch_gets_a_plan_that_was_stored_just_as_the_archive_went_away() -> None:
+    """The gateway never had the archive's answer, and went on for 20 s before it died."""
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(40)
+        room.store()
+        room._epoch += 1
+        plan = Groups("aspen", room._epoch, {"1": (1, 2)})
+        at_once(room._writer.exchange(Request(1, ((room.now, plan),))))
+        room.archive_is_up = room.recovers = False
+        room.advance(310)
+        room.archive_is_up = True
+        room.restart()
+        room.advance(8)
+        async with connected(room, {"from": "1:350", "saved": "1:40", "epoch": "1"}) as received:
+            await live(room, 16)
+        assert [it.epoch for it in received if isinstance(it, Groups)] == [2, 3]
+
+    asyncio.run(story())
+
+
+def test_a_client_that_went_live_without_the_archive_is_not_taken_back_to_an_earlier_plan_when_that_returns() -> None:
+    """It had plans 2 and 3, and then frames of a stream that the new gateway has yet to hear of."""
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(56)
+        room.end("1")
+        room.store()
+        room.advance(16)
+        room.begin("2")
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.advance(20)
+        room._next_seq.clear()
+        room.restart()
+        room.begin("3-2")
+        room.advance(16)
+        async with connected(room, {"from": "1:56,2:20"}) as received:
+            await live(room, 16)
+            assert seqs(received, "3-2")
+            room.archive_is_up = True
+            await live(room, 48)
+        assert [it.epoch for it in received if isinstance(it, Groups)] == [3, 4]
+
+    asyncio.run(story())
+
+
 @pytest.mark.parametrize(
     "knows",
     [

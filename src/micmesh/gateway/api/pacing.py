@@ -29,7 +29,7 @@ class PlanPacer:
         self._position, self._planned_term = max(position, self._position), max(term, self._planned_term)
         self._had_until = position - _STORED_WITHIN_S if self._is_paced else -math.inf
         if max(position, term) > -math.inf:
-            self._unsure_until = min(self._unsure_until, unsure_until)
+            self._unsure_until = unsure_until
 
     def has_had(self, published_at: float) -> bool:
         return published_at < self._had_until
