@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.proxy.virtual_venue import ROOM, VirtualVenue
+from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
 
 @pytest.fixture
@@ -153,5 +153,32 @@ def test_a_deletion_is_not_called_done_while_the_gateway_has_sound_that_no_tombs
         assert await venue.delete(meeting) == 503
         await asyncio.sleep(2)
         assert "702" in venue.withheld
+
+    venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q9: only the folder has a meeting's retention")
+def test_a_meeting_that_a_restored_folder_lacks_expires_all_the_same(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        backup = venue.back_up()
+        await venue.hold("701", days=60 / DAY_S)
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(120)
+        assert not venue.on_disk
+
+    venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q10: only their own streams are withheld meanwhile")
+def test_while_an_erasure_waits_no_client_hears_the_talker_in_anothers_stream(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701", "702")
+        venue.room.archive_is_up = False
+        await venue.erase(meeting, "701")
+        await asyncio.sleep(2)
+        assert venue.withheld == {"701", "702"}
 
     venue.play(story)
