@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
 
@@ -153,6 +154,20 @@ def test_a_deletion_is_not_called_done_while_the_gateway_has_sound_that_no_tombs
         assert await venue.delete(meeting) == 503
         await asyncio.sleep(2)
         assert "702" in venue.withheld
+
+    venue.play(story)
+
+
+def test_a_meeting_whose_times_are_guessed_is_not_read_until_the_gateway_has_told_the_time(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        venue.gateway_answers, venue.ahead_s["proxy"] = False, -DAY_S
+        await venue.start_the_proxy()
+        meeting = venue.meetings.find(ROOM, await venue.open())
+        with pytest.raises(RefusalError, match="waits for the gateway"):
+            await venue.api.settle_for_reading(meeting)
+        venue.gateway_answers = True
+        await asyncio.sleep(2)
+        await venue.api.settle_for_reading(meeting)
 
     venue.play(story)
 
