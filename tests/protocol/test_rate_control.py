@@ -152,6 +152,13 @@ def test_senders_that_stay_late_on_a_clear_channel_do_not_keep_the_room_degraded
     assert all(level <= 1 for level, _ in room.play(60, 4000))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L2: late senders on a lossy radio are taken for a jam")
+def test_senders_that_stay_late_on_a_lossy_channel_do_not_keep_the_room_degraded() -> None:
+    room = Room(delay_s=0.1, loss=0.08)
+    room.play(30, 4000)
+    assert all(level <= 1 for level, _ in room.play(60, 4000))
+
+
 def test_a_jam_that_drops_signals_is_never_taken_for_late_senders() -> None:
     room = Room(loss=0.3)
     assert {level for level, _ in room.play(120, 300)[50:]} == {MAX_CONGESTION_LEVEL}

@@ -149,6 +149,18 @@ def test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_
     assert stays.seat and hears(aspen._keys, *stays.seat) and not hears(thief, GATEWAY_ID, aspen._keys)
 
 
+def test_a_leader_and_its_standby_that_revoke_a_node_in_the_same_second_come_to_one_room_key() -> None:
+    venue = Lobby()
+    leader, stays, _ = venue.gateway("aspen"), venue.node("stays"), venue.node("stolen")
+    venue.approve_all(leader)
+    standby, venue.stations["leader"] = venue.gateway("aspen", leader.signed_roster), leader
+    for gateway in (leader, standby):
+        gateway.remove(name_of("stolen"), venue.now_s)
+    venue.run(15)
+    assert leader.roster == standby.roster and [it.name for it in leader.roster.members] == ["stays"]
+    assert stays.seat and hears(leader._keys, *stays.seat) and hears(standby._keys, *stays.seat)
+
+
 def test_a_node_that_was_off_for_more_removals_than_a_roster_remembers_takes_the_new_one() -> None:
     venue = Lobby()
     aspen, node, _ = venue.gateway("aspen"), venue.node("one"), venue.node("other")
