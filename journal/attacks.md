@@ -37,3 +37,29 @@ page, whole rooms in which people change seats, and the fixes of G3 to G5, G7, G
 **A limit.** Servers on one machine keep the `max_age` that 0b20f5c gave them until a gateway of this version has run for 30 s. So the first start after an upgrade must have the right date.
 
 **Only read:** `Union.taken`, and a restore, a guessed clock and a restart together, which the whole-life stories play. **Not tried:** servers on different machines, and the page's second question in a browser.
+
+## Access, floods and outputs
+**What broke.**
+- [D8](bugs/D8-two-crystals-confirm-room-time.md): after a blackout, a stolen node's recording made the honest nodes swear to an old time, and the room's clock went back: [S11](bugs/S11-a-recorded-announcement-sets-the-clock-back.md). Partly mended.
+- [D13](bugs/D13-no-meeting-no-history.md): a backup whose meeting was open gave an `audio` token every later meeting. Mended.
+- Of 400 mutated WHEP offers, four held the encoder for 1.6 to 2.2 s, and an offer could make the host probe any address: [S10](bugs/S10-a-whep-offer-probes-and-stalls.md). Mended.
+- A delayed Unmute undid a later Mute: [S13](bugs/S13-an-unmute-that-was-held-up.md). Mended.
+- [S2](bugs/S2-a-flood-from-the-operators-address.md) was worse than was known: a flood that never pauses blocked mutes from its own address. Partly mended.
+- [D11](bugs/D11-rosters-remember-removals.md): in 2 of 200 drawn stories of restores, replays and revocations, a leader and its standby kept different rosters. Now none of 600 does. No revoked node got back in.
+- [L6](bugs/L6-strangers-at-enrolment-and-ports.md) did new harm: for a minute after an older version had stopped, `micmesh host` said that its port was taken. Mended, as are slips in `--hosts` ([S12](bugs/S12-hosts-that-are-no-names.md)).
+- [S1](bugs/S1-reports-in-small-parts.md): a meeting of 6,800 streams let one report take 0.9 s. It now takes 0.12 s.
+- [L2](bugs/L2-late-senders-taken-for-a-queue.md) stays degraded from 6% of loss, where a tenth was claimed. Open.
+
+**What held.**
+- 2,400 TLS handshakes, on both event loops: honest, dribbled, cut, damaged or followed by junk. Every honest one was served, nothing was logged, and no file, seat or queue was left.
+- Every flood from 200 addresses ([floods.md](floods.md)).
+- An older version's folder under the new `micmesh host`: the same link, and its meeting, which had no sound, was listed and deleted over TLS.
+- In Chromium, a page at another port could not close, mute or hear a room that has no token, or strike a fault in the lab. A title with markup stayed text.
+- Relieved heads lost no frame and kept one stream when two heads or all were slow, or the stand-in or the coordinator died.
+- Against 54 pairings of a jam and a radio, the allowance for late senders left a queue of over 30 ms for at most 1% more of the time. With 20 ms of jitter a room can stay at level 5, with or without it.
+- This area's tests with real processes passed twice, four at a time beside three busy loops on three cores. There the recogniser took 10 to 37 s for a phrase of 10 s,
+  so its watchdog would restart it, and say so. It could not have kept up.
+
+An offer that bundles a medium which it lacks makes aiortc log a traceback. It ends only that session, and leaves no socket.
+**Only read:** the encoder's watchdog, and the fixes of E3, E4, E10 and I3. **Not tried:** a recording played straight to a standby, what a WebRTC peer sends after its handshake,
+floods of the lab's service, which has none of the proxy's limits, and the fixes of E8, E14, I5, I10, J2, J3, J5, J7 to J12, J14, L7 and L14, beyond their own tests.

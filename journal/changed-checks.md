@@ -173,3 +173,15 @@ Each was compared with the case that first showed its bug. No test that was alre
 | C11's test waits for the keepers' minute | As strict | It adds that no `end` comes early. The first case's client, which comes later and stays until the room closes, has been added. |
 | J13's test hangs the archive's summary | As strict | An answer that never comes is harder than one that takes 5 s, and no wall clock is read. The first case passes unchanged. |
 | H12's test allows 64 more open files | As strict | Both limits are far under its 200 streams, and it also checks the mixdown. The first case passes unchanged. |
+
+## A second reading of the tests of access and of crashes
+| Change | Verdict | Why |
+|---|---|---|
+| `test_fleet_page.py` pastes fingerprints | As strict | The button is gone, and the assertions are the same. |
+| `test_guide.py` gives `--trust`, reads the archive over TLS, and takes a caption's fourth item | Stricter | The waiting node must also be the one that was printed. A caption still needs three words. |
+| `_answer_as_if_rebooted`, `Room.delay_s`, `relieved` and `radio(interface)` | As strict | Only arguments and names changed. |
+| The tests of D5 and D15 count work, where their first forms timed it | Justified | They cannot fail by chance. The times are left to `benchmarks/floods.py`, which CI does not run. |
+| The split room's run: 20 s became 50 s | Justified | Every assertion is the same, and the hang that a late start caused has its own test. How soon a machine rejoins is now bounded less. |
+| `test_real_run.py` waits for the proxy's own URL | Stricter | The attendees' line had satisfied it. |
+| A rest of 24 to 72 s became 8 to 24 s | As strict | It is the same spread about the new cap. |
+| The test of a volley of greetings (S2) | Stricter, by its author | It has the same limit and two more cases. The operator now connects before the greetings are sent. **It has had no second reader.** |

@@ -27,9 +27,24 @@ The floods share one core, so each is weaker when all run together.
 **None of the 16,054 frames was late.** The encoder took 99 to 101 MB in every spell.
 
 - **From one address that is not the operator's, every mute took under 0.2 s.**
-- **From 200 addresses, TLS greetings made mutes take up to 1.6 s.** Addresses that have never been admitted now share one turn. That came
-  after these runs, and a test shows it by counting, but the benchmark was not run again. An operator whose address is new to the proxy still waits.
-- **From the operator's own address they still take up to 1.6 s** ([S2](bugs/S2-a-flood-from-the-operators-address.md)).
+- From 200 addresses or from the operator's own, TLS greetings made mutes take up to 1.6 s. The order of turns has changed since.
 
 A cap of 32 handshakes at once was tried first. A volley then held the proxy's loop for 60 to 100 ms, and 2 to 4% of frames were late.
 With a turn for each step of a handshake, the longest stall is under 20 ms.
+
+## With the present order of turns
+
+Addresses that have never been admitted share one turn, and a queue serves its newest and its oldest connection by turns. These runs had five nodes and
+spells of 8 s, on three cores that the floods and other work shared. Steady greetings keep 480 waiting, and send another for each answer.
+
+| Spell, with TLS | From 200 addresses | From the operator's address | The same, with the earlier order |
+|---|---|---|---|
+| calm | 236 ms, 0.15 s | 199 ms, 0.15 s | 234 ms, 0.17 s |
+| the five other floods, at worst | 238 ms, 0.21 s | not run | not run |
+| TLS greetings | 204 ms, 0.14 s | 207 ms, 0.22 s | 204 ms, 1.54 s |
+| steady greetings | 190 ms, 0.14 s | 208 ms, **4.3 s** | 244 ms, **most fail** |
+| both kinds of greeting | not run | 233 ms, **most fail** | 242 ms, **most fail** |
+| all | 220 ms, 0.70 s | not run | not run |
+
+No frame was late, but for 2 of 366 with the earlier order. **From other addresses than the operator's, every mute took under 1 s.**
+A flood from the operator's own that never pauses still delays or blocks a mute ([S2](bugs/S2-a-flood-from-the-operators-address.md)).

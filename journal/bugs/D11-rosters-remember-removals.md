@@ -8,9 +8,11 @@ now, so it replaced the one with the earlier revocation.
 **Cause.** Rosters were ordered by their dates alone, and one that was made from an old copy could not be told from a successor.
 
 **Fix.** A roster lists its last 128 removals. A node refuses a roster that lacks one that it knows of, and sends its own. The gateway
-merges the two under a new room key, in a way that a standby repeats exactly.
+merges the two under a new room key, in a way that a standby repeats exactly. Two rosters that a leader and its standby made in the same second
+are merged too; they had kept two room keys until the next change.
 
-**Test.** `tests/trust/test_enrolment.py::test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_are_off`
+**Test.** `tests/trust/test_enrolment.py::test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_are_off`,
+`test_a_leader_and_its_standby_that_revoke_a_node_in_the_same_second_come_to_one_room_key`
 
 **Cost.** About 22 bytes for each removal. Nodes that only the lost roster had approved must be approved again. Until a node that saw the
 revocation is on, nothing knows of it, so the thief can hear any other node that is.
