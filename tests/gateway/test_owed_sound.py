@@ -21,6 +21,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, level
 from micmesh.lab.fuzz.trial import play
 from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.node.sender.erasure import Eraser
 from micmesh.protocol.messages import Frontier, ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.tombstones import Tombstone
@@ -167,6 +168,18 @@ def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time
         assert [it for it, slot in slots.items() if room.node(0)._spool.get(slot)] == [10, 17]
         room.run(15)
         assert not [it for it in heard_s(room) if 12 < it < 15] and [it for it in heard_s(room) if 20 < it < 21]
+
+
+def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_nodes_still_have_it() -> None:
+    """A node may miss the first tombstones, and takes none that is over an hour old."""
+    with patch.object(Eraser, "receive"), StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(4)
+        room.strike(do="kill", target="gateway", for_s=20)
+        room.run(19)
+        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 6, STARTED_AT + 15)])
+        room.run(12)
+        assert holes_s(heard_s(room)) == [pytest.approx((5.9, 15), abs=0.15)]
+        assert room.recovery_s(STARTED_AT + 24) < 8
 
 
 def listen_and_lose_the_gateway(room: StubbedRoom, for_s: float) -> None:

@@ -1,5 +1,6 @@
 """A split room has a gateway and nodes on each side, and both sides may go on."""
 
+from contextlib import AbstractContextManager
 from itertools import pairwise
 from unittest.mock import patch
 
@@ -7,6 +8,7 @@ import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame, SameTalker
+from micmesh.lab.emulation.channel import Reception
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz import lasting
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -17,6 +19,7 @@ from micmesh.protocol.messages import ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.stitching import Stitcher
 from tests.gateway.test_failover import assert_seamless, links
+from tests.gateway.test_owed_sound import heard_s, holes_s
 
 
 def split(room: StubbedRoom, nodes_with_the_leader: int, for_s: float) -> None:
@@ -132,6 +135,63 @@ def test_a_standby_takes_over_from_a_leader_that_is_heard_and_hears_nothing() ->
             room.run(6)
         assert room.world.faults.observer.gateway != leader and room.recovery_s(struck_at) < 4
         assert_seamless(room, talkers=1)
+
+
+def unheard_by_the_nodes(room: StubbedRoom, *seats: int) -> AbstractContextManager[object]:
+    transmit = room.world.channel.transmit
+
+    def lossy(sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
+        return [it for it in transmit(sender, topic, size, at_s) if sender not in seats or it[0] >= GATEWAY_ID]
+
+    return patch.object(room.world.channel, "transmit", lossy)
+
+
+def test_a_standby_takes_over_from_a_leader_that_it_hears_and_no_node_does() -> None:
+    with StubbedRoom(talkers=1, standby_gateway=True) as room:
+        room.run(4)
+        struck_at = room.now
+        with unheard_by_the_nodes(room, room.world.faults.observer.gateway):
+            room.run(10)
+        assert len(takeovers(room)) == 1 and room.recovery_s(struck_at) < 8
+        assert_seamless(room, talkers=1)
+
+
+@pytest.mark.parametrize("first", ["leader", "standby"])
+def test_of_two_gateways_that_no_node_hears_whichever_is_heard_again_leads(first: str) -> None:
+    with StubbedRoom(talkers=1, standby_gateway=True) as room:
+        room.run(4)
+        seats = {"leader": room.world.faults.observer.gateway, "standby": standby_seat(room)}
+        with unheard_by_the_nodes(room, *seats.values()):
+            room.run(8)
+        del seats[first]
+        with unheard_by_the_nodes(room, *seats.values()):
+            room.run(20)
+        assert room.recovery_s(room.now - 20) < 17 and not holes_s(heard_s(room))
+        assert_takeovers_repeat_at_most_a_second(room)
+
+
+def test_two_gateways_do_not_take_turns_over_the_one_node_that_is_left() -> None:
+    with StubbedRoom(talkers=1, standby_gateway=True) as room:
+        room.run(4)
+        term = room.gateway.term
+        room.strike(do="kill", target="any", count=5)
+        room.run(25)
+        assert room.gateway.term == term
+
+
+_UNKNOWABLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y12: it cannot know of the other leader")
+
+
+@pytest.mark.parametrize("nodes_with_the_leader", [1, pytest.param(2, marks=_UNKNOWABLE)])
+def test_one_split_makes_one_takeover_though_the_archive_goes_away_meanwhile(nodes_with_the_leader: int) -> None:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
+        room.run(4)
+        split(room, nodes_with_the_leader, for_s=20)
+        room.run(4)
+        room.strike(do="partition", target="archive", count=3, for_s=18)
+        term = room.gateway.term
+        room.run(24)
+        assert room.gateway.term == term
 
 
 @pytest.mark.parametrize("reaches_the_standby", [True, False])

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 from micmesh.archive.segment import Segment
 from micmesh.archive.union import Union
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import Event, Frame, Saved
+from micmesh.events import End, Event, Frame, SameTalker, Saved
 from micmesh.gateway.failover import standby
+from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.lease import Lease
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.playout.streams import Streams
@@ -80,7 +81,16 @@ def _epoch_from_one(names: Names) -> int:
     return names.last_epoch
 
 
+def _ending_what_it_takes_over(*arguments: Any, honest: Callable[..., list[Event]] = ClosedStreams.publish) -> object:
+    notices = honest(*arguments)
+    links = [it for it in notices if isinstance(it, SameTalker) and it.from_seq]
+    return notices + [End(it.room, it.earlier, (it.from_seq or 0) - 1) for it in links]
+
+
 SABOTAGE = {
+    "silence about a stream that is taken over": Sabotage(
+        ClosedStreams, "publish", _ending_what_it_takes_over, "gets an end"
+    ),
     "stream ids from the term": Sabotage(Names, "_suffix", "same", "two contents"),
     "the author in a plan's epoch": Sabotage(
         coordinator, "next_serial", lambda old, *_: old + 1, "two groups", likely_seed=11
@@ -152,7 +162,7 @@ def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
 
 def test_the_explorer_catches_the_lack_of_epochs_from_the_term() -> None:
     """It also gives two groupings one epoch. That would end nearly every run before a takeover, so it is overlooked."""
-    seeds = sorted(range(100), key=lambda seed: seed != 6)  # about one in ten shows it
+    seeds = sorted(range(100), key=lambda seed: seed != 6)  # 15 of them show it
     with patch.object(Names, "_next_epoch", _epoch_from_one), patch.object(Promises, "see_groups", _nothing):
         assert any("labels_epoch_down" in line for seed in seeds for line in play(draw(seed)).broken)
 
@@ -207,7 +217,7 @@ def test_the_explorer_asks_for_the_sound_of_frames_that_faults_destroyed(is_fetc
     assert breaches == (set() if is_fetched_again else {"saved_moment_missing", "order_gap"})
 
 
-@pytest.mark.parametrize("seed", [731004, 731015, 731022, 731041, 731047])
+@pytest.mark.parametrize("seed", [731004, 731015, 731022, 731041, 731047, 731091])
 def test_a_random_split_breaks_no_promise(seed: int) -> None:
     verdict = play(splits.draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)

@@ -5,7 +5,6 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
-from micmesh.gateway.terms import term_of
 
 
 class VirtualClient:
@@ -18,6 +17,7 @@ class VirtualClient:
         self._told: set[End | SameTalker] = set()
         self._out_of_turn: dict[tuple[str, int], list[Event]] = {}  # rescued frames, each with its `saved`
         self._early_ends: dict[str, End] = {}
+        self._ended_elsewhere: set[End] = set()
         self._epoch = -1
 
     def resume(self, history: Iterable[Event]) -> None:
@@ -39,12 +39,12 @@ class VirtualClient:
             while held := self._out_of_turn.pop((stream, self._next_seq[stream]), None):
                 self.resume(held)
 
+    def miss(self, events: Iterable[Event]) -> None:
+        """What a gateway that it does not follow has published. Only those ends may come out of turn."""
+        self._ended_elsewhere |= {event for event in events if isinstance(event, End)}
+
     def _deliver(self, event: Event) -> None:
-        if (
-            isinstance(event, End)
-            and term_of(event.stream) < self.term
-            and self._next_seq[event.stream] == 0 <= event.seq
-        ):
+        if isinstance(event, End) and event in self._ended_elsewhere and self._next_seq[event.stream] == 0 <= event.seq:
             self._early_ends[event.stream] = event  # of a stream from the other side of a split, yet to be rescued
             return
         match event:
@@ -75,7 +75,7 @@ class VirtualClient:
                 return event.seq in self._unsaved[event.stream]
             case Groups():
                 return event.epoch > self._epoch
-            case End() if term_of(event.stream) < self.term and event.stream in self._taken_over:
+            case End() if event in self._ended_elsewhere and event.stream in self._taken_over:
                 return False  # the other side of a split has ended it
             case _:
                 return event not in self._told
