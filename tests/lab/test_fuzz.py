@@ -217,7 +217,7 @@ def test_the_explorer_asks_for_the_sound_of_frames_that_faults_destroyed(is_fetc
     assert breaches == (set() if is_fetched_again else {"saved_moment_missing", "order_gap"})
 
 
-@pytest.mark.parametrize("seed", [731004, 731015, 731022, 731041, 731047, 731091])
+@pytest.mark.parametrize("seed", [731004, 731015, 731022, 731041, 731047, 731091, 741048])
 def test_a_random_split_breaks_no_promise(seed: int) -> None:
     verdict = play(splits.draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)

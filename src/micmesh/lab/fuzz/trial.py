@@ -87,7 +87,7 @@ class Trial:
             self._sound_ends_s = STARTED_AT + world.now_s + 0.1
             for machine in self._machines.values():
                 machine.close(self._sound_ends_s)
-            self._wait("closing", _CLOSING_S, lambda: self._leader.finished and not promises.is_behind(math.inf))
+            self._wait("closing", _CLOSING_S, lambda: self._is_finished() and not promises.is_behind(math.inf))
         if not promises.broken:
             living = [server for server in self.archive.memory.servers if server.answers]
             settle(promises, [event for page in self.archive.memory.read_back(ROOM) for event in page.events], living)
@@ -102,6 +102,10 @@ class Trial:
     @property
     def _leader(self) -> Gateways:
         return self._machines[self.world.faults.observer.gateway]
+
+    def _is_finished(self) -> bool:
+        """The highest term prevails, though across a split a lower one may have come to lead after it."""
+        return max(self._machines.values(), key=lambda it: it.term).finished
 
     def _wait_for_saving(self) -> None:
         world, promises = self.world, self.promises
