@@ -101,6 +101,11 @@ def test_a_talker_is_fetched_whole_if_the_nodes_are_back_from_a_power_cut_long_b
         assert max(later - earlier for earlier, later in pairwise(heard_s(room))) < 8
 
 
+def has_its_sound(fallback: Frame) -> bool:
+    true_s = fallback.captured_at - STARTED_AT + np.arange(BLOCK) / RATE_HZ
+    return bool(abs((fallback.waveform - level(fallback.reference, true_s)).mean()) < 0.01 * LEVEL_A_SECOND)
+
+
 def reboot_every_node_in_an_outage(room: StubbedRoom, **fault: Any) -> None:
     """The gateway is away from 4 s to 29 s, and the nodes from 24 s to 26 s."""
     room.run(4)
@@ -116,9 +121,7 @@ def test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage(fa
         room.run(30)
         assert holes_s(heard_s(room))[0][0] > 21.5, "a power cut takes only what was not yet written"
         assert not any(frame.lost for frame, _ in room.frames) and not spooled(room)
-        for frame in (it for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 24):
-            true_s = frame.captured_at - STARTED_AT + np.arange(BLOCK) / RATE_HZ
-            assert abs((frame.waveform - level(frame.reference, true_s)).mean()) < 0.01 * LEVEL_A_SECOND
+        assert all(has_its_sound(it) for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 24)
         assert_all_is_saved(room)
 
 
@@ -154,6 +157,15 @@ def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour() -> None:
         room.strike(do="kill", target="any", count=4, for_s=3600)
         room.run(3615)
         assert holes_s(heard_s(room))[0][0] > 16.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: that speech is then dated in the gateway's future")
+def test_speech_on_the_nodes_disks_outlives_their_reboot_though_the_gateways_clock_has_gone_back() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        reboot_every_node_in_an_outage(room, do="kill")
+        room.world.clocks_ahead_s[GATEWAY_ID] -= 40
+        room.run(15)
+        assert sum(has_its_sound(it) for it, _ in room.frames if 8 < it.captured_at - STARTED_AT < 20) * SLOT_S > 11
 
 
 def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base() -> None:
