@@ -63,3 +63,48 @@ page, whole rooms in which people change seats, and the fixes of G3 to G5, G7, G
 An offer that bundles a medium which it lacks makes aiortc log a traceback. It ends only that session, and leaves no socket.
 **Only read:** the encoder's watchdog, and the fixes of E3, E4, E10 and I3. **Not tried:** a recording played straight to a standby, what a WebRTC peer sends after its handshake,
 floods of the lab's service, which has none of the proxy's limits, and the fixes of E8, E14, I5, I10, J2, J3, J5, J7 to J12, J14, L7 and L14, beyond their own tests.
+
+## Mutes and closes
+**What broke,** all mended, and all first shown on virtual time or with a scripted gateway:
+- A pause was kept if it [ended within 0.8 s](bugs/R10-a-short-mute-was-kept.md), or if the proxy [died as it ended](bugs/R11-a-missed-stop-died-with-the-proxy.md). Its [captions](bugs/R13-captions-of-a-missed-mute.md) were shown while the archive was away.
+- A stolen gateway could leave its successor [beyond any order](bugs/R12-a-revision-that-could-not-be-outbid.md), a mute too.
+- Speech that nobody had muted was hidden by [a standby](bugs/R14-a-standby-withheld-what-was-kept.md), and by [a late stop](bugs/R15-a-slow-stop-hid-what-followed.md).
+- A missed mute was replayed beside 300 other erasures, which is [M11](bugs/M11-only-a-hundred-were-withheld.md).
+- A client that waited for a gateway with no node was told that it did not answer. It is now told why, and is served once the gateway leads.
+
+**Every play with real processes.** Two ran at once on three cores, often beside tests. The load is that of the whole machine, which has 32.
+
+| Story | At 575a163, load 24 to 51 | With R10 to R15, load 25 to 56 |
+|---|---|---|
+| A mute while the proxy cannot reach the gateway, with a desk, a phone and an export | No frame of it anywhere | The same |
+| A mute through a gateway that has lost its roster and its radio | Not confirmed, which is true | The same |
+| A mute through a gateway whose clock is an hour behind | Nothing earlier erased | The same |
+| The proxy's folder restored a meeting later | Both meetings whole | The same |
+| The proxy's date a year ahead | Kept, and in doubt | |
+| The gateway's date a year ahead | Kept | |
+| A deletion while the gateway's clock is behind | Erased | |
+| An expired meeting's last minute | Not served | |
+| Long paths and 1,100 idle connections at the gateway | No frame late; the mute confirmed | |
+| Volleys of chunks and of TLS greetings at the proxy | No frame late | |
+| A mute and an unmute in a split | Clean | Clean |
+| A mute in a split, with one battery flat | Clean | Clean |
+| A revocation, a close and a new meeting in a split | Clean | Clean, but see (1) |
+| A mute and an unmute while the only gateway is unplugged | Clean | Clean |
+| A mute while the leader is unplugged | Clean | Clean |
+| A standby that has missed a mute | Clean | Clean |
+| A standby that has missed a close, with the proxy off | Clean | Clean |
+| Eleven mutes of under 0.8 s, three of them across a cut cable | | Clean |
+| A mute and an unmute while the gateway is off; every node then reboots | | No frame of the mute; **not clean** (2) |
+| The same with the archive off too, and the proxy back last but one | | Clean |
+| In a split, the proxy restarts in a mute and again just after it | | Clean (3); with a longer split, **not clean** (4) |
+
+1. Eight seconds after the heal both streams ended, and 0.3 s is in no stream. No order came then, and the nodes reported congestion. It looks like a step of room time, and was not traced further.
+2. `Client.frames` repeated 27 ms at the takeover, where 20 are allowed. Room time had begun anew, so the new stream's frames lie between the old one's. That is not mended.
+   In this story and the next, a second on each side of the mute was erased with it, which is [A1](bugs/A1-every-node-reboots-in-an-outage.md)'s cost.
+3. The open meeting's clients were held for 11.5 s, in both plays, and then got all that they had missed. The proxy waits for its first look at the archive, which was out of reach.
+4. Ten frames were `lost` 10 s after the heal, within 5 s of the nodes' logging that their sound had slipped. Tests were running on the same cores.
+
+**What else held.** Five safeguards were taken out in turn (I2, I6, D7, D9, R2), and L9's test was run on the old source. Each test failed. The tests of missed mutes passed three times beside two stories.
+
+**Only read:** a stale roster, which can confirm a mute for the few seconds until a node corrects it; a stolen node's replay of an old stop; a stream that holds two meetings; and the 2.4 s in which a missed mute is heard live, which remain.
+**Not tried:** the pages in a browser, nodes or gateways of the old version, and a room with no proxy beyond the tests that drive one so.

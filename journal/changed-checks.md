@@ -185,3 +185,14 @@ Each was compared with the case that first showed its bug. No test that was alre
 | `test_real_run.py` waits for the proxy's own URL | Stricter | The attendees' line had satisfied it. |
 | A rest of 24 to 72 s became 8 to 24 s | As strict | It is the same spread about the new cap. |
 | The test of a volley of greetings (S2) | Stricter, by its author | It has the same limit and two more cases. The operator now connects before the greetings are sent. **It has had no second reader.** |
+
+## A second reading of the checks of mutes
+| Change | Verdict | Why |
+|---|---|---|
+| `test_a_nodes_word_can_neither_be_forged...` allows a message that orders nothing | As strict | It forbids every `Listening`, also in answer to a challenge, and then demands the very state. |
+| `Gate` in `test_muting.py` answers challenges | As strict | No assertion changed. With the check of freshness taken out, three cases fail. |
+| `speak` in `test_meetings.py` waits for the clock | Justified | Its frames lay after the close, and such sound must be erased. |
+| `open_meeting` in `tests/field/venue.py` repeats its order | Justified | So does the proxy. A refusal no longer raises, but the room then stays silent. |
+| `tests/field/judge.py` counts a mute from the asking | Stricter | No frame that was judged before is excused. |
+| `test_site_mutes.py` asserts only mutes and crashes | Narrower than the stories | Seven such stories were played twice under the whole judge: see [attacks.md](attacks.md). |
+| `VirtualVenue` can delay a request, passes its date on, and takes a report that is out of range for no answer | As strict | As `Gateways` does. No assertion changed. **It has had no second reader.** |

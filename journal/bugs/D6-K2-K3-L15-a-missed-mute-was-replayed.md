@@ -20,4 +20,5 @@ beside it, `tests/proxy/test_export.py::test_what_was_saved_after_a_mute_is_not_
 and `tests/field/test_site_mutes.py::test_a_mute_that_half_of_a_split_room_missed_is_not_replayed_after_the_unmute`.
 
 **Cost.** A client that connects to a stopped room, or during an erasure, costs one or two more requests to the gateway. Not
-measured.
+measured. A proxy that starts with such an erasure pending holds the room's clients until its first look at the archive has ended:
+11.5 s in two plays in which that was out of reach.
