@@ -6,6 +6,7 @@ python -m tests.life 17                one story, step by step
 """
 
 import argparse
+import gc
 import os
 import signal
 import sys
@@ -38,6 +39,8 @@ def main() -> int:
     parser.add_argument("--real", action="store_true")
     arguments, totals = parser.parse_args(), Counter[str]()
     seeds = range(arguments.first, arguments.stop or arguments.first + 1)
+    gc.freeze()
+    gc.set_threshold(20_000)
     with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), len(seeds))) as pool:
         for outcome in pool.map(partial(_outcome, is_real=arguments.real), seeds):
             if len(seeds) == 1:
