@@ -10,6 +10,7 @@ from micmesh.gateway.terms import began_at
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import Message, Progress, ReplicaSet
+from micmesh.protocol.messages import ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Send
 from micmesh.protocol.timesync.clock import CountClock
@@ -175,3 +176,14 @@ def test_after_a_blackout_no_new_frame_is_dated_under_a_tombstone() -> None:
         room.run(20)
         times = [it.captured_at for it, _ in room.frames[before:] if not it.lost]
         assert times and max(times) > erased.stop and not any(erased.start + 1 < at < erased.stop for at in times)
+
+
+def test_a_room_that_listens_keeps_its_time_though_its_new_gateway_is_only_a_little_behind() -> None:
+    with StubbedRoom(talkers=0) as room:
+        room.run(5)
+        room.gateway.listening.set(ListeningState(1, "board", room.now), room.now)
+        room.run(3)
+        set_the_machines_clocks(room, -7)
+        room.strike(do="kill", target="gateway", for_s=20, disk="empty")
+        room.run(26)
+        assert room.gateway.leads and abs(room.world.clocks_ahead_s[GATEWAY_ID]) < 1

@@ -152,12 +152,15 @@ class Operator:
         """Of the streams that are listed, it is for those that are truly one person's, or that staff have merged."""
         number, talker = self._random.choice([*meeting["talkers"].items()])
         person = self._people[plan_id_of(talker["streams"][0])]
-        plans = {it for it in _plans(talker) if self._people[it] == person}
-        for merged in self._merged * len(self._merged):
-            plans |= merged & _plans(talker) if merged & plans else set()
+        plans = self._with_the_merged({it for it in _plans(talker) if self._people[it] == person}) & _plans(talker)
         order = self._ledger.erase(f"erase talker {number} of {meeting['id']}: {plans}", meeting["id"], plans)
         streams = ",".join(it for it in talker["streams"] if plan_id_of(it) in plans)
         await self._destroy(order, "DELETE", f"/{meeting['id']}/talkers/{number}?streams={streams}")
+
+    def _with_the_merged(self, plans: set[int]) -> set[int]:
+        for merged in self._merged * len(self._merged):
+            plans = plans | merged if merged & plans else plans
+        return plans
 
     async def _delete(self, meeting: Any) -> None:
         order = self._ledger.delete(f"delete {meeting['id']}", meeting["id"])
@@ -175,7 +178,7 @@ class Operator:
         heard = [key for key, it in ledger.sounds.items() if span.covers(it.frame)]
         erases = self._random.random() < 0.3 if is_of_a_voice else not ledger.uncovered(heard)
         if erases and is_of_a_voice:
-            ledger.lapsed.add(ledger.erase("a verdict", meeting, {plan_id_of(str(span.stream))}))
+            ledger.lapsed.add(ledger.erase("a verdict", meeting, self._with_the_merged({plan_id_of(str(span.stream))})))
         ledger.spared.update(() if erases or is_of_a_voice else heard)
         return erases
 

@@ -172,6 +172,63 @@ def test_a_meeting_whose_times_are_guessed_is_not_read_until_the_gateway_has_tol
     venue.play(story)
 
 
+def test_a_meeting_that_went_on_after_a_restore_is_deleted_whole_after_a_restart(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        backup = venue.back_up()
+        await venue.switch("close")
+        await venue.open()
+        await asyncio.sleep(2)
+        venue.room.archive_is_up = False
+        await venue.start_the_proxy(backup)
+        await venue.switch("unmute")
+        await venue.speak("701")
+        await venue.start_the_proxy()
+        await venue.switch("close")
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await venue.delete(meeting)
+        await asyncio.sleep(3)
+        assert "701" not in venue.whole - venue.withheld
+
+    venue.play(story)
+
+
+def test_hours_that_end_early_because_the_rooms_clock_was_set_on_destroy_nothing(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open(hours=0.02)
+        venue.ahead_s["gateway"] = 60
+        await asyncio.sleep(2)
+        venue.gateway_answers = False
+        await asyncio.sleep(15)
+        await venue.speak("701")
+        venue.gateway_answers = True
+        await asyncio.sleep(5)
+        assert venue.whole == venue.withheld == {"701"} and venue.troubles
+
+    venue.play(story)
+
+
+def test_a_proxy_stops_in_the_middle_of_an_erasure_that_the_archive_cannot_take(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        venue.gateway_answers = venue.room.archive_is_up = False
+        await venue.switch("mute")
+        await venue.switch("unmute")
+        await venue.erase(meeting, "701")
+        erasing = asyncio.create_task(venue.reconciler.eraser.entomb(venue.meetings.find(ROOM, meeting)))
+        await asyncio.sleep(0)
+        erasing.cancel()
+        await asyncio.wait([erasing])
+        assert erasing.cancelled()
+
+    venue.play(story)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q9: only the folder has a meeting's retention")
 def test_a_meeting_that_a_restored_folder_lacks_expires_all_the_same(venue: VirtualVenue) -> None:
     async def story() -> None:

@@ -24,8 +24,8 @@ def newest(entries: Iterable[Entry]) -> tuple[Entry, ...]:
     return tuple(sorted({entry.meeting: entry for entry in sorted(entries)}.values())[-REGISTERED:])
 
 
-def ended_at(meeting: str, opened_at: float, entries: Collection[Entry]) -> float:
-    """Its own close, or else the next opening since its last order. A restore may have let it go on after another."""
-    own = max((it for it in entries if it.meeting == meeting), default=Entry(0, meeting, opened_at))
-    openings = (it.opened_at for it in entries if it.revision > own.revision and it.opened_at >= opened_at)
+def ended_at(meeting: str, open_at: float, entries: Collection[Entry]) -> float:
+    """Its own close, or the next opening since it was last known to be open. It may have gone on after another."""
+    own = max((it for it in entries if it.meeting == meeting), default=Entry(0, meeting, open_at))
+    openings = (it.opened_at for it in entries if it.revision > own.revision and it.opened_at >= open_at)
     return own.closed_at or min(openings, default=math.inf)

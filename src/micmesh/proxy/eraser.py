@@ -111,11 +111,16 @@ class Eraser:
             await self._check_the_folder(meeting.room)
             try:
                 await self._find_moments(meeting)
-            finally:  # the others need not wait for a voice that cannot be looked for
-                if due := await self._vetted(meeting):
-                    await self._archive.entomb(meeting.room, tombstones := _tombstones(meeting, due))
-                    self._entombed[meeting.id].update(due)
-                    self._withheld[meeting.room].difference_update(tombstones)
+            except InputError:  # the others need not wait for a voice that cannot be looked for
+                await self._entomb_the_vetted(meeting)
+                raise
+            await self._entomb_the_vetted(meeting)
+
+    async def _entomb_the_vetted(self, meeting: Meeting) -> None:
+        if due := await self._vetted(meeting):
+            await self._archive.entomb(meeting.room, tombstones := _tombstones(meeting, due))
+            self._entombed[meeting.id].update(due)
+            self._withheld[meeting.room].difference_update(tombstones)
 
     async def require_seen(self, meeting: Meeting) -> None:
         """Raises InputError if the gateway may have sound to erase that no tombstone names. Only the folder says so."""
