@@ -9,8 +9,7 @@ from micmesh.events import Frame, Saved
 from micmesh.gateway.terms import began_at
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
-from micmesh.protocol.messages import Message, Progress, ReplicaSet
-from micmesh.protocol.messages import ListeningState
+from micmesh.protocol.messages import ListeningState, Message, Progress, ReplicaSet
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Send
 from micmesh.protocol.timesync.clock import CountClock
