@@ -24,6 +24,7 @@ page, whole rooms in which people change seats, and the fixes of G3 to G5, G7, G
 - A gateway that booted a day behind made restarted servers sure of a meeting that they lacked, and erasing one talker took all of it: B19 again.
 - An upgrade expired the meetings of a room whose clock was behind: [M12](bugs/M12-an-upgrade-expired-a-room-that-was-behind.md).
 - A wrong link from before the order erased two people: the rest of H4.
+- After a restore with the proxy's date behind, a meeting's span held the next meeting: [M15](bugs/M15-a-restored-meeting-swallowed-the-next.md).
 - An old tombstone of the whole room still covered new sound: [M13](bugs/M13-an-old-tombstone-took-the-future.md).
 - Of over 100 overdue meetings, the oldest were served: [M11](bugs/M11-only-a-hundred-were-withheld.md).
 - `archive delete` left sound after a kill, and exited with 0 with the end of its span unsaved: [M14](bugs/M14-archive-delete-left-sound.md).
@@ -31,12 +32,14 @@ page, whole rooms in which people change seats, and the fixes of G3 to G5, G7, G
 **What held.**
 - On three full real servers, two deletions and a scrub raced a writer, and were killed just after removing a copy. In 36 such rounds every frame that was to stay had two copies.
 - A real room of 0b20f5c lost its archive for 15 s, and then its power. This version read its folder, rescued all 15 s from its keepers with every digest right, and deleted that meeting and no other.
+- Of 900 mixtures of a restore, a wrong date at the proxy, orders with no gateway, a restart and an absent archive, none destroyed another meeting. Four showed M15.
+- In Chromium the page plays a line of each joined stream, and then erases them all or only withholds them, as the person answers.
 - The list in docs/archive.md has every call that makes a tombstone or removes a segment, now that it names the erasing that begins before a tombstone fits.
 - The first tests of B1 to B19 pass, 33 of 34 once a moved constant is renamed. The other limits a process that is no longer NATS. So did the six stories of deletion with real nodes.
 
 **A limit.** Servers on one machine keep the `max_age` that 0b20f5c gave them until a gateway of this version has run for 30 s. So the first start after an upgrade must have the right date.
 
-**Only read:** `Union.taken`, and a restore, a guessed clock and a restart together, which the whole-life stories play. **Not tried:** servers on different machines, and the page's second question in a browser.
+**Only read:** `Union.taken`. **Not tried:** servers on different machines.
 
 ## Access, floods and outputs
 **What broke.**

@@ -665,6 +665,27 @@ def test_a_verdict_on_the_rest_of_a_restored_meeting_spares_the_next_meeting(ven
     venue.play(story)
 
 
+@pytest.mark.parametrize("is_deleted_at_once", [False, True])
+def test_a_proxy_that_is_behind_does_not_move_the_close_that_the_register_gave(
+    venue: VirtualVenue, is_deleted_at_once: bool
+) -> None:
+    async def story() -> None:
+        monday, backup = await back_up_monday(venue, "open")
+        closed_at = venue.meetings.find(ROOM, monday).closed_at
+        await venue.hold("702")
+        venue.gateway_answers, venue.ahead_s["proxy"] = False, -DAY_S
+        await venue.start_the_proxy(backup)
+        meeting = venue.meetings.find(ROOM, monday)
+        if is_deleted_at_once:
+            await venue.delete(monday)
+        venue.gateway_answers = True
+        await asyncio.sleep(4)
+        assert meeting.closed_at == closed_at and not venue.troubles
+        assert venue.on_disk == ({"702"} if is_deleted_at_once else {"701", "702", "703"})
+
+    venue.play(story)
+
+
 def test_a_verdict_that_is_repeated_does_not_decide_the_meetings_expiry(host: VirtualVenue) -> None:
     async def story() -> None:
         await host.start_the_proxy()

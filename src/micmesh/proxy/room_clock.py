@@ -2,13 +2,15 @@
 
 import time
 
+_LATER_S = 0.001  # than the last known time, so that no guess is taken for that
+
 
 class RoomClock:
     """It runs on the monotonic clock, so a step of this machine's own time does not move it."""
 
     def __init__(self, not_before: float = 0.0) -> None:
         self.is_guessed = True  # until a gateway has answered, it tells this machine's time
-        self._offset_s = max(time.time(), not_before) - time.monotonic()
+        self._offset_s = max(time.time(), not_before + _LATER_S) - time.monotonic()
 
     def now(self) -> float:
         return time.monotonic() + self._offset_s
