@@ -7,8 +7,9 @@ State: fixed
 **Cause.** The risk at which a rest opens rose with the sound's level, up to 35%. An opened rest could send an estimate that was as silent. A doubt was dropped
 between words, and a head with few microphones ignored its own `active`.
 
-**Fix.** The bound stops at 4.8%, a risky rest opens with the microphone, a doubt lasts 1 s, and `active` is heeded.
+**Fix.** Under a new head the bound stops at 4.8%. A risky rest opens with the microphone, a doubt lasts 0.4 s, and `active` is heeded.
+A first form stopped the bound for every head, and held a doubt for 1 s. That filled resting streams with a hall's loudspeakers.
 
-**Test.** `tests/dsp/test_guard.py::test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented_bound`, and the two after it.
+**Test.** `tests/dsp/test_guard.py::test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented_bound`, and the three after it.
 
 **Cost.** More of other voices leaks in between turns. [The paired rooms](../fixes.md) have the figures.

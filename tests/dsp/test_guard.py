@@ -205,6 +205,14 @@ def test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented
     assert at_rest().decide(loud).samples is loud.reference
 
 
+def test_a_head_that_knows_its_talker_keeps_out_a_loudspeaker_that_is_far_louder() -> None:
+    guard = Guard(1)
+    for estimate in [estimate_at(0.1, 0)] * 40 + [between_turns()] * 20:
+        guard.decide(estimate)
+    loud = replace(estimate_at(0.1, 0), active=0.2, outlook=outlook_of([0.1, 0.1, 0.9], [0.06, 0.06]))
+    assert guard.decide(replace(loud, usual_energy=loud.usual_energy / 16)).samples is None
+
+
 def test_a_doubt_outlasts_a_gap_of_a_few_frames() -> None:
     guard, quiet = at_rest(), between_turns()
     assert guard.decide(quiet, elsewhere=True).samples is quiet.reference
