@@ -80,6 +80,15 @@ def test_a_recording_that_is_given_twice_is_refused(shorter_by: int) -> None:
         micmesh.separate([*sounds, np.roll(sounds[1], 4000)], rate_hz=RATE_HZ)
 
 
+def test_one_talker_in_a_dry_quiet_room_is_not_taken_for_copies() -> None:
+    keys = {"nodes": len(NODES), "talkers": 1, "at_once": 1, "size_m": [7, 5, 3], "rt60_s": 0.15, "snr_db": 45}
+    scene = Scene.load(render(parse({"duration_s": 13, "room": [keys]}))["aspen"])
+    sounds = [scene.mic(node, 0, scene.samples) for node in NODES]
+    assert len(micmesh.separate(sounds, rate_hz=RATE_HZ)) == 1
+    with pytest.raises(ValueError, match="copies of one sound"):
+        micmesh.separate([*sounds, np.roll(sounds[1], 4000)], rate_hz=RATE_HZ)
+
+
 @pytest.mark.parametrize("kind", [np.float32, np.int64])
 def test_the_pipeline_refuses_16_bit_values_of_another_type(kind: type) -> None:
     with pytest.raises(ValueError, match="full scale of 1"):
