@@ -2,6 +2,8 @@
 
 from unittest.mock import patch
 
+import pytest
+
 from micmesh.events import SameTalker, Talkers, plan_id_of
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -34,6 +36,23 @@ def test_talkers_are_recalled_from_a_gateway_that_comes_late() -> None:
         room.strike(do="partition", target="gateway", for_s=15)
         room.strike(do="kill", target="any", count=6, for_s=1)
         room.run(45)
+        assert is_linked(room)
+
+
+@pytest.mark.parametrize(("away_s", "does_the_coordinator_die"), [(15, True), (65, False)])
+def test_talkers_are_recalled_from_a_gateway_that_was_cut_off_as_soon_as_the_room_listened(
+    away_s: float, does_the_coordinator_die: bool
+) -> None:
+    """The room has found talkers of its own by the time that it returns."""
+    with StubbedRoom(talkers=1) as room:
+        room.run(6)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(2.5)
+        room.strike(do="partition", target="gateway", for_s=away_s)
+        room.run(10)
+        if does_the_coordinator_die:
+            room.strike(do="kill", target="coordinator", for_s=1)
+        room.run(away_s + 5)
         assert is_linked(room)
 
 

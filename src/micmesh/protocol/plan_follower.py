@@ -6,6 +6,7 @@ from collections import deque
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Heartbeat, HighestEpoch, Outdated, ReplicaSet, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
+from micmesh.protocol.timing import REPLICA_SET_EVERY_S
 from micmesh.protocol.security.vetting import FREE_COUNTER
 from micmesh.protocol.station import Note
 
@@ -21,6 +22,7 @@ class PlanFollower:
         self._protested_at_s = self._vouched_at_s = -math.inf
         self.heard_at_s = -math.inf  # when the newest plan's author last spoke
         self.gateway_heard_at_s: float | None = None  # when a gateway did, if one ever has
+        self.attended_s = 0.0  # for how long, in all, gateways have been heard
         self.congestion_level = 0
         self.doubts: tuple[tuple[int, int], ...] = ()
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
@@ -56,6 +58,7 @@ class PlanFollower:
                 self._vouch(heard.at_s)
         elif isinstance(heard.message, ReplicaSet):
             self.gateway_heard_at_s = heard.at_s
+            self.attended_s += REPLICA_SET_EVERY_S
 
     def obey(self, beat: Heartbeat, at_s: float) -> None:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""
