@@ -111,3 +111,20 @@ floods of the lab's service, which has none of the proxy's limits, and the fixes
 
 **Only read:** a stale roster, which can confirm a mute for the few seconds until a node corrects it; a stolen node's replay of an old stop; a stream that holds two meetings; and the 2.4 s in which a missed mute is heard live, which remain.
 **Not tried:** the pages in a browser, nodes or gateways of the old version, and a room with no proxy beyond the tests that drive one so.
+## Links, old sound and `micmesh separate`
+**What broke.**
+- [E7](bugs/E7-a-recording-given-twice.md) did new harm: it refused honest recordings of one talker in a dry, quiet room. Mended. Of 27 honest sets none is now refused; some lossy copies pass.
+- [H7](bugs/H7-names-lost-with-a-late-gateway.md) still lost every name if the coordinator died before the gateway was back, and mostly if that took over a minute. Mended.
+- The files of A9 and A10 said "fixed", though the check of the promises broke both promises again. They now say "partly fixed".
+
+**What held.**
+- H2: in 18 stubbed rooms with reboots, splits and rival coordinators, links alone made at most four plans, and none of them went on making plans.
+- H7: in two of those rooms the gateway's answer brought back a talker who had been merged. Both still ended with their two people rightly linked.
+  In eight, some talker stayed unlinked. Two had H7's hole; the others were not traced, and a gateway that restarts cannot recall a stubbed voice.
+- G1: with the coordinator killed or paused in an outage, or a short split, no sound came from a poor node. With four nodes of ten rebooted, up to 6% did.
+- G3: in eight rooms with spells of slow radio and reboots, no stream jumped by 0.1 ms. G5: a node that had been cut off for ten minutes gave sound within 3.6 ms of its date.
+- Z1: a drop at any of 39 moments of a node's start misdated nothing. No uneven source was refused, but one may take 2.5 s longer to start.
+- E9: floats up to 31 times full scale, quiet ones, and 16, 24 or 32 bits in `int32` all gave both talkers.
+- The tests of E7, E9, E15, H2, H6, H7 and H11, and one each of E13, F2 and G7, fail on 0b20f5c.
+
+**Only read:** F2, G4, G7, G11, E13, E15, H6, H10, H11, X1, and a past meeting's talkers in H7's answers. No real process was run.

@@ -196,3 +196,7 @@ Each was compared with the case that first showed its bug. No test that was alre
 | `tests/field/judge.py` counts a mute from the asking | Stricter | No frame that was judged before is excused. |
 | `test_site_mutes.py` asserts only mutes and crashes | Narrower than the stories | Seven such stories were played twice under the whole judge: see [attacks.md](attacks.md). |
 | `VirtualVenue` can delay a request, passes its date on, and takes a report that is out of range for no answer | As strict | As `Gateways` does. No assertion changed. **It has had no second reader.** |
+## A second reading of a test of live sound
+| Change | Verdict | Why |
+|---|---|---|
+| `test_a_piece_that_is_held_up_...` holds its piece for 12 ms, not 5 | As strict | A piece that is under 10 ms late is no longer held, so 5 ms would not reach the code that it tests. The assertions are the same. What the new limit gives up is G2's expected failure. |

@@ -6,9 +6,11 @@ State: fixed
 
 **Cause.** Copies were looked for only among the channels of one file. The noise that copies share passes for a talker.
 
-**Fix.** Alignment refuses two recordings whose coherence is over 0.8, also where all have one length. With `in_step=True`, or among the channels of
+**Fix.** Alignment refuses two recordings whose coherence is over 0.8, also where all have one length. A first form thereby refused one talker in a dry,
+quiet room, where any two microphones have up to 0.94. So the limit now rises with what most pairs have, as far as 0.97. With `in_step=True`, or among the channels of
 one file, only exact copies are found, as before.
 
-**Test.** `tests/offline/test_library.py::test_a_recording_that_is_given_twice_is_refused`
+**Test.** `tests/offline/test_library.py::test_a_recording_that_is_given_twice_is_refused`, and the test after it.
 
-**Cost.** Two microphones that almost touch might be refused; two of one node had 0.57.
+**Cost.** Two microphones that almost touch might be refused; two of one node had 0.57. A copy that has been through a lossy codec passes in such a dry
+room or among only two recordings, and through Opus at 20 kbit/s it passed in a usual room too.

@@ -9,7 +9,10 @@ State: open
 tracking delays its signal. So the talker was 6 to 9 dB down for most of the run's last 80 s. Another 11 were in a jam, where the gateway takes the best node that it has heard, and
 some of those groups had the second-best node as their reference. The other 12 were not traced.
 
-**Fix.** Nothing has been tried. Next: a coordinator that is clearly some talker's best microphone hands its role over.
+**Fix.** One was tried, and not kept: a coordinator that is 3 dB better than any other node joins that talker's group, but heads none. The test then passes.
+But in a room of 60 nodes tracking took 37 to 46 ms of every fourth slot on a busy machine, and a head has 102 ms for its signals and their repair. What that
+costs in late frames does not show on virtual time, and was not measured. The gateway's ranking does name the coordinator, but a fallback stays on the
+stream's reference where it can, since a change is a splice. Next: a coordinator that is clearly some talker's best microphone hands its role over.
 
 **Test.** The second case of `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates` is an expected failure. It shows only the first cause.
 
