@@ -120,10 +120,10 @@ floods of the lab's service, which has none of the proxy's limits, and the fixes
 **What held.**
 - H2: in 18 stubbed rooms with reboots, splits and rival coordinators, links alone made at most four plans, and none of them went on making plans.
 - H7: in two of those rooms the gateway's answer brought back a talker who had been merged. Both still ended with their two people rightly linked.
-  In eight, some talker stayed unlinked. Two had H7's hole; the others were not traced, and a gateway that restarts cannot recall a stubbed voice.
+  In nine, some talker stayed unlinked. At least two had H7's hole; the others were not traced, and a gateway that restarts cannot recall a stubbed voice.
 - G1: with the coordinator killed or paused in an outage, or a short split, no sound came from a poor node. With four nodes of ten rebooted, up to 6% did.
 - G3: in eight rooms with spells of slow radio and reboots, no stream jumped by 0.1 ms. G5: a node that had been cut off for ten minutes gave sound within 3.6 ms of its date.
-- Z1: a drop at any of 39 moments of a node's start misdated nothing. No uneven source was refused, but one may take 2.5 s longer to start.
+- Z1: a drop at any of over 30 moments of a node's start misdated nothing. No uneven source was refused, but one may take 2.5 s longer to start.
 - E9: floats up to 31 times full scale, quiet ones, and 16, 24 or 32 bits in `int32` all gave both talkers.
 - The tests of E7, E9, E15, H2, H6, H7 and H11, and one each of E13, F2 and G7, fail on 0b20f5c.
 
