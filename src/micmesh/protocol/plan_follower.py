@@ -6,9 +6,9 @@ from collections import deque
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Heartbeat, HighestEpoch, Outdated, ReplicaSet, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
-from micmesh.protocol.timing import REPLICA_SET_EVERY_S
 from micmesh.protocol.security.vetting import FREE_COUNTER
 from micmesh.protocol.station import Note
+from micmesh.protocol.timing import REPLICA_SET_EVERY_S
 
 SILENCE_S = 0.7  # a coordinator unheard for this long has no more claim on its followers
 _PROTEST_EVERY_S = 1.0
