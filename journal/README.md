@@ -44,6 +44,7 @@ current, or names the page that replaced it.
 | [resuming.md](resuming.md) | A client's place in each stream is held against all that is known of it, and plans are paced so that frames show which it has had. |
 | [calendar.md](calendar.md) | A room has one clock: successors keep their predecessor's time, and the proxy dates its orders by it. |
 | [explorer.md](explorer.md) | Faults that last, a liveness check, and every run of them. |
+| [life.md](life.md) | Seeded stories of whole meetings among wrong dates and restores, what their oracle excuses, and every run of them. |
 | [security.md](security.md) | Every datagram is sealed and bound to room time, which a station takes only from a fresh challenge. |
 | [trust.md](trust.md) | A MAC for each listener on frequent messages and a signature on rare ones, for 6% of airtime and of CPU; and the gateway's signed roster as the only register of nodes. |
 

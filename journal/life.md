@@ -1,3 +1,54 @@
 # The whole life of meetings
 
-`tests/life` plays seeded stories of orders among faults: `python -m tests.life 0 1000`.
+Current. `tests/life` tells a story from a seed: 60 steps in which people talk, an operator opens, mutes, closes, names, merges,
+erases, deletes, settles and uses `micmesh archive delete` and `retain`, and faults overlap. One machine's date is an hour, a day or
+a year out; the proxy's folder is restored from any earlier write, or lost; a node is off; servers are silent, off, wiped or full;
+cables are cut; the gateway is replaced; the power is off for up to a year. Every fourth seed is on one machine.
+
+```sh
+python -m tests.life 0 1000          # about two seconds of one core each
+python -m tests.life 0 30 --real     # with NATS servers
+python -m tests.life 17              # one story, step by step
+```
+
+**The oracle** (`ledger.py`) has only what was said and ordered, by the true time. After each step it reads the disks copy by copy, and
+a saved frame that is gone must be covered by an order. What an order demands must not reach a client, an export or the archive's own token.
+Once the faults are over and the doubts settled, it must be on no disk, and everything uncovered must be readable.
+Nine tests each take a safeguard out, and a story must then fail.
+
+**What is real:** the proxy's meetings, reconciler, eraser and endpoints; the gateway's listening routes, memory, feed and calendar; and all
+of the archive's code. **What is not:** sockets, the router, the gateway's core and the nodes, for which a script stands in. So there is no standby,
+no split and no node's disk. A server's date is put into its answer, so NATS's own `max_age` never acts. A full real server has a lower limit, and not a full disk.
+
+## What the oracle excuses
+
+| Excused | Why |
+|---|---|
+| An order that was answered with 409 or 503 lapses if the folder is then put back to before it. | The answer said that it was not done, and only the folder had it. |
+| A mute lapses if the folder is put back, the archive could not be told, and the nodes then lose power. An opening or an unmute that reached nobody is as if never given. | Nothing anywhere has a trace of it. |
+| A deletion leaves what was said after a restored meeting was unmuted, if the archive could not be told and the folder was put back again. | Nothing says whose that sound is. |
+| An erasure may take any sound that was not yet saved, and need not take the moments of a stream that `archive delete` had taken. | Only saved frames show when a talker spoke. |
+| On one machine, time switched off does not count towards an expiry if the date was ahead at the close, nor towards `archive retain`. Sound that was dated ahead outlives `retain`. | No clock saw that time pass. |
+| A second disk is wiped only after 45 s without faults. A frame within two of an order's edge may go or stay. | There are two copies, and a frame lasts 64 ms. |
+| A meeting that the folder lacks need not expire, and an erasure answered with 503 need hide only the talker's own streams. | A system could do better: [Q9](bugs/Q9-a-forgotten-meeting-never-expires.md) and [Q10](bugs/Q10-a-waiting-erasure-leaves-the-voice.md) are open. |
+
+It does not demand that sound from after a meeting's hours be erased, or that `archive delete` reach a gateway's memory before the faults end.
+
+## Every run
+
+The stories and the oracle changed up to 047defe, so a seed of an earlier run now tells another story. "Own" is a mistake of the test's.
+
+| Source | Seeds | Broken | By |
+|---|---|---|---|
+| before 1d2308e | 0 to 79 | hung | own: virtual time stood still after a year |
+| | 0 to 99 | 4 | Q10, and a restored meeting that listed a later one's talker (mended in d6b4e5a) |
+| | 100 to 499, cut short | 16 seen | Q3, Q6, Q10, a traceless mute, and an empty tombstone and a presumed mute (d6b4e5a) |
+| | 0 to 39; real, 0 to 3 | 1; 0 | as above |
+| 1d2308e | 0 to 399 | 14 | Q2 to Q6, one that hung, d6b4e5a's, own |
+| d6b4e5a | 400 to 899, cut short | 10 seen | Q1 to Q4, Q7, own |
+| with Q1 to Q6 | 0 to 449, cut short | 3 seen | Q7 |
+| | 0 to 35, three times | 3, 0, 0 | own: a missing import |
+| 047defe | 1000 to 1699, cut short; real, 0 to 15 | 1 seen; 0 | Q8 |
+| 600e63b | 10000 to 10299; real, 20000 to 20029 | 2; 0 | Q11, Q13 |
+| a50a008 | 30000 to 30599, and the next 200 until one hung | 4, and that | Q2, Q7, Q12, own |
+FINAL
