@@ -195,6 +195,31 @@ def test_a_meeting_that_went_on_after_a_restore_is_deleted_whole_after_a_restart
     venue.play(story)
 
 
+def test_deleting_a_restored_meeting_spares_a_forgotten_one_that_went_on_until_the_gateway_was_told(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        backup = venue.back_up()
+        venue.room.archive_is_up = False
+        await venue.switch("close")
+        await venue.open()
+        starting = asyncio.create_task(venue.start_the_proxy(backup))
+        await asyncio.sleep(0.003)  # for one answer
+        venue.gateway_answers = False
+        await starting
+        await venue.speak("702")
+        venue.gateway_answers = venue.room.archive_is_up = True
+        venue.room.store()
+        await asyncio.sleep(3)
+        await venue.switch("close")
+        await venue.delete(meeting)
+        assert venue.whole == {"702"}
+
+    venue.play(story)
+
+
 def test_hours_that_end_early_because_the_rooms_clock_was_set_on_destroy_nothing(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
