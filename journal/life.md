@@ -45,10 +45,9 @@ The stories and the oracle changed up to 047defe, so a seed of an earlier run no
 | | 100 to 499, cut short | 16 seen | Q3, Q6, Q10, a traceless mute, and an empty tombstone and a presumed mute (d6b4e5a) |
 | | 0 to 39; real, 0 to 3 | 1; 0 | as above |
 | 1d2308e | 0 to 399 | 14 | Q2 to Q6, one that hung, d6b4e5a's, own |
-| d6b4e5a | 400 to 899, cut short | 10 seen | Q1 to Q4, Q7, own |
+| d6b4e5a | 400 to 899, cut short | 12 seen | Q1 to Q4, Q7, two that hung, own |
 | with Q1 to Q6 | 0 to 449, cut short | 3 seen | Q7 |
 | | 0 to 35, three times | 3, 0, 0 | own: a missing import |
 | 047defe | 1000 to 1699, cut short; real, 0 to 15 | 1 seen; 0 | Q8 |
 | 600e63b | 10000 to 10299; real, 20000 to 20029 | 2; 0 | Q11, Q13 |
 | a50a008 | 30000 to 30599, and the next 200 until one hung | 4, and that | Q2, Q7, Q12, own |
-FINAL
