@@ -128,3 +128,22 @@ floods of the lab's service, which has none of the proxy's limits, and the fixes
 - The tests of E7, E9, E15, H2, H6, H7 and H11, and one each of E13, F2 and G7, fail on 0b20f5c.
 
 **Only read:** F2, G4, G7, G11, E13, E15, H6, H10, H11, X1, and a past meeting's talkers in H7's answers. No real process was run.
+
+## Resuming, stitching and exports
+**What broke.**
+- [I7](bugs/I7-hopping-between-two-gateways.md) did new harm. Frames waited for a successor that had died, so a talker's last 20 s were never given, or all that followed came 20 s late. A successor's `lost` frames hid the earlier gateway's sound. Mended.
+- I7 also drops up to 0.2 s of speech where two gateways' clocks differ: [T10](bugs/T10-two-clocks-at-a-plain-link.md), open.
+- [I9](bugs/I9-back-to-a-lower-term.md)'s order to give way followed a stolen gateway's redirect, and was skipped for a gateway that had been told once before. Mended.
+- In a split on real processes, a new gateway's backlog used up `listen`'s wait, and 0.2 s of each talker came too late. Mended. [C1](bugs/C1-A5-K7-late-frames-at-a-takeover.md) is only partly fixed, since a talker's id may change.
+- A stream goes on after its takeover in a split: [T11](bugs/T11-a-stream-goes-on-after-its-takeover.md), open.
+- Of 27 rooms of the stubbed audit, from 830, two had a breach: [T12](bugs/T12-a-plan-that-no-summary-has.md) and [T13](bugs/T13-an-older-plan-when-the-archive-returns.md), both mended. Room 831 still shows C10.
+
+**What held.**
+- In 19 stubbed rooms with a split, steady and restless Python clients got every archived frame once, and the stitcher gave every moment once.
+- 0b20f5c's client worked through four takeovers and a split on real processes, and its resuming missed no frame in those 19 rooms. Its own stitcher still drops late frames, and repeats what a plain link repeats, as it did in 13 of them.
+- A client that had left out up to 965 streams missed and repeated no frame, in 16 scripted rooms with outages.
+- None of 420 hostile mixtures of `from=`, `since=`, `forgot=`, `epoch=` and `saved=` made the feed fail or spin.
+
+**Only read:** a token's limit on history is applied after the feed, whatever the query. Only the room's secret reaches `PUT /term`. Only frames of one plan id are repeats, so a wrong link between two people drops nothing.
+Captions go by published ids, and are redacted by their own time, however long their frames were held. Where a takeover repeats a `lost` frame with sound, the stitcher keeps the lost one, as it always did.
+**Not tried:** an export on a full disk, a proxy that restarts during a split, and outputs through a split.

@@ -2,7 +2,7 @@
 
 State: open
 
-**How it showed.** The audit's `order_takeover` said "which went on" in 7 of the first 10 stubbed rooms with a split. In one, on real processes, a stream had 238 frames past
+**How it showed.** The audit's `order_takeover` said "which went on" in 11 of 19 stubbed rooms with a split. In one, on real processes, a stream had 238 frames past
 its `from_seq`, and was then taken over a second time. [docs/api.md](../../docs/api.md#takeovers) had promised that history gains only a stream's last frames after a takeover.
 
 **Cause.** A standby cannot tell a dead leader from one that it cannot hear, nor stop it. Both publish and save, and since I1's fix clients are sent both.
