@@ -278,6 +278,25 @@ def test_a_gateway_raises_an_alarm_while_two_servers_are_away(servers: Servers) 
     asyncio.run(story())
 
 
+@pytest.mark.parametrize(("scheme", "why"), [("nats", "does not answer"), ("tls", "speaks no TLS")])
+def test_a_gateway_that_starts_with_one_good_server_blames_only_the_others(
+    servers: Servers, scheme: str, why: str
+) -> None:
+    urls = [*(url.replace("nats", scheme) for url in servers.urls[:2]), servers.urls[2]]
+    blame = f"the archive takes no audio: {urls[0]} {why}; {urls[1]} {why}"
+
+    async def story() -> None:
+        alarms = Alarms()
+        await servers.listening()
+        for server in range(2 if scheme == "nats" else 0):
+            servers.kill(server)
+        async with opened(urls) as archive, caring(archive, alarms), asyncio.timeout(30):
+            while alarms.current(archive.union.unix_s()).get(Alarm.ARCHIVE_DOWN) != blame:
+                await asyncio.sleep(0.05)
+
+    asyncio.run(story())
+
+
 def test_a_server_off_loopback_needs_a_token(tmp_path: Path) -> None:
     with pytest.raises(InputError, match="needs a token"):
         server_command(ServerAddress("10.0.0.1", 4222), tmp_path)

@@ -49,8 +49,12 @@ async def _expire(archive: RoomArchive, alarms: Alarms) -> None:
 
 def _troubles(archive: RoomArchive, scrubber: Scrubber) -> Iterator[tuple[Alarm, str]]:
     union = archive.union
-    absent = [replica for server, replica in enumerate(archive.replicas) if server not in union.views]
-    silence = "; ".join(it.problem if it.has_other_format else f"{it.name} does not answer" for it in absent)
+    absent = [
+        replica for server, replica in enumerate(archive.replicas) if server not in {*union.views, *union.too_few}
+    ]
+    silence = "; ".join(
+        it.problem if it.has_other_format or it.lacks_tls else f"{it.name} does not answer" for it in absent
+    )
     if len(union.views) < union.majority or archive.writer.refusal:
         yield Alarm.ARCHIVE_DOWN, f"the archive takes no audio: {silence or archive.writer.refusal}"
     elif absent:
