@@ -51,6 +51,15 @@ def test_one_machines_date_expires_nothing_of_a_rooms_archive(wrong: str) -> Non
     assert at_once(Expiry(union).is_held_up()) == (wrong == "standby")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q15: the room's retention goes by the frames' dates")
+def test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_retention() -> None:
+    room = meeting("fir")
+    room.now += YEAR_S  # its clock has just been set right
+    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now - 60, DAY_S))))
+    cared_for(room, lambda: None)
+    assert frames_on_disk(room) == 300
+
+
 def test_on_one_machine_a_date_that_has_jumped_only_withholds_the_archive(monkeypatch: pytest.MonkeyPatch) -> None:
     room = kept_for_a_day()
     room.now += YEAR_S

@@ -279,3 +279,18 @@ def test_while_an_erasure_waits_no_client_hears_the_talker_in_anothers_stream(ve
         assert venue.withheld == {"701", "702"}
 
     venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q16: its retention is counted from the restore")
+def test_a_restored_meeting_whose_hours_and_retention_are_long_over_expires(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open(days=1)
+        await venue.speak("701")
+        backup = venue.back_up()
+        await venue.switch_off_for(30 * DAY_S)
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(30)
+        assert "701" not in venue.whole - venue.withheld
+
+    venue.play(story)
