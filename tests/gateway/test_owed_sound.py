@@ -292,5 +292,16 @@ def test_a_successor_learns_of_every_stream_though_they_fill_several_datagrams()
         assert {plan_id_of(it.stream) for it in leader_of(room)._streams.owed} > set(range(1, 60))
 
 
+def test_an_announcement_of_two_datagrams_gets_through_a_jam() -> None:
+    owed = [Frontier(f"{4 * 10**9 + it}-0123456789", 0, 50000, STARTED_AT, 0, 0, 50010) for it in range(30)]
+    with patch.object(Streams, "owed", owed), patch.object(Streams, "owe"), StubbedRoom(standby_gateway=True) as room:
+        room.run(3)
+        struck_at = room.now
+        room.strike(do="radio", kbps=500, for_s=6)
+        room.run(10)
+        assert not links(room)
+        assert max(at - frame.captured_at for frame, at in room.frames if frame.captured_at > struck_at) < 4.5
+
+
 def test_a_talker_whose_stream_outlives_a_brief_new_time_base_leaves_no_gap() -> None:
     assert not play(draw(730403)).broken
