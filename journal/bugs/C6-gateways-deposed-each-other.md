@@ -14,4 +14,4 @@ still for 3 s. When the others come back, it first listens for their leader.
 `::test_a_standby_that_was_cut_off_with_a_few_nodes_leaves_the_leader_alone_as_the_split_heals`.
 
 **Cost.** Such a takeover comes 1 to 3 s later. While the archive is away too, a restarted gateway in a minority cannot know of the other
-side's leader, and takes over once more (split seed 731091). It must, or a room with most of its nodes dead would stay silent.
+side's leader, and takes over once more ([Y12](Y12-a-second-takeover-in-a-split.md)). It must, or a room with most of its nodes dead would stay silent.

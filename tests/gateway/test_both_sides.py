@@ -62,6 +62,28 @@ def test_a_stream_that_was_taken_over_gets_no_end_though_the_other_side_of_a_spl
     asyncio.run(story())
 
 
+def test_a_client_is_told_of_frames_that_a_replaced_gateway_saves_after_it_has_resumed() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(44)
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.advance(6)
+        room.archive_is_up = True
+        room.restart(repeated=5)
+        async with connected(room, {"from": "1:50", "saved": "1:44", "epoch": "1"}) as received:
+            await live(room, 8)
+            assert not saves(received, "1")
+            frames = [it for it in room.history if isinstance(it, Frame) and it.stream == "1"][44:]
+            events = [*frames, *(Saved("aspen", "1", it.seq, it.digest, (1, 2)) for it in frames)]
+            at_once(Writer(room.archive.open("aspen")).exchange(Request(1, tuple((room.now, it) for it in events))))
+            await live(room, 80)
+        assert saves(received, "1") == [*range(44, 50)]
+
+    asyncio.run(story())
+
+
 def test_a_leader_gives_way_when_it_rescues_a_link_that_takes_over_its_own_stream() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(3)

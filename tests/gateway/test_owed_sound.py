@@ -182,16 +182,30 @@ def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time
         assert not [it for it in heard_s(room) if 12 < it < 15] and [it for it in heard_s(room) if 20 < it < 21]
 
 
+def erase_in_an_outage(room: StubbedRoom) -> None:
+    """From 6 s to 15 s. The gateway is back a second after this returns."""
+    room.run(4)
+    room.strike(do="kill", target="gateway", for_s=20)
+    room.run(19)
+    room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 6, STARTED_AT + 15)])
+
+
 def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_nodes_still_have_it() -> None:
     """A node may miss the first tombstones, and takes none that is over an hour old."""
     with patch.object(Eraser, "receive"), StubbedRoom(nodes=4, talkers=1) as room:
-        room.run(4)
-        room.strike(do="kill", target="gateway", for_s=20)
-        room.run(19)
-        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 6, STARTED_AT + 15)])
+        erase_in_an_outage(room)
         room.run(12)
         assert holes_s(heard_s(room)) == [pytest.approx((5.9, 15), abs=0.15)]
         assert room.recovery_s(STARTED_AT + 24) < 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y10: only the archive tells a gateway of an erasure")
+def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive_is_away_too() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        erase_in_an_outage(room)
+        room.strike(do="kill", target="archive", count=3)
+        room.run(12)
+        assert not [it for it in heard_s(room) if 6 < it < 15]
 
 
 def listen_and_lose_the_gateway(room: StubbedRoom, for_s: float) -> None:

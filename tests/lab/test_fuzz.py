@@ -132,6 +132,7 @@ ONCE_FAILED = {
     "a stream lost its link with its first frame": 404154,
     "a journal had holes before its last frame": 404202,
     "no frame of a saved stream was left": 403419,
+    "a gateway woke and saved its last frames after its successor had read history": 742048,
 }
 
 

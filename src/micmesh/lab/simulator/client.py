@@ -39,9 +39,10 @@ class VirtualClient:
             while held := self._out_of_turn.pop((stream, self._next_seq[stream]), None):
                 self.resume(held)
 
-    def miss(self, events: Iterable[Event]) -> None:
+    def miss(self, events: Sequence[Event]) -> None:
         """What a gateway that it does not follow has published. Only those ends may come out of turn."""
         self._ended_elsewhere |= {event for event in events if isinstance(event, End)}
+        self.resume(event for event in events if isinstance(event, Saved))  # the live API finds them in history
 
     def _deliver(self, event: Event) -> None:
         if isinstance(event, End) and event in self._ended_elsewhere and self._next_seq[event.stream] == 0 <= event.seq:
