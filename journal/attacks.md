@@ -147,3 +147,31 @@ floods of the lab's service, which has none of the proxy's limits, and the fixes
 **Only read:** a token's limit on history is applied after the feed, whatever the query. Only the room's secret reaches `PUT /term`. Only frames of one plan id are repeats, so a wrong link between two people drops nothing.
 Captions go by published ids, and are redacted by their own time, however long their frames were held. Where a takeover repeats a `lost` frame with sound, the stitcher keeps the lost one, as it always did.
 **Not tried:** an export on a full disk, a proxy that restarts during a split, and outputs through a split.
+
+## Takeovers and owed sound
+**What broke.**
+- Sound that was erased during an outage was fetched and sent to live clients, also at 0b20f5c: [Y10](bugs/Y10-erased-sound-was-fetched.md). Mended while the archive answers.
+- [C3](bugs/C3-announcements-were-cut-short.md) did new harm: in a jam no announcement of two parts got through, and every frame waited. Mended, though frames still wait longer than with one part.
+- [Y11](bugs/Y11-a-leader-that-no-node-heard.md), a leader that no node hears, is mended. [Y12](bugs/Y12-a-second-takeover-in-a-split.md), a second takeover in a split, is mended only for a side of one node.
+- [A1](bugs/A1-every-node-reboots-in-an-outage.md) fetches none of an outage's end if the gateway's clock has gone back. Open.
+- The explorer's client hid a wrong `end`: [Y13](bugs/Y13-three-faults-of-the-explorer.md). Mended.
+
+**What held.**
+- Every node rebooted during an outage in which the room was muted, or the next meeting opened. No frame was from the mute or the earlier meeting's unfetched end, with the gateway's clock right or 40 s ahead.
+- A gateway was killed or cut off 0.02 to 0.5 s after an unmute, in 8 rooms. No speech was lost.
+- Announcements of up to three parts got through 40% loss, and 30 ms of jitter, with no frame a second late.
+- The audit's `wrong_links` after such a reboot were played again on 12 real nodes, which gave two. Both joined one stream of 15 fallbacks, from the right talker's microphone while all three spoke, which the
+  audit gives to the loudest. The links were right. The first room's four were not kept.
+
+**Only read:** a spool that 0b20f5c wrote, which has no date and is erased whole, and the earlier spans of a restored folder. **Not tried:** over 16 mutes in one outage, a talker's own tombstone in an outage,
+whether muted sound stays out with a clock that has gone back, any new fix on real processes, and A11, B12, C9 and C13 beyond their own tests.
+
+**The explorer's runs.** Seeds 700756 and 710802 pass.
+
+| Kind | Seeds | Code | Failed |
+|---|---|---|---|
+| brief | 740000-740109 | before these fixes | none |
+| splits | 740000-740109, 741000-741065 | before | 740052 (Y12), 741048 (Y13) |
+| lasting | 741000-741065 | before | none |
+| brief | 742000-742064 | with Y10 to Y12 | 742048 (Y13) |
+| splits | 742000-742065 | with Y10 to Y12 | none |

@@ -200,3 +200,15 @@ Each was compared with the case that first showed its bug. No test that was alre
 | Change | Verdict | Why |
 |---|---|---|
 | `test_a_piece_that_is_held_up_...` holds its piece for 12 ms, not 5 | As strict | A piece that is under 10 ms late is no longer held, so 5 ms would not reach the code that it tests. The assertions are the same. What the new limit gives up is G2's expected failure. |
+
+## A second reading of the tests of takeovers
+| Change | Verdict | Why |
+|---|---|---|
+| `test_new_frames_are_saved_at_once_…` waited for the journal before each kill | Restored | It passes with its first timing. In about 1 of 24 timings a frame leaves in the instant of a kill and has no copy, which promise 2 allows and this test does not. |
+| `test_a_power_cut_that_takes_a_frame_…` counts only linked streams that have frames | Made stricter | No frame was lost in it, at 0b20f5c either, so that line never ran. A second case aims the cut at a frame, and the links are listed exactly. |
+| `test_the_sound_of_frames_lost_…` expects a third link | As strict | C5 demands that link. The list is still exact, and the new stream's gap and repeat are bounded. |
+| `VirtualClient` dropped the `end` of any earlier term's stream that was taken over | Weakened, and restored | It passed a gateway that ended every stream that it took over ([Y13](bugs/Y13-three-faults-of-the-explorer.md)). That is now a sabotage that the explorer must catch. |
+| `VirtualClient` puts rescued frames in order | Justified | By reading: it dropped them before, and the live API reads them from history. |
+| `test_safeguards.py` passes one more argument, and patches a constant that has moved | As strict | No assertion changed. |
+| `VirtualClient` takes the `saved` of a gateway that it does not follow, and the explorer waits for the highest term to close | Justified | Y13. A new test shows that the live API does the first. **They have had no second reader.** |
+| `test_the_explorer_catches_the_lack_of_epochs_from_the_term` | As strict | The sabotage, symptom and seeds are the same. Another breach ended nearly every run before a takeover, so that one is overlooked, and the explorer now holds a successor's `groups` to its predecessor's epochs. 15 seeds of 100 show it, where one was known. **It has had no second reader.** |
