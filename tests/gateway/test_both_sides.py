@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.writer import Writer
-from micmesh.events import End, Frame, Saved, plan_id_of
+from micmesh.events import End, Event, Frame, Saved, plan_id_of
 from micmesh.gateway.terms import Names
 from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import at_once
@@ -76,7 +76,7 @@ def test_a_client_is_told_of_frames_that_a_replaced_gateway_saves_after_it_has_r
             await live(room, 8)
             assert not saves(received, "1")
             frames = [it for it in room.history if isinstance(it, Frame) and it.stream == "1"][44:]
-            events = [*frames, *(Saved("aspen", "1", it.seq, it.digest, (1, 2)) for it in frames)]
+            events: list[Event] = [*frames, *(Saved("aspen", "1", it.seq, it.digest, (1, 2)) for it in frames)]
             at_once(Writer(room.archive.open("aspen")).exchange(Request(1, tuple((room.now, it) for it in events))))
             await live(room, 80)
         assert saves(received, "1") == [*range(44, 50)]
