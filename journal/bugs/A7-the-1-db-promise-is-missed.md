@@ -9,6 +9,6 @@ the mover. Most misses are not of that kind, but of [F1](F1-a-successor-judged-b
 
 **Fix.** F2 and F3 are fixed. Next: F4 and F6, and then to trace each run of misses in a day's ten worst rooms.
 
-**Test.** `tests/audit/test_changed_seats.py` (an expected failure): one recording has 0 misses as twins, and 85 as one person.
+**Test.** `tests/audit/test_changed_seats.py::test_the_same_recording_keeps_the_1_db_promise_as_twins_and_as_one_person_who_changes_seats` (an expected failure): one recording has 0 misses as twins, and 85 as one person.
 
 **Cost.** [The paired rooms](../fixes.md) have what the fixes so far did.

@@ -22,4 +22,4 @@ stream, and asks. An older folder does not say who joined a talker's streams, so
 
 **Cost.** A stream that is rightly recognised late now waits for a person. After a mute, most talkers have joined streams, so
 erasing one takes a second step, and a script must name the streams. While a stream is in doubt, what leaked of that voice into
-other streams is still served by the live API. A person who names a stream unheard can still erase the wrong voice.
+other streams is still served by the live API, as in [Q10](Q10-a-waiting-erasure-leaves-the-voice.md). A person who names a stream unheard can still erase the wrong voice.

@@ -100,6 +100,27 @@ def test_on_one_machine_no_server_drops_sound_by_its_own_date_or_confirms_one(
     assert are_apart(["nats://127.0.0.1:1", "nats://birch:1", "nats://alder:1"])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="B4: only a gateway takes an earlier version's max_age away"
+)
+def test_on_one_machine_a_server_does_not_start_with_the_max_age_that_an_earlier_version_gave_it(
+    servers: Servers,
+) -> None:
+    """NATS applies it as it starts, by whatever date the machine then has."""
+
+    async def story() -> float | None:
+        await store(servers, meeting("fir", time.time() - 80).requests)
+        async with await servers.connect(servers.urls[0], "fir") as client:
+            config = (await client.jetstream(timeout=30).stream_info("micmesh-fir-segments")).config
+            await client.jetstream(timeout=30).update_stream(config, max_age=30 * DAY_S)
+        servers.kill(0)
+        await servers.restart(0)
+        async with await servers.connect(servers.urls[0], "fir") as client:
+            return (await client.jetstream(timeout=30).stream_info("micmesh-fir-segments")).config.max_age
+
+    assert not asyncio.run(story())
+
+
 @pytest.mark.parametrize("words", [("scrub",), ("retain", "--days", "inf")])
 def test_an_archivists_date_expires_nothing(servers: Servers, words: tuple[str, ...]) -> None:
     asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))

@@ -1,6 +1,7 @@
 """A node is given each sample under the number of its own moment, or not at all."""
 
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -23,10 +24,10 @@ class Card:
         patch: pytest.MonkeyPatch,
         rate_hz: float = RATE_HZ,
         jitter_s: float = 3e-4,
-        early_drop: tuple[float, float] = (-1, 0),
+        early_drops: Sequence[tuple[float, float]] = (),
     ) -> None:
-        """An `early_drop` is when, and for how many seconds."""
-        self._early_drop = early_drop
+        """Each of `early_drops` is when, and for how many seconds."""
+        self._early_drops = early_drops
         self.now_s = self._delivered_s = 500.0
         self.errors_s: list[float] = []  # of each piece that the node was given
         self.waits_s: list[float] = []  # from its last sample until then
@@ -41,8 +42,9 @@ class Card:
     def play(self, seconds: float, held_s: float = 0) -> None:
         """The last piece comes `held_s` late."""
         for _ in range(max(round(seconds / self._piece_s), 1)):
-            if self._pieces == round(self._early_drop[0] / self._piece_s):
-                self.drop(self._early_drop[1], says_so=False)
+            for at_s, dropped_s in self._early_drops:
+                if self._pieces == round(at_s / self._piece_s):
+                    self.drop(dropped_s, says_so=False)
             self._pieces += 1
             self.now_s = max(self.now_s, self._taken_s(self._pieces) + held_s + self._random.uniform(0, self._jitter_s))
             self.sound._deliveries.append((self.now_s, self._kind(np.full(PIECE, self._pieces, "<i2").tobytes())))
@@ -117,6 +119,14 @@ def test_sound_at_nearly_16_khz_is_refused_or_keeps_its_time(monkeypatch: pytest
     assert max(errors_s, default=0) < 0.025
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="E11: sound is withheld only once its error is evident")
+def test_sound_at_a_wrong_rate_is_not_misdated_before_it_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    card = Card(monkeypatch, 15_960, jitter_s=0.03)
+    with suppress(InputError):
+        card.listen(60)
+    assert max(card.errors_s, default=0) < CAPTURED_AT_S + 0.03
+
+
 @pytest.mark.parametrize("rate_hz", [15_985, 16_015])
 def test_sound_that_is_within_a_thousandth_of_16_khz_is_all_heard(
     monkeypatch: pytest.MonkeyPatch, rate_hz: int
@@ -166,8 +176,14 @@ def test_a_source_that_a_busy_machine_holds_up_by_a_few_milliseconds_loses_no_so
 def test_samples_that_are_dropped_while_a_node_starts_misdate_nothing_later(
     monkeypatch: pytest.MonkeyPatch, at_s: float, dropped_s: float
 ) -> None:
-    (card := Card(monkeypatch, early_drop=(at_s, dropped_s))).listen(10)
+    (card := Card(monkeypatch, early_drops=[(at_s, dropped_s)])).listen(10)
     assert len(card.errors_s) == 1250 and max(card.errors_s) < CAPTURED_AT_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1: a node begins again only once")
+def test_a_second_drop_while_a_node_starts_misdates_nothing_later(monkeypatch: pytest.MonkeyPatch) -> None:
+    (card := Card(monkeypatch, early_drops=[(2.2, 0.4), (4.5, 0.4)])).listen(10)
+    assert max(card.errors_s) < CAPTURED_AT_S
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="G2: a drop of under 10 ms passes for lateness")

@@ -83,6 +83,21 @@ def test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good(
         assert room.recovery_s(room.now - 3) < 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="D8: any two nodes can confirm a room time")
+def test_two_stolen_nodes_cannot_move_the_calendar() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(5)
+        thief = room.node(0)._time
+        thief._begin_time_base(thief._stepped_s, thief._clock.count_s(thief._stepped_s) + 10)  # now it is the master
+        room.run(7)
+        room.strike(do="kill", target="gateway", for_s=1)
+        thief._set(CountClock(thief._stepped_s, thief._clock.count_s(thief._stepped_s) + 2400), locked=True)
+        for node in (0, 1):
+            room.node(node)._keeper._witness._heard_local_s -= 2400
+        room.run(6)
+        assert not any(room.world.clocks_ahead_s.values())
+
+
 def replay_an_announcement_after_a_blackout(room: StubbedRoom, spoken_after_s: float, disk: str) -> list[Frame]:
     """A stolen node tells the others the room time of its recording, and plays it. Gives the frames that follow."""
     room.run(5)

@@ -54,6 +54,19 @@ def test_a_talker_who_moved_in_an_outage_is_fetched_from_where_they_then_were(do
         assert poor_share(room, 25, away_from_s + 1, 89) < 0.04
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: moves are kept only in the nodes' memory")
+def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_every_node_has_rebooted_since() -> None:
+    """The talker moves at 10 s and at 20 s."""
+    with StubbedRoom(nodes=10, talkers=1) as room:
+        room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=10)
+        room.run(6)
+        room.strike(do="kill", target="gateway", for_s=30)
+        room.run(26)
+        room.strike(do="kill", target="any", count=10, for_s=1)
+        room.run(14)
+        assert poor_share(room, 10, 10, 29) < 0.04
+
+
 @pytest.mark.parametrize(("moves_every_s", "keeper"), [(10, 6), (100, 3)])
 def test_a_keeper_that_was_cut_off_in_an_outage_does_not_say_where_the_talker_was(
     moves_every_s: float, keeper: int

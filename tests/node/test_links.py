@@ -1,9 +1,11 @@
 """A talker who is recognised after a power cut is linked to their old stream, and clients hear of it."""
 
+from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
 
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import SameTalker, Talkers, plan_id_of
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -71,3 +73,34 @@ def test_a_talker_is_recalled_though_the_gateways_first_answer_about_them_is_los
         talkers = Talkers(event for event, _ in room.notices if isinstance(event, SameTalker))
         assert len({plan_id_of(frame.stream) for frame, _ in room.frames}) == 4
         assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A12: only the nodes' memory had that stream's voiceprint"
+)
+def test_a_talker_who_was_found_in_the_gateways_absence_is_linked_though_the_nodes_reboot_as_it_returns() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(6)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(2.5)
+        room.strike(do="partition", target="gateway", for_s=12)
+        room.run(12.1)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(30)
+        talkers = Talkers(event for event, _ in room.notices if isinstance(event, SameTalker))
+        assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Z40: the old stream is fetched for the new one's time too"
+)
+def test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_has_rebooted() -> None:
+    """A takeover may repeat one second."""
+    with StubbedRoom(talkers=1) as room:
+        room.run(9)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(2)
+        room.strike(do="partition", target="gateway", for_s=9)
+        room.run(25)
+        heard = sorted(frame.captured_at for frame, _ in room.frames if not frame.lost)
+        assert sum(max(SLOT_S - (later - earlier), 0) for earlier, later in pairwise(heard)) < 1.1

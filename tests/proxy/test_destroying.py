@@ -665,6 +665,26 @@ def test_a_verdict_on_the_rest_of_a_restored_meeting_spares_the_next_meeting(ven
     venue.play(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M10: a doubt is cut only between pages")
+def test_a_verdict_on_the_rest_of_a_restored_meeting_spares_one_that_followed_at_once(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await asyncio.sleep(6)  # so that no page ends between the two meetings
+        await venue.start_the_proxy()
+        venue.room.archive_is_up = False
+        monday, backup = await back_up_monday(venue, "open")
+        await venue.hold("702")
+        await venue.switch_off_for(20)
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await venue.start_the_proxy(backup)
+        await venue.switch("close")
+        await venue.delete(monday)
+        await venue.settle(monday, erase=True, doubts=venue.doubts(monday)[:1])
+        assert "702" in venue.whole
+
+    venue.play(story)
+
+
 @pytest.mark.parametrize("is_deleted_at_once", [False, True])
 def test_a_proxy_that_is_behind_does_not_move_the_close_that_the_register_gave(
     venue: VirtualVenue, is_deleted_at_once: bool

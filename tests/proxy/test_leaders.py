@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager
 from unittest.mock import Mock
 
 import aiohttp
+import pytest
 import uvloop
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -66,11 +67,11 @@ class _Pair:
         self.redirects = False
 
     @asynccontextmanager
-    async def followed(self) -> AsyncIterator[Gateways]:
+    async def followed(self, at_first: int | None = 1) -> AsyncIterator[Gateways]:
         async with self._server(0) as first, self._server(1) as second, aiohttp.ClientSession() as session:
             gateways = Gateways({"aspen": f"{first.make_url('')},{second.make_url('')}"}, None, session)
             async with asyncio.timeout(60), vital.alongside(gateways.follow_the_leaders()):
-                await until(lambda: gateways.leader("aspen") == 1)
+                await until(lambda: at_first in (None, gateways.leader("aspen")))
                 yield gateways
 
     def _server(self, index: int) -> TestServer:
@@ -126,6 +127,18 @@ def test_a_gateway_that_gave_way_once_is_told_again_if_a_successor_has_come_and_
             await until(lambda: gateways.terms("aspen") == (-1, 8))
             pair.terms[:] = 7, None
             await until(lambda: pair.told.count("/v1/rooms/aspen/term/8") > 2 or gateways.leader("aspen") == 0)
+            assert gateways.leader("aspen") == 1
+
+    uvloop.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="I9: the highest term is only in the proxy's memory")
+def test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_lost_successor() -> None:
+    async def story() -> None:
+        async with (pair := _Pair(5, 6)).followed():
+            pair.terms[1] = None
+        async with pair.followed(at_first=None) as gateways:
+            await until(lambda: gateways.terms("aspen") == (5, -1))
             assert gateways.leader("aspen") == 1
 
     uvloop.run(story())

@@ -76,6 +76,22 @@ def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_to_an_audio_to
     assert asyncio.run(asyncio.wait_for(story(), 90)) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="D13: without the register, an old folder is believed")
+def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_while_the_archive_is_away(tmp_path: Path) -> None:
+    """The gateway holds no order, as after a restart, and has the later meeting's sound."""
+
+    async def story() -> int:
+        began = time.time() - 86_400
+        with patch("time.time", lambda: began - 60):
+            desk = tokens.issue(SECRET, "a desk", "audio", "fir", YEAR_S)
+        kept_on_disk(tmp_path, Meeting("b0a2d", "fir", "Open to all", began, None))
+        settings = {"archive_urls": ["nats://127.0.0.1:1"], "archive_token": TOKEN, "lab_opens_at": None}
+        async with venue(meeting("fir", time.time() - 40), SECRET, state=tmp_path, **settings) as access:
+            return len([it async for it in Client(access.url, desk).frames("fir", from_start=True)])
+
+    assert asyncio.run(asyncio.wait_for(story(), 90)) == 0
+
+
 @pytest.mark.parametrize("wrong", ["proxy", "gateway", "both"])
 def test_a_date_that_is_a_year_ahead_deletes_no_meeting(servers: Servers, tmp_path: Path, wrong: str) -> None:
     async def story() -> None:
