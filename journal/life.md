@@ -51,3 +51,9 @@ The stories and the oracle changed up to 047defe, so a seed of an earlier run no
 | 047defe | 1000 to 1699, cut short; real, 0 to 15 | 1 seen; 0 | Q8 |
 | 600e63b | 10000 to 10299; real, 20000 to 20029 | 2; 0 | Q11, Q13 |
 | a50a008 | 30000 to 30599, and the next 200 until one hung | 4, and that | Q2, Q7, Q12, own |
+| 701ada4 | 40000 to 40749, and about 50 more; real, 50000 to 50029 | 2; 0 | Q14, Q16 |
+| 7bc94bb | 100 to 199; real, 0 to 7 | 0; 0 | |
+| **7bc94bb** | **60000 to 60999** | **3** | Q15, and two that are Q17 |
+
+So the last thousand stories did not all pass: one destroyed sound with no order, and two left sound readable. Q15 to Q17 are open. The stories that hung
+before 701ada4 were not all traced; Q8 and Q13 explain two, and none has hung since.

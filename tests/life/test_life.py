@@ -31,6 +31,12 @@ def test_a_story_with_real_servers_keeps_every_promise(seed: int) -> None:
     _require_no_breach(seed, is_real=True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q17: ordered sound can be read; the cause is not traced")
+@pytest.mark.parametrize("seed", [60691, 60714])
+def test_a_story_that_once_left_ordered_sound_readable_keeps_every_promise(seed: int) -> None:
+    _require_no_breach(seed)
+
+
 def test_a_seed_always_tells_the_same_story() -> None:
     assert play(3) == play(3)
 
