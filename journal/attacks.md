@@ -132,7 +132,7 @@ floods of the lab's service, which has none of the proxy's limits, and the fixes
 ## Resuming, stitching and exports
 **What broke.**
 - [I7](bugs/I7-hopping-between-two-gateways.md) did new harm. Frames waited for a successor that had died, so a talker's last 20 s were never given, or all that followed came 20 s late. A successor's `lost` frames hid the earlier gateway's sound. Mended.
-- I7 also drops up to 0.2 s of speech where two gateways' clocks differ: [T10](bugs/T10-two-clocks-at-a-plain-link.md), open.
+- I7 also drops up to 0.2 s of speech where two gateways' clocks differ: [T10](bugs/T10-two-clocks-at-a-plain-link.md), since partly fixed.
 - [I9](bugs/I9-back-to-a-lower-term.md)'s order to give way followed a stolen gateway's redirect, and was skipped for a gateway that had been told once before. Mended.
 - In a split on real processes, a new gateway's backlog used up `listen`'s wait, and 0.2 s of each talker came too late. Mended. [C1](bugs/C1-A5-K7-late-frames-at-a-takeover.md) is only partly fixed, since a talker's id may change.
 - A stream goes on after its takeover in a split: [T11](bugs/T11-a-stream-goes-on-after-its-takeover.md), open.

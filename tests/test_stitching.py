@@ -1,6 +1,7 @@
 """Streams that takeovers join read as one."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from itertools import pairwise
 from random import Random
 
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.archive.summary import FRAME_S
+from micmesh.client.one_talker import OneTalker
 from micmesh.events import End, Event, Frame, Gap, SameTalker
 from micmesh.stitching import Stitcher
 
@@ -144,6 +146,48 @@ def test_sound_that_only_the_earlier_gateway_had_is_given_though_its_successor_c
     later[30:60] = [replace(it, lost=True) for it in later[30:60]]
     events = stitched([*timed("7-a", range(50)), takeover("7-b", "7-a", 50), *later, *timed("7-a", range(50, 140))])
     assert slots(events) == {"7-a": [*range(150)], "7-a+80": [*range(80, 110)]}
+
+
+def slewing(stream: str, count: int, from_slot: int, ahead_s: float) -> list[Event]:
+    """It begins by its predecessor's clock, and comes half a millisecond a frame nearer to its own."""
+    own = [it for it in timed(stream, range(count), from_slot, epoch=2) if isinstance(it, Frame)]
+    return [replace(it, captured_at=it.captured_at + min(max(ahead_s, -it.seq / 2000), it.seq / 2000)) for it in own]
+
+
+def true_slots(events: Iterable[Event]) -> list[int]:
+    return [round((it.emitted_at - 1000) / FRAME_S) for it in events if isinstance(it, Frame)]
+
+
+@pytest.mark.parametrize("ahead_s", [-0.2, -0.1, -0.04, 0.04, 0.2])
+@pytest.mark.parametrize("repeated", [0, 30, 150, 500])
+def test_a_plain_link_loses_nothing_and_repeats_little_whichever_gateways_clock_is_ahead(
+    ahead_s: float, repeated: int
+) -> None:
+    events = [*timed("7-a", range(20 + repeated)), SameTalker("r", "7-b", "7-a"), *slewing("7-b", 600, 20, ahead_s)]
+    talker = OneTalker("7-a")
+    for given in stitched(events), [it for event in events for it in talker.push(event)] + talker.flush():
+        assert {*true_slots(given)} == {*range(620)} and len(true_slots(given)) <= 620 + 3 * (ahead_s > 0)
+    assert not talker.missed_s
+
+
+@pytest.mark.parametrize("ahead_s", [-0.2, -0.1, -0.04, 0.04, 0.1, 0.2])
+@pytest.mark.parametrize("link", [takeover("7-b", "7-a", 20), SameTalker("r", "7-b", "7-a")])
+def test_an_earlier_gateway_fills_in_all_that_follows_a_successor_with_another_clock_and_nothing_before(
+    ahead_s: float, link: SameTalker
+) -> None:
+    both = [*timed("7-a", range(600)), *slewing("7-b", 500, 20, ahead_s)]
+    events = [link, *sorted(both, key=lambda it: true_slots([it]))]
+    talker = OneTalker("7-a")
+    for given in stitched(events), [it for event in events for it in talker.push(event)] + talker.flush():
+        assert {*true_slots(given)} == {*range(600)} and len(true_slots(given)) <= 600 + 3 * (ahead_s < 0)
+        sources = [(it.stream, it.epoch) for it in given if isinstance(it, Frame)]
+        assert sum(before != after for before, after in pairwise(sources)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T10: only a stream's start tells how its clock differs")
+def test_a_reader_that_begins_late_in_a_repeat_loses_nothing_to_a_successors_slower_clock() -> None:
+    events = [*timed("7-a", range(450, 520)), *slewing("7-b", 600, 20, -0.18)[430:]]
+    assert {*true_slots(stitched(events))} == {*range(450, 620)}
 
 
 def test_another_talkers_frames_of_the_same_moment_are_no_repeat_even_if_their_voices_are_linked() -> None:

@@ -98,7 +98,6 @@ def split_with_no_archive(standby_ahead_s: float) -> tuple[list[Frame], SameTalk
         return [frame for frame, _ in room.frames], takeover
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T10: repeats are told by two clocks that may differ")
 def test_listeners_lose_no_sound_at_a_plain_link_between_gateways_whose_clocks_differ() -> None:
     frames, takeover = split_with_no_archive(standby_ahead_s=-0.18)
     given = [it for it in map(Stitcher().push, frames) if it]

@@ -66,7 +66,8 @@ class OneTalker:
             self._given_until = frames[-1].captured_at + frames[-1].samples / RATE_HZ
             self._stuck_since = self._newest_at
         for stream, waiting in list(self._waiting.items()):
-            while waiting and middle_of(waiting[0]) < self._given_until:
+            surely_given_until = self._given_until - self._stitcher.doubt_s(stream, self._stream)
+            while waiting and middle_of(waiting[0]) < surely_given_until:
                 if not self.missed_s:
                     _log.warning("sound came too late for its place, and is left out", extra={"stream": stream})
                 self.missed_s += waiting.pop(0).samples / RATE_HZ
