@@ -175,3 +175,17 @@ whether muted sound stays out with a clock that has gone back, any new fix on re
 | lasting | 741000-741065 | before | none |
 | brief | 742000-742064 | with Y10 to Y12 | 742048 (Y13) |
 | splits | 742000-742065 | with Y10 to Y12 | none |
+
+## What the fixes left
+Every file in [bugs](bugs) that said "fixed" was read for what it admits.
+
+**What broke.** Each of these remainders was played, and is now an expected failure: those of B4, B15, D8, D13, E7, E11, H5, I9, M10 and Z1, whose files now say "partly fixed",
+and A1's talker who moved. A12 has one of its own too, and [Z40](bugs/Z40-speech-twice-after-a-reboot-and-a-cut.md) is new. None was mended.
+
+**Left as costs.** In K4, D11, L8 and L9 the system has no evidence that would tell the two cases apart. L3 is a fault of NATS, which is contained. L6's rest needs a certificate or
+a machine of one's own. B9, D6 and H1 lose no sound. What a stolen gateway can still do in S1 and R12 was not played.
+
+**What held.**
+- H7's second form, in one stubbed room each: the coordinator was cut off as the gateway returned, the gateway came back for only 0.3 s after a minute, a standby took over, and four coordinators died in a row.
+  A meeting that opened meanwhile got no link to the last one's talkers.
+- E7's second form refused two copies alone, every recording twice, one recording three times, an inverted and quieter copy, and one that was rounded to a sixth of its level. A silent recording was no copy.

@@ -17,7 +17,8 @@ which is [X4](X4-the-best-microphone-coordinates.md).
 
 **Test.** `tests/gateway/test_old_sound.py::test_a_talker_who_moved_in_an_outage_is_fetched_from_where_they_then_were`,
 the three after it, and
-`::test_more_moves_are_remembered_than_one_datagram_holds`. X4 has the expected failure.
+`::test_more_moves_are_remembered_than_one_datagram_holds`. X4 has the expected failure,
+a case of `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`.
 
 **Cost.** Protocol: `EndedUnattended.stays`, which each keeper sends four times a second for about 4 s after an outage with moves. Moves are not followed
 if under two keepers remember them, or once half the nodes have gone. Two stolen nodes could choose the microphone for an outage's sound.
