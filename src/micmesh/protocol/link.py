@@ -28,6 +28,7 @@ from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.security.vetting import EpochCeiling, Twins, is_allowed
 from micmesh.protocol.station import HEADER_BYTES, MAX_DATAGRAM_BYTES, Arrival, Effect, Note, Send, Tune
 
+_NO_WISH = Tune(frozenset(), frozenset())
 _HEADER = struct.Struct(">H7sIB")  # form of proof and sender, boot, count, the tick's last digit in base 255
 _SENDERS = GATEWAY_ID + 1
 _DATE = struct.Struct(">Qq")  # time base and tick: sealed, but not sent
@@ -173,9 +174,11 @@ class Link:
     def listen(self, role: object, *, lazy: Iterable[int] = (), urgent: Iterable[int] = ()) -> None:
         """Replaces one role's subscriptions. The station hears what any of its roles wants."""
         wish = Tune(frozenset(lazy), frozenset(urgent))
-        if self._wishes.get(role) == wish:
+        if self._wishes.get(role, _NO_WISH) == wish:
             return
         self._wishes[role] = wish
+        if wish == _NO_WISH:  # or a role that has ended would stay in memory, with its sound and voices
+            del self._wishes[role]
         self._tune()
 
     def be_patient(self, patience_s: float) -> None:
