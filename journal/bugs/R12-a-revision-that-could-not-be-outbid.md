@@ -10,8 +10,11 @@ opened, or no longer be muted.
 the honest gateway as out of range. The note in the archive did the same to each new gateway.
 
 **Fix.** No revision over 2^50 is believed of a gateway or of the archive, which leaves room to outbid it.
+For a gateway's report that bound grows by one each millisecond. While it was fixed, a proxy that was restored from before the theft took its own
+later orders for lies, and could not mute the room.
 
-**Test.** `tests/proxy/test_pauses.py::test_no_revision_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted`.
+**Test.** `tests/proxy/test_pauses.py::test_no_revision_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted` and
+`::test_a_room_can_be_muted_from_a_backup_that_is_older_than_a_stolen_gateways_revision`.
 
 **Cost.** None in an honest room. After such a theft, the archive may no longer pass a stop on to a gateway, or show that a
 restored folder is old.

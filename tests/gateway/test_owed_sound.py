@@ -18,12 +18,13 @@ from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.lab.fuzz.schedule import draw
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
-from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, level
+from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, ZigzagMicrophone, level
 from micmesh.lab.fuzz.trial import play
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.sender.erasure import Eraser
 from micmesh.protocol.messages import Frontier, ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.stitching import Stitcher
 from micmesh.tombstones import Tombstone
 from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 from tests.gateway.test_outages import spooled
@@ -319,3 +320,32 @@ def test_an_announcement_of_two_datagrams_gets_through_a_jam() -> None:
 
 def test_a_talker_whose_stream_outlives_a_brief_new_time_base_leaves_no_gap() -> None:
     assert not play(draw(730403)).broken
+
+
+@pytest.mark.parametrize("silent_nodes", [0, 1])
+@pytest.mark.parametrize("held_s", [0.5, 0.9])
+def test_sound_that_is_held_up_on_its_way_into_every_node_is_not_given_up(held_s: float, silent_nodes: int) -> None:
+    with StubbedRoom(nodes=6, talkers=1) as room:
+        room.run(4)
+        if silent_nodes:
+            room.strike(do="kill", target="any", count=silent_nodes, for_s=60)
+        room.run(4)
+        with patch.object(ZigzagMicrophone, "read", return_value=None):
+            room.run(held_s)
+        room.run(10)
+        assert not holes_s(heard_s(room)) and heard_s(room)[-1] > 18
+        assert all(has_its_sound(it) for it, _ in room.frames if it.degraded and it.captured_at > STARTED_AT + 8)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R31: a new time base has its frames at other moments")
+def test_a_stitched_stream_neither_skips_nor_repeats_where_every_node_has_rebooted_in_an_outage() -> None:
+    def seams_s(seed: int) -> list[float]:
+        with StubbedRoom(nodes=4, talkers=1, seed=seed) as room:
+            reboot_every_node_in_an_outage(room, do="kill")
+            room.run(8)
+        events = (event for event, _ in sorted([*room.notices, *room.frames], key=lambda it: it[1]))
+        frames = [it for it in map(Stitcher().push, events) if isinstance(it, Frame)]
+        times = [it.captured_at for it in frames if it.stream == frames[0].stream]
+        return [abs(later - earlier - SLOT_S) for earlier, later in pairwise(times)]
+
+    assert all(max(seams_s(seed)) < 0.005 for seed in range(1, 7))

@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -12,6 +13,7 @@ from micmesh.events import Frame
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.caption_board import Caption, CaptionBoard
 from micmesh.proxy.erasures import Erasure
+from micmesh.proxy.gateways import Gateways
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
 
@@ -104,6 +106,31 @@ def test_no_revision_that_a_stolen_gateway_names_keeps_its_successor_from_being_
         await venue.open()
         assert venue.room.listening.state.stop is None
         assert await venue.switch("mute") == 200 and venue.room.listening.state.stop
+
+    venue.play(story)
+
+
+def test_a_room_can_be_muted_from_a_backup_that_is_older_than_a_stolen_gateways_revision(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await begin(venue)
+        backup = venue.back_up()
+        venue.room.listening.set(ListeningState(2**50, "", 0, 0), venue.clock("gateway"))
+        await asyncio.sleep(3)
+        venue.replace_the_gateway()
+        await venue.switch("unmute")
+        await venue.start_the_proxy(backup)
+        assert await venue.switch("mute") == 200 and venue.room.listening.state.stop
+
+    venue.play(story)
+
+
+def test_clients_are_cut_off_by_the_time_that_a_missed_mute_is_answered(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await begin(venue)
+        venue.gateway_answers, venue.request_s, asked_s = False, 0.8, venue.elapsed_s
+        with patch.object(Gateways, "cut_clients") as cut_clients:
+            assert await venue.switch("mute") == 503
+        assert cut_clients.called and venue.elapsed_s < asked_s + 2.4
 
     venue.play(story)
 

@@ -104,14 +104,14 @@ class Member:
         for requester, request in self._requests:
             if requester == GATEWAY_ID:
                 self._backfilled_at_s = room_s
-                self._backfill([slot for slot in request.slots if slot <= recorded], now_slot - 3)
+                self._backfill([slot for slot in request.slots if slot <= recorded], room_s)
                 self._asked_ahead |= {slot for slot in request.slots if 0 < slot - recorded <= _AHEAD_SLOTS}
             else:
                 self._retransmit(request.slots, room_s)
         self._requests.clear()
         if due := [slot for slot in self._asked_ahead if slot <= recorded]:
             self._asked_ahead -= {*due}
-            self._backfill([max(due)], now_slot - 3)
+            self._backfill([max(due)], room_s)
         self._spool.step(now_slot, self._plans.newest, self._code_for_the_spool)
         return self._capture.frame_recorded_at_s(min(self._asked_ahead)) if self._asked_ahead else math.inf
 
@@ -129,9 +129,12 @@ class Member:
     def _has_recorded(self, slot: int) -> bool:
         return self._spool.get(slot) is not None or self._capture.replay(slot) is not None
 
-    def _backfill(self, slots: Sequence[int], cut_before: int) -> None:
-        """Reports a gap as one range: the gateway needs the report from every node, which is slow slot by slot."""
-        reported_until = 0
+    def _backfill(self, slots: Sequence[int], room_s: float) -> None:
+        """Reports a gap as one range: the gateway needs the report from every node, which is slow slot by slot.
+
+        The gateway never asks again for what a node has denied, so sound that is only held up is not reported.
+        """
+        reported_until, cut_before = 0, min(int(room_s / SLOT_S) - 3, self._capture.first_awaited_slot(room_s))
         for slot in slots:
             if (block := self._capture.replay(slot)) is not None:
                 target_bytes = BITRATE_PROFILES[self._plans.congestion_level].signal_bytes
