@@ -101,8 +101,8 @@ floods of the lab's service, which has none of the proxy's limits, and the fixes
 | The same with the archive off too, and the proxy back last but one | | Clean |
 | In a split, the proxy restarts in a mute and again just after it | | Clean (3); with a longer split, **not clean** (4) |
 
-1. Eight seconds after the heal both streams ended, and 0.3 s is in no stream. No order came then, and the nodes reported congestion. It looks like a step of room time, and was not traced further.
-2. `Client.frames` repeated 27 ms at the takeover, where 20 are allowed. Room time had begun anew, so the new stream's frames lie between the old one's. That is not mended.
+1. Eight seconds after the heal both streams ended, and 0.3 s is in no stream. No order came then, and the nodes reported congestion. It is very likely [R30](bugs/R30-a-node-denied-sound-that-was-held-up.md).
+2. `Client.frames` repeated 27 ms at the takeover, where 20 are allowed. Room time had begun anew, so the new stream's frames lie between the old one's. That is [R31](bugs/R31-a-seam-where-room-time-began-anew.md), and open.
    In this story and the next, a second on each side of the mute was erased with it, which is [A1](bugs/A1-every-node-reboots-in-an-outage.md)'s cost.
 3. The open meeting's clients were held for 11.5 s, in both plays, and then got all that they had missed. The proxy waits for its first look at the archive, which was out of reach.
 4. Ten frames were `lost` 10 s after the heal, within 5 s of the nodes' logging that their sound had slipped. Tests were running on the same cores.
@@ -189,3 +189,16 @@ a machine of one's own. B9, D6 and H1 lose no sound. What a stolen gateway can s
 - H7's second form, in one stubbed room each: the coordinator was cut off as the gateway returned, the gateway came back for only 0.3 s after a minute, a standby took over, and four coordinators died in a row.
   A meeting that opened meanwhile got no link to the last one's talkers.
 - E7's second form refused two copies alone, every recording twice, one recording three times, an inverted and quieter copy, and one that was rounded to a sixth of its level. A silent recording was no copy.
+## The attackers' own fixes
+**What broke.**
+- Nodes denied sound that was only held up on its way from the card, so it was never fetched: [R30](bugs/R30-a-node-denied-sound-that-was-held-up.md). Mended.
+- [R12](bugs/R12-a-revision-that-could-not-be-outbid.md) did new harm: after a theft, a proxy restored from an earlier backup could not mute the room. Mended.
+- A stitched stream has a seam of up to 32 ms where room time began anew: [R31](bugs/R31-a-seam-where-room-time-began-anew.md). Open.
+
+**What held.**
+- 600 drawn stories of eight quick mutes and unmutes, on virtual time, with requests of up to 0.8 s and a gateway and an archive that came and went. Every muted word left the disks and the gateway's memory, and no other did.
+- `web/turns.py` under 60 drawn storms of arrivals, errors and cancellations: no two had a turn at once, and no queue stuck.
+- A missed mute is heard live only until its order is answered, which breaks no promise: [R32](bugs/R32-a-missed-mute-is-heard-until-it-is-answered.md).
+
+**Only read:** R13, R14, D11, D13, S10 to S13, and the first check of a gateway's clock. In [F2](bugs/F2-a-head-in-doubt-muted.md), a change of reference makes a head forget how loud its talker is,
+but does not make it new again. **Not tried:** any of these with real processes.

@@ -184,7 +184,7 @@ Each was compared with the case that first showed its bug. No test that was alre
 | The split room's run: 20 s became 50 s | Justified | Every assertion is the same, and the hang that a late start caused has its own test. How soon a machine rejoins is now bounded less. |
 | `test_real_run.py` waits for the proxy's own URL | Stricter | The attendees' line had satisfied it. |
 | A rest of 24 to 72 s became 8 to 24 s | As strict | It is the same spread about the new cap. |
-| The test of a volley of greetings (S2) | Stricter, by its author | It has the same limit and two more cases. The operator now connects before the greetings are sent. **It has had no second reader.** |
+| The test of a volley of greetings (S2) | Stricter, by its author | It has the same limit and two more cases. The operator now connects before the greetings are sent. The last table has a second reading. |
 
 ## A second reading of the checks of mutes
 | Change | Verdict | Why |
@@ -195,7 +195,7 @@ Each was compared with the case that first showed its bug. No test that was alre
 | `open_meeting` in `tests/field/venue.py` repeats its order | Justified | So does the proxy. A refusal no longer raises, but the room then stays silent. |
 | `tests/field/judge.py` counts a mute from the asking | Stricter | No frame that was judged before is excused. |
 | `test_site_mutes.py` asserts only mutes and crashes | Narrower than the stories | Seven such stories were played twice under the whole judge: see [attacks.md](attacks.md). |
-| `VirtualVenue` can delay a request, passes its date on, and takes a report that is out of range for no answer | As strict | As `Gateways` does. No assertion changed. **It has had no second reader.** |
+| `VirtualVenue` can delay a request, passes its date on, and takes a report that is out of range for no answer | As strict | As `Gateways` does. No assertion changed. The last table has a second reading. |
 ## A second reading of a test of live sound
 | Change | Verdict | Why |
 |---|---|---|
@@ -212,3 +212,9 @@ Each was compared with the case that first showed its bug. No test that was alre
 | `test_safeguards.py` passes one more argument, and patches a constant that has moved | As strict | No assertion changed. |
 | `VirtualClient` takes the `saved` of a gateway that it does not follow, and the explorer waits for the highest term to close | Justified | Y13. A new test shows that the live API does the first. **They have had no second reader.** |
 | `test_the_explorer_catches_the_lack_of_epochs_from_the_term` | As strict | The sabotage, symptom and seeds are the same. Another breach ended nearly every run before a takeover, so that one is overlooked, and the explorer now holds a successor's `groups` to its predecessor's epochs. 15 seeds of 100 show it, where one was known. **It has had no second reader.** |
+
+## A second reading of the attackers' own changes
+| Change | Verdict | Why |
+|---|---|---|
+| `VirtualVenue` can delay a request, passes its date on, and takes a report that is out of range for no answer | Stricter | The gateway now judges each order's age, where every order was fresh. The real `Gateways._ask` also takes such a report for none. The default delay is the same. |
+| The test of a volley of greetings (S2) | As strict | The limit is the same, and the middle of a volley is the hardest place. Its operator no longer connects after the greetings, but the earlier form, which does, passed three times of three, its expected failure included. |
