@@ -146,7 +146,14 @@ floods of the lab's service, which has none of the proxy's limits, and the fixes
 
 **Only read:** a token's limit on history is applied after the feed, whatever the query. Only the room's secret reaches `PUT /term`. Only frames of one plan id are repeats, so a wrong link between two people drops nothing.
 Captions go by published ids, and are redacted by their own time, however long their frames were held. Where a takeover repeats a `lost` frame with sound, the stitcher keeps the lost one, as it always did.
-**Not tried:** an export on a full disk, a proxy that restarts during a split, and outputs through a split.
+**Not tried:** an export on a full disk, and outputs through a split.
+
+### A second look at those repairs
+- **Broke:** `Forks` still kept the last words of a talker who had left, if nobody ended the successor's stream. Mended under [I7](bugs/I7-hopping-between-two-gateways.md).
+  A proxy that restarted during a split on real processes went back to the older leader: [I9](bugs/I9-back-to-a-lower-term.md), open.
+- **Held:** 24 scripted resumes with `epoch=`, up to three days after an earlier meeting and with the archive away before, during or not at all. None hung, lacked live frames, or got anything of that meeting.
+  T12's fix cost at most one more page. In 600 random orders of two streams with different clocks, `listen` lost no frame after its first.
+- **Only read:** T13's fix, I9's order to give way, and a token's limit on history. No export or real process was run with clocks that differ.
 
 ## Takeovers and owed sound
 **What broke.**

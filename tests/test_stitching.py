@@ -135,6 +135,13 @@ def test_an_earlier_gateways_last_words_are_not_held_for_a_successor_that_has_di
     assert sorted(slot for its in given.values() for slot in its) == [*range(200)]
 
 
+def test_last_words_are_not_held_for_a_successor_whose_stream_nobody_ends() -> None:
+    split = [*timed("7-a", range(50)), takeover("7-b", "7-a", 50), *timed("7-b", range(20), 50, epoch=2)]
+    went_on: list[Event] = [*timed("7-a", range(50, 200)), End("r", "7-a", 199), *timed("9-c", range(200), 200)]
+    given = slots(given_before_the_room_closes([*split, *went_on]))
+    assert given == {"7-a": [*range(70)], "7-a+70": [*range(70, 200)], "9-c": [*range(200, 400)]}
+
+
 def test_an_earlier_gateway_that_goes_on_alone_is_held_back_once_and_not_for_ever() -> None:
     split = [*timed("7-a", range(50)), takeover("7-b", "7-a", 50), *timed("7-b", range(20), 50, epoch=2)]
     given = slots(given_before_the_room_closes([*split, *timed("7-a", range(50, 500))]))

@@ -10,6 +10,7 @@ State: fixed
 only fill in. Every reader uses both.
 At first `Forks` waited for a successor that had died: it kept a talker's last 20 s until the room closed, or gave all that followed 20 s late. It now lets go
 at a later gateway's `end`, and once the successor is 20 s behind. And the earlier gateway's sound now fills in where the successor's frames are `lost`.
+Any talker's frames now show that the successor is 20 s behind, since a talker who had left sent none, and their last words still waited if nobody ended the successor's stream.
 
 **Test.** `tests/archive/test_export_files.py::test_an_export_neither_hops_between_two_gateways_that_both_went_on_nor_adds_them`
 

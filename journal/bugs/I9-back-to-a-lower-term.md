@@ -11,6 +11,7 @@ silent for as long as the newer gateway is away.
 That request at first followed redirects, so a stolen gateway could send the proxy elsewhere. And a gateway that had been told once could be followed
 untold, behind a later successor. Both are mended.
 **Open:** a proxy that restarts forgets the highest term. If the successor is then out of reach, it follows the older leader, so epochs can fall.
+In one play on real processes, streams that had been taken over then got 560 more live frames in 18 s. No `groups` went back, and no epoch fell within a stream.
 Left to try: keep that term in the proxy's folder.
 
 **Test.** `tests/proxy/test_leaders.py::test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards` and
