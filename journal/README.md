@@ -82,6 +82,9 @@ current, or names the page that replaced it.
 | [audit.md](audit.md) | A second checker, with rooms and clients of its own, was written from the documents alone. |
 | [audit-0.3.md](audit-0.3.md) | With moving talkers and lasting faults the audit made 23 findings. No saved frame was lost, but no run was clean, and 0.5% of frames miss the 1 dB promise. |
 | [audit-0.4.md](audit-0.4.md) | The checkers excuse a missing frame only if faults took its every copy, and the explorer softens no fault. Every run is listed. |
+| [bugs/](bugs/README.md) | Every bug since 0b20f5c, with its state, its cause, its test and the cost of its fix. |
+| [attacks.md](attacks.md) | Others tried to break those fixes: what broke, what held, and what was not tried. |
+| [fixes.md](fixes.md) | What those fixes did to the sound, in 40 paired rooms. |
 | [promise-checks.md](promise-checks.md) | The independent check of the promises: every run, with each broken promise and its bug. |
 | [changed-checks.md](changed-checks.md) | Every check that changed was reviewed, in three rounds. Most weakened ones are restored; the rest are listed. |
 | [floods.md](floods.md) | No flood makes a frame late, and one kind still slows a mute. |

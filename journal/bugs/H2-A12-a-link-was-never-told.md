@@ -1,4 +1,4 @@
-# H2=A12: A talker was recognised, and nobody was told
+# H2, A12: A talker was recognised, and nobody was told
 
 State: partly fixed
 

@@ -1,4 +1,4 @@
-# H5=E5: One knock took a talker out of the captions for minutes
+# H5, E5: One knock took a talker out of the captions for minutes
 
 State: partly fixed
 

@@ -4,7 +4,7 @@ One file for each bug that was known at 0b20f5c or has been found since: how it 
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 19
+## Open: 21
 
 | Id | What happened |
 |---|---|
@@ -21,6 +21,8 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Q15](Q15-retention-of-sound-dated-behind.md) | `archive retain` destroys sound that a gateway has dated too early |
 | [Q16](Q16-a-restored-meeting-expires-late.md) | A meeting that is open in a restored folder can expire late |
 | [Q17](Q17-two-stories-left-sound-readable.md) | Two stories left sound readable that an order had demanded |
+| [R31](R31-a-seam-where-room-time-began-anew.md) | A stitched stream skips or repeats up to 32 ms where every node has rebooted in an outage |
+| [R32](R32-a-missed-mute-is-heard-until-it-is-answered.md) | A missed mute can be heard live until its order is answered |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
@@ -28,7 +30,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers get up to eight streams, and their heads are overloaded |
 | [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
 
-## Partly fixed: 33
+## Partly fixed: 34
 
 | Id | What happened |
 |---|---|
@@ -45,14 +47,15 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [E7](E7-a-recording-given-twice.md) | A recording that was there twice ruined `micmesh separate` |
 | [E11](E11-nearly-16-khz.md) | Sound at nearly 16 kHz was dated seconds wrongly |
 | [F1](F1-a-successor-judged-by-its-fallbacks.md) | The checkers gave a successor to the wrong talker |
+| [F2](F2-a-head-in-doubt-muted.md) | The guard muted frames that it knew to be risky |
 | [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
 | [G2](G2-dropped-samples.md) | After a card dropped samples, 1.6 s of sound were given as another moment's |
 | [G3, A13](G3-A13-clocks-kept-their-errors.md) | A clock kept its error for ever |
 | [G6](G6-card-delays-and-power-cuts.md) | Late cards lost their delays in a power cut |
 | [G8](G8-the-survey-misfires.md) | The survey took prompt cards for late ones |
 | [G11](G11-the-rate-of-room-time.md) | Room time's rate ran away while masters kept dying |
-| [H2=A12](H2-A12-a-link-was-never-told.md) | A talker was recognised, and nobody was told |
-| [H5=E5](H5-E5-a-knock-stopped-captions.md) | One knock took a talker out of the captions for minutes |
+| [H2, A12](H2-A12-a-link-was-never-told.md) | A talker was recognised, and nobody was told |
+| [H5, E5](H5-E5-a-knock-stopped-captions.md) | One knock took a talker out of the captions for minutes |
 | [I9](I9-back-to-a-lower-term.md) | Epochs fell when the proxy went back to an older leader |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
 | [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
@@ -118,7 +121,6 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [E13](E13-seconds-of-sound.md) | `sound_s` was twice the truth, and a `.raw` file gave a traceback |
 | [E14](E14-no-signal-no-way-back.md) | After a jam, a small room stayed degraded for good |
 | [E15](E15-a-full-scratch-disk.md) | A full `TMPDIR` ended `micmesh separate` with a bus error |
-| [F2](F2-a-head-in-doubt-muted.md) | The guard muted frames that it knew to be risky |
 | [F3](F3-an-unheard-double-stayed.md) | A double that no head had reported on stayed for ever |
 | [G4](G4-the-past-was-misdated.md) | A gateway that had been away misdated the past |
 | [G5](G5-old-blocks-cut-again.md) | A node that was long paused gave sound of the wrong moment |
@@ -192,6 +194,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [R13](R13-captions-of-a-missed-mute.md) | Captions of a missed mute were shown while the archive was away |
 | [R14](R14-a-standby-withheld-what-was-kept.md) | A standby went on withholding sound that a person had decided to keep |
 | [R15](R15-a-slow-stop-hid-what-followed.md) | A stop that was under 3 s late hid what had been said since its end |
+| [R30](R30-a-node-denied-sound-that-was-held-up.md) | Nodes denied sound that was only held up, and it was never fetched |
 | [S1](S1-reports-in-small-parts.md) | One gateway's report of thousands of streams stalled every room |
 | [S10](S10-a-whep-offer-probes-and-stalls.md) | A WHEP offer could make the host probe any address, or hold up all of a room's outputs |
 | [S12](S12-hosts-that-are-no-names.md) | A slip in `--hosts` gave a traceback, or a wait without end |
