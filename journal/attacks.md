@@ -209,3 +209,32 @@ a machine of one's own. B9, D6 and H1 lose no sound. What a stolen gateway can s
 
 **Only read:** R13, R14, D11, D13, S10 to S13, and the first check of a gateway's clock. In [F2](bugs/F2-a-head-in-doubt-muted.md), a change of reference makes a head forget how loud its talker is,
 but does not make it new again. **Not tried:** any of these with real processes.
+
+## The product, as its guides tell
+
+`micmesh host` ran for 27 minutes at a50a008, on four cores, with five piped microphones on two hosts and two talkers. Captions, an Ogg output and a client were attached
+throughout. It held seven meetings, with six mutes, six exports and two deletions, and met 31 faults: nodes, the gateway, the proxy, NATS, its parent, the recogniser and the encoder
+were each killed and paused, and a link was down for 6 s five times.
+
+**What broke.** Each is mended.
+- Two nodes grew by about 10 MB with each meeting, one from 156 to 255 MB: [V12](bugs/V12-roles-that-never-left-memory.md). With the fix, three nodes grew by 9 to 16 MB over 14 short meetings
+  in their first three minutes, while their buffers filled. The long run was not repeated.
+- An upgrade of one machine of three blamed the server that worked: [V10](bugs/V10-a-good-server-was-blamed.md).
+- On one machine the owner could not hear what is in doubt: [V11](bugs/V11-no-way-to-hear-a-doubt.md).
+
+**What held.**
+- After 27 of the faults the room was live and undegraded within 22 s, and mostly within 5. Captions and the output were back within 9 s. The client saw no gap or repeat in any stream, and no log has a traceback.
+  The other four overlapped a debugger, or tests and a second room on the same cores, and the room had degraded frames, with an alarm, for up to 34 s. Each of those kinds also ran undisturbed, among the 27.
+- Open files stayed level in every process. The hosts and the encoder kept their memory, the gateway levelled off near 120 MB, and the proxy went from 70 to 81 MB.
+- Folders of 0b20f5c, on one machine and on three, gave the same sound and provenance, byte for byte. On one machine the link, the names and an erasure were kept too, and an old meeting could be deleted.
+- A meeting that had expired by the date alone was withheld, and `settle` erased one and kept another. A host that was killed in a meeting, and started again, went on with it.
+- A copy of the coordinator's or a head's key, four times, raised `duplicate_node` within 10 s. No frame was lost, and at worst 17% were degraded for 5 s. A second node on one folder is refused.
+- `micmesh demo` ran to its report on two cores, and kept all four promises.
+
+**Limits.**
+- Each NATS server grew from 26 to about 160 MB, and stayed there only for the last five minutes. So its memory is not shown to be level.
+- `/v1/rooms/ROOM/status` is the gateway's own, and lacks the proxy's alarms. The pages, `/v1/rooms`, `/health` and `/metrics` have them.
+- In a meeting that 0b20f5c saved, a talker's first phrase may be transcribed under "Someone".
+- The looping player of `tests/field/venue.py` gives each node up to 8 s of digital silence at the end of each round, which shows as faulty microphones and degraded frames. These runs used one that wraps.
+
+**Not tried:** a whole hour, the pages in a browser, WHEP, `--tls-cert`, a standby, and more nodes or talkers than a limit.
