@@ -55,5 +55,5 @@ The stories and the oracle changed up to 047defe, so a seed of an earlier run no
 | 7bc94bb | 100 to 199; real, 0 to 7 | 0; 0 | |
 | **7bc94bb** | **60000 to 60999** | **3** | Q15, and two that are Q17 |
 
-So the last thousand stories did not all pass: one destroyed sound with no order, and two left sound readable. Q15 to Q17 are open. The stories that hung
+So the last thousand stories did not all pass: one destroyed sound with no order, and two left sound readable. Q15 and Q17 have been fixed since, and Q16 is open. The stories that hung
 before 701ada4 were not all traced; Q8 and Q13 explain two, and none has hung since.

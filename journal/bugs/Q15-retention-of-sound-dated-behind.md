@@ -1,14 +1,20 @@
 # Q15: `archive retain` destroys sound that a gateway has dated too early
 
-State: open
+State: fixed
 
 **How it showed.** Seed 60467 of [the stories](../life.md). A room's first gateway booted with a date far behind and was cut off from the archive. The room was to be kept
 for half a day. Once the faults were over, 884 frames that were minutes old were removed.
 
-**Cause.** The room's retention goes by the dates of the frames. The proxy sets such a gateway on only when it reaches it and the archive, and the room is idle.
+**Cause.** The room's retention went by the dates of the frames alone. The proxy sets such a gateway on only when it reaches it and the archive, and the room is idle.
 
-**Fix.** None was tried: it was found last. A page could be kept until the retention has also passed since the servers stored it.
+**Fix.** In a room that has a retention, a segment that is stored over five minutes after its own date has the servers' date in its label. It is kept, and read, until the
+retention has passed since then too. Repairs and erasures keep that date. Sound that was stored before the room had a retention has none, and `retain` asks for `--yes` before it takes that.
 
-**Test.** `tests/archive/test_wrong_clocks.py::test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_retention`, which is expected to fail.
+Not covered: what such a gateway stores in the 1.5 s before it learns of a room's first retention; and what it has yet to store when its date is set right, since
+gateways and keepers still go by the frames' dates. That is not yet `saved`.
 
-**Cost.** None so far. A meeting's own retention is not affected.
+**Test.** `tests/archive/test_wrong_clocks.py::test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_retention`, and the two after it. The first replaces an expected
+failure whose servers shared the gateway's wrong date, so that nothing told its sound from sound that was really a year old.
+
+**Cost.** A label has one more field, of 9 bytes, outside the checksum, so that each version reads the other's segments. Sound that keepers hand over late is kept longer by that delay, or by the
+error of servers whose date is then ahead. It leaves the disks up to an hour after readers lose it.

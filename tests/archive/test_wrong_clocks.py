@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+import zlib
 from collections.abc import Callable
 
 import msgspec
@@ -10,6 +11,7 @@ import pytest
 
 from micmesh.archive.expiry import Expiry
 from micmesh.archive.replica import Retention, Rules, State
+from micmesh.archive.segment import Label, Segment, cut
 from micmesh.archive.servers import are_apart
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.union import Union
@@ -51,13 +53,48 @@ def test_one_machines_date_expires_nothing_of_a_rooms_archive(wrong: str) -> Non
     assert at_once(Expiry(union).is_held_up()) == (wrong == "standby")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q15: the room's retention goes by the frames' dates")
-def test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_retention() -> None:
-    room = meeting("fir")
-    room.now += YEAR_S  # its clock has just been set right
-    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now - 60, DAY_S))))
+def dated_a_year_behind(is_kept_for_ever_by_now: bool = False) -> ScriptedRoom:
+    """The servers' clocks are right throughout, and the gateway's is set right at the end."""
+    said, room = meeting("fir"), ScriptedRoom("fir")
+    room.now = said.now
+    for server in room.archive.servers:
+        server.now_s = lambda: room.now + YEAR_S
+    true = room.now + YEAR_S
+    retention = Retention(true, math.inf, true - DAY_S) if is_kept_for_ever_by_now else Retention(true, DAY_S)
+    at_once(room.archive.open("fir").publish(Rules(retention=retention)))
+    client = room.archive.connect("fir")
+    assert all(client.exchange(request)[1].stored for request in said.requests)
+    room.now = true
+    for server in room.archive.servers:
+        server.now_s = lambda: room.now
+    return room
+
+
+def frames_read(room: ScriptedRoom) -> int:
+    return sum(isinstance(it, Frame) for page in room.archive.history("fir") for it in page.events)
+
+
+@pytest.mark.parametrize("has_one_clock", [False, True])
+def test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_retention(has_one_clock: bool) -> None:
+    room = dated_a_year_behind()
+    expiry = Expiry(union := cared_for(room, lambda: room.now if has_one_clock else None))
+    for passed_s, frames in (0, 300), (DAY_S - 60, 300), (3660, 0):
+        room.now += passed_s
+        at_once(union.look())
+        at_once(expiry.remove())
+        assert frames_on_disk(room) == frames_read(room) == frames
+
+
+def test_a_retention_that_has_been_lifted_takes_no_sound_that_is_dated_a_year_behind() -> None:
+    cared_for(room := dated_a_year_behind(is_kept_for_ever_by_now=True), lambda: None)
+    assert frames_on_disk(room) == frames_read(room) == 300
+
+
+def test_a_deletion_from_sound_that_is_dated_a_year_behind_takes_only_what_it_names() -> None:
+    room = dated_a_year_behind()
+    room.archive.delete("fir", [Tombstone(0, room.now, "2")])
     cared_for(room, lambda: None)
-    assert frames_on_disk(room) == 300
+    assert frames_on_disk(room) == frames_read(room) == 200
 
 
 def test_on_one_machine_a_date_that_has_jumped_only_withholds_the_archive(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -170,3 +207,10 @@ def test_the_rules_and_tombstones_of_the_last_version_are_read() -> None:
     read = msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=State)
     assert read.rules == Rules(7, frozenset(["0123456789ab"]), Retention(1.5, DAY_S))
     assert msgspec.msgpack.encode(Tombstone(1.0, 2.0, "7")) == msgspec.msgpack.encode([1.0, 2.0, "7", "deleted"])
+
+
+def test_the_segments_of_the_last_version_are_intact() -> None:
+    segment = cut(meeting("fir").requests[9].records, None, 0)[0]
+    label, packed = msgspec.msgpack.encode(msgspec.structs.astuple(segment.label)[:8]), segment.body[4:]
+    body = zlib.crc32(packed, zlib.crc32(label)).to_bytes(4) + packed
+    assert Segment(msgspec.msgpack.decode(label, type=Label), body).is_intact

@@ -31,10 +31,13 @@ def test_a_story_with_real_servers_keeps_every_promise(seed: int) -> None:
     _require_no_breach(seed, is_real=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q17: ordered sound can be read; the cause is not traced")
 @pytest.mark.parametrize("seed", [60691, 60714])
 def test_a_story_that_once_left_ordered_sound_readable_keeps_every_promise(seed: int) -> None:
     _require_no_breach(seed)
+
+
+def test_the_story_in_which_a_retention_once_took_misdated_sound_keeps_every_promise() -> None:
+    _require_no_breach(60467)
 
 
 def test_a_seed_always_tells_the_same_story() -> None:

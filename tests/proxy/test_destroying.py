@@ -127,21 +127,54 @@ def test_a_backup_of_a_folder_that_ran_for_longer_ages_no_other_meeting(host: Vi
     host.play(story)
 
 
+async def _closed_with_sound_only_on_a_keeper(venue: VirtualVenue, stream: str) -> str:
+    """The keeper is off, and the new gateway has yet to hear from the archive."""
+    await venue.start_the_proxy()
+    meeting = await venue.open()
+    await venue.speak("701")
+    await venue.stop_the_proxy()
+    venue.room.archive_is_up = venue.room.recovers = False
+    await venue.speak(stream)
+    venue.replace_the_gateway()
+    venue.room.archive_is_up = True
+    await venue.start_the_proxy()
+    await venue.switch("close")
+    return meeting
+
+
+def test_a_deletion_in_a_blind_span_is_not_called_done_before_the_gateway_has_reached_the_archive(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        assert await venue.delete(await _closed_with_sound_only_on_a_keeper(venue, "701-later")) == 503
+
+    venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q30: only the folder watches for what a keeper has")
+def test_a_deletion_in_a_blind_span_outlasts_a_restore_while_a_keeper_is_off(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        meeting = await _closed_with_sound_only_on_a_keeper(venue, "701-later")
+        venue.room.store()
+        backup = venue.back_up()
+        status = await venue.delete(meeting)
+        await venue.stop_the_proxy()
+        await venue.start_the_proxy(backup)
+        venue.room.recovers = True
+        venue.room.store()
+        await asyncio.sleep(15)
+        assert status != 200 or not venue.on_disk
+
+    venue.play(story)
+
+
 @pytest.mark.parametrize("stream", ["701-later", "702"])
 def test_sound_that_a_keeper_hands_over_after_a_deletion_in_a_blind_span_does_not_go_unnoticed(
     venue: VirtualVenue, stream: str
 ) -> None:
     async def story() -> None:
-        await venue.start_the_proxy()
-        meeting = await venue.open()
-        await venue.speak("701")
-        await venue.stop_the_proxy()
-        venue.room.archive_is_up = venue.room.recovers = False
-        await venue.speak(stream)
-        venue.replace_the_gateway()
-        venue.room.archive_is_up = True
-        await venue.start_the_proxy()
-        await venue.switch("close")
+        meeting = await _closed_with_sound_only_on_a_keeper(venue, stream)
+        venue.room.store()  # the gateway hears from the archive
         assert await venue.delete(meeting) == 200
         venue.room.recovers = True
         venue.room.store()

@@ -54,9 +54,12 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
     listing = await union.listing(page)
     diagnosis, named = Diagnosis(set(listing)), by_name(listing)
     held = [(server, handle, label) for server, labels in listing.items() for handle, label in labels.items()]
-    if (page + 1) * PAGE_S < union.expires_before:
-        diagnosis.stale = [(server, handle) for server, handle, _ in held]
-        return diagnosis
+    if (page + 1) * PAGE_S < (kept_from := union.expires_before):
+        named = {name: its for name, its in named.items() if any(it.label.stored_at >= kept_from for it in its)}
+        spares = {name: it for name, it in spares.items() if it.label.stored_at >= kept_from}
+        if not (named or spares):
+            diagnosis.stale = [(server, handle) for server, handle, _ in held]
+            return diagnosis
     tombstones = union.deleted_in(page)
     kept = set[tuple[int, Handle]]()
     for name in sorted(named.keys() | spares.keys()):
@@ -70,7 +73,8 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
             if not intact:
                 diagnosis.lost += 1
                 continue
-            wanted = min(intact, key=lambda it: it.label.frames).redacted(tombstones)
+            stored_at = max(it.label.stored_at for it in intact)
+            wanted = min(intact, key=lambda it: it.label.frames).redacted(tombstones).stored(stored_at)
             copies = [copy for copy, segment in fetched.items() if segment and segment.label == wanted.label]
         diagnosis.labels[name] = wanted.label if wanted else copies[0].label
         for server in listing:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import astuple, replace
 
 from micmesh.archive.summary import Record, Summary
 from micmesh.events import Frame, Gap, Saved
@@ -23,6 +24,7 @@ PAGE_S = 15
 PAGES_A_DAY = 86_400 // PAGE_S
 LAST_PAGE = 2**40
 _CRC_BYTES = 4
+_LATE_S = 300.0
 
 
 class Run(NamedTuple):
@@ -45,6 +47,7 @@ class Label(Struct, array_like=True, frozen=True):
     settled: tuple[Run, ...]  # the frames that have their `saved` here, or have been erased
     has_summary: bool
     has_notices: bool  # a plan, an end or a link
+    stored_at: float = 0.0  # by the servers, if long after its own date; the room's retention then counts from this
 
     @property
     def page(self) -> int:
@@ -101,9 +104,13 @@ class Segment:
         contents = self.contents()
         if (records := redacted(contents.records, near)) == contents.records:
             return self
-        return Segment.of(
-            Contents(records, contents.summary), (self.label.earliest, self.label.latest), self.label.name
-        )
+        label = self.label
+        rest = Segment.of(Contents(records, contents.summary), (label.earliest, label.latest), label.name)
+        return rest.stored(label.stored_at)
+
+    def stored(self, at: float) -> "Segment":
+        """Sound that comes long after its date may be new, and dated by a wrong clock."""
+        return Segment(replace(self.label, stored_at=at), self.body) if at > self.label.latest + _LATE_S else self
 
 
 def page_of(unix_s: float) -> int:
@@ -156,4 +163,5 @@ def _settled(records: Sequence[Record]) -> tuple[Run, ...]:
 
 
 def _checksum(label: Label, packed: bytes) -> bytes:
-    return zlib.crc32(packed, zlib.crc32(_encode(label))).to_bytes(_CRC_BYTES)
+    """It leaves out `stored_at`, so that a version without that field finds the same segments intact."""
+    return zlib.crc32(packed, zlib.crc32(_encode(astuple(label)[:-1]))).to_bytes(_CRC_BYTES)

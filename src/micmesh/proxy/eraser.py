@@ -126,8 +126,10 @@ class Eraser:
         """Raises InputError if the gateway may have sound to erase that no tombstone names. Only the folder says so."""
         if meeting.watched and meeting.room in self._gateways:
             report = await self._report(meeting.room)
-            due = min(report.heard_until, max((it.stop for it in meeting.watched), default=0.0))
-            if (await self._archive.summary(meeting.room)).heard_until(report.now) < due - FRAME_S:
+            until = max((it.stop for it in meeting.watched), default=0.0)
+            is_behind = report.behind_from is not None and report.behind_from < until  # keepers may have more
+            archived_until = (await self._archive.summary(meeting.room)).heard_until(report.now)
+            if is_behind or archived_until < min(report.heard_until, until) - FRAME_S:
                 raise InputError("saving has yet to catch up")
 
     async def await_sweep(self, meeting: Meeting) -> None:
