@@ -9,6 +9,7 @@ This breaks no promise: P59 begins when a mute is confirmed, and P60 when it is 
 
 **Fix.** None has been built. Cutting clients off at every mute would close every listener's connection each time. Left to try: hold their bytes from the order until the gateway answers.
 
-**Test.** `tests/proxy/test_pauses.py::test_clients_are_cut_off_by_the_time_that_a_missed_mute_is_answered` holds the bound, and passes. No promise is broken, so there is no expected failure.
+**Test.** `tests/proxy/test_pauses.py::test_clients_are_cut_off_by_the_time_that_a_missed_mute_is_answered` holds the bound, and passes.
+The expected failure is `::test_clients_hear_no_more_than_half_a_second_of_a_missed_mute`, which times the cut and has no client.
 
 **Cost.** None.

@@ -135,6 +135,18 @@ def test_clients_are_cut_off_by_the_time_that_a_missed_mute_is_answered(venue: V
     venue.play(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R32: clients are cut off only after a time limit")
+def test_clients_hear_no_more_than_half_a_second_of_a_missed_mute(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await begin(venue)
+        venue.gateway_answers, venue.request_s, asked_s, cut_s = False, 0.8, venue.elapsed_s, list[float]()
+        with patch.object(Gateways, "cut_clients", lambda *_: cut_s.append(venue.elapsed_s)):
+            await venue.switch("mute")
+        assert cut_s[0] - asked_s < 0.5
+
+    venue.play(story)
+
+
 def test_a_missed_mute_is_withheld_beside_hundreds_of_other_erasures(venue: VirtualVenue) -> None:
     async def story() -> None:
         await begin(venue)
