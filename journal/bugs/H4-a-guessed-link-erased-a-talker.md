@@ -13,7 +13,7 @@ in doubt until a person decides.
 At first a wrong link from before the order still took both, since the two were listed as one. Now a talker remembers that the
 mesh has joined their streams. An order then destroys only those that it names, and each of the others becomes a talker again, withheld
 and in doubt. Not even the first stream is sure, since whoever gave the name may have heard any of them. The page plays a line of each
-stream, and asks. An older folder does not say who joined a talker's streams, so there they all count as guessed.
+stream, and asks. An older folder does not say who joined a talker's streams, so there they all count as guessed. An order that was given twice still took the first stream: see [M30](M30-an-erasure-given-again.md).
 
 **Test.** `tests/proxy/test_destroying.py::test_of_streams_that_the_mesh_has_joined_only_those_go_that_a_person_names`,
 `tests/proxy/test_destroying.py::test_a_wrong_link_from_before_the_order_does_not_erase_an_unnamed_talker`,

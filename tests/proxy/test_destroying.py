@@ -658,6 +658,41 @@ def test_of_streams_that_the_mesh_has_joined_only_those_go_that_a_person_names(v
     venue.play(story)
 
 
+@pytest.mark.parametrize("named", ["", "702"])
+def test_an_order_that_is_given_again_destroys_no_joined_stream_that_it_does_not_name(
+    venue: VirtualVenue, named: str
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.speak("702")
+        venue.room.link("702", "701")
+        await venue.speak()
+        assert await venue.erase(meeting, "1") == 409
+        assert await venue.erase(meeting, "1", named) == 409
+        await asyncio.sleep(3)
+        assert venue.on_disk == {"701", "702"} <= venue.withheld and len(venue.doubts(meeting)) == 2
+        await venue.erase(meeting, "1", "701")
+        await asyncio.sleep(3)
+        assert venue.on_disk == {"702"}
+
+    venue.play(story)
+
+
+def test_an_order_that_names_only_anothers_streams_erases_nobody(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.speak("702")
+        assert await venue.erase(meeting, "1", "702") == 409
+        await asyncio.sleep(3)
+        assert venue.whole == {"701", "702"} and not venue.withheld
+
+    venue.play(story)
+
+
 @pytest.mark.parametrize("joined_by", ["staff", "the mesh"])
 def test_a_talker_whose_streams_a_person_vouches_for_goes_at_once(venue: VirtualVenue, joined_by: str) -> None:
     async def story() -> None:
