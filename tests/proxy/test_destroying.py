@@ -517,6 +517,44 @@ def test_one_wrong_clock_neither_expires_a_meeting_nor_withholds_it(
     venue.play(story)
 
 
+async def _hold_a_meeting_while_every_clock_is_behind(venue: VirtualVenue) -> str:
+    venue.ahead_s = dict.fromkeys(venue.ahead_s, -YEAR_S)
+    venue.replace_the_gateway()
+    await venue.start_the_proxy()
+    meeting = await venue.hold("701", days=30)
+    await asyncio.sleep(3)
+    return meeting
+
+
+@pytest.mark.parametrize("erases", [False, True])
+def test_clocks_that_are_set_on_together_while_the_proxy_runs_only_withhold_a_meeting(
+    venue: VirtualVenue, erases: bool
+) -> None:
+    async def story() -> None:
+        meeting = await _hold_a_meeting_while_every_clock_is_behind(venue)
+        venue.ahead_s = dict.fromkeys(venue.ahead_s, 0)
+        await asyncio.sleep(15)
+        await venue.start_the_proxy()
+        assert venue.whole == venue.withheld == {"701"} and "has expired" in venue.troubles
+        assert await venue.settle(meeting, erase=erases) == 200
+        await asyncio.sleep(15)
+        assert venue.on_disk == venue.whole - venue.withheld == (set() if erases else {"701"}) and not venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M31: it is taken for an outage of that length")
+def test_clocks_that_are_set_on_together_while_the_proxy_is_off_destroy_no_meeting(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await _hold_a_meeting_while_every_clock_is_behind(venue)
+        await venue.switch_off_for(60)
+        venue.ahead_s = dict.fromkeys(venue.ahead_s, 0)
+        await venue.start_the_proxy()
+        assert venue.whole == {"701"}
+
+    venue.play(story)
+
+
 @pytest.mark.parametrize("servers_ahead_s", [0, -YEAR_S])
 def test_a_meeting_expires_after_an_outage_if_two_machines_agree_and_otherwise_raises_an_alarm(
     venue: VirtualVenue, servers_ahead_s: float

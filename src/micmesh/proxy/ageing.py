@@ -12,6 +12,7 @@ from msgspec import Struct
 from micmesh.proxy.files import read_file, write_through
 
 _SAVE_EVERY_S = 60.0
+_LEAP_S = 300.0
 
 
 class Closing(Struct, frozen=True):
@@ -19,6 +20,7 @@ class Closing(Struct, frozen=True):
 
     by_proxy: float
     by_servers: float | None = None  # None until servers with clocks of their own have agreed
+    has_leapt: bool = False  # both clocks have since been set on together, so their agreement proves nothing
 
 
 class Age(NamedTuple):
@@ -35,8 +37,10 @@ class Uptime:
         seen_s = read_file(path, dict[str, float]) if path.exists() else {}
         self._since_s = {meeting: time.monotonic() - seconds for meeting, seconds in seen_s.items()}
         self._saved_at_s = -math.inf
+        self._unbroken: set[str] = set()  # meetings that closed while this proxy ran, so that it has seen all the time
 
     def start(self, meeting: str) -> Closing:
+        self._unbroken.add(meeting)
         self._since_s[meeting] = time.monotonic()
         return Closing(time.time())
 
@@ -49,7 +53,11 @@ class Uptime:
         if by_servers is None or closing.by_servers is None:
             return Age(seen_s, dated_s, dated_s)
         least_s, most_s = sorted((dated_s, by_servers - closing.by_servers))
-        return Age(max(seen_s, least_s), least_s, most_s)
+        return Age(seen_s if closing.has_leapt else max(seen_s, least_s), least_s, most_s)
+
+    def has_leapt(self, meeting: str, age: Age) -> bool:
+        """Whether the clocks agree on more time than can have passed, as when one time server sets them all."""
+        return meeting in self._unbroken and age.sure_s > self.seen_s(meeting) + _LEAP_S
 
     async def save_if_due(self, closed: Iterable[str]) -> None:
         """Raises OSError."""
