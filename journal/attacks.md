@@ -238,3 +238,17 @@ were each killed and paused, and a link was down for 6 s five times.
 - The looping player of `tests/field/venue.py` gives each node up to 8 s of digital silence at the end of each round, which shows as faulty microphones and degraded frames. These runs used one that wraps.
 
 **Not tried:** a whole hour, the pages in a browser, WHEP, `--tls-cert`, a standby, and more nodes or talkers than a limit.
+
+## A second attack on erasures, restores and expiry
+
+**What broke.**
+- An erasure that was given twice destroyed a stream that nobody had named: [M30](bugs/M30-an-erasure-given-again.md). Mended.
+- Clocks that were put right together expired a meeting that had just closed: [M31](bugs/M31-clocks-that-leap-together.md). Mended only while the proxy runs.
+- After a restore, what was said in a forgotten meeting was erased as a missed stop: [M32](bugs/M32-a-forgotten-meeting-that-went-on.md). Mended.
+
+**The oracle of `tests/life`** had three excuses that [life.md](life.md) did not list. Seeds 850900 to 851019 were played with the two that have no reason taken out, and with
+`micmesh archive` in every story. Three broke. One was M32. By their steps the others are Q15 and Q16, but they were not traced. None was seen to rest on an excuse. The stricter oracle was not kept.
+
+**What held.** One real room of the audit, with a chair (seed 850900, 100 s, 21 faults): its erasure was answered with 503, then made, and judged.
+
+**Only read:** M10 to M15, `State.dated`, the `watched` spans and `correction_s`. None of the three mends has been attacked.

@@ -218,3 +218,10 @@ Each was compared with the case that first showed its bug. No test that was alre
 |---|---|---|
 | `VirtualVenue` can delay a request, passes its date on, and takes a report that is out of range for no answer | Stricter | The gateway now judges each order's age, where every order was fresh. The real `Gateways._ask` also takes such a report for none. The default delay is the same. |
 | The test of a volley of greetings (S2) | As strict | The limit is the same, and the middle of a volley is the hardest place. Its operator no longer connects after the greetings, but the earlier form, which does, passed three times of three, its expected failure included. |
+
+## A second reading of the chair, and of the oracle of whole meetings
+| Change | Verdict | Why |
+|---|---|---|
+| `audit/chair.py` names the streams that it erases | As strict | They are those that it already wrote down, and by which it is judged. A real run made and judged the erasure. No run has had it erase a talker whom the mesh had joined. |
+| The excuses that `life.md` listed | Justified | By reading. That an erasure may take any unsaved sound is wider than the system needs, since it waits for saving. |
+| Three excuses that it did not list | Two are too wide | They are listed now. See [attacks.md](attacks.md) for a run without them. |

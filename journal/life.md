@@ -31,6 +31,9 @@ no split and no node's disk. A server's date is put into its answer, so NATS's o
 | On one machine, time switched off does not count towards an expiry if the date was ahead at the close, nor towards `archive retain`. Sound that was dated ahead outlives `retain`. | No clock saw that time pass. |
 | A second disk is wiped only after 45 s without faults. A frame within two of an order's edge may go or stay. | There are two copies, and a frame lasts 64 ms. |
 | A meeting that the folder lacks need not expire, and an erasure answered with 503 need hide only the talker's own streams. | A system could do better: [Q9](bugs/Q9-a-forgotten-meeting-never-expires.md) and [Q10](bugs/Q10-a-waiting-erasure-leaves-the-voice.md) are open. |
+| An `archive retain` covers what is older for good, even if it was refused or has been replaced by a longer one. | No reason: this is wider than it need be. |
+| A verdict of `--erase` on a voice covers its sound, and demands none. | No reason: `test_destroying.py` checks such verdicts. |
+| Ordered sound may stay if it shares a doubt with sound that no order covers, and a person spares that. | A doubt has one verdict. |
 
 It does not demand that sound from after a meeting's hours be erased, or that `archive delete` reach a gateway's memory before the faults end.
 

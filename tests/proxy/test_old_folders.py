@@ -97,6 +97,33 @@ def test_a_backup_of_a_meeting_that_opened_at_a_guessed_time_does_not_undo_its_c
     venue.play(story)
 
 
+@pytest.mark.parametrize("orders", [(), ("mute",), ("close",)])
+def test_a_forgotten_meeting_that_goes_on_after_a_restore_is_only_withheld(
+    venue: VirtualVenue, orders: tuple[str, ...]
+) -> None:
+    """The gateway answers the restored proxy once, and is then cut off before it is told to stop."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        first = await venue.open()
+        for order in orders:
+            await venue.switch(order)
+        await asyncio.sleep(2)
+        backup = venue.back_up()
+        await venue.order("POST", "/close", meeting=first)
+        await venue.open()
+        await venue.speak("701")
+        await venue.stop_the_proxy()
+        asyncio.get_running_loop().call_later(1.5 * venue.request_s, setattr, venue, "gateway_answers", False)
+        await venue.start_the_proxy(backup)
+        await venue.speak("702")
+        venue.gateway_answers = True
+        await asyncio.sleep(15)
+        assert venue.whole == {"701", "702"} and "702" in venue.withheld and venue.doubts(first)
+
+    venue.play(story)
+
+
 def test_what_was_missed_of_a_close_is_erased_though_the_proxy_restarts_in_the_next_meeting(
     venue: VirtualVenue,
 ) -> None:
