@@ -247,7 +247,7 @@ were each killed and paused, and a link was down for 6 s five times.
 - After a restore, what was said in a forgotten meeting was erased as a missed stop: [M32](bugs/M32-a-forgotten-meeting-that-went-on.md). Mended.
 
 **The oracle of `tests/life`** had three excuses that [life.md](life.md) did not list. Seeds 850900 to 851019 were played with the two that have no reason taken out, and with
-`micmesh archive` in every story. Three broke. One was M32. By their steps the others are Q15 and Q16, but they were not traced. None was seen to rest on an excuse. The stricter oracle was not kept.
+`micmesh archive` in every story. Three broke. One was M32. By their steps the others were Q15, before its fix, and Q16, but they were not traced. None was seen to rest on an excuse. The stricter oracle was not kept.
 
 **What held.** One real room of the audit, with a chair (seed 850900, 100 s, 21 faults): its erasure was answered with 503, then made, and judged.
 
