@@ -252,3 +252,6 @@ were each killed and paused, and a link was down for 6 s five times.
 **What held.** One real room of the audit, with a chair (seed 850900, 100 s, 21 faults): its erasure was answered with 503, then made, and judged.
 
 **Only read:** M10 to M15, `State.dated`, the `watched` spans and `correction_s`. None of the three mends has been attacked.
+| brief, and splits | 743000-743077, and to 743078 | with C3's parts apart too | none |
+| lasting | 744000-744048 | the same | 744043 ([Y14](bugs/Y14-sound-from-before-any-gateway-is-misdated.md), open) |
+| brief, and splits | 745000-745030 | with all | none |

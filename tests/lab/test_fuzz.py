@@ -142,6 +142,12 @@ def test_no_promise_is_broken_when(story: str) -> None:
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y14: nothing shows room time's rate in that past")
+def test_sound_from_long_before_the_first_gateway_of_a_time_base_is_dated_truly() -> None:
+    assert not [line for line in play(lasting.draw(744043)).broken if line.startswith("order_degraded")]
+
+
 def test_a_node_that_is_cut_off_for_a_minute_is_waited_for_if_it_alone_recorded_a_moment() -> None:
     """A shorter wait would get the schedules in which that node never returns past the limit on catching up."""
     drawn = lasting.draw(312263)
