@@ -18,9 +18,8 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
 | [Q9](Q9-a-forgotten-meeting-never-expires.md) | A meeting that the proxy's folder lacks never expires |
 | [Q10](Q10-a-waiting-erasure-leaves-the-voice.md) | While an erasure waits, the voice is still in the others' streams |
-| [Q15](Q15-retention-of-sound-dated-behind.md) | `archive retain` destroys sound that a gateway has dated too early |
 | [Q16](Q16-a-restored-meeting-expires-late.md) | A meeting that is open in a restored folder can expire late |
-| [Q17](Q17-two-stories-left-sound-readable.md) | Two stories left sound readable that an order had demanded |
+| [Q30](Q30-a-restore-forgets-what-a-keeper-has.md) | A restore forgets the deletion of sound that only an absent keeper has |
 | [R31](R31-a-seam-where-room-time-began-anew.md) | A stitched stream skips or repeats up to 32 ms where every node has rebooted in an outage |
 | [R32](R32-a-missed-mute-is-heard-until-it-is-answered.md) | A missed mute can be heard live until its order is answered |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
@@ -28,9 +27,10 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
 | [X4](X4-the-best-microphone-coordinates.md) | A fallback is far below the best microphone |
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers get up to eight streams, and their heads are overloaded |
+| [Y14](Y14-sound-from-before-any-gateway-is-misdated.md) | Sound from long before a time base's first gateway is misdated |
 | [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
 
-## Partly fixed: 34
+## Partly fixed: 35
 
 | Id | What happened |
 |---|---|
@@ -62,6 +62,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L13](L13-what-the-checkers-did-not-see.md) | The checkers were blind to lost speech and to splits |
 | [M10](M10-a-verdict-took-another-meeting.md) | `settle --erase` destroyed more than the person had decided |
+| [M31](M31-clocks-that-leap-together.md) | Clocks that were set on together expired a meeting that had just closed |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
 | [S11](S11-a-recorded-announcement-sets-the-clock-back.md) | A stolen node's recording of an announcement sets the room's clock back |
 | [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
@@ -69,7 +70,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 | [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
 
-## Fixed: 140
+## Fixed: 144
 
 | Id | What happened |
 |---|---|
@@ -174,6 +175,8 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [M13](M13-an-old-tombstone-took-the-future.md) | An old tombstone of the whole room still took its future |
 | [M14](M14-archive-delete-left-sound.md) | `archive delete` left sound that it had been told to delete |
 | [M15](M15-a-restored-meeting-swallowed-the-next.md) | With the proxy's date behind, a restored meeting took in the next one |
+| [M30](M30-an-erasure-given-again.md) | An erasure that was given again destroyed a stream that nobody had named |
+| [M32](M32-a-forgotten-meeting-that-went-on.md) | After a restore, what was said in a forgotten meeting was erased as a missed stop |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |
@@ -186,6 +189,8 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Q12](Q12-hours-that-ended-early.md) | A meeting whose hours ended early lost what was said next |
 | [Q13](Q13-a-proxy-that-would-not-stop.md) | A proxy did not stop while an erasure waited for the archive |
 | [Q14](Q14-a-forgotten-meeting-went-on.md) | Deleting a restored meeting took the end of a forgotten one |
+| [Q15](Q15-retention-of-sound-dated-behind.md) | `archive retain` destroys sound that a gateway has dated too early |
+| [Q17](Q17-two-stories-left-sound-readable.md) | Two stories left sound readable that an order had demanded |
 | [R1](R1-a-stale-stop-hid-later-speech.md) | A stop that came after its end hid what had been said since |
 | [R2](R2-the-other-gateway-replayed-an-erased-pause.md) | A gateway replayed a pause that had been erased while it was cut off |
 | [R10](R10-a-short-mute-was-kept.md) | A mute that ended before its gateway was found silent was kept |
