@@ -57,6 +57,10 @@ The stories and the oracle changed up to 047defe, so a seed of an earlier run no
 | 701ada4 | 40000 to 40749, and about 50 more; real, 50000 to 50029 | 2; 0 | Q14, Q16 |
 | 7bc94bb | 100 to 199; real, 0 to 7 | 0; 0 | |
 | **7bc94bb** | **60000 to 60999** | **3** | Q15, and two that are Q17 |
+| ffc56e4 | from 70000, stopped within a minute | 0 seen | |
+| with Q15 and Q17 | 70000 to 70199, and some more | 1 | M32, in seed 70116 |
+| with M32's line too | 100 to 199; real, 0 to 7 | 0; 0 | |
+| | 70200 to 70399, and some more | 1 | Q31, which Q15's fix brought |
 
-So the last thousand stories did not all pass: one destroyed sound with no order, and two left sound readable. Q15 and Q17 have been fixed since, and Q16 is open. The stories that hung
+So the last run of a thousand stories did not all pass: one destroyed sound with no order, and two left sound readable. Q15 and Q17 have been fixed since, and Q16 and Q31 are open. The stories that hung
 before 701ada4 were not all traced; Q8 and Q13 explain two, and none has hung since.
