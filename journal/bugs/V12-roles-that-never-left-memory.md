@@ -8,7 +8,7 @@ and their last samples. Coordinators stayed in the same way, with the voiceprint
 **Cause.** The link keeps each role's subscriptions under the role itself, and a role that resigned only emptied its entry. That was so before,
 but a close now also ends every head and the coordinator. A coordinator was also in a cycle with its tracker, and a node's collector seldom makes a full round.
 
-**Fix.** An empty entry is removed, and the tracker holds the coordinator weakly.
+**Fix.** An empty entry is removed, and the tracker no longer holds the coordinator.
 
 **Test.** `tests/node/test_muting.py::test_no_head_or_coordinator_stays_in_memory_after_its_meeting`
 
