@@ -255,3 +255,22 @@ were each killed and paused, and a link was down for 6 s five times.
 | brief, and splits | 743000-743077, and to 743078 | with C3's parts apart too | none |
 | lasting | 744000-744048 | the same | 744043 ([Y14](bugs/Y14-sound-from-before-any-gateway-is-misdated.md), open) |
 | brief, and splits | 745000-745030 | with all | none |
+
+## The last fixes
+All on virtual time, and in a few minutes. Nothing was mended, and nothing that broke was seen to come of a fix.
+
+**What broke.** Each is an expected failure.
+- [Q15](bugs/Q15-retention-of-sound-dated-behind.md): misdated sound that is stored before a room's first retention, or just after, is still destroyed. It is only partly fixed.
+- [Q40](bugs/Q40-a-gateway-takes-new-frames-for-expired.md), which is new: once a retention has been changed, a leader whose date is behind says `saved` of nothing.
+- [M31](bugs/M31-clocks-that-leap-together.md): the meeting is destroyed even while the proxy runs, if it has restarted since the close.
+- [T10](bugs/T10-two-clocks-at-a-plain-link.md): a successor whose clock is ahead loses the last frames of a hole that it fills.
+
+**What held.**
+- M30: an erasure given again after a restart, a restore, a new gateway or a new link, with each stream named or none (12 cases).
+- M31: clocks that are put right one by one, in both orders.
+- M32: a restart, a second restore or a new gateway while the gateway is cut off (9 cases).
+- Q17: a keeper's sound that comes after a deletion that got 503.
+- T10 and the hold of last words: 500 drawn cases of three gateways in a row, a successor 26 s behind another talker, streams in bursts, and holes. Only holes broke, 25 times.
+
+**Only read:** Q17's withholding of a new stream, Y10 to Y12, R30, V11 and V12. Each of the fixes that are named in this section has now been read by someone who did not write it.
+Nobody has run anything against those that were only read, but their authors.

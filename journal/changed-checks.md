@@ -225,3 +225,13 @@ Each was compared with the case that first showed its bug. No test that was alre
 | `audit/chair.py` names the streams that it erases | As strict | They are those that it already wrote down, and by which it is judged. A real run made and judged the erasure. No run has had it erase a talker whom the mesh had joined. |
 | The excuses that `life.md` listed | Justified | By reading. That an erasure may take any unsaved sound is wider than the system needs, since it waits for saving. |
 | Three excuses that it did not list | Two are too wide | They are listed now. See [attacks.md](attacks.md) for a run without them. |
+
+## A second reading of the last changes
+| Change | Verdict | Why |
+|---|---|---|
+| Q15's expected failure was replaced | Was weaker; now as strict | The servers needed the right date. But the retention was also moved to before the sound was stored, and in the first order all 300 frames are still destroyed. That order is an expected failure again, and [Q15](bugs/Q15-retention-of-sound-dated-behind.md) is only partly fixed. |
+| The gateway hears from the archive before a deletion in a blind span | Was weaker; now as strict | Nothing checked any longer what becomes of a keeper's sound after a deletion that got 503. Both orders now run with the same assertions, and pass. |
+| `test_the_explorer_catches_the_lack_of_epochs_from_the_term` | As strict | The sabotage, symptom and seeds are the same. Only the check of two groups is off, which cannot give that symptom. Without the sabotage, its first seed breaks nothing. |
+| `VirtualClient.miss` | Justified | By reading. An `end` is excused only if a gateway that the client does not follow has published it, which is narrower than before. A `saved` is taken only for a frame that the client has, and is still checked. It comes sooner than the live API would bring it. |
+| `Trial._is_finished` | Justified | By reading. It waits for the gateway that the client follows, within the same limit, and still requires that saving is not behind. It does not show that the other gateway closes; nor did the old form. |
+| `mutes_after_a_turn` in `tests/dsp/test_guard.py` | As strict | The sound is as far over the usual level as before, and now louder than the turn too. The test fails if the change that it came with is undone. Its old input, which was no louder than the turn, is now F2's expected failure with the opposite assertion: it had approved of that bug. |

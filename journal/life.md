@@ -62,5 +62,5 @@ The stories and the oracle changed up to 047defe, so a seed of an earlier run no
 | with M32's line too | 100 to 199; real, 0 to 7 | 0; 0 | |
 | | 70200 to 70399, and some more | 1 | Q31, which Q15's fix brought |
 
-So the last run of a thousand stories did not all pass: one destroyed sound with no order, and two left sound readable. Q15 and Q17 have been fixed since, and Q16 and Q31 are open. The stories that hung
+So the last run of a thousand stories did not all pass: one destroyed sound with no order, and two left sound readable. Q17 has been fixed since, and Q15 in part, and Q16 and Q31 are open. The stories that hung
 before 701ada4 were not all traced; Q8 and Q13 explain two, and none has hung since.

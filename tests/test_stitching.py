@@ -197,6 +197,13 @@ def test_a_reader_that_begins_late_in_a_repeat_loses_nothing_to_a_successors_slo
     assert {*true_slots(stitched(events))} == {*range(450, 620)}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T10: a slew is allowed for at only one edge of a hole")
+def test_a_successor_with_a_faster_clock_fills_in_the_whole_of_a_hole_in_the_earlier_stream() -> None:
+    earlier = [*timed("7-a", range(400)), *timed("7-a", range(410, 520))]
+    events = [*earlier, SameTalker("r", "7-b", "7-a"), *slewing("7-b", 600, 20, 0.18)]
+    assert {*true_slots(stitched(events))} == {*range(620)}
+
+
 def test_another_talkers_frames_of_the_same_moment_are_no_repeat_even_if_their_voices_are_linked() -> None:
     events = stitched([SameTalker("r", "9-a", "7-a"), *timed("7-a", range(5)), *timed("9-a", range(5))])
     assert slots(events) == {"7-a": [*range(5)], "9-a": [*range(5)]}

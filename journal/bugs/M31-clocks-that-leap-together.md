@@ -11,9 +11,10 @@ Seconds after its close all the clocks were put right, and it was destroyed.
 which is then withheld and in doubt, as on one machine.
 
 If the proxy has stopped between the close and the leap, the meeting is still destroyed. The clocks then say exactly what they would after an outage of that length.
-What is left to try is to count no time in which the proxy was off until a person confirms it. No meeting would then expire by itself after an outage.
+It is also destroyed if a proxy that has restarted since the close is running at the leap. That one could tell, by comparing the dates with its own steady clock.
+For the rest, what is left to try is to count no time in which the proxy was off until a person confirms it. No meeting would then expire by itself after an outage.
 
-**Test.** `tests/proxy/test_destroying.py::test_clocks_that_are_set_on_together_while_the_proxy_runs_only_withhold_a_meeting`. The expected failure is
-`tests/proxy/test_destroying.py::test_clocks_that_are_set_on_together_while_the_proxy_is_off_destroy_no_meeting`.
+**Test.** `tests/proxy/test_destroying.py::test_clocks_that_are_set_on_together_while_the_proxy_runs_only_withhold_a_meeting`. The expected failures are
+`tests/proxy/test_destroying.py::test_clocks_that_are_set_on_together_while_the_proxy_is_off_destroy_no_meeting` and the test after it.
 
 **Cost.** One more field in a meeting's file. Time for which the proxy's machine was suspended now counts only once a person confirms it.

@@ -4,7 +4,7 @@ One file for each bug that was known at 0b20f5c or has been found since: how it 
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 22
+## Open: 23
 
 | Id | What happened |
 |---|---|
@@ -21,6 +21,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Q16](Q16-a-restored-meeting-expires-late.md) | A meeting that is open in a restored folder can expire late |
 | [Q30](Q30-a-restore-forgets-what-a-keeper-has.md) | A restore forgets the deletion of sound that only an absent keeper has |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
+| [Q40](Q40-a-gateway-takes-new-frames-for-expired.md) | A gateway whose date is behind takes its new frames for expired, and saves none |
 | [R31](R31-a-seam-where-room-time-began-anew.md) | A stitched stream skips or repeats up to 32 ms where every node has rebooted in an outage |
 | [R32](R32-a-missed-mute-is-heard-until-it-is-answered.md) | A missed mute can be heard live until its order is answered |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
@@ -31,7 +32,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Y14](Y14-sound-from-before-any-gateway-is-misdated.md) | Sound from long before a time base's first gateway is misdated |
 | [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
 
-## Partly fixed: 35
+## Partly fixed: 36
 
 | Id | What happened |
 |---|---|
@@ -64,6 +65,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [L13](L13-what-the-checkers-did-not-see.md) | The checkers were blind to lost speech and to splits |
 | [M10](M10-a-verdict-took-another-meeting.md) | `settle --erase` destroyed more than the person had decided |
 | [M31](M31-clocks-that-leap-together.md) | Clocks that were set on together expired a meeting that had just closed |
+| [Q15](Q15-retention-of-sound-dated-behind.md) | `archive retain` destroys sound that a gateway has dated too early |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
 | [S11](S11-a-recorded-announcement-sets-the-clock-back.md) | A stolen node's recording of an announcement sets the room's clock back |
 | [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
@@ -71,7 +73,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 | [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
 
-## Fixed: 144
+## Fixed: 143
 
 | Id | What happened |
 |---|---|
@@ -190,7 +192,6 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Q12](Q12-hours-that-ended-early.md) | A meeting whose hours ended early lost what was said next |
 | [Q13](Q13-a-proxy-that-would-not-stop.md) | A proxy did not stop while an erasure waited for the archive |
 | [Q14](Q14-a-forgotten-meeting-went-on.md) | Deleting a restored meeting took the end of a forgotten one |
-| [Q15](Q15-retention-of-sound-dated-behind.md) | `archive retain` destroys sound that a gateway has dated too early |
 | [Q17](Q17-two-stories-left-sound-readable.md) | Two stories left sound readable that an order had demanded |
 | [R1](R1-a-stale-stop-hid-later-speech.md) | A stop that came after its end hid what had been said since |
 | [R2](R2-the-other-gateway-replayed-an-erased-pause.md) | A gateway replayed a pause that had been erased while it was cut off |

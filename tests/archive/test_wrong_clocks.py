@@ -15,8 +15,9 @@ from micmesh.archive.segment import Label, Segment, cut
 from micmesh.archive.servers import are_apart
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.union import Union
-from micmesh.events import Frame
+from micmesh.events import Frame, Saved
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.tombstones import Tombstone
 from tests.archive.fir import archive_command, frames_in, store, this_machines_clock
 from tests.archive.servers import TOKEN, Servers
@@ -53,7 +54,7 @@ def test_one_machines_date_expires_nothing_of_a_rooms_archive(wrong: str) -> Non
     assert at_once(Expiry(union).is_held_up()) == (wrong == "standby")
 
 
-def dated_a_year_behind(is_kept_for_ever_by_now: bool = False) -> ScriptedRoom:
+def dated_a_year_behind(is_kept_for_ever_by_now: bool = False, stored_first: int = 0) -> ScriptedRoom:
     """The servers' clocks are right throughout, and the gateway's is set right at the end."""
     said, room = meeting("fir"), ScriptedRoom("fir")
     room.now = said.now
@@ -61,9 +62,10 @@ def dated_a_year_behind(is_kept_for_ever_by_now: bool = False) -> ScriptedRoom:
         server.now_s = lambda: room.now + YEAR_S
     true = room.now + YEAR_S
     retention = Retention(true, math.inf, true - DAY_S) if is_kept_for_ever_by_now else Retention(true, DAY_S)
-    at_once(room.archive.open("fir").publish(Rules(retention=retention)))
     client = room.archive.connect("fir")
-    assert all(client.exchange(request)[1].stored for request in said.requests)
+    assert all(client.exchange(request)[1].stored for request in said.requests[:stored_first])
+    at_once(room.archive.open("fir").publish(Rules(retention=retention)))
+    assert all(client.exchange(request)[1].stored for request in said.requests[stored_first:])
     room.now = true
     for server in room.archive.servers:
         server.now_s = lambda: room.now
@@ -83,6 +85,25 @@ def test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_rete
         at_once(union.look())
         at_once(expiry.remove())
         assert frames_on_disk(room) == frames_read(room) == frames
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q15: only a known retention has sound dated anew")
+@pytest.mark.parametrize("stored_first", [1, 1000], ids=["stored just after it", "stored before it"])
+def test_a_rooms_first_retention_takes_no_new_sound_that_is_dated_a_year_behind(stored_first: int) -> None:
+    cared_for(room := dated_a_year_behind(stored_first=stored_first), lambda: None)
+    assert frames_on_disk(room) == 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q40: the gateway takes its new frames for expired")
+def test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_has_been_changed() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        archive, true = room._room.archive.memory, room.now + YEAR_S
+        for server in archive.servers:
+            server.now_s = lambda: true
+        at_once(archive.open("stubbed").publish(Rules(retention=Retention(true, 2 * DAY_S, true - DAY_S))))
+        room.run(6)
+        due = {frame.digest for frame, at in room.frames if room.now - 4 < at < room.now - 2}
+        assert due <= {it.digest for it, _ in room.notices if isinstance(it, Saved)}
 
 
 def test_a_retention_that_has_been_lifted_takes_no_sound_that_is_dated_a_year_behind() -> None:

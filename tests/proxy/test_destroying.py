@@ -168,14 +168,16 @@ def test_a_deletion_in_a_blind_span_outlasts_a_restore_while_a_keeper_is_off(ven
     venue.play(story)
 
 
+@pytest.mark.parametrize("status", [200, 503])
 @pytest.mark.parametrize("stream", ["701-later", "702"])
 def test_sound_that_a_keeper_hands_over_after_a_deletion_in_a_blind_span_does_not_go_unnoticed(
-    venue: VirtualVenue, stream: str
+    venue: VirtualVenue, stream: str, status: int
 ) -> None:
     async def story() -> None:
         meeting = await _closed_with_sound_only_on_a_keeper(venue, stream)
-        venue.room.store()  # the gateway hears from the archive
-        assert await venue.delete(meeting) == 200
+        if status == 200:
+            venue.room.store()  # the gateway hears from the archive
+        assert await venue.delete(meeting) == status
         venue.room.recovers = True
         venue.room.store()
         await asyncio.sleep(15)
@@ -550,6 +552,19 @@ def test_clocks_that_are_set_on_together_while_the_proxy_is_off_destroy_no_meeti
         await venue.switch_off_for(60)
         venue.ahead_s = dict.fromkeys(venue.ahead_s, 0)
         await venue.start_the_proxy()
+        assert venue.whole == {"701"}
+
+    venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M31: only the proxy that saw the close looks for a leap")
+def test_clocks_that_are_set_on_together_while_a_restarted_proxy_runs_destroy_no_meeting(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await _hold_a_meeting_while_every_clock_is_behind(venue)
+        await venue.start_the_proxy()
+        await asyncio.sleep(15)
+        venue.ahead_s = dict.fromkeys(venue.ahead_s, 0)
+        await asyncio.sleep(15)
         assert venue.whole == {"701"}
 
     venue.play(story)
