@@ -271,6 +271,8 @@ All on virtual time, and in a few minutes. Nothing was mended, and nothing that 
 - M32: a restart, a second restore or a new gateway while the gateway is cut off (9 cases).
 - Q17: a keeper's sound that comes after a deletion that got 503.
 - T10 and the hold of last words: 500 drawn cases of three gateways in a row, a successor 26 s behind another talker, streams in bursts, and holes. Only holes broke, 25 times.
+- Y10: the gateway is killed again while it fetches around an erasure (2 cases). No erased sound came, and all other sound was saved.
+- Y11: no node hears the leader for 3 to 6 s, around the moment of a takeover, and with no standby (4 cases). Y12: the leader is killed while one node is in reach (2 cases). Nothing was lost.
+- R30: every card is held up for 2 to 7 s, with and without a killed gateway (4 cases). What was lost was within 0.2 s of what overran the stub's buffer of 2 s, so the limit of 5 s was not tested.
 
-**Only read:** Q17's withholding of a new stream, Y10 to Y12, R30, V11 and V12. Each of the fixes that are named in this section has now been read by someone who did not write it.
-Nobody has run anything against those that were only read, but their authors.
+**Only read:** Q17's withholding of a new stream, V11, V12, and the growing bound of R12. Each fix that this section names has now been read by someone who did not write it.
