@@ -231,6 +231,34 @@ def test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them() -
         assert_all_is_saved(room)
 
 
+def restart_the_gateway_in_a_mute(room: StubbedRoom) -> None:
+    """The room is muted from 10 s to 15 s. Its streams have ended and been saved when the gateway dies."""
+    order(room, ListeningState(1, "m", began := room.now - 5))
+    room.run(10)
+    order(room, mute := ListeningState(2, "m", began, muted_at := room.now))
+    room.run(3)
+    room.strike(do="kill", target="gateway", for_s=1)
+    room.run(1.01)
+    order(room, mute)
+    room.run(1)
+    order(room, ListeningState(3, "m", room.now, earlier=((began, muted_at),)))
+    room.run(10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X10: it takes the talker for one who has had no stream")
+def test_a_gateway_that_restarts_in_a_mute_does_not_publish_the_sound_from_before_it_again() -> None:
+    with StubbedRoom(talkers=1) as room:
+        restart_the_gateway_in_a_mute(room)
+        assert sum(5 < it < 8 for it in heard_s(room)) * SLOT_S == pytest.approx(3, abs=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X10: it takes the talker for one who has had no stream")
+def test_a_gateway_that_restarts_in_a_mute_links_a_talkers_next_stream_to_their_last() -> None:
+    with StubbedRoom(talkers=1) as room:
+        restart_the_gateway_in_a_mute(room)
+        assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
+
+
 def has_on_hand(room: StubbedRoom, true_s: float) -> bool:
     node, clock = room.node(0), room.world.processes[0].clock
     return node._member._has_recorded(int(node._time.room_s(clock.local_s(true_s)) / SLOT_S))
