@@ -107,6 +107,22 @@ def has_its_sound(fallback: Frame) -> bool:
     return bool(abs((fallback.waveform - level(fallback.reference, true_s)).mean()) < 0.01 * LEVEL_A_SECOND)
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X12: a clock that was just set dates the far past")
+def test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage() -> None:
+    """Room time lives on, and the announcement does not."""
+    with StubbedRoom(talkers=1, seed=2) as room:
+        room.run(10)
+        room.strike(do="kill", target="gateway", for_s=200)
+        room.run(180)
+        for half in (0, 1):
+            for node in range(half, 6, 2):
+                room.strike(do="kill", target=node, for_s=2)
+            room.run(8)
+        room.run(12)
+        assert has_its_sound(next(it for it, _ in room.frames if it.captured_at - STARTED_AT > 11 and not it.lost))
+
+
 def reboot_every_node_in_an_outage(room: StubbedRoom, **fault: Any) -> None:
     """The gateway is away from 4 s to 29 s, and the nodes from 24 s to 26 s."""
     room.run(4)
