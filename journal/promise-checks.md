@@ -16,6 +16,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 |---|---|--:|--:|--:|--:|--:|
 | 0b20f5c | 840001 to 840008, and 105 | 55 | 23 | 33 | 533,561 | 0 |
 | 3d6d4c4 | [850001](#seed-850001-at-3d6d4c4) | 10 | 13 | 43 | 105,746 | 0 |
+| dfdfa36 | [850002](#seed-850002-at-dfdfa36) | 10 | 12 | 44 | 98,101 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -78,3 +79,51 @@ Its worst second on the air rose from 4,191 to 4,998 kbps ([L12](bugs/L12-over-4
 ### What this run does not cover
 
 No room was split with a gateway on each side, and no clock was wrong, folder restored or disk full. The other 31 promises have no check here.
+
+## Seed 850002, at dfdfa36
+
+There were 299 faults, 158 takeovers and 98,259 frames. The large room had crashes. The run had 8 of a machine's 32 cores, and the load average was 4 to 26.
+While the first two parts played, its cores were 70 to 97% busy, and heads rested 38 times. In the large room they were about half busy, and no head rested. All three parts gave their own verdicts.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Bug |
+|---|--:|---|---|
+| P15: a talker's streams are linked | 1 of 9 | 4 talkers, after a gateway restarted in a mute. Each one's last 30.7 s also came twice, which no checker reported. | [X10](bugs/X10-a-restart-in-a-mute-repeats-speech.md), new |
+| P38: `captured_at` is true | 1 of 9 | 191 frames of 3 successors were 10.0 to 11.1 ms late, where 10 are allowed | [X12](bugs/X12-a-successor-dated-by-a-fresh-clock.md), new |
+| P24: every live frame ends up in the archive | 4 of 10 | 150 frames. Other streams have all their moments. | [B13](bugs/B13-A3-live-frames-in-a-jam.md) |
+| P28: no `saved` is passed over | 2 of 10 | 35 times, over all readers, for such frames | B13 |
+| P29: `saved` comes soon | 1 of 10 | 11 frames behind such a hole waited until the room closed, up to 159 s | B13 |
+| P45: a plain link repeats little | 1 of 10 | 2 links repeated 3.65 s to live clients. Each is the refetch of 57 such frames, and of no more. | B13 |
+| P4: a saved frame is on two nodes | 1 of 10 | 1 frame was called saved on a node that had lost it over 0.5 s before. The archive has it. | [A11](bugs/A11-wiped-keepers-and-booted-leaders.md) |
+| P22: a node catches up before it votes | 2 of 10 | 2 rebooted nodes led with an old epoch. No client's epoch fell. | A11 |
+| P50: resuming misses nothing | 1 of 9 | 2 clients each missed the `end` of 2 successors that had no frames | [X11](bugs/X11-no-end-for-a-successor-without-frames.md), new |
+| P13: never 1 dB below the best microphone | 6 of 10 | 53 of 18,095 frames in the audits, and none of 6,584 in the large room | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
+| P12: a fallback is the best microphone | 4 of 9 | 9 of 523 seconds were over 6 dB below it, and the worst 9.3 dB | [X4](bugs/X4-the-best-microphone-coordinates.md) |
+| P10: no frame is withheld | 9 of 10 | 6,520 frames in 284 spells, up to 37 s old, or 16 s without X10's repeats | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+- Of P24's frames, 19 were in jams, and 3 left just before their gateway was struck. The other 128 were in one room, where keepers had synced those that were looked at. Most came while the archive was away,
+  and the gateway and the keepers were then rolled back before the rescue was done, much as in 850001. P25 excuses all 150.
+- P13's audits have 109 misses by the old rule. The single misses were not traced, nor were P12's: four of its seconds were in a jam.
+- Of P10's frames, 3,040 were catching up, 1,829 were in a fault of the radio, 394 waited for the lease, and 1,257 followed struck nodes. Of those last, 1,208 are X10's repeats. None had no fault.
+
+### What held
+
+No saved frame was lost or changed, no epoch fell, no frame named a wrong node, and no process crashed. No speech that a living node had recorded was missing, and no takeover or plain link left a gap.
+Mutes held in the 2 rooms that had them, and tokens in 1. Of the 2 erasures, one was answered 409, so only the other says much.
+The large room broke nothing: it gained 9.9 dB, no frame was late, and its worst second offered 3,391 kbps.
+
+- **Broken in 850001, and held here:** P20, P25, P43 and P48. X3 and X5 are still open, so that may be chance. Only 5 rooms were calm for long enough to judge P48.
+- **Held in 850001, and broken here:** P22, P38 and P45.
+- **Held in both:** P1 to P3, P5 to P9, P11, P14, P17, P21, P23, P26, P27, P30, P35, P36, P39 to P42, P44, P46, P47, P51, P52, P54, P55, P59 to P63, P69, P70, P72, P77, P79 and P83.
+
+`Client.frames` was again compared by talker with the steady client. No moment was missing or repeated. In the room whose nodes all rebooted, two ids of one talker were fetched side by side,
+so that talker's moments went back 4 times, by up to 4.8 s. Each id was in order.
+
+### Did a fix cause any of it?
+
+X10's repeat came with [A2](bugs/A2-a-mute-in-an-outage.md)'s fix: the same stubbed room repeats nothing at 0b20f5c, where it lacks only the link. X12's stubbed rooms have the same errors at both commits, and X11 was seen at 0b20f5c, as part of A4.
+
+### What this run does not cover
+
+The same as 850001, and whatever has changed since dfdfa36. P44 and P45 look for repeats only among linked streams, so a repeat with no link, such as X10's, breaks neither.
