@@ -4,7 +4,7 @@ One file for each bug that was known at 0b20f5c or has been found since: how it 
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 26
+## Open: 25
 
 | Id | What happened |
 |---|---|
@@ -29,7 +29,6 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
 | [X4](X4-the-best-microphone-coordinates.md) | A fallback is far below the best microphone |
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers get up to eight streams, and their heads are overloaded |
-| [X10](X10-a-restart-in-a-mute-repeats-speech.md) | A gateway that restarts in a mute publishes earlier speech again, and links nobody |
 | [X11](X11-no-end-for-a-successor-without-frames.md) | A resumed client gets the link of a successor that has no frames, and never its `end` |
 | [X12](X12-a-successor-dated-by-a-fresh-clock.md) | A successor's first frames are misdated if the announcement has gone |
 | [Y14](Y14-sound-from-before-any-gateway-is-misdated.md) | Sound from long before a time base's first gateway is misdated |
@@ -76,7 +75,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 | [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
 
-## Fixed: 143
+## Fixed: 144
 
 | Id | What happened |
 |---|---|
@@ -218,6 +217,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [V11](V11-no-way-to-hear-a-doubt.md) | On one machine, the owner had no way to hear what is in doubt |
 | [V12](V12-roles-that-never-left-memory.md) | Every head and coordinator that a node had been stayed in its memory |
 | [X1](X1-the-audit-stops-at-a-damaged-export.md) | The audit gives no verdict on a run that has lost frames |
+| [X10](X10-a-restart-in-a-mute-repeats-speech.md) | A gateway that restarts in a mute publishes earlier speech again, and links nobody |
 | [Y1](Y1-a-useless-leader-kept-the-room.md) | A leader that could serve nobody kept the room from its standby |
 | [Y2](Y2-an-end-after-a-takeover.md) | After a split, a stream that had been taken over also got an `end` |
 | [Y3](Y3-every-talker-from-node-0.md) | A stream that no node remembered was fetched from node 0 |

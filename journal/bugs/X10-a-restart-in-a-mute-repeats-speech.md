@@ -1,6 +1,6 @@
 # X10: A gateway that restarts in a mute publishes earlier speech again, and links nobody
 
-State: open
+State: fixed
 
 **How it showed.** In [the check of seed 850002](../promise-checks.md), a gateway was killed 3 s into a mute, just after an outage of the archive. After the unmute, each of four talkers' last 30.7 s
 came again, live and in the archive, in a new stream of fallbacks. No link joined those streams, or the talkers' next ones, to their earlier ones. Nothing was lost.
@@ -13,9 +13,9 @@ That start is the announcement's `needed_from_slot`, which also covers frames th
 0b20f5c lacks the link too, but repeats nothing, since it refused all sound from before a mute. **The repeat came with [A2](A2-a-mute-in-an-outage.md)'s fix**, which mended a loss of speech.
 In a stubbed room, erased moments came again only as `lost` frames.
 
-**Fix.** Nothing has been tried. Next: `Inheritance.learn` calls `Streams.note_end` for the ended streams of this meeting that the archive's summary or the journal has. That should give the link, and owe only the sound since.
+**Fix.** Once a meeting has been muted, a gateway notes how far each talker's ended streams reach in the archive. Their next stream is linked to the last of those, and begins no earlier than its end.
+While the archive is away it cannot know of them.
 
-**Test.** The expected failures `tests/gateway/test_owed_sound.py::test_a_gateway_that_restarts_in_a_mute_does_not_publish_the_sound_from_before_it_again` and
-`::test_a_gateway_that_restarts_in_a_mute_links_a_talkers_next_stream_to_their_last`. They show the way back to a talker's birth.
+**Test.** `tests/gateway/test_owed_sound.py::test_a_gateway_that_restarts_in_a_mute_does_not_publish_the_sound_from_before_it_again`, and the two after it.
 
-**Cost.** None yet.
+**Cost.** None was found.

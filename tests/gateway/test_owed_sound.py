@@ -261,18 +261,33 @@ def restart_the_gateway_in_a_mute(room: StubbedRoom) -> None:
     room.run(10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X10: it takes the talker for one who has had no stream")
 def test_a_gateway_that_restarts_in_a_mute_does_not_publish_the_sound_from_before_it_again() -> None:
     with StubbedRoom(talkers=1) as room:
         restart_the_gateway_in_a_mute(room)
         assert sum(5 < it < 8 for it in heard_s(room)) * SLOT_S == pytest.approx(3, abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X10: it takes the talker for one who has had no stream")
 def test_a_gateway_that_restarts_in_a_mute_links_a_talkers_next_stream_to_their_last() -> None:
     with StubbedRoom(talkers=1) as room:
         restart_the_gateway_in_a_mute(room)
         assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
+
+
+def test_a_gateway_that_dies_in_a_mute_and_misses_the_unmute_has_each_moment_around_it_once() -> None:
+    with StubbedRoom(talkers=1) as room:
+        order(room, ListeningState(1, "m", began := room.now - 5))
+        room.run(10)
+        order(room, ListeningState(2, "m", began, muted_at := room.now))
+        room.run(3)
+        order(room, unmute := ListeningState(3, "m", room.now, earlier=((began, muted_at),)))
+        room.run(0.1)
+        room.strike(do="kill", target="gateway", for_s=10)
+        room.run(10.01)
+        order(room, unmute)
+        room.run(20)
+        for first, last in (5, 8), (15, 25):
+            assert sum(first < it < last for it in heard_s(room)) * SLOT_S == pytest.approx(last - first, abs=0.1)
+        assert not any(10.1 < it < 12.9 for it in heard_s(room))
 
 
 def has_on_hand(room: StubbedRoom, true_s: float) -> bool:
