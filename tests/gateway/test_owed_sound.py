@@ -290,6 +290,24 @@ def test_a_gateway_that_dies_in_a_mute_and_misses_the_unmute_has_each_moment_aro
         assert not any(10.1 < it < 12.9 for it in heard_s(room))
 
 
+def test_a_gateway_that_restarts_in_a_mute_links_nobody_into_the_next_meeting() -> None:
+    with StubbedRoom(talkers=1) as room:
+        order(room, ListeningState(1, "m", began := room.now - 5, opened_at=began))
+        room.run(10)
+        order(room, mute := ListeningState(2, "m", began, muted_at := room.now, opened_at=began))
+        room.run(3)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.run(1.01)
+        order(room, mute)
+        room.run(3)
+        order(room, ListeningState(3, "", began, muted_at, opened_at=began))
+        room.run(1)
+        order(room, ListeningState(4, "next", room.now, opened_at=room.now))
+        room.run(8)
+        assert len(streams(room)) > 1
+        assert not links(room)
+
+
 def has_on_hand(room: StubbedRoom, true_s: float) -> bool:
     node, clock = room.node(0), room.world.processes[0].clock
     return node._member._has_recorded(int(node._time.room_s(clock.local_s(true_s)) / SLOT_S))
