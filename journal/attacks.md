@@ -276,3 +276,8 @@ All on virtual time, and in a few minutes. Nothing was mended, and nothing that 
 - R30: every card is held up for 2 to 7 s, with and without a killed gateway (4 cases). What was lost was within 0.2 s of what overran the stub's buffer of 2 s, so the limit of 5 s was not tested.
 
 **Only read:** Q17's withholding of a new stream, V11, V12, and the growing bound of R12. Each fix that this section names has now been read by someone who did not write it.
+
+## A restart in a mute
+[X10](bugs/X10-a-restart-in-a-mute-repeats-speech.md)'s fix, on virtual time: 49 drawn rooms, each with and without it, of up to three talkers and three mutes, with restarts, wiped gateways and the archive away, and a clock 4 s out either way.
+It lost no speech, published no muted sound and opened no more streams. Its first form linked a talker into a meeting that opened within 2 s of the close, which is mended; 23 of the rooms were played after that.
+Two rooms linked across meetings with and without the fix: [X20](bugs/X20-a-link-into-the-next-meeting.md), which is new, and as old as 0b20f5c.

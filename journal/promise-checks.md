@@ -17,6 +17,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | 0b20f5c | 840001 to 840008, and 105 | 55 | 23 | 33 | 533,561 | 0 |
 | 3d6d4c4 | [850001](#seed-850001-at-3d6d4c4) | 10 | 13 | 43 | 105,746 | 0 |
 | dfdfa36 | [850002](#seed-850002-at-dfdfa36) | 10 | 12 | 44 | 98,101 | 0 |
+| 6a475fe | [850003](#seed-850003-at-6a475fe) | 10 | 12 | 44 | 103,799 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -127,3 +128,45 @@ X10's repeat came with [A2](bugs/A2-a-mute-in-an-outage.md)'s fix: the same stub
 ### What this run does not cover
 
 The same as 850001, and whatever has changed since dfdfa36. P44 and P45 look for repeats only among linked streams, so a repeat with no link, such as X10's, breaks neither.
+
+## Seed 850003, at 6a475fe
+
+That is the source of X10's fix in its first form, before the one condition that "X10: Nobody is linked into the next meeting" adds. There were 255 faults, 157 takeovers and 104,212 frames. The large room had partitions.
+The run had 8 of a machine's 32 cores, and the load average was 7 to 31. Heads rested 55 times in the first two parts, and never in the large room. All three parts gave their own verdicts.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Bug |
+|---|--:|---|---|
+| P23: speech that a living node recorded is in some stream | 1 of 9 | 7.5 s, of two talkers, after every node rebooted in a jam | [X21](bugs/X21-nobody-is-found-in-a-jam.md), new |
+| P24: every live frame ends up in the archive | 2 of 10 | 102 frames. Other streams have all their moments. | [B13](bugs/B13-A3-live-frames-in-a-jam.md) |
+| P25: only faults take a live frame | 2 of 10 | 15 of those, which left in or just after a jam, 2.4 to 3.1 s before their gateway was wiped or killed for good | B13 |
+| P7: no gap | 2 of 10 | 11 `damaged` gaps, over all readers, for those 15 | B13 |
+| P28: no `saved` is passed over | 2 of 10 | 48 times, over all readers, for frames of P24 | B13 |
+| P29: `saved` comes soon | 2 of 10 | 42 frames behind such a hole waited until the room closed, up to 165 s | B13 |
+| P50: resuming misses nothing | 2 of 9 | The `saved` of those 15. And 2 clients each missed the `end` of 5 successors that had no frames. | B13, [X11](bugs/X11-no-end-for-a-successor-without-frames.md) |
+| P20: a fault costs no right answer | 3 of 10 | That speech, and those 15 frames | X21, B13 |
+| P15: a talker's streams are linked | 1 of 9 | 2 talkers, after 20 of 22 nodes were wiped and the gateway was replaced. It was not traced further. | [A12](bugs/H2-A12-a-link-was-never-told.md) |
+| P13: never 1 dB below the best microphone | 9 of 10 | 220 of 18,030 frames in the audits, and 1 of 6,104 in the large room | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
+| P12: a fallback is the best microphone | 2 of 9 | 13 of 411 seconds were over 6 dB below it, and the worst 15.1 dB | [X4](bugs/X4-the-best-microphone-coordinates.md) |
+| P10: no frame is withheld | 10 of 10 | 6,819 frames in 308 spells, up to 8 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+- P13's audits have 429 misses by the old rule. The single misses were not traced, nor were P12's: ten of its seconds are of one stream, in the room whose nodes rebooted while the gateway was away.
+- Of P10's frames, 3,709 were catching up, 2,796 were in a fault of the radio, 276 waited for the lease, 33 followed struck nodes, and 5 had no fault.
+
+### What held
+
+No saved frame was lost or changed, no label was wrong, no epoch fell, and no process crashed. No takeover or plain link left a gap. Mutes held in the 2 rooms that had them, and tokens in 1.
+A gateway was killed in a mute four times, as in X10. Those rooms had no unlinked talker, and no two streams of one track overlapped by more than 1.2 s, linked or not.
+
+- **Broken in 850002, and held here:** P4, P22, P38 and P45. Their bugs are still open, so that may be chance.
+- **Held in 850002, and broken here:** P7, P20, P23 and P25.
+- P17 held by its check, but the large room's worst second offered 4,085 kbps ([L12](bugs/L12-over-4-mbps-for-a-second.md)).
+
+### Did a fix cause any of it?
+
+Nothing was played at 0b20f5c for comparison. X21's room had no mute, and the rule that ended its streams is the same at 0b20f5c.
+
+### What this run does not cover
+
+The same as 850001. Both erasures were answered 503, so they say little. `Client.frames` was not compared by talker.

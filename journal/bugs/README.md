@@ -4,7 +4,7 @@ One file for each bug that was known at 0b20f5c or has been found since: how it 
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 25
+## Open: 27
 
 | Id | What happened |
 |---|---|
@@ -31,6 +31,8 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers get up to eight streams, and their heads are overloaded |
 | [X11](X11-no-end-for-a-successor-without-frames.md) | A resumed client gets the link of a successor that has no frames, and never its `end` |
 | [X12](X12-a-successor-dated-by-a-fresh-clock.md) | A successor's first frames are misdated if the announcement has gone |
+| [X20](X20-a-link-into-the-next-meeting.md) | A gateway that was away at a close links a talker into the next meeting |
+| [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
 | [Y14](Y14-sound-from-before-any-gateway-is-misdated.md) | Sound from long before a time base's first gateway is misdated |
 | [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
 
