@@ -16,6 +16,7 @@ from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.playout import streams as playouts
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.schedule import draw
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, ZigzagMicrophone, level
@@ -426,3 +427,28 @@ def test_a_stitched_stream_neither_skips_nor_repeats_where_every_node_has_reboot
         return [abs(later - earlier - SLOT_S) for earlier, later in pairwise(times)]
 
     assert all(max(seams_s(seed)) < 0.005 for seed in range(1, 7))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X20: it never saw the meeting end")
+def test_nobody_is_linked_into_the_next_meeting_by_a_gateway_that_was_away_at_the_close() -> None:
+    with StubbedRoom(talkers=1) as room:
+        listen_and_lose_the_gateway(room, for_s=1)
+        order(room, ListeningState(3, "", STARTED_AT - 5, room.now - 0.3))
+        room.run(2)
+        order(room, ListeningState(4, "next", opened_at := room.now, opened_at=opened_at))
+        room.run(8)
+        talkers = Talkers(links(room))
+        earlier = {talkers.of(it.stream) for it, _ in room.frames if it.captured_at < opened_at}
+        assert not earlier & {talkers.of(it.stream) for it, _ in room.frames if it.captured_at > opened_at}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: no stream is opened for a talker who is not found")
+def test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted() -> None:
+    """The tracker is made to hear nothing for 12 s, as in a jam."""
+    with StubbedRoom(talkers=1) as room:
+        room.run(6)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        with patch.object(stubs._ScriptedFinder, "refresh"):
+            room.run(13)
+        room.run(20)
+        assert sum(10 < it < 18 for it in heard_s(room)) * SLOT_S == pytest.approx(8, abs=0.1)
