@@ -10,6 +10,6 @@ and for some seconds the nodes' plans still name the old talkers.
 
 **Fix.** None is in. Tried in three stubbed rooms only: it also runs at that opening. There is then no link, and the new meeting's first stream begins about 1 s later. Next: that change, with the whole suite.
 
-**Test.** None yet. The steps are `listen_and_lose_the_gateway(room, for_s=1)`, a close, 2 s, and the next meeting.
+**Test.** `tests/gateway/test_owed_sound.py::test_nobody_is_linked_into_the_next_meeting_by_a_gateway_that_was_away_at_the_close` (an expected failure).
 
 **Cost.** None yet.

@@ -10,6 +10,6 @@ In a jam nodes mostly send no sketches, so nobody was found until it was over. A
 
 **Fix.** Nothing has been tried. Next: an orphan's 3 s count only while sketches come, so that its stream goes on in fallbacks until the room can find talkers again.
 
-**Test.** None yet.
+**Test.** `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted` (an expected failure). It makes the tracker deaf, and does not play the jam.
 
 **Cost.** None yet.
