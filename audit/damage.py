@@ -64,6 +64,6 @@ def _spells_without_keepers(record: Record) -> Iterator[tuple[float, float]]:
         out = {node for other in record.faults if other["at"] <= at < until(other) for node in other["nodes"]}
         keepers = {sync["node"] for sync in record.syncs if at - _BACK_S < sync["at"] <= at}
         if fault["target"] == "gateway" and fault["do"] in ("kill", "pause"):
-            yield at, at
+            yield at, at + fault.get("landing_s", 0)
         elif fault["target"] in ("gateway", "radio") or (keepers & struck and len(keepers - out) < 2):
             yield at, at + _LEASE_S

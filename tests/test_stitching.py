@@ -191,17 +191,23 @@ def test_an_earlier_gateway_fills_in_all_that_follows_a_successor_with_another_c
         assert sum(before != after for before, after in pairwise(sources)) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T10: only a stream's start tells how its clock differs")
 def test_a_reader_that_begins_late_in_a_repeat_loses_nothing_to_a_successors_slower_clock() -> None:
     events = [*timed("7-a", range(450, 520)), *slewing("7-b", 600, 20, -0.18)[430:]]
     assert {*true_slots(stitched(events))} == {*range(450, 620)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T10: a slew is allowed for at only one edge of a hole")
 def test_a_successor_with_a_faster_clock_fills_in_the_whole_of_a_hole_in_the_earlier_stream() -> None:
     earlier = [*timed("7-a", range(400)), *timed("7-a", range(410, 520))]
     events = [*earlier, SameTalker("r", "7-b", "7-a"), *slewing("7-b", 600, 20, 0.18)]
     assert {*true_slots(stitched(events))} == {*range(620)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T10: only a slew tells a reader that two clocks differ")
+def test_nothing_is_lost_to_a_successor_that_began_by_its_own_slower_clock() -> None:
+    later = [
+        replace(it, captured_at=it.captured_at - 0.18) for it in slewing("7-b", 100, 20, 0) if isinstance(it, Frame)
+    ]
+    assert {*true_slots(stitched([*timed("7-a", range(50)), *later]))} == {*range(120)}
 
 
 def test_another_talkers_frames_of_the_same_moment_are_no_repeat_even_if_their_voices_are_linked() -> None:

@@ -14,13 +14,15 @@ finish the old stream. `micmesh listen` has one output, so it waits, for a time 
 Frames that wait at the gateway are now checked for erasure again before they leave.
 A new gateway's backlog at first used up that wait in a moment, and had the stitcher end the late stream. Both now go by `emitted_at`.
 
-**What is left.** No frame is dropped, but [docs/client.md](../../docs/client.md) had also promised that a stream keeps its id through a takeover, and in this case it does not.
-One id needs the successor's frames to wait for the earlier ones, which is K7. Left to try: `Client.frames` alone waits for a few seconds more, where the caller asks for that.
-The expected failure is `tests/client/test_takeovers.py::test_a_talker_keeps_their_id_through_a_takeover_whose_earlier_frames_come_late`.
+`Client.frames` also holds that one talker for up to 10 s, so that they keep their id, as [docs/client.md](../../docs/client.md) had promised.
 
-**Test.** `tests/client/test_takeovers.py::test_frames_that_keepers_offer_only_after_a_takeovers_first_ones_are_not_dropped`,
+**What is left.** After 10 s the id still changes, though no frame is dropped. No reader can do without some limit: one id in order needs the earlier frames first, and if the archive
+is away or they are destroyed, the talker would be withheld without end. The expected failure is `tests/client/test_takeovers.py::test_a_talker_keeps_their_id_however_late_the_earlier_frames_come`.
+
+**Test.** `tests/client/test_takeovers.py::test_frames_that_keepers_offer_only_after_a_takeovers_first_ones_are_not_dropped`
+and `::test_a_talker_keeps_their_id_through_a_takeover_whose_earlier_frames_come_late`,
 `tests/test_stitching.py::test_each_moment_is_given_once_however_a_talkers_streams_overlap_and_arrive`, and for K7
 `tests/gateway/test_saying_what_one_has.py::test_a_client_that_is_one_frame_behind_at_a_takeover_stays_live_while_the_archive_is_away`.
 
-**Cost.** At such a takeover a talker's id changes in `Client.frames`, and their earlier frames come after later ones. Nothing is delayed, but for `listen`.
-In 11 rooms of the stubbed audit, with clients that mostly came and went, that was 13 of the 585 takeovers that they saw.
+**Cost.** At such a takeover `Client.frames` gives that talker up to 10 s late. In 11 rooms of the stubbed audit, with clients that mostly came and went, that was 13 of the 585 takeovers
+that they saw. Captions and outputs do not wait.

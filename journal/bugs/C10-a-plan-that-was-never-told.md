@@ -6,11 +6,10 @@ State: open
 
 **Cause.** `PlanPacer` presumes that a plan was told within 0.1 s of being stored.
 
-**Fix.** None has been built. A client that gives `epoch=`, as the Python client does, gets every plan. Without it, a client that had the plan and one that did not
-send the same query, so the plan must go to both or to neither.
-Sending a dead gateway's last plan to everyone would break the rule that a client which kept up gets no stale plan. Taking the archive's next summary as
-evidence that a plan was told can make epochs fall, where that summary is late. Left to try: the announcement says that a plan awaits the archive's answer,
-and only then does a successor publish that plan again.
+**Fix.** None is possible without `epoch=`; a client that gives it, as the Python client does, gets every plan. Take a client that has never had the dead gateway's last plan, and one that
+has resumed once already, had that plan and the successor's first, and lost its connection before the next frame. Both send the same query, whatever the gateways know or announce.
+Sending the plan makes the second client's epochs fall, and not sending it makes the first miss it. Nor can the successor's plan wait for a frame, since it may name no stream.
+The first promise is the greater, and the plan that is missed was never told to anyone.
 In room 831 of the stubbed audit a client with `epoch=` missed such a plan too. That was [T12](T12-a-plan-that-no-summary-has.md).
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_gets_a_plan_that_was_stored_and_never_told`, which is an expected failure without `epoch=`.

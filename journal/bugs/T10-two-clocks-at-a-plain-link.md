@@ -11,13 +11,14 @@ and its stream slews to that clock after its first frame. So after a long repeat
 **Fix.** The stitcher measures that slew against the stream's count of frames, and drops a frame only if its moment has been given by both clocks. `Forks` and `OneTalker` allow for it too.
 Of 600 random orders of two streams, with clocks up to 0.2 s apart, 24 lost frames before and none does now.
 
-It stays open where no slew can be seen: the reader joined, or the export begins, late in the repeat, or the successor began the stream by its own clock. No reader can tell that from
-a true repeat, and a fixed margin would repeat 0.2 s at every plain link. Machines that agree within 32 ms, as under NTP, are not affected. Undoing I7's fix would repeat whole splits, which is worse.
-It is also open where the successor's clock is ahead and it fills a hole in the earlier stream: the hole's last 0.2 s at most are dropped, though the slew has been seen.
-Left to try: to allow for the slew at both edges of a hole; or a gateway takes the room's time for any difference over half a frame. That needs a finer witness than the nodes, whose word is good to 0.3 s.
+It allows for the slew at both edges of a hole, and a reader that missed a stream's start takes it to have slewed as far as any can.
+
+It stays open where the successor began the stream by its own clock. Its frames then bear the same labels as those of a gateway with a right clock that began 0.2 s earlier, so no
+reader can tell, and a fixed margin would repeat 0.2 s at every plain link. Machines that agree within 32 ms, as under NTP, are not affected. Undoing I7's fix would repeat whole splits, which is worse.
 
 **Test.** `tests/gateway/test_split_rooms.py::test_listeners_lose_no_sound_at_a_plain_link_between_gateways_whose_clocks_differ`, and in `tests/test_stitching.py`
-`test_a_plain_link_loses_nothing_and_repeats_little_whichever_gateways_clock_is_ahead` and the test after it.
-`test_a_reader_that_begins_late_in_a_repeat_loses_nothing_to_a_successors_slower_clock` and the test after it are expected failures.
+`test_a_plain_link_loses_nothing_and_repeats_little_whichever_gateways_clock_is_ahead` and the three after it.
+`test_nothing_is_lost_to_a_successor_that_began_by_its_own_slower_clock` is an expected failure.
 
-**Cost.** Drift looks like slew, so up to 0.25 s may come twice where a long stream meets another gateway's. Where clocks differ, a mixdown has both streams for that long. The stitcher's speed was not measured.
+**Cost.** Up to 0.25 s may come twice where two gateways' streams meet: after a long stream, since drift looks like slew, or for a reader that missed the later one's start.
+Where clocks differ, a mixdown has both streams for that long. The stitcher's speed was not measured.

@@ -144,10 +144,10 @@ def test_frames_that_faults_took_are_counted() -> None:
     assert judge(unsaved(taken_over(), LAST), TRUTH).counts["unsaved_live_frames"] == len(LAST)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X3: a kill is dated a moment before it lands")
 def test_a_frame_that_left_while_the_kill_was_on_its_way_died_with_the_gateway() -> None:
     kill = fault(honest_frame(SEAM - 1).emitted_at - 0.002, "kill", "gateway", disk="empty")
-    assert broken(unsaved(taken_over(faults=(kill,)), LAST)) == set()
+    assert broken(unsaved(taken_over(faults=(kill | {"landing_s": 0.003},)), LAST)) == set()
+    assert "saved_live_not_archived" in broken(unsaved(taken_over(faults=(kill | {"landing_s": 0.001},)), LAST))
 
 
 def test_a_successor_must_carry_the_same_talker() -> None:

@@ -194,11 +194,31 @@ def test_a_successor_must_carry_the_same_talker(tmp_path: Path) -> None:
     first, second = (drafts(scene, talker, quieter_db=20) for talker in (0, 1))
     frames = named("0", first[:SEAM]) + named("1", second[SEAM:], epoch=2)
     run = MadeUpRun(scene, frames, [KILL], other_events=[link("1", "0")], ends=False)
-    assert run.report(tmp_path)["broken"] == {"order_takeover": 1}
+    report = run.report(tmp_path)
+    assert report["broken"] == {"order_takeover": 1, "never_worse": report["snr_violations"]}
+    assert not report["snr_violations_by_all_sound"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F1: each stream of a chain is judged by its own sound")
 def test_a_successor_that_mutes_its_talker_misses_the_1_db_promise(tmp_path: Path) -> None:
     muted = named("1", stream()[SEAM:], epoch=2, waveform=np.zeros(1024))
     run = MadeUpRun(room(), named("0", stream()[:SEAM]) + muted, [KILL], other_events=[link("1", "0")], ends=False)
     assert "never_worse" in run.report(tmp_path)["broken"]
+
+
+@pytest.mark.parametrize("is_their_own", [True, False])
+def test_a_resting_talkers_successor_may_fall_back_only_to_their_own_microphone(
+    is_their_own: bool, tmp_path: Path
+) -> None:
+    """The neighbour is all that its fallbacks carry, and goes on speaking while it is rightly silent."""
+    scene, seam, rest = small_room(20, talkers=2, at_once=1, snr_db=45), 160, 270
+    node = int(np.argmax(scene.mic_snr_db[0 if is_their_own else 1]))
+    filtered, plain = drafts(scene, 0, quieter_db=40), drafts(scene, 0, quieter_db=0, node=node)
+    for draft in plain[seam:rest]:
+        draft.degraded = True
+    for draft in filtered[rest:]:
+        draft.waveform = np.zeros(1024)
+    frames = named("0", filtered[:seam]) + named("1", plain[seam:rest] + filtered[rest:], epoch=2)
+    faults, links = [fault(seam * 0.064 + 0.2, 1, "kill", "gateway")], [link("1", "0", seam * 0.064 + 0.2)]
+    report = MadeUpRun(scene, frames, faults, other_events=links, ends=False).report(tmp_path)
+    assert report["snr_violations_by_all_sound"] > 0
+    assert report["snr_violations"] == (0 if is_their_own else report["snr_violations_by_all_sound"])

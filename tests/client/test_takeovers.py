@@ -3,6 +3,7 @@
 import asyncio
 import re
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+from contextlib import aclosing
 from unittest.mock import AsyncMock
 
 import numpy as np
@@ -93,11 +94,41 @@ def test_frames_that_keepers_offer_only_after_a_takeovers_first_ones_are_not_dro
         assert (times := [it.captured_at for it in frames if it.stream == stream]) == sorted(times)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C1: the successor goes on under its own id")
 @pytest.mark.parametrize("lacks", [5, 200])
 def test_a_talker_keeps_their_id_through_a_takeover_whose_earlier_frames_come_late(lacks: int) -> None:
     frames, _ = asyncio.run(rescued_late(lacks))
     assert [(it.stream, it.seq) for it in frames] == [("1", seq) for seq in range(40 + lacks + 80)]
+
+
+def given(events: list[Event], count: int) -> list[tuple[str, int]]:
+    """The first frames of a room that stays open."""
+
+    async def story() -> list[tuple[str, int]]:
+        async with asyncio.timeout(10), aclosing(Replay(events, closes=False).frames("aspen")) as frames:
+            return [((it := await anext(frames)).stream, it.seq) for _ in range(count)]
+
+    return asyncio.run(story())
+
+
+def test_a_talker_waits_for_the_frames_of_a_gateway_that_the_client_never_met_and_nobody_else_does() -> None:
+    second = SameTalker("aspen", "7-c", "7-b", takeover=True, from_seq=10)
+    early: list[Event] = [*said("7-a", range(20)), takeover("7-b", 20), second, *said("7-c", range(30, 40), 30)]
+    expected = [*(("7-a", seq) for seq in range(20)), ("9-c", 0), *(("7-a", seq) for seq in range(20, 40))]
+    assert given([*early, *said("9-c", range(40, 41), 40), *said("7-b", range(20, 30), 20)], 41) == expected
+
+
+@pytest.mark.parametrize("ends", [False, True])
+def test_a_talker_goes_on_under_a_new_id_if_earlier_frames_do_not_come(ends: bool) -> None:
+    count = 5 if ends else 160
+    later: list[Event] = [*said("7-b", range(25, 25 + count), 25), *[End("aspen", "7-b", count - 1)] * ends]
+    frames = given([*said("7-a", range(20)), takeover("7-b", 25), *later], 20 + count)
+    assert frames[20:] == [("7-b", seq) for seq in range(count)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C1: a talker waits for earlier frames for only 10 s")
+def test_a_talker_keeps_their_id_however_late_the_earlier_frames_come() -> None:
+    events: list[Event] = [*said("7-a", range(20)), takeover("7-b", 25), *said("7-b", range(25, 200), 25)]
+    assert given([*events, *said("7-a", range(20, 25))], 200) == [("7-a", seq) for seq in range(200)]
 
 
 def test_captions_have_the_words_that_come_late_at_a_takeover_under_the_same_talker() -> None:

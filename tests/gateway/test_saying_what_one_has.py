@@ -557,9 +557,11 @@ def test_a_client_that_asks_for_the_whole_history_gets_the_plans_from_before_the
     assert of_kind(visitor.got, Groups) == of_kind(room.history, Groups)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X11: only a stream with frames is ended from a summary")
+@pytest.mark.parametrize("restarts_again", [False, True])
 @pytest.mark.parametrize("says", [{}, {"saved": "1:38,2:40,2-2:190", "epoch": "4"}, {"epoch": "4", "since": "0"}])
-def test_a_client_that_is_sent_the_link_of_a_successor_with_no_frames_late_gets_its_end(says: dict[str, str]) -> None:
+def test_a_client_that_is_sent_the_link_of_a_successor_with_no_frames_late_gets_its_end(
+    says: dict[str, str], restarts_again: bool
+) -> None:
     """The link waited for the last two frames of stream 1, and the client left before those were rescued."""
 
     async def story() -> None:
@@ -571,6 +573,9 @@ def test_a_client_that_is_sent_the_link_of_a_successor_with_no_frames_late_gets_
         room.restart()
         room.end("1")
         room.advance(200)
+        if restarts_again:
+            room.store()
+            room.restart()
         async with connected(room, {"from": "1:38,2:40,2-2:190", **says}) as received:
             await live(room, 16)
         assert SameTalker("aspen", "1-2", "1", takeover=True, from_seq=40) in received

@@ -55,6 +55,7 @@ class Summary(Struct, frozen=True):
     streams: dict[str, Extent] = {}
     links: tuple[SameTalker, ...] = ()
     groups: Groups | None = None  # the one with the highest epoch
+    frameless: tuple[str, ...] = ()  # successors that ended before their first frame
 
     @property
     def epoch(self) -> int:
@@ -67,7 +68,8 @@ class Summary(Struct, frozen=True):
     def merged(self, other: "Summary") -> "Summary":
         links = tuple(dict.fromkeys(self.links + other.links)) if other.links else self.links
         groups = other.groups if other.epoch > self.epoch else self.groups
-        return Summary(_latest(self.streams, other.streams), links[-REMEMBERED:], groups)
+        frameless = tuple(dict.fromkeys(self.frameless + other.frameless))
+        return Summary(_latest(self.streams, other.streams), links[-REMEMBERED:], groups, frameless[-REMEMBERED:])
 
     def after(self, events: Iterable[Event]) -> "Summary":
         streams, links, groups, ends = (
@@ -91,7 +93,8 @@ class Summary(Struct, frozen=True):
         for stream, published, ended in ends:
             if extent := streams.get(stream) or self.streams.get(stream):
                 streams[stream] = extent.merged(replace(extent, ended=ended, published=published))
-        return self.merged(Summary(streams, tuple(links), groups))
+        frameless = tuple(stream for stream, published, ended in ends if ended and not published)
+        return self.merged(Summary(streams, tuple(links), groups, frameless))
 
 
 def _latest(some: Mapping[str, Extent], others: Mapping[str, Extent]) -> dict[str, Extent]:

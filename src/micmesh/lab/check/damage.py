@@ -37,13 +37,17 @@ class Damage:
 
     def recorded(self, spans_s: Floats, until_s: Floats | float) -> Mask:
         """The spans that some node recorded whole, and then lived until `until_s`."""
-        (starts_s, stops_s), held = spans_s.T, np.zeros(len(spans_s), bool)
+        return np.asarray(self.recorders(spans_s, until_s).any(axis=0))
+
+    def recorders(self, spans_s: Floats, until_s: Floats | float) -> Mask:
+        """(node, span): which nodes did."""
+        (starts_s, stops_s), held = spans_s.T, np.zeros((self._room.nodes, len(spans_s)), bool)
         for node in range(self._room.nodes):
             holds = (starts_s >= 0) & (stops_s <= self._duration_s)
             for fault in (fault for fault in self.faults if fault.stops_process and node in fault.nodes):
                 forgets = fault.do == "kill" or fault.until_s == np.inf
                 holds &= ((until_s if forgets else stops_s) < fault.at_s) | (starts_s > fault.until_s + _BOOT_S)
-            held |= holds
+            held[node] = holds
         return held
 
     def excuses(self, emitted_s: float, replaced: bool, copies: NDArray[np.void], syncs: NDArray[np.void]) -> bool:
@@ -76,7 +80,7 @@ class Damage:
     def _exposes_until_s(self, fault: Fault, syncs: NDArray[np.void]) -> float:
         """A gateway loses its keepers when a fault cuts them off, or when it can tell: at most a second later."""
         if fault.target == "gateway" and fault.stops_process:
-            return fault.at_s
+            return fault.at_s + fault.landing_s
         out = {node for other in self.faults if other.at_s <= fault.at_s < other.until_s for node in other.nodes}
         keepers = set(syncs["node"][(syncs["at_s"] > fault.at_s - _KEEPER_S) & (syncs["at_s"] <= fault.at_s)])
         takes_keepers = not keepers.isdisjoint(fault.nodes) and len(keepers - out) < 2

@@ -121,6 +121,7 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
         "snr_checked_filtered": counts["checked_filtered"],
         "snr_violations": violations,
         **{f"snr_violations_{cause}": counts[f"missed_{cause}"] for cause in ("filter", "identity", "silenced")},
+        "snr_violations_by_all_sound": counts["missed_by_all_sound"],
         "worst_margin_db": margins_db.min().item() if len(margins_db) else None,
         "fallback_loss_db": losses_db.mean().item() if _enough(len(losses_db), counts) else None,
         "active_missed_share": _share("active_missed", "rated_speech", counts),

@@ -49,9 +49,8 @@ def identity_counts(
     )
 
 
-def causes_of_misses(sounds: list[Sound], stream: int, presence: Presence) -> NDArray[np.str_]:
+def causes_of_misses(sound: Sound, stream: int, presence: Presence) -> NDArray[np.str_]:
     """For each frame of a stream, what would be to blame if it missed the 1 dB promise."""
-    sound = sounds[stream]
     if sound.talker is None:
         return np.full(len(sound.stream), "")
     energy, image, error = (sound.sums[name] for name in ("energy", "image", "error"))

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from micmesh.common import Floats
 from micmesh.lab.check import operations
 from micmesh.lab.check.archived import read_archive
+from micmesh.lab.check.chains import answerable
 from micmesh.lab.check.clear import clear_counts
 from micmesh.lab.check.damage import Damage
 from micmesh.lab.check.fallbacks import fallback_losses_db
@@ -43,6 +44,7 @@ class Evidence:
     history: History
     sounds: list[Sound]
     best_mics: list[Microphone]  # by talker
+    answerable: dict[str, list[Sound]]  # by stream: against each talker that it answers for
 
 
 class WordErrors(NamedTuple):
@@ -82,7 +84,8 @@ def gather(run: Run, room: Room, findings: Findings) -> Evidence:
             for stream, rough in searched
             if rough.talkers[:1] == [talker]
         }
-    return Evidence(run, truth, history, [sounds[stream.id] for stream in history.streams], best_mics)
+    promised = answerable(history, sounds, {it.id: rough for it, rough in searched}, truth, Damage(run, room))
+    return Evidence(run, truth, history, [sounds[stream.id] for stream in history.streams], best_mics, promised)
 
 
 def judge(evidence: Evidence, findings: Findings) -> Outcome:
@@ -92,17 +95,20 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
     archived, damage = read_archive(run, name, findings), Damage(run, truth.room)
     by_id = {sound.stream.id: sound for sound in sounds}
     unsaved = check_saved(run, name, history, by_id, archived, damage, findings)
-    check_takeovers(history, by_id, faults, findings)
+    check_takeovers(history, {name: its[0] for name, its in evidence.answerable.items()}, faults, findings)
     check_joins(history, by_id, archived, damage, findings)
     counts = Counter(streams=len(sounds), epochs=operations.epochs_after_settling(history, truth.duration_s))
     counts.update(unsaved=unsaved, takeovers=len(history.takeovers))
-    delays_s, saved_delays_s = [np.empty(0)], [np.empty(0)]
+    delays_s, saved_delays_s, all_margins_db = [np.empty(0)], [np.empty(0)], [np.empty(0)]
     presence = find_presence(sounds, truth)
     for index, sound in enumerate(sounds):
         check_frame_labels(sound, truth, findings)
         check_content(sound.stream, findings)
         check_order(sound, history, truth, damage, findings)
-        counts.update(_check_never_worse(sound, causes_of_misses(sounds, index, presence), findings))
+        for each, counted in _worse_of(evidence.answerable[sound.stream.id]):
+            counts.update(_check_never_worse(each, counted, causes_of_misses(each, index, presence), findings))
+            all_margins_db.append(margins_db(each)[counted])
+        counts.update(missed_by_all_sound=int(np.sum(margins_db(sound) < -_NEVER_WORSE_DB)))
         delays_s.append(sound.delays_s[speech_frames(sound, truth)])
         until_saved_s = first_saved_s(history, sound.stream) - sound.timing.starts_s
         saved_delays_s.append(until_saved_s[np.isfinite(until_saved_s) & ~sound.backfill])
@@ -124,7 +130,7 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
         counts=counts,
         delays_s=np.concatenate(delays_s),
         saved_delays_s=np.concatenate(saved_delays_s),
-        margins_db=np.concatenate([np.empty(0), *(margins_db(sound)[sound.checked] for sound in sounds)]),
+        margins_db=np.concatenate(all_margins_db),
         fallback_losses_db=np.concatenate([np.empty(0), *(fallback_losses_db(each, truth, faults) for each in sounds)]),
         recoveries_s=operations.recoveries_s(sounds, faults, truth),
         airtime=operations.airtime(run, name),
@@ -176,9 +182,15 @@ def margins_db(sound: Sound) -> Floats:
     return np.where(sound.checked, sound.snr_db - sound.best_snr_db, np.nan)
 
 
-def _check_never_worse(sound: Sound, causes: NDArray[np.str_], findings: Findings) -> Counter[str]:
+def _worse_of(measured: list[Sound]) -> list[tuple[Sound, Mask]]:
+    """Of one stream against each talker: the checked frames whose margin is the worst there."""
+    worst = np.argmin([np.where(each.checked, np.nan_to_num(margins_db(each)), np.inf) for each in measured], axis=0)
+    return [(each, each.checked & (worst == index)) for index, each in enumerate(measured)]
+
+
+def _check_never_worse(sound: Sound, counted: Mask, causes: NDArray[np.str_], findings: Findings) -> Counter[str]:
     """Counts the misses by cause."""
-    missed = margins_db(sound) < -_NEVER_WORSE_DB
+    missed = counted & (margins_db(sound) < -_NEVER_WORSE_DB)
     flag(
         findings,
         "never_worse",

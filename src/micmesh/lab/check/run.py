@@ -29,6 +29,7 @@ class _Struck(msgspec.Struct):
     loss: float = 0.0
     shared_loss: float = 0.0
     with_gateway: bool = False
+    landing_s: float = 0.0
 
 
 class _RunFile(msgspec.Struct):
@@ -52,6 +53,7 @@ class Fault:
     disk: str  # after a kill
     loss: float  # of a fault of the radio
     with_gateway: bool = False  # a partition had the leading gateway on its nodes' side
+    landing_s: float = 0.0  # until the victims of a kill had exited
 
     @property
     def stops_process(self) -> bool:
@@ -94,6 +96,7 @@ class Run:
                 disk=struck.disk,
                 loss=max(struck.loss, struck.shared_loss),
                 with_gateway=struck.with_gateway,
+                landing_s=struck.landing_s,
             )
             for struck in sorted(file.faults, key=lambda struck: struck.at)
         )

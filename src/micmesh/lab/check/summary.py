@@ -28,6 +28,7 @@ SECTIONS = {
         "snr_violations_filter": "of those, with mostly their own talker's sound",
         "snr_violations_identity": "with the talker in another stream, or another talker in this one",
         "snr_violations_silenced": "the rest",
+        "snr_violations_by_all_sound": "if a takeover's streams were each judged by their own sound",
         "snr_checked": "frames checked",
         "snr_checked_filtered": "of those, filtered",
         "worst_margin_db": "the worst frame, dB",

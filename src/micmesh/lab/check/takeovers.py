@@ -8,6 +8,7 @@ import numpy as np
 
 from micmesh.common import RATE_HZ, Floats
 from micmesh.lab.check.archived import Archived
+from micmesh.lab.check.chains import TELLING_S
 from micmesh.lab.check.damage import Damage
 from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.history import History, Takeover, joined
@@ -18,7 +19,6 @@ from micmesh.lab.check.sound import Sound
 _LEAST_GAP_S = 0.032  # half a frame; anything less is a difference of clocks
 _LONGEST_REPEAT_S = 1.0
 _NOTICED_S = 5.0  # a gateway that still publishes this long after its fault has got over it
-_TELLING_S = 1.0  # of checked frames; with less, a stream of fallbacks only shows who else was speaking
 
 
 def check_takeovers(history: History, sounds: Mapping[str, Sound], faults: list[Fault], findings: Findings) -> None:
@@ -87,7 +87,7 @@ def _misfits(takeover: Takeover, history: History, earlier: Sound, later: Sound 
 
 
 def _tells_its_talker(sound: Sound) -> bool:
-    return bool(sound.stream.frames["samples"][sound.checked & ~sound.silent].sum() >= _TELLING_S * RATE_HZ)
+    return bool(sound.stream.frames["samples"][sound.checked & ~sound.silent].sum() >= TELLING_S * RATE_HZ)
 
 
 def _holes_s(streams: Mapping[str, Floats]) -> Floats:

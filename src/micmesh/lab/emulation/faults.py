@@ -28,6 +28,7 @@ class InjectedFault(Struct, frozen=True):
     room: str | None
     victims: tuple[int, ...]
     stream: str | None = None
+    landing_s: float = 0.0  # from `at_s` until the victims of a kill had exited
 
     @property
     def until_s(self) -> float | None:
@@ -44,7 +45,7 @@ class InjectedFault(Struct, frozen=True):
         """Its entry in run.json."""
         fault = self.fault
         details: dict[str, dict[str, Any]] = {
-            "kill": {"disk": fault.disk},
+            "kill": {"disk": fault.disk} | ({"landing_s": self.landing_s} if self.landing_s else {}),
             "partition": {"one_way": fault.one_way} | ({"with_gateway": True} if fault.splits_the_room else {}),
             "radio": fault.radio_changes,
         }

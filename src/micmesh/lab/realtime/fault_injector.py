@@ -8,6 +8,7 @@ from typing import Any
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from micmesh.client.live import Client
 from micmesh.common import InputError
@@ -101,8 +102,8 @@ class FaultInjector:
         if stage.room is not None:
             stage.faults.observer.gateway = GATEWAY_ID + self._gateways.leader(stage.room)
         injected = stage.faults.aim(fault, self._site.time.now_s())
-        self.struck.append(injected)
         self._carry_out(injected)
+        self.struck.append(replace(injected, landing_s=self._site.time.now_s() - injected.at_s))
         return injected
 
     def _carry_out(self, injected: InjectedFault) -> None:
