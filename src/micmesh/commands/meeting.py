@@ -22,6 +22,7 @@ from zipfile import ZipFile
 
 import segno
 
+from micmesh import durable
 from micmesh.client import Client
 from micmesh.commands.connecting import add_client_arguments, add_ungated, client_from
 from micmesh.common import InputError, printable
@@ -158,6 +159,8 @@ async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bo
         except BaseException:
             out.unlink()
             raise
+    for written in (out, out.parent):  # whoever has an export may go on to delete the meeting
+        durable.sync(written)
     with ZipFile(out) as packed:
         summary = json.loads(packed.read(next(name for name in packed.namelist() if name.endswith("/export.json"))))
     print(out)

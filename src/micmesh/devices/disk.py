@@ -8,7 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 
-from micmesh import vital
+from micmesh import durable, vital
 from micmesh.protocol.station import Append, Remove, Synced
 
 
@@ -65,6 +65,7 @@ class FolderDisk:
                 self._listed.discard(job.file)
                 with suppress(OSError):
                     (self._folder / job.file).unlink()
+                    durable.sync(self._folder)  # or a power cut could bring erased sound back
 
     def _commit(self, appends: list[Append]) -> None:
         pieces: defaultdict[str, list[bytes]] = defaultdict(list)
@@ -84,16 +85,8 @@ class FolderDisk:
                 stream.flush()
                 os.fsync(stream.fileno())
             if file not in self._listed:
-                _sync_folder(self._folder)
+                durable.sync(self._folder)
                 self._listed.add(file)
         except OSError:
             return False
         return True
-
-
-def _sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

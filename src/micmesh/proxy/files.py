@@ -1,13 +1,13 @@
 """The proxy's JSON files. Only their owner may read them, and a power cut leaves the old one or the new, whole."""
 
 import asyncio
-import os
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from micmesh.common import MALFORMED, InputError
+from micmesh.durable import replace_file
 
 T = TypeVar("T")
 
@@ -17,20 +17,6 @@ def read_file(path: Path, kind: type[T]) -> T:
         return msgspec.json.decode(path.read_bytes(), type=kind)
     except (OSError, *MALFORMED) as error:
         raise InputError(f"cannot read {path} ({error}); restore the file, or remove it") from None
-
-
-def replace_file(path: Path, content: bytes) -> None:
-    draft = path.with_suffix(".draft")
-    with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
 
 
 async def write_through(path: Path, content: bytes) -> None:

@@ -1,0 +1,99 @@
+"""What a command has done stays done if the power goes a moment later: only what was synced is on the disk."""
+
+import asyncio
+import os
+import shutil
+import stat
+from argparse import Namespace
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import BinaryIO
+from unittest.mock import AsyncMock, Mock, patch
+from zipfile import ZipFile
+
+import pytest
+
+from micmesh.archive.export import export
+from micmesh.archive.spans import Span
+from micmesh.commands import host, meeting
+from micmesh.devices.disk import FolderDisk
+from micmesh.devices.keys import RosterFile
+from micmesh.events import Frame, Saved, Talkers
+from micmesh.protocol.station import Append
+from tests.devices.test_disk import wait_for
+from tests.speech import STARTED_AT, frames_of, voice
+
+
+class Platter:
+    """Each file's content and each folder's names, by inode, as they last were synced."""
+
+    def __init__(self) -> None:
+        self._contents: dict[int, bytes] = {}
+        self._names: dict[int, dict[str, int]] = {}
+
+    def sync(self, descriptor: int) -> None:
+        status, path = os.fstat(descriptor), Path(f"/proc/self/fd/{descriptor}")
+        if stat.S_ISDIR(status.st_mode):
+            self._names[status.st_ino] = {it.name: it.stat().st_ino for it in path.iterdir()}
+        else:
+            self._contents[status.st_ino] = path.read_bytes()
+
+    def read(self, folder: Path, *names: str) -> bytes | None:
+        inode = folder.stat().st_ino
+        for name in names:
+            inode = self._names.get(inode, {}).get(name, -1)
+        return self._contents.get(inode)
+
+
+@pytest.fixture
+def platter(monkeypatch: pytest.MonkeyPatch) -> Platter:
+    monkeypatch.setattr(os, "fsync", (platter := Platter()).sync)
+    return platter
+
+
+def test_an_export_is_on_the_disk_before_anyone_could_delete_its_meeting(platter: Platter, tmp_path: Path) -> None:
+    async def saved() -> AsyncIterator[tuple[Frame, Saved]]:
+        for frame in frames_of("1", voice(2)):
+            yield frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2))
+
+    asyncio.run(export("aspen", Span(STARTED_AT, STARTED_AT + 3), saved(), tmp_path / "out", {}, Talkers()))
+    files = {it.name: it.read_bytes() for it in (tmp_path / "out").iterdir()}
+    assert "mixdown.flac" in files and {name: platter.read(tmp_path, "out", name) for name in files} == files
+
+
+def test_so_is_one_that_was_downloaded(platter: Platter, tmp_path: Path) -> None:
+    async def download(file: BinaryIO, *_: str, gate: str) -> None:
+        with ZipFile(file, "w") as packed:
+            packed.writestr("board/export.json", "{}")
+
+    asyncio.run(meeting._export(Mock(download=download), (), tmp_path / "board.zip", gated=True))
+    assert platter.read(tmp_path, "board.zip") == (tmp_path / "board.zip").read_bytes()
+
+
+def test_the_roster_that_revokes_a_node_is_not_taken_back(platter: Platter, tmp_path: Path) -> None:
+    (roster := RosterFile(tmp_path / "aspen.key")).keep(b"without the stolen node")
+    assert platter.read(tmp_path, roster.path.name) == b"without the stolen node"
+
+
+def test_sound_that_a_node_has_erased_does_not_come_back(platter: Platter, tmp_path: Path) -> None:
+    disk = FolderDisk(tmp_path)
+    disk.append(Append("erased", b"sound", 1))
+    disk.append(Append("kept", b"sound", 2))
+    disk.remove("erased")
+    disk.append(Append("kept", b" and more", 3))
+    wait_for(disk, 3)
+    assert (platter.read(tmp_path, "erased"), platter.read(tmp_path, "kept")) == (None, b"sound and more")
+
+
+def test_a_host_remembers_where_its_archive_went_before_it_removes_its_own_copies(
+    platter: Platter, tmp_path: Path
+) -> None:
+    (tmp_path / "archive-1").mkdir()
+    arguments = Namespace(room="main", disk=tmp_path, interface="lo", hosts="alder,birch,cedar")
+    remembered: list[bytes | None] = []
+    with (
+        patch.multiple(host._Host, _archive_server=lambda *_: asyncio.sleep(9), _copy_among=AsyncMock()),
+        patch.object(shutil, "rmtree", lambda _: remembered.append(platter.read(tmp_path, "hosts"))),
+    ):
+        asyncio.run(host._Host(arguments)._spread_the_archive())
+    assert remembered == [b"alder,birch,cedar"]
