@@ -83,6 +83,11 @@ paths:
     get:
       summary: The open meeting's captions (WebSocket).
       responses: *websocket
+  /v1/rooms/{room}/mute:
+    parameters: [*room]
+    get:
+      summary: A line over which the text `mute` mutes the open meeting, also in a flood (WebSocket).
+      responses: *websocket
   /v1/rooms/{room}/fleet:
     parameters: [*room]
     get:

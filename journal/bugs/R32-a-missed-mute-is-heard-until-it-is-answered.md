@@ -1,15 +1,14 @@
-# R32: A missed mute can be heard live until its order is answered
+# R32: A missed mute could be heard live until its order was answered
 
-State: open
+State: fixed
 
-**How it showed.** By reading. If the proxy's requests do not reach the gateway, and a client's connection still does, that client hears the room for up to 2.4 s more.
-This breaks no promise: P59 begins when a mute is confirmed, and P60 when it is answered. That sound is erased (P61), and its captions are withdrawn ([R13](R13-captions-of-a-missed-mute.md)).
+**How it showed.** By reading. If the proxy's requests did not reach the gateway, and a client's connection still did, that client heard the room for up to 2.4 s more.
 
-**Cause.** The proxy cuts clients off only when its request has timed out. Until then it cannot tell a missed mute from one that is on its way.
+**Cause.** The proxy cut clients off only when its request had timed out.
 
-**Fix.** None has been built. Cutting clients off at every mute would close every listener's connection each time. Left to try: hold their bytes from the order until the gateway answers.
+**Fix.** It cuts them off 0.4 s after a stop that the gateway has yet to take, and lets them in again once it has. Frames take over 0.13 s to come, so a client hears less of the mute
+than it would of one that a slow gateway confirmed in time.
 
-**Test.** `tests/proxy/test_pauses.py::test_clients_are_cut_off_by_the_time_that_a_missed_mute_is_answered` holds the bound, and passes.
-The expected failure is `::test_clients_hear_no_more_than_half_a_second_of_a_missed_mute`, which times the cut and has no client.
+**Test.** `tests/proxy/test_pauses.py::test_clients_hear_no_more_than_half_a_second_of_a_missed_mute`.
 
-**Cost.** None.
+**Cost.** If a gateway takes over 0.4 s to answer a mute, its clients must reconnect and resume.

@@ -7,13 +7,16 @@ State: partly fixed
 **Cause.** Before its handshake a client is only an address, so each of the operator's steps waited in the flood's queue. This happens behind a NAT or
 another proxy. It also happens to an address that the proxy has never admitted, if the flood comes from hundreds.
 
-**Fix.** In each queue every other turn goes to the newest connection, which thus passes a volley. The rest go to the oldest, so that none waits
-twice (`web/turns.py`). A client that has gone gives up its seat at once. A cap on handshakes was tried too, and cut off honest clients.
+**Fix.** A room's page holds a WebSocket that has been admitted already (`proxy/mute_line.py`). If a mute or a close has no answer within 0.25 s, the mute goes over that,
+and waits for no stranger. Any program may hold one. For new connections, every other turn in a queue goes to the newest, which thus passes a volley (`web/turns.py`).
 
-Still open: while such a flood goes on connecting, a mute takes 3 to 4 s. It fails if the flood holds over 512 connections from the operator's address.
-No order of turns can mend that, since a flood can send just what an operator does. Left to try: orders over a connection that is already admitted.
+What is left cannot be mended for an ordinary TLS client that has yet to connect. Take 400 greetings from one address, of which one is the operator's. Until it is answered,
+each is as any other: the token comes only after the handshake. So the proxy sees the same whichever it is, and whatever order it takes, in one such history the operator's is last.
+A cap on handshakes was tried, and cut off honest clients.
 
-**Test.** `tests/proxy/test_floods.py::test_an_operator_does_not_wait_for_a_volley_of_tls_greetings`. Its case `the operator's own and goes on` is expected to fail.
+**Test.** `tests/proxy/test_floods.py::test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_address`,
+`tests/proxy/test_pages_under_faults.py::test_an_open_page_mutes_the_room_though_no_new_connection_gets_through`. In `test_floods.py::test_an_operator_does_not_wait_for_a_volley_of_tls_greetings`,
+the case `the operator's own and goes on` is expected to fail.
 
-**Cost.** A connection in the middle of a queue waits up to twice as long for its first turn, and requests may change their order ([S13](S13-an-unmute-that-was-held-up.md)).
-[floods.md](../floods.md) has the figures.
+**Cost.** One more connection for each open page of an operator's. A connection in the middle of a queue waits up to twice as long for its first turn, and requests may change
+their order ([S13](S13-an-unmute-that-was-held-up.md)). [floods.md](../floods.md) has the figures.

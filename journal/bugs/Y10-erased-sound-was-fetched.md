@@ -1,17 +1,17 @@
 # Y10: Sound that was erased while the gateway was away reached live clients
 
-State: partly fixed
+State: fixed
 
-**How it showed.** 9 s were erased during an outage. At 20% loss, the returning gateway sent them to clients in 3 of 4 rooms at 0b20f5c, and in 3 of 6
-later. It also did so at 2% loss when the erased sound was over an hour old.
+**How it showed.** 9 s were erased during an outage. At 20% loss, the returning gateway sent them to clients in 3 of 4 rooms at 0b20f5c. After a first fix it still did so
+while the archive was away, and through the proxy if it restarted a second time.
 
-**Cause.** A successor fetches at once, and relied on the nodes to have erased first. A node that misses the tombstones hears them again only after
-2 s, and takes none that is over an hour old.
+**Cause.** A successor fetched at once, and relied on the nodes to have erased first. The proxy told a gateway of an erasure only once.
 
-**Fix.** A gateway takes fetched sound from an erased span as the node's word that it lacks that slot. Left: it goes only by tombstones for the whole
-room, and only once the archive has answered it. A gateway that starts while the archive is away cannot know of the erasure.
+**Fix.** A gateway takes fetched sound from an erased span as the node's word that it lacks that slot. Until the archive or the proxy has spoken to it, all that was said
+over 5 s before its start is a hole: its talkers go on in linked streams, and that sound is owed. The proxy goes on telling a gateway of an erasure, before each client,
+until that gateway has caught up with the archive. Younger sound counts as live, as it does for a gateway that stayed up and was cut off from both.
 
-**Test.** `tests/gateway/test_owed_sound.py::test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_nodes_still_have_it`, and the expected
-failure `::test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive_is_away_too`.
+**Test.** `tests/gateway/test_owed_sound.py::test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive_is_away_too` and its two neighbours,
+`tests/proxy/test_pauses.py::test_a_deleted_meeting_is_withheld_by_each_gateway_that_starts_while_the_archive_is_away`.
 
-**Cost.** None.
+**Cost.** With both archive and proxy away, a gateway that was gone for over 5 s is live 3 s later, and the outage's sound stays on the nodes until either is back, for at most 45 minutes.

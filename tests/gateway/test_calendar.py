@@ -83,8 +83,8 @@ def test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good(
         assert room.recovery_s(room.now - 3) < 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="D8: any two nodes can confirm a room time")
-def test_two_stolen_nodes_cannot_move_the_calendar() -> None:
+@pytest.mark.parametrize("thieves", [(0, 1), (0, 4, 5)], ids=["two of six", "half"])
+def test_stolen_nodes_cannot_move_the_calendar_unless_they_are_most(thieves: tuple[int, ...]) -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(5)
         thief = room.node(0)._time
@@ -92,13 +92,15 @@ def test_two_stolen_nodes_cannot_move_the_calendar() -> None:
         room.run(7)
         room.strike(do="kill", target="gateway", for_s=1)
         thief._set(CountClock(thief._stepped_s, thief._clock.count_s(thief._stepped_s) + 2400), locked=True)
-        for node in (0, 1):
+        for node in thieves:
             room.node(node)._keeper._witness._heard_local_s -= 2400
         room.run(6)
         assert not any(room.world.clocks_ahead_s.values())
 
 
-def replay_an_announcement_after_a_blackout(room: StubbedRoom, spoken_after_s: float, disk: str) -> list[Frame]:
+def replay_an_announcement_after_a_blackout(
+    room: StubbedRoom, spoken_after_s: float, disk: str, standby: bool
+) -> list[Frame]:
     """A stolen node tells the others the room time of its recording, and plays it. Gives the frames that follow."""
     room.run(5)
     link, recorded = room.gateway.link, list[tuple[Send, Progress]]()
@@ -114,6 +116,8 @@ def replay_an_announcement_after_a_blackout(room: StubbedRoom, spoken_after_s: f
     room.strike(do="kill", target="gateway", for_s=112, disk=disk)
     room.strike(do="kill", target="any", count=6, for_s=100)
     room.run(101)
+    if standby:  # it has rebooted too, and hears the recording itself
+        room.world.restart(GATEWAY_ID + STANDBY_SEAT - room.world.faults.observer.gateway)
     before, thief, (send, old) = len(room.frames), room.node(0)._time, recorded[0]
     thief._begin_time_base(thief._stepped_s, (old.room_s or 0) - 6)
     thief._master = TimeMaster(thief._link, Claim(0, 0, old.time_base), None, None, thief._stepped_s)
@@ -125,16 +129,13 @@ def replay_an_announcement_after_a_blackout(room: StubbedRoom, spoken_after_s: f
     return [frame for frame, _ in room.frames[before:] if not frame.lost]
 
 
-OF_THE_LAST_SECONDS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="S11: a recording of a leader's last announcements sets the clock back"
-)
-
-
-@pytest.mark.parametrize("disk", ["kept", "empty"])
-@pytest.mark.parametrize("spoken_after_s", [30, pytest.param(1, marks=OF_THE_LAST_SECONDS)])
-def test_a_recorded_announcement_does_not_set_the_rooms_clock_back(spoken_after_s: float, disk: str) -> None:
-    with StubbedRoom(talkers=1) as room:
-        frames = replay_an_announcement_after_a_blackout(room, spoken_after_s, disk)
+@pytest.mark.parametrize(("disk", "standby"), [("kept", False), ("empty", False), ("empty", True)])
+@pytest.mark.parametrize("spoken_after_s", [30, 1])
+def test_a_recorded_announcement_does_not_set_the_rooms_clock_back(
+    spoken_after_s: float, disk: str, standby: bool
+) -> None:
+    with StubbedRoom(talkers=1, standby_gateway=standby) as room:
+        frames = replay_an_announcement_after_a_blackout(room, spoken_after_s, disk, standby)
         assert frames and min(it.captured_at for it in frames) > room.now - 30
         assert not any(room.world.clocks_ahead_s.values())
 

@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from micmesh.events import plan_id_of
+from micmesh.gateway.clock_witnesses import ClockWitnesses
 from micmesh.gateway.context import GatewayContext, Punctuality
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.playout.backfill import Backfill
@@ -32,7 +33,9 @@ def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None, unti
     link = Link(GATEWAY_ID, keys_of(GATEWAY_ID), Random(0))
     time, plans = Timekeeper(link, Random(0)), PlanFollower(link)
     listening = ListeningAnnouncer(link, time)
-    context = GatewayContext(link, time, plans, ReceiveBuffer(), budget or RepairBudget(), listening)
+    context = GatewayContext(
+        link, time, plans, ReceiveBuffer(), budget or RepairBudget(), listening, ClockWitnesses(link)
+    )
     requester = FrameRequester(7, context, Backfill(link, context.received, context.budget))
     ages_ms = []
     for age_ms in range(until_ms):

@@ -217,13 +217,22 @@ def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_nodes_s
         assert room.recovery_s(STARTED_AT + 24) < 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y10: only the archive tells a gateway of an erasure")
 def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive_is_away_too() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         erase_in_an_outage(room)
         room.strike(do="kill", target="archive", count=3)
         room.run(12)
         assert not [it for it in heard_s(room) if 6 < it < 15]
+        assert room.recovery_s(STARTED_AT + 24) < 10
+
+
+def test_sound_that_may_have_been_erased_in_an_outage_is_fetched_once_the_archive_says_that_it_was_not() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        erase_in_an_outage(room)
+        room.strike(do="kill", target="archive", count=3, for_s=15)
+        room.run(30)
+        assert holes_s(heard_s(room)) == [pytest.approx((5.9, 15), abs=0.15)]
+        assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
 
 
 def listen_and_lose_the_gateway(room: StubbedRoom, for_s: float) -> None:
@@ -429,7 +438,6 @@ def test_a_stitched_stream_neither_skips_nor_repeats_where_every_node_has_reboot
     assert all(max(seams_s(seed)) < 0.005 for seed in range(1, 7))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X20: it never saw the meeting end")
 def test_nobody_is_linked_into_the_next_meeting_by_a_gateway_that_was_away_at_the_close() -> None:
     with StubbedRoom(talkers=1) as room:
         listen_and_lose_the_gateway(room, for_s=1)

@@ -28,6 +28,7 @@ MAY = {
     "GET rooms/aspen/outputs/none.ogg": "audio operate",
     "POST rooms/aspen/outputs/mix/whep": "audio operate",
     "GET rooms/aspen/nodes/1/pcm": "operate",
+    "GET rooms/aspen/mute": "operate",
     "GET rooms/aspen/status": "audio archive operate",
     "GET rooms/aspen/meetings/0/export": "archive",
     "HEAD rooms/aspen/meetings/0/export": "archive",

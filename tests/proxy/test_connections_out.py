@@ -55,8 +55,9 @@ def name_server(monkeypatch: pytest.MonkeyPatch) -> Iterator[NameServer]:
 
 async def gets_in(url: str) -> bool:
     for _ in range(5):
-        with contextlib.suppress(InputError):
-            return bool(await Client(url).status("aspen"))
+        with contextlib.suppress(InputError, aiohttp.WSServerHandshakeError):
+            async with aiohttp.ClientSession(url) as session, session.ws_connect("/v1/rooms/aspen/live"):
+                return bool(await Client(url).status("aspen"))
     return False
 
 
@@ -69,6 +70,17 @@ def test_clients_get_in_though_the_name_server_has_fallen_silent(name_server: Na
             assert await gets_in(outer.url)
 
     asyncio.run(story())
+
+
+def test_a_gateway_with_no_token_takes_a_mute_under_any_name_of_this_machine(name_server: NameServer) -> None:
+    async def story() -> None:
+        name, inner, outer = name_server.name("127.0.0.1"), free_access(), free_access()
+        async with (room := ScriptedRoom()).serving(inner), proxy({"aspen": f"http://{name}:{inner.port}"}, outer):
+            while room.listening.state.stop is None:
+                with contextlib.suppress(InputError):
+                    await Client(outer.url).request("POST", "rooms", "aspen", "meetings", "current", "mute")
+
+    asyncio.run(asyncio.wait_for(story(), 30))
 
 
 def test_a_name_that_nobody_answers_for_keeps_no_other_server_from_being_reached(

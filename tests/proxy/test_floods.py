@@ -21,17 +21,19 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
+import aiohttp
 import pytest
 import uvloop
 
 from micmesh.client import Client
+from micmesh.proxy import tokens
 from micmesh.web import connections
 from micmesh.web.access import Access
 from micmesh.web.connections import file_limit
 from tests.gateway.certificate import self_signed
-from tests.gateway.scripted_room import free_access, proxy
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.ports import reserved_port
-from tests.proxy.test_access import SECRET
+from tests.proxy.test_access import SECRET, token
 
 DEEP_PATH = b"GET " + b"/a" * 16_000 + b" HTTP/1.1\r\nHost: x\r\n\r\n"
 CHUNKED_HEAD = b"POST /v1/tokens HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n"
@@ -235,3 +237,52 @@ def test_an_operator_does_not_wait_for_a_volley_of_tls_greetings(
     file_limit()
     greeting, trusting = tls_greeting(), ssl.create_default_context(cafile=(pem := self_signed(tmp_path / "venue.pem")))
     assert asyncio.run(story()) < 200, "greetings that were answered first"
+
+
+def test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_address(tmp_path: Path) -> None:
+    """The flood has more connections than strangers have seats."""
+
+    async def story() -> int:
+        room, inner, outer = ScriptedRoom(), free_access(SECRET), replace(free_access(SECRET), tls_cert=pem)
+        async with (
+            room.serving(inner),
+            proxy({"aspen": inner.url}, outer, state=tmp_path),
+            aiohttp.ClientSession(outer.url) as session,
+            session.ws_connect(f"/v1/rooms/aspen/mute?token={token('operate')}", ssl=trusting) as line,
+        ):
+            with ExitStack() as held, selectors.DefaultSelector() as answers:
+                strangers = [held.enter_context(socket.create_connection((outer.host, outer.port))) for _ in range(600)]
+                await asyncio.sleep(0.3)
+                for stranger in strangers[200:]:
+                    answers.register(stranger, selectors.EVENT_READ)
+                    stranger.sendall(greeting)
+                await line.send_str("mute")
+                while room.listening.state.stop is None:
+                    await asyncio.sleep(0)
+                answered = len(answers.select(0))
+            while not (answer := await line.receive_json()):
+                pass
+            assert answer == {"confirmed": True}
+            return answered
+
+    file_limit()
+    greeting, trusting = tls_greeting(), ssl.create_default_context(cafile=(pem := self_signed(tmp_path / "venue.pem")))
+    assert asyncio.run(asyncio.wait_for(story(), 90)) < 200, "greetings that were answered first"
+    assert '"who": "Ada", "did": "mute", "status": 200' in (tmp_path / "access.jsonl").read_text()
+
+
+def test_a_line_that_is_held_mutes_nothing_once_its_token_is_revoked() -> None:
+    async def story() -> None:
+        operator = token("operate")
+        async with (
+            venue(ScriptedRoom(), SECRET) as access,
+            aiohttp.ClientSession(access.url) as session,
+            session.ws_connect(f"/v1/rooms/aspen/mute?token={operator}") as line,
+        ):
+            await (owner := Client(access.url, SECRET)).request("DELETE", "tokens", str(tokens.id_in(operator)))
+            with suppress(ConnectionError):
+                await line.send_str("mute")
+            assert not any([it.json() async for it in line])
+            assert (await owner.request("GET", "rooms", "aspen", "meetings", "current"))["state"] == "open"
+
+    asyncio.run(asyncio.wait_for(story(), 60))

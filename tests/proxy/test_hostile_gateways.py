@@ -67,7 +67,7 @@ def test_a_gateway_can_neither_serve_a_page_nor_be_sent_a_browsers_next_request(
         async with gateway(lambda _: ANSWERS[answer]) as aspen, proxy({"aspen": aspen}, outer := free_access()):
             reader, writer = await asyncio.open_connection(outer.host, outer.port)
             with closing(writer):
-                writer.write(b"GET /v1/rooms/aspen/status HTTP/1.1\r\nHost: localhost\r\n\r\n")
+                writer.write(b"GET /v1/rooms/aspen/live HTTP/1.1\r\nHost: localhost\r\n\r\n")
                 return await reader.read()
 
     given = asyncio.run(story())

@@ -368,3 +368,27 @@ def test_a_client_is_told_why_it_must_wait_for_a_gateway_that_hears_no_node_and_
             await (await session.ws_connect("/v1/rooms/aspen/live")).close()
 
     asyncio.run(story())
+
+
+def test_a_rooms_status_is_not_well_while_a_node_has_not_confirmed_a_mute() -> None:
+    async def story() -> None:
+        (room := ScriptedRoom()).deaf_nodes = {4}
+        async with venue(room) as access:
+            await (client := Client(access.url)).request("POST", "rooms", "aspen", "meetings", "current", "mute")
+            while "mute_unconfirmed" not in (await client.status("aspen"))["alarms"]:
+                await asyncio.sleep(0.1)
+            room.deaf_nodes = set()
+            while "mute_unconfirmed" in (await client.status("aspen"))["alarms"]:
+                await asyncio.sleep(0.1)
+
+    asyncio.run(asyncio.wait_for(story(), 30))
+
+
+def test_a_rooms_status_has_what_only_the_proxy_knows() -> None:
+    async def story() -> None:
+        inner, outer = free_access(), free_access()
+        async with ScriptedRoom().serving(inner), proxy({"aspen": f"{inner.url},http://127.0.0.1:1"}, outer):
+            while "standby_down" not in (await Client(outer.url).status("aspen"))["alarms"]:
+                await asyncio.sleep(0.1)
+
+    asyncio.run(asyncio.wait_for(story(), 30))

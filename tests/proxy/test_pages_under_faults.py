@@ -198,6 +198,22 @@ def test_an_unmute_that_was_held_up_does_not_undo_the_mute_that_was_pressed_afte
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("order", ["mute", "close"])
+def test_an_open_page_mutes_the_room_though_no_new_connection_gets_through(order: str, tmp_path: Path) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.page.call("Page.enable")
+            await it.page.call("Page.addScriptToEvaluateOnNewDocument", source=NOTE_SOCKETS)
+            await it.open_the_room()
+            await it.page.until("sockets.some((it) => it.url.endsWith('/mute') && it.readyState === WebSocket.OPEN)")
+            await it.page.evaluate("window.confirm = () => true; window.fetch = () => new Promise(() => {})")
+            await it.page.click(f"[data-do={order}]")
+            while it.room.listening.state.stop is None:
+                await asyncio.sleep(0.05)
+
+    asyncio.run(asyncio.wait_for(story(), 120))
+
+
 def test_a_raw_microphone_stops_with_its_lane(tmp_path: Path) -> None:
     async def story() -> None:
         async with site(tmp_path) as it:

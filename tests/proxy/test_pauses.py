@@ -135,7 +135,6 @@ def test_clients_are_cut_off_by_the_time_that_a_missed_mute_is_answered(venue: V
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R32: clients are cut off only after a time limit")
 def test_clients_hear_no_more_than_half_a_second_of_a_missed_mute(venue: VirtualVenue) -> None:
     async def story() -> None:
         await begin(venue)
@@ -203,5 +202,25 @@ def test_a_mute_that_was_slow_on_its_way_is_withheld_by_the_time_that_it_is_answ
         venue.request_s, venue.room.archive_is_up = 0.6, False
         await asyncio.gather(venue.switch("mute"), say_a_word(venue, "702"))
         assert venue.answer["confirmed"] and in_memory(venue) == {"701"}
+
+    venue.play(story)
+
+
+def test_a_deleted_meeting_is_withheld_by_each_gateway_that_starts_while_the_archive_is_away(
+    venue: VirtualVenue,
+) -> None:
+    """Each would fetch from the nodes what was said while none was up."""
+
+    async def story() -> None:
+        await begin(venue)
+        venue.gateway_answers = False
+        await venue.switch("close")
+        await venue.delete(venue.meetings.all()[-1].id)
+        await asyncio.sleep(3)
+        venue.room.archive_is_up, venue.gateway_answers = False, True
+        for _ in range(2):
+            venue.replace_the_gateway()
+            await asyncio.sleep(3)
+            assert venue.withheld == {"701"}
 
     venue.play(story)

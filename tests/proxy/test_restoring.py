@@ -12,7 +12,7 @@ from micmesh.archive.register import Entry
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.client import Client
 from micmesh.proxy import tokens
-from micmesh.proxy.meetings import Meeting
+from micmesh.proxy.meetings import Meeting, Talker
 from tests.archive.fir import MEETINGS, door, frames_in, kept_on_disk, store, this_machines_clock, true_clock
 from tests.archive.servers import TOKEN, Servers
 from tests.gateway.scripted_room import ScriptedRoom, meeting, venue
@@ -76,7 +76,6 @@ def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_to_an_audio_to
     assert asyncio.run(asyncio.wait_for(story(), 90)) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="D13: without the register, an old folder is believed")
 def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_while_the_archive_is_away(tmp_path: Path) -> None:
     """The gateway holds no order, as after a restart, and has the later meeting's sound."""
 
@@ -90,6 +89,25 @@ def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_while_the_arch
             return len([it async for it in Client(access.url, desk).frames("fir", from_start=True)])
 
     assert asyncio.run(asyncio.wait_for(story(), 90)) == 0
+
+
+def test_a_meetings_own_streams_are_replayed_to_an_audio_token_though_nobody_vouches_for_the_folder(
+    tmp_path: Path,
+) -> None:
+    async def story() -> set[str]:
+        room = ScriptedRoom("fir", (began := time.time() - 40) + 1)
+        with patch("time.time", lambda: began - 60):
+            desk = tokens.issue(SECRET, "a desk", "audio", "fir", YEAR_S)
+        for stream in ("701", "702"):
+            room.begin(stream)
+        room.advance(16)
+        room.close()
+        kept_on_disk(tmp_path, Meeting("b0a2d", "fir", "Open to all", began, None, talkers={1: Talker(["701"])}))
+        settings = {"archive_urls": ["nats://127.0.0.1:1"], "archive_token": TOKEN, "lab_opens_at": None}
+        async with venue(room, SECRET, state=tmp_path, **settings) as access:
+            return {it.stream async for it in Client(access.url, desk).frames("fir", from_start=True)}
+
+    assert asyncio.run(asyncio.wait_for(story(), 90)) == {"701"}
 
 
 @pytest.mark.parametrize("wrong", ["proxy", "gateway", "both"])

@@ -3,33 +3,45 @@
 Each node counts on from the last leader's announcement by its own crystal, which no other node can set.
 """
 
-from micmesh.protocol.link import Heard
+from micmesh.protocol.dating import Dating
+from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import ReplicaSet, TakeoverReply
 from micmesh.protocol.plan import GATEWAY_ID
 
-_CONFIRMING = 2  # nodes, since one may lie
+_CONFIRMING = 2  # nodes at the least, since one may lie
+_ALIKE_S = 0.3
 
 
 class ClockWitnesses:
-    def __init__(self) -> None:
+    def __init__(self, link: Link) -> None:
+        self._dating = Dating(link)
         self._behind_s: dict[int, float] = {}  # by node: how far it finds this gateway's clock behind
-        self._overheard: tuple[tuple[int, int], float] | None = None  # the same by a leader's newest announcement
+        self._overheard_s: float | None = None  # the same by the last announcement that was no recording
 
     @property
-    def are_enough(self) -> bool:
-        """Enough nodes have answered to confirm the true time, even if one of them lies."""
-        return len(self._behind_s) > _CONFIRMING
+    def has_overheard(self) -> bool:
+        return self._overheard_s is not None
+
+    def are_enough(self, nodes: int) -> bool:
+        """Most of a room of so many nodes agree, so that no further answer could outvote them."""
+        agreeing = max((self._near(it, _ALIKE_S) for it in self._behind_s.values()), default=0)
+        return agreeing >= _CONFIRMING and 2 * agreeing > nodes
 
     def receive(self, heard: Heard) -> None:
+        self._dating.receive(heard)
         match heard.message:
             case TakeoverReply(unix_s=float() as unix_s):
                 self._behind_s[heard.sender] = unix_s - heard.at_s
             case ReplicaSet() as announcement if heard.sender == GATEWAY_ID:
-                if self._overheard is None or announcement.rank > self._overheard[0]:
-                    self._overheard = announcement.rank, announcement.progress.at - heard.at_s
+                if self._dating.is_fresh(announcement, heard.at_s):
+                    self._overheard_s = announcement.progress.at - heard.at_s
 
     def confirm(self, behind_s: float, within_s: float) -> bool:
-        """A standby asks no node until it is needed. Till then it goes by what it has heard from the leader itself."""
-        if len(self._behind_s) < _CONFIRMING and self._overheard:
-            return abs(self._overheard[1] - behind_s) < within_s
-        return sum(abs(it - behind_s) < within_s for it in self._behind_s.values()) >= _CONFIRMING
+        """Most of the nodes that tell a time must. A standby that has asked none goes by the leader's own word."""
+        if len(self._behind_s) < _CONFIRMING and self._overheard_s is not None:
+            return abs(self._overheard_s - behind_s) < within_s
+        agreeing = self._near(behind_s, within_s)
+        return agreeing >= _CONFIRMING and 2 * agreeing > len(self._behind_s)
+
+    def _near(self, behind_s: float, within_s: float) -> int:
+        return sum(abs(it - behind_s) < within_s for it in self._behind_s.values())

@@ -35,6 +35,6 @@ class GatewayContext:
     received: ReceiveBuffer
     budget: RepairBudget
     listening: ListeningAnnouncer
+    clock_witnesses: ClockWitnesses
     alarms: Alarms = field(default_factory=Alarms)
-    clock_witnesses: ClockWitnesses = field(default_factory=ClockWitnesses)
     punctuality: Punctuality = field(default_factory=Punctuality)

@@ -25,6 +25,7 @@ class Alarm(StrEnum):
     ARCHIVE_SERVER_BEHIND = auto()
     ARCHIVE_DAMAGED = auto()
     SAVING_BEHIND = auto()
+    MUTE_UNCONFIRMED = auto()
     ERASURE_HELD = auto()
     STANDBY_DOWN = auto()
     CLOCKS_DISAGREE = auto()

@@ -11,7 +11,7 @@ from aiohttp import WSCloseCode, WSMsgType, web
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
-from micmesh.events import End, Event, Frame, to_audio, to_message
+from micmesh.events import End, Event, Frame, plan_id_of, to_audio, to_message
 from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.api.clear import clear_runs
 from micmesh.gateway.api.cursor import Cursor
@@ -20,7 +20,7 @@ from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.versions import as_sent
-from micmesh.web.access import HISTORY_FROM, TOO_SLOW, DropError, RefusalError
+from micmesh.web.access import HISTORY_FROM, HISTORY_OF, TOO_SLOW, DropError, RefusalError
 from micmesh.web.server import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
 
 Messages = AsyncGenerator[Iterable[Event | bytes], None]
@@ -92,10 +92,12 @@ class LiveApi:
         require_room(request, self._room)
         return json_response(self._monitor.status(self._unix_s()))
 
-    async def _events(self, cursor: Cursor | None, history_from: float) -> AsyncGenerator[list[Event], None]:
+    async def _events(
+        self, cursor: Cursor | None, history_from: Callable[[str], float]
+    ) -> AsyncGenerator[list[Event], None]:
         async with aclosing(Feed(self._recent, self._past, cursor, self._unix_s).runs()) as runs:
             async for run in runs:
-                yield [it for it in run if not (isinstance(it, Frame) and it.captured_at < history_from)]
+                yield [it for it in run if not (isinstance(it, Frame) and it.captured_at < history_from(it.stream))]
 
     async def _stream_audio(self, stream: str) -> Messages:
         async for run in self._recent.follow(self._recent.position_at(math.inf)):
@@ -174,8 +176,14 @@ class LiveApi:
         return to_message(sent)
 
 
-def _history_from(request: web.Request) -> float:
+def _history_from(request: web.Request) -> Callable[[str], float]:
+    """By stream."""
     try:
-        return float(request.headers.get(HISTORY_FROM, 0))
+        since, (earlier, *plan_ids) = (
+            float(request.headers.get(HISTORY_FROM, 0)),
+            request.headers.get(HISTORY_OF, "0").split(),
+        )
+        exceptions = dict.fromkeys(map(int, plan_ids), float(earlier))
     except ValueError:
-        raise RefusalError(400, f"{HISTORY_FROM} must be a Unix time") from None
+        raise RefusalError(400, f"{HISTORY_FROM} and {HISTORY_OF} must begin with a Unix time") from None
+    return lambda stream: exceptions.get(plan_id_of(stream), since)

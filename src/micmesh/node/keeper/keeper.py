@@ -87,6 +87,7 @@ class Keeper:
                 self._witness.answer(message, heard.at_s)
             elif isinstance(message, ReplicaSet) and self._witness.accepts(message, heard.at_s):
                 self._on_replica_set(message, heard.at_s)
+            self._witness.dating.receive(heard)
             self._offers.receive(heard)
 
     def synced(self, result: Synced) -> None:

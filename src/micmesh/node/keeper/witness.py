@@ -1,5 +1,6 @@
 """Every node remembers the leading gateway's last announcement for its successor, and follows only the highest term."""
 
+from micmesh.protocol.dating import Dating
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import ReplicaSet, Superseded, Takeover, TakeoverReply, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID
@@ -11,6 +12,8 @@ _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 class Witness:
     def __init__(self, link: Link) -> None:
         self.replica_set: ReplicaSet | None = None
+        self.dating = Dating(link)
+        self._heard_unix_s: float | None = None  # the time in the last announcement that was no recording
         self._heard_local_s = 0.0  # when that came
         self._link = link
         self._missed: ReplicaSet | None = None  # by a leader; it is told again until one has gone on from it
@@ -25,7 +28,7 @@ class Witness:
 
     def answer(self, request: Takeover, local_s: float) -> None:
         last = self.replica_set
-        unix_s = last.progress.at + local_s - self._heard_local_s if last and last.progress.room_s else None
+        unix_s = self._heard_unix_s and self._heard_unix_s + local_s - self._heard_local_s
         if not self._follows(request):
             self.refuse()
         elif last is None or last.rank <= request.inherited:
@@ -49,7 +52,9 @@ class Witness:
         )
         if self._missed and (is_new_term or (self._link.me + replica_set.number) % _TURNS == 0):
             self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, self._missed))
-        self.replica_set, self._heard_local_s = replica_set, local_s
+        self.replica_set = replica_set
+        if replica_set.progress.room_s and self.dating.is_fresh(replica_set, local_s):
+            self._heard_unix_s, self._heard_local_s = replica_set.progress.at, local_s
         return True
 
     def _follows(self, message: Takeover | ReplicaSet) -> bool:

@@ -52,3 +52,14 @@ class TimeReply(Wire, frozen=True, tag=3):
     challenge: Serial
     arrived_s: CountSeconds  # of the question
     beacon: Beacon
+
+
+class DateRequest(Wire, frozen=True, tag=4):
+    """Asks the leading gateway for its Unix time. See `dating.py`."""
+
+    challenge: Annotated[int, Meta(ge=0, lt=2**56)]
+
+
+class DateReply(Wire, frozen=True, tag=5):
+    challenge: Annotated[int, Meta(ge=0, lt=2**56)]
+    unix_s: Annotated[float, Meta(ge=0, le=2**40)]  # when the question came

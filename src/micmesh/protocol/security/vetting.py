@@ -5,6 +5,7 @@ import math
 from micmesh.protocol.messages import (
     Archived,
     ClearWanted,
+    DateReply,
     Erase,
     Heartbeat,
     HighestEpoch,
@@ -21,6 +22,7 @@ from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 GATEWAY_ONLY = (
     Archived,
     ClearWanted,
+    DateReply,
     Erase,
     HighestEpoch,
     Listening,

@@ -59,7 +59,7 @@ export async function request(path, method = "GET", body = undefined, token = lo
   return response;
 }
 
-// Keeps a WebSocket open until the function that this returns is called.
+// Keeps a WebSocket open until the function that this returns is called. That has a `send` too.
 export function follow(path, onMessage, expectsMessages = undefined) {
   const query = localStorage.token ? `?token=${encodeURIComponent(localStorage.token)}` : "";
   let close, retry;
@@ -67,10 +67,11 @@ export function follow(path, onMessage, expectsMessages = undefined) {
     close = openSocket(`/v1/${path}${query}`, onMessage, () => (retry = setTimeout(connect, RECONNECT_MS)), expectsMessages);
   };
   connect();
-  return () => {
+  const stop = () => {
     clearTimeout(retry);
     close();
   };
+  return Object.assign(stop, { send: (message) => close.send(message) });
 }
 
 export function parseEvent(data) {

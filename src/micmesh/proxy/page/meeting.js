@@ -1,9 +1,11 @@
 // The bar above a room, from which its meeting is opened, muted, shown as a QR code and closed.
 
-import { order } from "./api.js";
+import { follow, order } from "./api.js";
+import { may } from "./frame.js";
 import { notify, stateOf } from "./parts.js";
 
 const MOST_NAMED = 5;
+const PROMPT_MS = 250;
 
 function describeMeeting(meeting, status) {
   const known = { open: "Listening", muted: "Muted", closed: "Not listening" }[stateOf(meeting, status)];
@@ -19,13 +21,15 @@ function describeMeeting(meeting, status) {
 }
 
 export class MeetingBar {
-  #bar; #path; #meeting; #status; #isMuteLast;
+  #bar; #path; #meeting; #status; #isMuteLast; #line;
 
   constructor(bar, roomPath) {
     this.#bar = bar;
     this.#path = `${roomPath}/meetings`;
+    if (may("operate")) this.#line = follow(`${roomPath}/mute`, (text) => this.#hearOverTheLine(JSON.parse(text)));
     bar.querySelector("form").onsubmit = (event) => {
       event.preventDefault();
+      this.#isMuteLast = false;
       const fields = new FormData(event.target);
       this.#send("", { title: fields.get("title"), retention_days: Number(fields.get("days")) });
     };
@@ -33,7 +37,7 @@ export class MeetingBar {
     bar.querySelector("[data-do=mute]").onclick = () => this.#mute();
     bar.querySelector("[data-do=unmute]").onclick = () => this.#unmute();
     bar.querySelector("[data-do=close]").onclick = () =>
-      confirm(`End “${this.#meeting.title}”?`) && this.#send(`/${this.#meeting.id}/close`);
+      confirm(`End “${this.#meeting.title}”?`) && this.#stop(`/${this.#meeting.id}/close`);
     bar.querySelector("[data-do=invite]").onclick = () => this.#invite("GET").catch((error) => notify(error.message));
     bar.querySelector("[data-do=new-code]").onclick = () =>
       confirm("Shut out everyone who has this code?") && this.#invite("POST").catch((error) => notify(error.message));
@@ -56,14 +60,29 @@ export class MeetingBar {
     this.#bar.querySelector("[data-do=unmute]").disabled = true;
   }
 
+  close() {
+    this.#line?.();
+  }
+
   #show(state, text) {
     this.#bar.dataset.state = state;
     this.#bar.querySelector(".state").textContent = text;
   }
 
   #mute() {
+    this.#stop("/current/mute");
+  }
+
+  // A flood can keep a new connection waiting. The mute then goes over one that is open already.
+  async #stop(path) {
     this.#isMuteLast = true;
-    this.#send("/current/mute");
+    const overTheLine = () => this.#isMuteLast && this.#line?.send("mute");
+    const timer = setTimeout(overTheLine, PROMPT_MS);
+    if (await this.#send(path)) clearTimeout(timer);
+  }
+
+  #hearOverTheLine({ confirmed }) {
+    if (confirmed && !this.#status) notify("The server is hard to reach, but every node has confirmed the mute.");
   }
 
   // A mute that is pressed while this is on its way may arrive first, so it is then sent again.
@@ -73,11 +92,12 @@ export class MeetingBar {
     if (this.#isMuteLast) this.#mute();
   }
 
+  // Gives whether the server has answered.
   #send(path, body) {
     this.#show("unknown", "Waiting for the server…");
     return order(this.#path + path, "POST", body).then(
-      (meeting) => this.#status && this.update(meeting, this.#status),
-      (error) => notify(error.message),
+      (meeting) => (this.#status && this.update(meeting, this.#status), true),
+      (error) => (notify(error.message), Boolean(error.status)),
     );
   }
 

@@ -77,6 +77,7 @@ export class RoomView {
   close() {
     clearInterval(this.#drawing);
     this.#stopLive();
+    this.#bar.close();
     this.#stopCaptions?.();
     this.#stopHearing();
     this.#player?.close();

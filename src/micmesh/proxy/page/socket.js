@@ -4,7 +4,7 @@ const QUIET_MS = 7000;
 const CHECK_EVERY_MS = 500;
 
 // Calls `onLost` once, when the socket closes or stays silent while `expectsMessages()` holds.
-// Returns a function that closes the socket without that call.
+// Returns a function that closes the socket without that call, and whose `send` sends a message if it is open.
 export function openSocket(path, onMessage, onLost, expectsMessages = () => true) {
   const socket = new WebSocket(`${location.origin.replace("http", "ws")}${path}`);
   let quietSince = Date.now(); // unlike a timer, the date runs on while a phone sleeps
@@ -26,5 +26,5 @@ export function openSocket(path, onMessage, onLost, expectsMessages = () => true
     close();
     onLost();
   };
-  return close;
+  return Object.assign(close, { send: (message) => socket.readyState === WebSocket.OPEN && socket.send(message) });
 }
