@@ -101,7 +101,9 @@ def test_audio_that_has_left_every_nodes_memory_comes_from_their_disks(monkeypat
         room.strike(do="kill", target="gateway", for_s=9)
         room.run(6)
         room.strike(do="kill", target="any", count=2, for_s=0.1)
-        room.run(8)
+        room.run(5)
+        monkeypatch.setattr(spool, "_BEHIND_SLOTS", 40)  # or two lost announcements in a row would start it anew
+        room.run(3)
         assert room.recovery_s(room.now - 2) < 1 and not spooled(room)
         assert not any(frame.lost for frame, _ in room.frames)
         assert_all_is_saved(room)
