@@ -1,15 +1,21 @@
 # X21: Speech is lost if every node reboots in a jam
 
-State: open
+State: partly fixed
 
 **How it showed.** In [the check of seed 850003](../promise-checks.md), all 12 nodes rebooted 1 s into a jam of 791 kbps that lasted 12 s. The gateway stayed up. All three streams ended, and the next began 8.1 s later.
 Two talkers' speech, 7.5 s in all, is in no stream, though living nodes recorded it.
 
-**Cause.** Read from the plans and the source, and not played again. The new coordinator inherited the groups, and ended them 3.0 s later: `Handover.adopt` does that when no node has a track's snapshot, as at 0b20f5c.
-In a jam nodes mostly send no sketches, so nobody was found until it was over. A new stream goes back only to its birth, and nothing owes the sound before that.
+**Cause.** The new coordinator inherited the groups, and ended them 3.0 s later, since no node had a track's snapshot. In a jam nodes send no sketches, so nobody was found until it was over.
+A new stream went back only to its birth. So any talker who began in a jam, during a catch-up, or while there was no coordinator lost their speech until then, with no reboot at all.
 
-**Fix.** Nothing has been tried. Next: an orphan's 3 s count only while sketches come, so that its stream goes on in fallbacks until the room can find talkers again.
+**Fix.** The coordinator knows since when the room has been *blind*, says so in its heartbeat, and dates the birth of whoever is found as that ends back to its start. The gateway has the nodes keep that sound.
+Orphans' streams go on until sketches come again. A stream that was born out of the gateway's range now begins with its first words too.
 
-**Test.** `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted` (an expected failure). It makes the tracker deaf, and does not play the jam.
+**Open:** a new talker who speaks only while the room is blind, and not as that ends, gets no stream. Their words are only in the streams of others, if there are any.
+Left to try: nodes sketch the blind time afterwards, for a second tracker.
 
-**Cost.** None yet.
+**Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
+The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream`.
+
+**Cost.** One more field in the heartbeat. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
+Nodes write their audio to disk once the room has been blind for 20 s.

@@ -186,6 +186,20 @@ def test_speech_on_the_nodes_disks_outlives_their_reboot_though_the_gateways_clo
         assert sum(has_its_sound(it) for it, _ in room.frames if 8 < it.captured_at - STARTED_AT < 20) * SLOT_S > 11
 
 
+@pytest.mark.parametrize("seed", [1, 3])
+def test_a_plan_that_was_made_before_its_author_had_room_time_cuts_no_stream_short(seed: int) -> None:
+    """The gateway has just come back, and is far behind, when every node reboots for the second time."""
+    with StubbedRoom(talkers=1, seed=seed) as room:
+        room.run(6)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(2.5)
+        room.strike(do="partition", target="gateway", for_s=12)
+        room.run(12.1)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(12)
+        assert not holes_s([7.9, *(it for it in heard_s(room) if 7.9 < it < 19), 19])
+
+
 def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         reboot_every_node_in_an_outage(room, do="kill")
@@ -450,7 +464,6 @@ def test_nobody_is_linked_into_the_next_meeting_by_a_gateway_that_was_away_at_th
         assert not earlier & {talkers.of(it.stream) for it, _ in room.frames if it.captured_at > opened_at}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: no stream is opened for a talker who is not found")
 def test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted() -> None:
     """The tracker is made to hear nothing for 12 s, as in a jam."""
     with StubbedRoom(talkers=1) as room:

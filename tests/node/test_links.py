@@ -1,5 +1,6 @@
 """A talker who is recognised after a power cut is linked to their old stream, and clients hear of it."""
 
+import math
 from itertools import pairwise
 from unittest.mock import patch
 
@@ -12,6 +13,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.coordinator.handover import Handover
 from micmesh.protocol.messages import TalkerSnapshot
 from micmesh.protocol.plan import GATEWAY_ID
+from tests.gateway.test_owed_sound import reboot_every_node_in_an_outage
 
 
 def is_linked(room: StubbedRoom) -> bool:
@@ -75,9 +77,6 @@ def test_a_talker_is_recalled_though_the_gateways_first_answer_about_them_is_los
         assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A12: only the nodes' memory had that stream's voiceprint"
-)
 def test_a_talker_who_was_found_in_the_gateways_absence_is_linked_though_the_nodes_reboot_as_it_returns() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(6)
@@ -91,9 +90,16 @@ def test_a_talker_who_was_found_in_the_gateways_absence_is_linked_though_the_nod
         assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Z40: the old stream is fetched for the new one's time too"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A12: only the nodes' memory had that voiceprint")
+def test_a_talker_who_began_in_an_outage_is_linked_though_the_nodes_reboot_before_it_is_over() -> None:
+    with StubbedRoom(nodes=4, talkers=0) as room:
+        room.cast.append(stubs.ScriptedTalker(8, math.inf, math.inf))
+        reboot_every_node_in_an_outage(room, do="kill")
+        room.run(25)
+        talkers = Talkers(event for event, _ in room.notices if isinstance(event, SameTalker))
+        assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 1
+
+
 def test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_has_rebooted() -> None:
     """A takeover may repeat one second."""
     with StubbedRoom(talkers=1) as room:

@@ -11,6 +11,8 @@ NodeId: TypeAlias = Annotated[int, Meta(ge=0, le=GATEWAY_ID)]
 Slot: TypeAlias = Annotated[int, Meta(ge=0, lt=2**40)]
 Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]  # an epoch or a stream id; JavaScript holds it exactly
 
+NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still
+
 _BOOT_BITS = 19
 _AUTHOR_BITS = 10
 
@@ -61,6 +63,11 @@ class Plan(Struct, array_like=True, frozen=True, dict=True):
     ended: tuple[Serial, ...] = ()  # only this ends a stream: one that is merely absent may be news to the author
     links: tuple[tuple[Serial, Serial], ...] = ()  # the last few streams that go on from earlier ones, and from which
     inseparable: bool = False  # people cannot be told apart, so one stream has the whole room
+
+    @property
+    def is_dated(self) -> bool:
+        """False if its author had no room time yet, and so counted from slot 0."""
+        return self.from_slot > NOTICE_SLOTS
 
     @cached_property
     def published(self) -> tuple[Group, ...]:

@@ -25,6 +25,7 @@ class PlanFollower:
         self.attended_s = 0.0  # for how long, in all, gateways have been heard
         self.congestion_level = 0
         self.doubts: tuple[tuple[int, int], ...] = ()
+        self.blind_from: int | None = None  # see `Heartbeat`
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
 
     @property
@@ -64,7 +65,7 @@ class PlanFollower:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""
         self._append(beat.plan)
         self.following, self.congestion_level, self.doubts = beat.following, beat.congestion_level, beat.doubts
-        self.heard_at_s = max(self.heard_at_s, at_s)
+        self.heard_at_s, self.blind_from = max(self.heard_at_s, at_s), beat.blind_from
 
     def adopt(self, plan: Plan) -> None:
         """Takes a plan known from elsewhere, so that no lower epoch is followed again."""

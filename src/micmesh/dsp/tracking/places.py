@@ -44,6 +44,11 @@ class TrackNews(NamedTuple):
     began: Mapping[int, int] = {}  # those that were heard: when that run of hearings began, perhaps before confirmation
 
 
+def are_too_few(sketching: int, nodes: int) -> bool:
+    """A few nodes that have lost the rest of the room would only find the known talkers again, under new ids."""
+    return sketching < min(_FEW_NODES, nodes / 2)
+
+
 class PlaceFinder:
     def __init__(self, new_serial: Callable[[], int], weights: Weights | None = None) -> None:
         self.places: Mapping[int, Place] = {}  # by the serials of the confirmed tracks
@@ -75,8 +80,7 @@ class PlaceFinder:
         self._slot, sketched = until_slot, self._take(range(until_slot - WINDOW_SLOTS, until_slot))
         if not self._columns:
             return
-        # A few nodes that have lost the rest of the room would only find the known talkers again, under new ids.
-        is_cut_off = np.isfinite(sketched.peaks_db).any(axis=0).sum() < min(_FEW_NODES, self._width / 2)
+        is_cut_off = are_too_few(np.isfinite(sketched.peaks_db).any(axis=0).sum(), self._width)
         self._set_aside_the_faulty(sketched)
         window = self._levels.window(sketched, REFRESH_SLOTS)
         self.tracker.two_people = two_people

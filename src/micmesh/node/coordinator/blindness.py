@@ -1,0 +1,67 @@
+"""The time in which the room listened and could find nobody. Whoever is found as it ends may have spoken all through.
+
+A room is blind while it has no coordinator, while too few sketches come, and while the tracker waits for orphans.
+"""
+
+import math
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.tracking.places import are_too_few
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Sketches
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.rate_control import BITRATE_PROFILES
+from micmesh.protocol.timing import SPOOL_S
+
+_SKETCHED_S = 0.8  # three batches
+_LEAST_SLOTS = round(1 / SLOT_S)  # the tracker looks back so far in any case
+_NOTICED_SLOTS = round(2 / SLOT_S)  # in which it hears all who are talking
+_NAMED_SLOTS = round(8 / SLOT_S)  # and in which they get their streams
+_PAUSE_A_SLOT, _LONGEST_PAUSE_SLOTS = 3, round(30 / SLOT_S)  # whoever is heard first afterwards may have paused
+
+
+class Blindness:
+    def __init__(self, plans: PlanFollower) -> None:
+        self.from_slot = plans.blind_from  # None once all who may have spoken in it have their streams
+        self._plans = plans
+        self._sketched_at_s: dict[int, float] = {}
+        self._saw_at_s = plans.heard_at_s  # when this coordinator or the last could last find anyone
+        self._pause_until_slot = self._until_slot = 0  # a turn that begins by the second may have begun in it
+
+    def note(self, heard: Heard) -> None:
+        """A muted node has no sketches to send, and nothing is missed."""
+        if isinstance(heard.message, Sketches) and BITRATE_PROFILES[self._plans.congestion_level].sketches:
+            self._sketched_at_s[heard.sender] = heard.at_s
+
+    def lacks_sketches(self, now_s: float) -> bool:
+        sketching = sum(now_s - at_s < _SKETCHED_S for at_s in self._sketched_at_s.values())
+        return sketching < 2 or are_too_few(sketching, len(self._sketched_at_s))
+
+    def step(self, slot: int, has_orphans: bool, hears_someone: bool, now_s: float) -> None:
+        if self._saw_at_s == -math.inf:
+            self._saw_at_s = now_s
+        blind_slots = round(min(now_s - self._saw_at_s, SPOOL_S) / SLOT_S)
+        if blind_slots > _LEAST_SLOTS or (self.from_slot is not None and not self._until_slot):
+            if self.from_slot is None:
+                self.from_slot = max(slot - blind_slots - round(_SKETCHED_S / SLOT_S), 0)
+            pause_slots = min(_PAUSE_A_SLOT * max(blind_slots, slot - self.from_slot), _LONGEST_PAUSE_SLOTS)
+            self._pause_until_slot, self._until_slot = slot + pause_slots, slot + _NOTICED_SLOTS
+        elif hears_someone:
+            self._pause_until_slot = 0
+        elif slot < self._pause_until_slot:
+            self._until_slot = slot + _NOTICED_SLOTS
+        if not (has_orphans or self.lacks_sketches(now_s)):
+            self._saw_at_s = now_s
+        if slot > self._until_slot + _NAMED_SLOTS:
+            self.from_slot = None
+
+    def cover(self, slot: int) -> None:
+        """Orphans have had the sound up to that slot, and their talkers' next streams must not repeat it."""
+        if self.from_slot is not None:
+            self.from_slot = slot
+
+    def birth(self, slot: int, turn_slot: int) -> tuple[int, int]:
+        """The `born_slot` and `lead_slots` of a stream that enters the plans now."""
+        if self.from_slot is not None and self.from_slot < turn_slot <= self._until_slot:
+            return self.from_slot, 0
+        return slot, min(max(slot - turn_slot, 0), 255)

@@ -1,0 +1,109 @@
+"""What is said while the room can find nobody is in the stream of whoever is found afterwards."""
+
+import math
+from collections.abc import Iterator
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.tracking.places import TrackNews
+from micmesh.lab.fuzz import stubs
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.fuzz.stubs import ScriptedTalker
+from micmesh.node.coordinator.election import Election
+from tests.gateway.test_failover import assert_all_is_saved
+from tests.gateway.test_outages import spooled
+from tests.gateway.test_owed_sound import heard_s, holes_s, times_by_talker
+
+
+@pytest.fixture(autouse=True)
+def needs_sketches() -> Iterator[None]:
+    """As the real tracker does."""
+    add, refresh = stubs._ScriptedFinder.add, stubs._ScriptedFinder.refresh
+    sketched: dict[stubs._ScriptedFinder, dict[int, int]] = {}
+
+    def note(finder: stubs._ScriptedFinder, node: int, slot: int, sketch: bytes) -> None:
+        sketched.setdefault(finder, {})[node] = slot
+        add(finder, node, slot, sketch)
+
+    def look(finder: stubs._ScriptedFinder, until_slot: int, two_people: object = ()) -> None:
+        if sum(slot > until_slot - 8 for slot in sketched.get(finder, {}).values()) > 2:
+            refresh(finder, until_slot, two_people)
+        else:
+            finder.news = TrackNews(until_slot, frozenset(finder.places))
+
+    with patch.object(stubs._ScriptedFinder, "add", note), patch.object(stubs._ScriptedFinder, "refresh", look):
+        yield
+
+
+def jam(room: StubbedRoom, for_s: float) -> None:
+    room.strike(do="radio", kbps=150, for_s=for_s)
+
+
+def test_speech_is_not_lost_if_every_node_reboots_in_a_jam() -> None:
+    """The second talker has fallen silent by the time that the jam is over."""
+    with StubbedRoom(talkers=1) as room:
+        room.cast.append(ScriptedTalker(-math.inf, 18, math.inf))
+        room.run(6)
+        jam(room, 15)
+        room.run(1)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(45)
+        assert sum(sum(10 < it < 18 for it in times_s) * SLOT_S > 7.9 for times_s in times_by_talker(room)) == 2
+        assert not holes_s([it for it in heard_s(room) if it > 10])
+        assert_all_is_saved(room)
+
+
+@pytest.mark.parametrize("for_s", [12, pytest.param(140, marks=pytest.mark.slow)])
+def test_a_talker_who_begins_in_a_jam_is_fetched_whole(for_s: float) -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.cast.append(ScriptedTalker(9, math.inf, math.inf))
+        room.run(6)
+        jam(room, for_s)
+        room.run(for_s + 55)
+        _, later = sorted(times_by_talker(room), key=min)
+        assert min(later) < 9 and not holes_s(later) and not spooled(room)
+
+
+@pytest.mark.parametrize("target", ["coordinator", "gateway"])
+def test_a_talker_who_begins_in_a_jam_is_fetched_whole_though_a_station_dies_in_it(target: str) -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.cast.append(ScriptedTalker(9, math.inf, math.inf))
+        room.run(6)
+        jam(room, 12)
+        room.run(6)
+        room.strike(do="kill", target=target, for_s=25)
+        room.run(45)
+        _, later = sorted(times_by_talker(room), key=min)
+        assert min(later) < 9 and not holes_s(later)
+
+
+def test_a_talker_who_begins_while_there_is_no_coordinator_is_fetched_whole() -> None:
+    with StubbedRoom(talkers=0) as room:
+        room.cast.append(ScriptedTalker(5, math.inf, math.inf))
+        room.run(4)
+        room.strike(do="kill", target="coordinator")
+        with patch.object(Election, "step", return_value=math.inf):
+            room.run(8)
+        room.run(10)
+        assert heard_s(room)[0] < 5 and not holes_s(heard_s(room))
+
+
+def test_a_talker_who_begins_well_after_a_jam_does_not_go_back_to_it() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.cast.append(ScriptedTalker(40, math.inf, math.inf))
+        room.run(6)
+        jam(room, 8)
+        room.run(40)
+        assert max(map(min, times_by_talker(room))) > 38
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: only the present is searched for talkers")
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.cast.append(ScriptedTalker(9, 14, math.inf))
+        room.run(6)
+        jam(room, 12)
+        room.run(40)
+        assert len(times_by_talker(room)) == 2
