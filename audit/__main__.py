@@ -6,14 +6,14 @@ import secrets
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from itertools import repeat
 from pathlib import Path
 from statistics import mean
 
 from threadpoolctl import threadpool_limits
 
-from audit import system
+from audit import aimed, system
 from audit.record import Record
 from audit.rooms import Room, draw_room, render
 from audit.schedule import Table, draw_faults, has_standby, write_scenario
@@ -24,23 +24,24 @@ from audit.verdict import Verdict, judge
 def main() -> int:
     options = _parse_arguments()
     out: Path = (options.out or Path(f"runs/audit-{options.seed}")).resolve()
-    rooms = [draw_room(options.seed, index) for index in range(options.rooms)]
+    rooms = [draw_room(options.seed, index) for index in range(len(aimed.PATTERNS) if options.aimed else options.rooms)]
+    rooms = [replace(room, nodes=aimed.NODES, talkers=aimed.TALKERS) if options.aimed else room for room in rooms]
     names = [room.name for room in rooms]
     print(f"Seed {options.seed}, in {out}", *rooms, sep="\n", flush=True)
     with ProcessPoolExecutor(len(rooms), initializer=threadpool_limits, initargs=(1,)) as pool:
         if not (out / "scenario.toml").exists():
             folders = [out / name for name in names]
             list(pool.map(render, rooms, repeat(options.speech), repeat(options.seconds), folders))
-            nodes = {room.name: room.nodes for room in rooms}
-            faults = [] if options.calm else draw_faults(nodes, options.seconds, options.seed)
-            tables = [_room_table(room, has_standby(index), out) for index, room in enumerate(rooms)]
+            faults, standbys = _draw_faults(rooms, options)
+            tables = [_room_table(room, standby, out) for room, standby in zip(rooms, standbys, strict=True)]
             settings: Table = {"seed": options.seed, "duration_s": options.seconds}
-            write_scenario(out / "scenario.toml", settings, tables, faults)
+            write_scenario(out / "scenario.toml", settings, tables, [] if options.calm else faults)
         if not (out / "run").exists():
             if options.virtual:
                 system.run_on_virtual_time(out)
             else:
-                system.run_and_listen(out, names, options.seconds, options.seed, chaired=not options.calm)
+                chaired = not options.calm and not options.aimed
+                system.run_and_listen(out, names, options.seconds, options.seed, chaired, options.aimed)
         verdicts = dict(zip(names, pool.map(_judge_room, repeat(out), names), strict=True))
     (out / "verdict.json").write_text(json.dumps({name: asdict(v) for name, v in verdicts.items()}, indent=1))
     _print(verdicts)
@@ -54,9 +55,18 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, help="default: runs/audit-SEED; a run found there is only judged again")
     parser.add_argument("--rooms", type=int, default=4, help="each takes about 2 cores and 1.5 GB of disk")
     parser.add_argument("--seconds", type=int, default=180)
+    parser.add_argument("--aimed", action="store_true", help="five small rooms, under the faults behind known bugs")
     parser.add_argument("--calm", action="store_true", help="no faults")
     parser.add_argument("--virtual", action="store_true", help="on virtual time, so without the audit's own clients")
     return parser.parse_args()
+
+
+def _draw_faults(rooms: list[Room], options: argparse.Namespace) -> tuple[list[Table], list[bool]]:
+    """With whether each room has a standby gateway."""
+    nodes = {room.name: room.nodes for room in rooms}
+    if options.aimed:
+        return aimed.draw_faults([*nodes], options.seed), [it is aimed.two_gateways for it in aimed.PATTERNS]
+    return draw_faults(nodes, options.seconds, options.seed), [*map(has_standby, range(len(rooms)))]
 
 
 def _room_table(room: Room, standby: bool, out: Path) -> Table:

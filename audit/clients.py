@@ -23,6 +23,8 @@ class Habit:
     from_start: bool = True
     restless: bool = False
     exact: bool = False  # also says which `saved` and `groups` it has
+    stays_s: tuple[float, ...] = (0.05, 0.3, 1, 3, 6)  # if it is restless
+    absences_s: tuple[float, ...] = (0, 0, 0.2, 1, 3, 11)
 
 
 HABITS = (
@@ -32,6 +34,7 @@ HABITS = (
     Habit("latecomer", joins_after=0.4, from_start=False),
     Habit("historian", joins_after=0.88),
 )
+HOPPER = Habit("hopper", restless=True, stays_s=(0.05, 0.2, 0.4, 0.6, 0.8, 1), absences_s=(0.02, 0.1, 0.5, 1.5))
 
 
 class Listener:
@@ -48,13 +51,13 @@ class Listener:
         settles_at = now() + duration_s - 12 if self._habit.restless else 0
         await asyncio.sleep(self._habit.joins_after * duration_s)
         while True:
-            stay_s = self._random.choice([0.05, 0.3, 1, 3, 6]) if now() < settles_at else math.inf
+            stay_s = self._random.choice(self._habit.stays_s) if now() < settles_at else math.inf
             try:
                 if await self._visit(session, stay_s) == ROOM_CLOSED:
                     return
             except (aiohttp.ClientError, OSError) as error:
                 self._note({"type": "failed", "error": repr(error)})
-            await asyncio.sleep(self._random.choice([0, 0, 0.2, 1, 3, 11]) if now() < settles_at else 0.02)
+            await asyncio.sleep(self._random.choice(self._habit.absences_s) if now() < settles_at else 0.02)
 
     async def _visit(self, session: aiohttp.ClientSession, stay_s: float) -> int | None:
         """The server's close code, or None if it was this client that left."""

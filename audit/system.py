@@ -1,4 +1,4 @@
-"""Drives the system under audit through its command line, and nothing else."""
+"""Drives the system under audit through its command line and its Python client, and nothing else."""
 
 import asyncio
 import multiprocessing
@@ -11,8 +11,10 @@ from collections.abc import Callable, Coroutine
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
+from audit import library_client
+from audit.aimed import PATTERNS, many_takeovers
 from audit.chair import draw_orders, preside
-from audit.clients import HABITS, listen
+from audit.clients import HABITS, HOPPER, listen
 from audit.clock import set_clock
 from audit.schedule import QUIET_END_S
 from audit.tokens import visit
@@ -20,11 +22,22 @@ from audit.tokens import visit
 _MICMESH = str(Path(sys.executable).with_name("micmesh"))
 
 
+def run(scenario: Path, out: Path, speech: Path) -> None:
+    subprocess.run(
+        [_MICMESH, "run", scenario, "--out", out, "--speech", speech, "--port", str(_free_port())], check=True
+    )
+
+
+def check(run: Path) -> int:
+    """The command's exit status."""
+    return subprocess.run([_MICMESH, "check", run]).returncode
+
+
 def run_on_virtual_time(out: Path) -> None:
     subprocess.run([_MICMESH, "run", out / "scenario.toml", "--out", out / "run", "--virtual"], check=True)
 
 
-def run_and_listen(out: Path, rooms: list[str], duration_s: float, seed: int, chaired: bool) -> None:
+def run_and_listen(out: Path, rooms: list[str], duration_s: float, seed: int, chaired: bool, aimed: bool) -> None:
     """Each client is a process of its own, so that one that reads history cannot make another's frames late."""
     port = _free_port()
     set_clock()
@@ -34,8 +47,14 @@ def run_and_listen(out: Path, rooms: list[str], duration_s: float, seed: int, ch
     clients = [_start(listen, port, room, habit, duration_s, out / room) for room in rooms for habit in HABITS]
     for index, room in enumerate(rooms if chaired else ()):
         clients.append(_start(preside, port, room, draw_orders(index, duration_s, seed), out / room))
-    calm_s = duration_s - QUIET_END_S + 8
-    clients.append(_start(visit, _MICMESH, out / "run", _free_port(), rooms[0], calm_s, out / rooms[0]))
+    if aimed:
+        clients += [_start(listen, port, room, HOPPER, duration_s, out / room) for room in rooms]
+        clients += [_start(library_client.read, port, room, False, out / room) for room in rooms]
+        room = rooms[PATTERNS.index(many_takeovers)]
+        clients.append(_start(library_client.read, port, room, True, out / room))
+    else:
+        calm_s = duration_s - QUIET_END_S + 8
+        clients.append(_start(visit, _MICMESH, out / "run", _free_port(), rooms[0], calm_s, out / rooms[0]))
     status = lab.wait()
     failed = [client for client in clients if client.exitcode]
     for client in clients:

@@ -11,7 +11,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from unittest.mock import patch
 
 import aiohttp
@@ -28,6 +28,8 @@ from tests.field.machines import MORTAL, Machines, address
 
 SECRET, ARCHIVE_SECRET, ROOM = "twenty characters or more", "for the archive", "aspen"
 ARCHIVE = ["a0", "a1", "a2"]
+
+S = TypeVar("S", bound="Site")
 
 _MICMESH = sys.executable, "-m", "micmesh"
 _LONGEST_STORY_S = 360
@@ -265,14 +267,17 @@ class Site(Machines):
 
 def play(story: Callable[[Site], Coroutine[Any, Any, None]], folder: Path, **options: Any) -> Record:
     """Tells a story on a new `Site` with these options. It takes about two minutes and three cores."""
+    return tell(story, Site(folder, **options))
 
-    async def tell() -> None:
+
+def tell(story: Callable[[S], Coroutine[Any, Any, None]], site: S) -> Record:
+    async def to_the_end() -> None:
         try:
             await asyncio.wait_for(story(site), _LONGEST_STORY_S)
         finally:
             await site.stop()
 
-    with Site(folder, **options) as site:
-        asyncio.run(tell())
+    with site:
+        asyncio.run(to_the_end())
     site.record.began_at = site.began_at
     return site.record

@@ -1,0 +1,97 @@
+"""Revocations, new codes and the access log outlast a full disk and a restored folder."""
+
+import asyncio
+import json
+import shutil
+from contextlib import AbstractAsyncContextManager
+from pathlib import Path
+
+import pytest
+
+from micmesh.client import Client
+from micmesh.web.access import Access
+from tests.archive.servers import TOKEN, Servers
+from tests.gateway.scripted_room import ScriptedRoom, venue
+from tests.proxy.test_access import SECRET, status
+
+_MEETINGS = "rooms", "fir", "meetings"
+_TIME_TO_WRITE_S = 3
+
+
+def door(room: ScriptedRoom, state: Path, servers: Servers) -> AbstractAsyncContextManager[Access]:
+    return venue(room, SECRET, state=state, archive_urls=servers.urls, archive_token=TOKEN, lab_opens_at=None)
+
+
+def back_up(state: Path, backup: Path) -> None:
+    shutil.copytree(state, backup, ignore=shutil.ignore_patterns("*.draft"))
+
+
+async def issue(url: str) -> dict[str, str]:
+    return await Client(url, SECRET).request("POST", "tokens", body={"who": "Ada", "role": "staff"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X50: a revocation that was not written is not retried")
+def test_a_revocation_on_a_full_disk_is_written_once_there_is_room(tmp_path: Path) -> None:
+    async def story() -> int:
+        async with venue(room := ScriptedRoom(), SECRET, state=tmp_path) as access:
+            link = await issue(access.url)
+            (in_the_way := tmp_path / "tokens.draft").mkdir()
+            if await status(access.url, f"DELETE tokens/{link['id']}", SECRET) != 503:
+                pytest.fail("the write was meant to fail")
+            in_the_way.rmdir()
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+        async with venue(room, SECRET, state=tmp_path) as access:
+            return await status(access.url, "GET rooms", link["token"])
+
+    assert asyncio.run(story()) == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X51: only the proxy's folder knows of a revocation")
+def test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored(servers: Servers, tmp_path: Path) -> None:
+    async def story() -> int:
+        async with door(room := ScriptedRoom("fir"), tmp_path / "state", servers) as access:
+            link = await issue(access.url)
+            back_up(tmp_path / "state", tmp_path / "backup")
+            await Client(access.url, SECRET).request("DELETE", "tokens", link["id"])
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+        async with door(room, tmp_path / "backup", servers) as access:
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+            return await status(access.url, "GET rooms", link["token"])
+
+    assert asyncio.run(story()) == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X51: only the proxy's folder knows of a new code")
+def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(servers: Servers, tmp_path: Path) -> None:
+    async def story() -> tuple[str, str]:
+        async with door(room := ScriptedRoom("fir"), tmp_path / "state", servers) as access:
+            owner = Client(access.url, SECRET)
+            await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
+            leaked = await owner.request("GET", *_MEETINGS, "current", "invitation")
+            back_up(tmp_path / "state", tmp_path / "backup")
+            await owner.request("POST", *_MEETINGS, "current", "invitation")
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+        async with door(room, tmp_path / "backup", servers) as access:
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+            now = await Client(access.url, SECRET).request("GET", *_MEETINGS, "current", "invitation")
+        return leaked["code"], now["code"]
+
+    leaked, now = asyncio.run(story())
+    assert now != leaked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X52: a line that cannot be written is dropped")
+def test_a_change_that_was_made_while_the_disk_was_full_gets_its_line_in_the_access_log(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with venue(ScriptedRoom(), SECRET, state=tmp_path) as access:
+            log.mkdir()  # so that nothing can be written there
+            await status(access.url, "DELETE tokens/000000000001", SECRET)
+            log.rmdir()
+            log.write_text('{"at": "2027-01-')  # as much of a line as the disk took
+            await status(access.url, "DELETE tokens/000000000002", SECRET)
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+
+    log = tmp_path / "access.jsonl"
+    asyncio.run(story())
+    whole = [json.loads(line) for line in log.read_text().splitlines() if line.count('{"at"') == line.count("}") == 1]
+    assert [line["path"][-1] for line in whole] == ["1", "2"]
