@@ -53,7 +53,7 @@ def test_gateways_restart_and_a_node_is_revoked_while_the_gateways_disks_are_ful
         hall.restart(leader, standby)
         await sleep(15)
         members = [it["name"] for it in (await hall.call("GET", f"{IN_ROOM}/fleet")).body["members"]]
-        hall.expect((victim["name"] in members) == (answer.status >= 400), "a revocation holds, or is refused")
+        hall.expect(victim["name"] not in members, "a revocation outlasts a restart of the gateways")
         hall.free(*hall.gateways)
         await hall.finish()
 
