@@ -13,7 +13,8 @@ _SPOOL_S = 10  # with no gateway, until a node has a moment on its disk
 
 class Faults:
     def __init__(self, struck: list[Json], takeovers_at: list[float], nodes: set[int], run_ends_at: float) -> None:
-        self.struck = sorted((it | {"until": it["until"] or math.inf} for it in struck), key=lambda it: it["at"])
+        self.struck: list[Json] = [it | {"until": it["until"] or math.inf} for it in struck]
+        self.struck.sort(key=lambda it: it["at"])
         self._nodes, self._run_ends_at = nodes, run_ends_at
         self.gateway_down = [
             (it["at"], min([it["until"], *(at for at in takeovers_at if at > it["at"])]))
