@@ -1,8 +1,13 @@
 """Ports on loopback for servers that start later, or stop and start again."""
 
+import asyncio
 import atexit
 import socket
-from contextlib import ExitStack
+from collections.abc import AsyncIterator, Callable
+from contextlib import ExitStack, asynccontextmanager
+
+from micmesh.web.access import Access
+from micmesh.web.server import bind, url_of
 
 _held = ExitStack()
 atexit.register(_held.close)
@@ -14,3 +19,14 @@ def reserved_port() -> int:
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     holder.bind(("127.0.0.1", 0))
     return int(holder.getsockname()[1])
+
+
+@asynccontextmanager
+async def listening(protocol: Callable[[], asyncio.Protocol], access: Access) -> AsyncIterator[str]:
+    """A server with no limits on strangers. Gives its URL."""
+    tls, listener = access.tls(), bind(access)
+    server = await asyncio.get_running_loop().create_server(protocol, sock=listener, ssl=tls)
+    try:
+        yield url_of(listener, access)
+    finally:
+        server.close()

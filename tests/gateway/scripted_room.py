@@ -36,8 +36,8 @@ from micmesh.proxy.server import Venue, serve_proxy
 from micmesh.tombstones import Tombstone
 from micmesh.web.access import Access
 from micmesh.web.alarms import Alarms
-from micmesh.web.server import http_protocol, listening
-from tests.ports import reserved_port
+from micmesh.web.server import http_protocol
+from tests.ports import listening, reserved_port
 
 
 def talker(stream: str) -> int:

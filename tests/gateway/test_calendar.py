@@ -169,6 +169,14 @@ def test_an_idle_leader_sets_its_clock_on_past_a_time_that_the_room_has_already_
         assert room.gateway.leads and 3590 < room.world.clocks_ahead_s[GATEWAY_ID] < 3610
 
 
+def test_no_tombstone_sets_a_gateways_clock_beyond_what_a_proxy_believes() -> None:
+    with StubbedRoom(talkers=0) as room:
+        room.run(5)
+        room._room.archive.memory.delete("stubbed", [Tombstone(2**36, 2**36 + 1)])
+        room.run(8)
+        assert not any(room.world.clocks_ahead_s.values())
+
+
 def test_an_idle_rooms_time_goes_on_while_its_gateway_is_replaced_by_one_that_is_behind() -> None:
     """The proxy dates its orders by that time meanwhile, and may erase up to it."""
     with StubbedRoom(talkers=0) as room:

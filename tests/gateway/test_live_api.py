@@ -19,9 +19,10 @@ from micmesh.common import InputError
 from micmesh.events import Event, Frame, labels
 from micmesh.gateway.api import live
 from micmesh.web.access import TOO_SLOW, Access
-from micmesh.web.server import accept_websocket, http_protocol, listening
+from micmesh.web.server import accept_websocket, http_protocol
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected, venue
+from tests.ports import listening
 
 
 async def everything(url: str, room: str = "aspen", token: str | None = None) -> list[Event]:

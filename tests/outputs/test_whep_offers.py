@@ -76,3 +76,13 @@ def test_an_offer_that_would_hold_up_every_listener_for_seconds_is_refused(line:
 
     with pytest.raises(InputError, match="more than"):
         asyncio.run(story())
+
+
+def test_an_offer_that_bundles_a_medium_which_it_lacks_is_refused() -> None:
+    async def story() -> None:
+        sdp = (await offer("audio", "video")).replace("BUNDLE 0 1", "BUNDLE 7 1")
+        async with webrtc.session(sdp, "127.0.0.1", asyncio.Queue()):
+            pass
+
+    with pytest.raises(InputError, match="bundles"):
+        asyncio.run(story())

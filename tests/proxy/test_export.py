@@ -30,6 +30,7 @@ from micmesh.proxy.meetings import Meeting, Talker, read_meeting
 from tests.archive.test_archivist import store
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.proxy.test_access import SECRET, token
+from tests.proxy.test_meetings import until
 
 
 def two_meetings(state: Path) -> ScriptedRoom:
@@ -189,6 +190,29 @@ def test_an_export_is_withheld_if_its_token_or_its_sound_goes_while_it_is_made(
             with pytest.raises(InputError, match=refusal):
                 await Client(access.url, archivist).download(BytesIO(), *meeting, *wanted.split("/"), **span)
 
+    with archived_meeting(tmp_path) as settings:
+        asyncio.run(story(settings))
+
+
+def test_an_erased_voice_leaves_the_proxys_disk_though_its_export_is_far_from_made(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    meeting, flac = ("rooms", "aspen", "meetings", "b0a2d"), tmp_path / "state/exports/talker-Ada.flac"
+
+    async def make(*_: object) -> None:
+        flac.write_bytes(b"what Ada said")
+        await asyncio.Future()
+
+    async def story(settings: dict[str, Any]) -> None:
+        async with venue(ScriptedRoom(), **settings) as access:
+            export = asyncio.create_task(Client(access.url).download(BytesIO(), *meeting, "export"))
+            await until(flac.exists)
+            await Client(access.url).request("DELETE", *meeting, "talkers", "1")
+            with pytest.raises(InputError, match="erased"):
+                await asyncio.wait_for(export, 30)
+            assert not flac.exists()
+
+    monkeypatch.setattr(Exporter, "_make", make)
     with archived_meeting(tmp_path) as settings:
         asyncio.run(story(settings))
 

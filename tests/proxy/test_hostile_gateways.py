@@ -14,6 +14,8 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.archive.export import export
+from micmesh.archive.register import Entry
+from micmesh.archive.replica import Stop
 from micmesh.archive.spans import Span
 from micmesh.client import Client
 from micmesh.common import InputError
@@ -21,7 +23,9 @@ from micmesh.events import Frame, Saved, Talkers, digest
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import Meeting, Meetings, Talker
 from micmesh.proxy.stream_intake import StreamIntake
-from tests.gateway.scripted_room import free_access, meeting, proxy
+from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, venue
+from tests.proxy.recognisers import script_captions
+from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
 PAGE = b"Content-Type: text/html\r\nContent-Length: 25\r\n\r\n<script>alert(1)</script>"
 ANSWERS = {
@@ -168,3 +172,66 @@ def test_a_stream_id_in_the_archive_cannot_make_an_export_write_elsewhere(tmp_pa
             export("aspen", Span(it.captured_at, it.captured_at + 1), frames(), tmp_path / "out", {}, Talkers())
         )
     assert not (tmp_path / "planted.flac").exists()
+
+
+@pytest.mark.parametrize("stream", ["x", "", "9" * 5000, "²"], ids=["a word", "none", "endless", "no decimal"])
+def test_a_caption_of_a_stream_that_no_true_gateway_names_does_not_end_the_proxy(
+    stream: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> None:
+        async with (
+            venue(ScriptedRoom()) as access,
+            aiohttp.ClientSession(access.url) as session,
+            session.ws_connect("/v1/rooms/aspen/captions") as captions,
+        ):
+            while "the last" not in await captions.receive_str():
+                pass
+
+    script_captions(monkeypatch, [("1", "the first", True), (stream, "a lie", True), ("2", "the last", True)])
+    asyncio.run(asyncio.wait_for(story(), 60))
+
+
+def test_such_a_stream_in_one_rooms_archive_neither_ends_the_proxy_nor_keeps_the_room_from_being_muted(
+    tmp_path: Path,
+) -> None:
+    async def story() -> None:
+        await it.start_the_proxy()
+        held = await it.open()
+        await it.speak("701")
+        await it.switch_off_for(1)
+        with patch("tests.gateway.scripted_room.talker", lambda _: 1):
+            await it.speak("x")
+        await it.start_the_proxy()
+        assert await it.switch("close") == 200
+        await it.delete(held)
+        await asyncio.sleep(5)
+        assert "701" not in it.on_disk
+
+    (it := VirtualVenue(tmp_path)).play(story)
+
+
+@pytest.mark.parametrize("where", ["report", "register"])
+def test_no_date_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted(where: str, tmp_path: Path) -> None:
+    """A room's time never goes back, so the successor is told to go on from that date."""
+
+    async def story() -> None:
+        await it.start_the_proxy()
+        await it.open(hours=8000)
+        if where == "report":
+            it.ahead_s["gateway"] = 2**36 - 70 - it.clock("gateway")
+            await asyncio.sleep(3)
+        else:
+            await it.archive.register(ROOM, [Entry(1, "thief", 2**36 - 70, 2**36 - 70)], Stop())
+            await it.start_the_proxy()
+        it.ahead_s["gateway"] = 0
+        it.replace_the_gateway()
+        await asyncio.sleep(3)
+        it.ahead_s["gateway"] = max(it.room.listening.not_before + 7 - it.clock("gateway"), 0)  # as its core would
+        await asyncio.sleep(100)
+        if it.meetings.current(ROOM):
+            await it.switch("close")
+        await it.open()
+        assert it.room.listening.state.stop is None
+        assert await it.switch("mute") == 200 and it.room.listening.state.stop
+
+    (it := VirtualVenue(tmp_path)).play(story)

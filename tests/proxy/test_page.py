@@ -13,8 +13,9 @@ from micmesh.dsp import codec
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat, NodeHealth, NodeStatusReport, Signal, Sketches
 from micmesh.protocol.plan import Group, Plan
-from micmesh.web.server import http_protocol, json_response, listening
+from micmesh.web.server import http_protocol, json_response
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
+from tests.ports import listening
 from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
 from tests.proxy.recognisers import script_captions
 

@@ -6,6 +6,7 @@ from typing import Any
 
 import pytest
 
+from micmesh.client import Client
 from tests.gateway.scripted_room import ScriptedRoom, venue
 from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
 from tests.proxy.test_access import SECRET, token
@@ -93,6 +94,44 @@ def test_an_archivist_is_let_in_by_a_link_works_on_a_meeting_and_is_shut_out(
             await page.until("document.querySelector('#notice')?.textContent.includes('stay signed in')")
             await page.until("document.body.dataset.roles?.includes('owner')")
             assert page.errors == []
+
+    with archived_meeting(tmp_path) as settings:
+        asyncio.run(story(settings))
+
+
+@pytest.mark.parametrize(
+    ("order", "left"), [(["talkers", "1"], {"Bob", "Talker 3"}), ([], set())], ids=["erase", "delete"]
+)
+def test_what_a_colleague_erases_leaves_a_transcript_that_is_open(
+    order: list[str], left: set[str], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(Path(__file__).parents[2])
+
+    async def story(settings: dict[str, Any]) -> None:
+        async with venue(ScriptedRoom(), **settings) as access, browser(tmp_path / "profile") as page:
+            await page.open(f"{access.url}/transcript#room=aspen&id=b0a2d")
+            await page.until("document.querySelector('#lines li') && !document.querySelector('#progress').textContent")
+            assert "Ada" in await page.texts("#lines b")
+            await Client(access.url).request("DELETE", "rooms", "aspen", "meetings", "b0a2d", *order)
+            await page.until("!/Ada/.test(document.body.innerText + document.querySelector('#talkers input')?.value)")
+            assert set(await page.texts("#lines b")) <= left and page.errors == []
+
+    with archived_meeting(tmp_path) as settings:
+        asyncio.run(story(settings))
+
+
+def test_the_page_of_the_latest_meeting_deletes_the_one_that_it_shows(tmp_path: Path) -> None:
+    async def story(settings: dict[str, Any]) -> None:
+        async with venue(ScriptedRoom(), **settings) as access, browser(tmp_path / "profile") as page:
+            await page.open(f"{access.url}/transcript#room=aspen&id=latest")
+            await page.until("document.querySelector('#name')?.textContent === 'Board'")
+            owner, meetings = Client(access.url), ("rooms", "aspen", "meetings")
+            await owner.request("POST", *meetings, body={"title": "Next", "retention_days": 1})
+            await owner.request("POST", *meetings, "current", "close")
+            await page.evaluate(SPY)
+            await page.click("[data-do=delete]")
+            await page.until("location.pathname === '/meetings'")
+            assert [it["title"] for it in (await owner.request("GET", "meetings"))["meetings"]] == ["Next"]
 
     with archived_meeting(tmp_path) as settings:
         asyncio.run(story(settings))

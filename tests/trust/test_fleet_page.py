@@ -24,9 +24,10 @@ from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.security.roster import Roster, verified
 from micmesh.protocol.station import Arrival, Send, Tune
 from micmesh.web.alarms import Alarms
-from micmesh.web.server import http_protocol, json_response, listening
+from micmesh.web.server import http_protocol, json_response
 from tests.cable import cable
 from tests.gateway.scripted_room import free_access, proxy
+from tests.ports import listening
 from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
 from tests.trust.test_enrolment import name_of
 

@@ -68,6 +68,9 @@ def _checked(offer: str) -> str:
             raise ValueError(f"it has more than {most} lines {start}".strip())
     if any(len(line.split()) > _MOST_WORDS for line in lines):
         raise ValueError(f"a line has more than {_MOST_WORDS} words")
+    named = {line.partition(":")[2] for line in lines if line.startswith("a=mid:")}
+    if not named.issuperset(word for line in lines if line.startswith("a=group:") for word in line.split()[1:]):
+        raise ValueError("it bundles a medium that it lacks")
     return "\r\n".join([*lines, ""])
 
 

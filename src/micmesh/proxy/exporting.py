@@ -9,6 +9,7 @@ from zipfile import ZipFile
 
 from aiohttp import web
 
+from micmesh import vital
 from micmesh.proxy.meetings import Meeting
 from micmesh.proxy.programs import MICMESH, child
 from micmesh.web.access import RefusalError
@@ -16,6 +17,7 @@ from micmesh.web.access import RefusalError
 _NICENESS = 19
 _CHUNK_BYTES = 65_536
 _STUCK_S = 30.0
+_RECHECK_S = 0.5
 _GATES = {"on": (), "off": ("--ungated",)}
 
 
@@ -39,7 +41,10 @@ class Exporter:
         async with self._turn:
             self._scratch.mkdir(mode=0o700, exist_ok=True)
             try:
-                packed = await self._make(meeting, meeting_file, gate)
+                async with vital.alongside(
+                    _keep_requiring(require_allowed)
+                ):  # or an erased voice would stay on this disk
+                    packed = await self._make(meeting, meeting_file, gate)
                 require_allowed()
                 response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{packed.name}"'})
                 response.content_type, response.content_length = "application/zip", packed.stat().st_size
@@ -66,6 +71,12 @@ class Exporter:
             why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
             raise RefusalError(409, f"cannot export {meeting.title!r}: {why}")
         return await asyncio.to_thread(_pack, folder)
+
+
+async def _keep_requiring(require_allowed: Callable[[], None]) -> None:
+    while True:
+        require_allowed()
+        await asyncio.sleep(_RECHECK_S)
 
 
 def _pack(folder: Path) -> Path:

@@ -6,7 +6,10 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from micmesh.common import MALFORMED
+from micmesh.protocol.security.identity import fingerprint
 from micmesh.proxy.gateways import Gateways
+from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response
 
 
@@ -31,7 +34,12 @@ class FleetRelay:
         status, body = await self._gateways.relay("GET", room := request.match_info["room"], ["fleet"], b"")
         if status != 200:
             return web.Response(status=status, body=body, content_type="application/json")
-        self._fingerprints[room] = (fleet := msgspec.json.decode(body))["fingerprint"]
+        try:
+            self._fingerprints[room] = (fleet := msgspec.json.decode(body))["fingerprint"]
+            for node in (*fleet["members"], *fleet["waiting"]):  # a person checks this before another room gets the key
+                node["fingerprint"] = fingerprint(msgspec.convert(node["public_key"], bytes))
+        except (*MALFORMED, KeyError, TypeError):
+            raise RefusalError(502, f"the gateway of room {room!r} gives no proper list of its nodes") from None
         if any(node["gateway"] not in self._fingerprints.values() for node in fleet["taken"]):
             await asyncio.gather(
                 *(self._learn_fingerprint(it) for it in self._gateways if it not in self._fingerprints)

@@ -5,6 +5,14 @@ import time
 _LATER_S = 0.001  # than the last known time, so that no guess is taken for that
 
 
+def is_credible(room_s: float) -> bool:
+    """A room's time never goes back, so a stolen gateway's date must leave its successors some to go on with.
+
+    The bound grows faster than a clock that has been set to it.
+    """
+    return room_s < 2**32 + 2 * time.time()
+
+
 class RoomClock:
     """It runs on the monotonic clock, so a step of this machine's own time does not move it."""
 

@@ -166,14 +166,3 @@ def bind(access: Access) -> socket.socket:
 def url_of(listener: socket.socket, access: Access) -> str:
     """It is news if the port was 0."""
     return replace(access, port=listener.getsockname()[1]).url
-
-
-@asynccontextmanager
-async def listening(protocol: Callable[[], asyncio.Protocol], access: Access) -> AsyncIterator[str]:
-    """Gives its URL."""
-    tls, listener = access.tls(), bind(access)
-    server = await asyncio.get_running_loop().create_server(protocol, sock=listener, ssl=tls)
-    try:
-        yield url_of(listener, access)
-    finally:
-        server.close()

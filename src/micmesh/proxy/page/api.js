@@ -40,6 +40,13 @@ async function objectionTo(token) {
 await signIn();
 addEventListener("hashchange", async () => (await signIn()) && location.reload());
 
+// Escapes all that is put into a path. Much of it comes from a gateway, which may be a thief's.
+export const escaped = (parts, ...values) => String.raw({ raw: parts }, ...values.map(part));
+
+function part(value) {
+  return encodeURIComponent(/^\.*$/.test(value) ? "-" : value); // a browser resolves dots even if they are escaped
+}
+
 export const ask = async (...words) => (await request(...words)).json();
 
 export const askStatus = (path) => ask(path, "GET", undefined, undefined, AbortSignal.timeout(FRESH_MS));

@@ -1,6 +1,6 @@
 // The technician's list of one room's nodes: approve, find, move and revoke them.
 
-import { askStatus, order } from "./api.js";
+import { askStatus, escaped, order } from "./api.js";
 import { enter } from "./frame.js";
 import { fromTemplate, notify } from "./parts.js";
 
@@ -8,7 +8,7 @@ const POLL_MS = 2000;
 const MENU_OPEN_MS = 10000;
 
 const [chooser, problem, taken, waiting, members] = ["room", "problem", "taken", "waiting", "members"].map((id) => document.getElementById(id));
-const pathOf = (room, ...rest) => [`rooms/${encodeURIComponent(room)}/fleet`, ...rest].join("/");
+const pathOf = (room, ...rest) => ["rooms", room, "fleet", ...rest].map((part) => escaped`${part}`).join("/");
 let rooms = [], shown, shownAt;
 
 async function act(done, action) {
@@ -23,6 +23,8 @@ async function act(done, action) {
 }
 
 const approve = (room, nodes) => order(pathOf(room), "POST", { nodes: nodes.map(({ public_key, name }) => ({ public_key, name })) });
+
+const mayHear = ({ name, fingerprint }, room) => confirm(`Let ${name} hear ${room}? Check that the node itself shows ${fingerprint}.`);
 
 // The new room lists it first, so that a failure between the two steps leaves it working where it was.
 async function move(node, from, to) {
@@ -55,10 +57,12 @@ function row({ room, enrols }, node) {
   mover.ariaLabel = `Move ${name} to another room`;
   for (const button of [identify, admit, revoke]) button.ariaLabel = `${button.textContent} ${name}`;
   identify.onclick = () => act(`${name} was asked to blink or beep.`, () => order(pathOf(room, fingerprint, "identify"), "POST"));
-  admit.onclick = () =>
-    confirm(`Let ${name} hear ${room}? Check that the node itself shows ${fingerprint}.`) &&
-    act(`${name} is in ${room}.`, () => approve(room, [node]));
-  mover.onchange = () => act(`${name} is in ${mover.value}.`, () => move(node, room, mover.value));
+  admit.onclick = () => mayHear(node, room) && act(`${name} is in ${room}.`, () => approve(room, [node]));
+  mover.onchange = () => {
+    const to = mover.value;
+    mover.value = "";
+    if (mayHear(node, to)) act(`${name} is in ${to}.`, () => move(node, room, to));
+  };
   revoke.onclick = () =>
     confirm(`Shut ${name} out of ${room}?`) &&
     act(`${name} is out, and the room has a new key.`, () => order(pathOf(room, fingerprint), "DELETE"));

@@ -1,6 +1,6 @@
 // One room: its figures, its nodes, and a lane for each talker.
 
-import { follow, order, parseEvent } from "./api.js";
+import { escaped, follow, order, parseEvent } from "./api.js";
 import { CaptionFeed } from "./feed.js";
 import { may } from "./frame.js";
 import { Lane, levelDb, loudness } from "./lane.js";
@@ -204,7 +204,7 @@ export class RoomView {
   }
 
   #changeTalker(stream, change) {
-    order(`${this.#path}/meetings/current/talkers/${stream}`, "PATCH", change).then(
+    order(this.#path + escaped`/meetings/current/talkers/${stream}`, "PATCH", change).then(
       (meeting) => ((this.#meeting = meeting), this.#refresh()),
       (error) => notify(error.message),
     );
