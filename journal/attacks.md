@@ -281,3 +281,26 @@ All on virtual time, and in a few minutes. Nothing was mended, and nothing that 
 [X10](bugs/X10-a-restart-in-a-mute-repeats-speech.md)'s fix, on virtual time: 49 drawn rooms, each with and without it, of up to three talkers and three mutes, with restarts, wiped gateways and the archive away, and a clock 4 s out either way.
 It lost no speech, published no muted sound and opened no more streams. Its first form linked a talker into a meeting that opened within 2 s of the close, which is mended; 23 of the rooms were played after that.
 Two rooms linked across meetings with and without the fix: [X20](bugs/X20-a-link-into-the-next-meeting.md), which is new, and as old as 0b20f5c.
+
+## What no review had looked at
+
+**What broke.** Each is mended.
+- A stolen gateway made a technician's **Find** [unmute another room](bugs/S52-a-stolen-gateway-steered-the-pages.md), and had its own key moved into one.
+- A false stream id [ended the proxy](bugs/S53-a-false-stream-id-ended-the-proxy.md) by way of the captions. Left in the archive, it kept the next gateway from taking a mute, and so did [a date](bugs/S54-a-date-beyond-all-orders.md).
+- [Erased words stayed](bugs/S55-erased-words-stayed-on-a-page.md) on an open transcript. That page could [delete another meeting](bugs/S56-a-page-deleted-another-meeting.md) than it showed.
+- [One archive server under three names](bugs/S57-one-server-counted-as-three.md) counted as three. `--hosts` and `--tls-cert` each had a slip too.
+- A [status](bugs/S50-a-status-that-said-all-was-well.md) lacked alarms, and a [gateway with a name and no token](bugs/S51-orders-to-a-named-gateway-were-refused.md) took no order.
+- Idle connections [ended a run of the lab](bugs/S58-a-flood-ended-a-lab-run.md), and one kind of [WHEP offer](bugs/S59-an-offer-that-bundled-nothing.md) logged a traceback.
+
+**What held.**
+- Two real rooms on one network. Four roles' tokens for one room, and its gateway's secret, were tried on every route of the other, in five spellings, and with the other's meeting under their own room's path.
+  None got through. A gateway that approved the other room's nodes heard none of them.
+- In Chromium, markup in a title, a talker's name, and a token's holder and room stayed text on six pages, the attendee's among them.
+- After a real meeting's talkers were erased, none of 564 frames was served, and no file or log had the name. After its deletion none had the title. No file had the venue's secret.
+- 6,804 mutated WHEP offers left no socket, task or thread, and the slowest took 0.18 s. 29 hostile faults were each refused or struck by the lab's service.
+- `--tls-cert` with another key, or with one that needs a password, is refused in a sentence.
+
+**What remains, by reading.** An erased talker's voiceprint is in the stations' memory until the close, and a finished transcript is in the proxy's, unserved, for up to 15 minutes.
+A stolen gateway can delete its own room, forge its sound and status, and leave its clock years ahead.
+
+**Not tried:** what a WebRTC peer sends after its handshake, pages over TLS in a browser, `--hosts` on three machines beyond its own test, and a gateway's crash on what a thief has stored in its room's archive.

@@ -16,13 +16,14 @@ import aiohttp
 import pytest
 
 from micmesh import names
+from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.client import Client
 from micmesh.common import InputError
 from tests.archive.servers import TOKEN, Servers
 from tests.cable import cable
 from tests.gateway.certificate import self_signed
-from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
+from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected
 from tests.ports import reserved_port
 
 
@@ -160,3 +161,19 @@ def test_a_client_that_cannot_ping_is_let_go_when_its_gateway_has_lost_power() -
                         pass
 
     asyncio.run(story())
+
+
+def test_an_archive_server_that_has_three_names_saves_nothing_as_if_it_were_three(
+    name_server: NameServer, servers: Servers
+) -> None:
+    urls = [servers.urls[0].replace("127.0.0.1", name_server.name("127.0.0.1")) for _ in range(3)]
+
+    async def story() -> list[bool]:
+        async with contextlib.aclosing(RoomArchive(urls, "aspen", TOKEN)) as archive:
+            while not any(it.is_connected for it in archive.replicas) or any(
+                not (it.is_connected or it.problem) for it in archive.replicas
+            ):
+                await asyncio.gather(*filter(None, (it.dial() for it in archive.replicas)), asyncio.sleep(0.1))
+            return [(await archive.writer.exchange(request)).stored for request in meeting().requests[:4]]
+
+    assert not any(asyncio.run(asyncio.wait_for(story(), 60)))

@@ -25,7 +25,8 @@ class RoomArchive:
     def __init__(
         self, urls: Sequence[str], room: str, token: str | None = None, unix_s: Callable[[], float] = time.time
     ) -> None:
-        self.replicas = [NatsReplica(url, room, token, self._have_own_clocks) for url in sorted(set(urls))]
+        names = dict[str, str]()
+        self.replicas = [NatsReplica(url, room, token, self._have_own_clocks, names) for url in sorted(set(urls))]
         self.union = Union(
             self.replicas, self.gather, unix_s, lambda: None if self._have_own_clocks() else time.monotonic()
         )
