@@ -125,7 +125,12 @@ class Run:
             await _Until(lambda: len(answers) == len(calls) or sum(map(bool, answers.values())) >= enough)
             return dict(answers)
 
-        return Union([cast(Replica, _Remote(self, actor, server)) for server in range(3)], gather, lambda: self.now)
+        return Union(
+            [cast(Replica, _Remote(self, actor, server)) for server in range(3)],
+            gather,
+            lambda: self.now,
+            lambda: self.now,
+        )
 
     async def _gateway(self, stream: str) -> None:
         """It scrubs as it writes, and may die and be followed by one that stores its last frames again."""

@@ -232,20 +232,15 @@ def test_verifying_tells_a_segment_on_its_way_from_one_that_stays_away(
     assert archive("verify", server, room) == status
 
 
-def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(
-    server: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("micmesh.archive.jetstream.are_apart", lambda _: True)
-
+def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(server: str) -> None:
     async def held() -> int:
         async with await nats.connect(server) as client:
             return (await client.jetstream(timeout=30).stream_info("micmesh-birch-segments")).state.messages
 
-    store(server, "birch", meeting("birch").requests)
+    store(server, "birch", meeting("birch", time.time() - 80).requests)
     assert archive("retain", server, "birch", "--days", 1.5 / 86_400) == 2
     assert archive("retain", server, "birch", "--days", 1.5 / 86_400, "--yes") == 0
-    while asyncio.run(held()):
-        time.sleep(0.2)
+    assert not asyncio.run(held())
     assert archive("verify", server, "birch") == 2
     assert archive("retain", server, "birch", "--days", "inf") == 0
     store(server, "birch", meeting("birch", time.time()).requests)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from micmesh.archive import history, scrub
 from micmesh.archive.exchange import Answer, Known, Request
+from micmesh.archive.expiry import Expiry
 from micmesh.archive.history import read_summary
 from micmesh.archive.mending import diagnose
 from micmesh.archive.replica import Retention, Rules
@@ -247,6 +248,7 @@ def test_what_has_expired_is_a_gap_and_history_goes_on() -> None:
     rig.archive = room.archive
     rig.replace_the_gateway()
     at_once(rig.union.publish(Rules(retention=Retention(1.0, 10.0))))
+    at_once(Expiry(rig.union).remove(is_ordered=True))
     rig.scrub_for(2)
     assert min(it.label.earliest for it in rig.archive.servers[0].segments("fir")) > room.now - 10 - 15
     gaps = [event for event in rig.events() if isinstance(event, Gap) and event.stream == "1"]

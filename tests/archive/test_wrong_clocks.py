@@ -1,10 +1,10 @@
-"""No single clock makes the archive destroy sound, and none keeps a deletion from its work."""
+"""No dates make the archive destroy sound, and none keep a deletion from its work."""
 
 import asyncio
 import math
 import time
 import zlib
-from collections.abc import Callable
+from unittest.mock import AsyncMock, patch
 
 import msgspec
 import pytest
@@ -36,9 +36,14 @@ def kept_for_a_day() -> ScriptedRoom:
     return room
 
 
-def cared_for(room: ScriptedRoom, steady_s: Callable[[], float | None]) -> Union:
-    at_once((union := room.archive.open("fir", steady_s)).look())
-    at_once(Expiry(union).remove())
+def cared_for(room: ScriptedRoom, for_s: float = 0) -> Union:
+    """By a new gateway, which runs for so long."""
+    at_once((union := room.archive.open("fir")).look())
+    expiry = Expiry(union)
+    for _ in range(round(for_s / 20)):
+        room.now += 20
+        at_once(union.look())
+    at_once(expiry.remove())
     return union
 
 
@@ -49,7 +54,7 @@ def test_one_machines_date_expires_nothing_of_a_rooms_archive(wrong: str) -> Non
     room.now = ahead if wrong == "standby" else true
     for at, server in enumerate(room.archive.servers):
         server.now_s = (lambda: ahead) if wrong == "every server" or (wrong, at) == ("one server", 0) else lambda: true
-    union = cared_for(room, lambda: None)
+    union = cared_for(room)
     assert frames_on_disk(room) == 300 and not union.tombstones[0].overlaps(true - 60, true)
     assert at_once(Expiry(union).is_held_up()) == (wrong == "standby")
 
@@ -76,25 +81,29 @@ def frames_read(room: ScriptedRoom) -> int:
     return sum(isinstance(it, Frame) for page in room.archive.history("fir") for it in page.events)
 
 
-@pytest.mark.parametrize("has_one_clock", [False, True])
-def test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_retention(has_one_clock: bool) -> None:
+def test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_retention() -> None:
     room = dated_a_year_behind()
-    expiry = Expiry(union := cared_for(room, lambda: room.now if has_one_clock else None))
-    for passed_s, frames in (0, 300), (DAY_S - 60, 300), (3660, 0):
-        room.now += passed_s
-        at_once(union.look())
-        at_once(expiry.remove())
+    for passed_s, frames in (0, 300), (DAY_S - 60, 300), (160, 0):
+        cared_for(room, passed_s)
         assert frames_on_disk(room) == frames_read(room) == frames
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q15: only a known retention has sound dated anew")
+def test_sound_that_came_late_raises_an_alarm_and_goes_only_by_a_deletion(monkeypatch: pytest.MonkeyPatch) -> None:
+    """It may be new and dated by a wrong clock, or old and handed over by a keeper that was off."""
+    room = dated_a_year_behind()
+    monkeypatch.setattr(time, "time", lambda: room.now)
+    asyncio.run((archivist := MemoryServers(room.archive)).retain("fir", DAY_S, at_once=True))
+    assert frames_on_disk(room) == 300 and at_once(Expiry(cared_for(room)).is_held_up())
+    asyncio.run(archivist.delete("fir", [Tombstone(0, room.now - DAY_S)]))
+    assert frames_on_disk(room) == 0 and not at_once(Expiry(cared_for(room)).is_held_up())
+
+
 @pytest.mark.parametrize("stored_first", [1, 1000], ids=["stored just after it", "stored before it"])
 def test_a_rooms_first_retention_takes_no_new_sound_that_is_dated_a_year_behind(stored_first: int) -> None:
-    cared_for(room := dated_a_year_behind(stored_first=stored_first), lambda: None)
+    cared_for(room := dated_a_year_behind(stored_first=stored_first))
     assert frames_on_disk(room) == 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q40: the gateway takes its new frames for expired")
 def test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_has_been_changed() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         archive, true = room._room.archive.memory, room.now + YEAR_S
@@ -107,45 +116,91 @@ def test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_h
 
 
 def test_a_retention_that_has_been_lifted_takes_no_sound_that_is_dated_a_year_behind() -> None:
-    cared_for(room := dated_a_year_behind(is_kept_for_ever_by_now=True), lambda: None)
+    cared_for(room := dated_a_year_behind(is_kept_for_ever_by_now=True))
     assert frames_on_disk(room) == frames_read(room) == 300
 
 
 def test_a_deletion_from_sound_that_is_dated_a_year_behind_takes_only_what_it_names() -> None:
     room = dated_a_year_behind()
     room.archive.delete("fir", [Tombstone(0, room.now, "2")])
-    cared_for(room, lambda: None)
+    cared_for(room)
     assert frames_on_disk(room) == frames_read(room) == 200
 
 
-def test_on_one_machine_a_date_that_has_jumped_only_withholds_the_archive(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("verdict", ["the date is right", "keep it all"])
+def test_dates_that_have_all_jumped_only_withhold_the_archive(monkeypatch: pytest.MonkeyPatch, verdict: str) -> None:
     room = kept_for_a_day()
     room.now += YEAR_S
-    union = cared_for(room, lambda: 0)
-    assert frames_on_disk(room) == 300 and at_once(Expiry(union).is_held_up())
-    assert not any(isinstance(it, Frame) for page in room.pages for it in page.events)
+    union = cared_for(room, 600)
+    assert frames_on_disk(room) == 300 and frames_read(room) == 0 and at_once(Expiry(union).is_held_up())
+    assert not union.final_tombstones
     monkeypatch.setattr(time, "time", lambda: room.now)
-    archivist = MemoryServers(room.archive, have_own_clocks=False)
+    archivist, is_right = MemoryServers(room.archive), verdict == "the date is right"
     assert asyncio.run(archivist.has_sound_before("fir", room.now - DAY_S))
-    asyncio.run(archivist.retain("fir", DAY_S))  # a person confirms the date
+    asyncio.run(archivist.retain("fir", DAY_S if is_right else math.inf, at_once=is_right))
+    assert frames_on_disk(room) == frames_read(room) == (0 if is_right else 300)
+
+
+def test_sound_that_was_stored_while_every_date_was_behind_outlives_their_mending() -> None:
+    """The room's count was far beyond its retention by then."""
+    room = kept_for_a_day()
+    cared_for(room, 2 * DAY_S)
+    room.now -= YEAR_S
+    client = room.archive.connect("fir")
+    assert all(client.exchange(request)[1].stored for request in meeting("fir", room.now - 20).requests)
+    room.now += YEAR_S
+    cared_for(room, DAY_S - 60)
+    assert frames_on_disk(room) == 300
+
+
+def test_the_archive_expires_by_the_time_that_gateways_have_seen_pass() -> None:
+    room = kept_for_a_day()
+    for half in range(2):
+        assert frames_on_disk(room) == 300, half
+        union = cared_for(room, DAY_S / 2 + 60)
+    assert not at_once(Expiry(union).is_held_up()) and frames_on_disk(room) == 0
+    assert all(union.final_tombstones[0].covers(it) for it in room.history if isinstance(it, Frame))
+
+
+def test_two_gateways_do_not_count_the_same_time_twice() -> None:
+    room = meeting("fir")
+    unions = [room.archive.open("fir") for _ in range(2)]
+    for second in range(1000):
+        room.now += 1
+        at_once(unions[second % 2].look())
+    assert 900 < unions[0].rules.count_s <= 1000 + 30
+
+
+@pytest.mark.parametrize("away", ["the gateway", "two servers' disks"])
+def test_the_count_does_not_leap_over_what_another_gateway_has_just_stored(away: str) -> None:
+    room = meeting("fir")
+    union = cared_for(room)
+    count_s = union.rules.count_s
+    with patch.object(union.replicas[0], "put_state", AsyncMock(return_value=None)):
+        with patch.object(union.replicas[1], "put_state", AsyncMock(return_value=None)):
+            for passed_s in [DAY_S] if away == "the gateway" else [20] * 100:
+                room.now += passed_s
+                at_once(union.look())
+    assert cared_for(room).rules.count_s <= count_s + 30
+
+
+def test_a_server_that_was_away_brings_nothing_back_that_expired_under_a_shorter_retention() -> None:
+    room = kept_for_a_day()
+    room.archive.stop(0)
+    cared_for(room, DAY_S + 120)
+    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, math.inf))))
+    room.archive.start(0)
+    room.now += 1
+    assert frames_read(room) == 0
+    asyncio.run(MemoryServers(room.archive).scrub("fir", repair=True))
     assert frames_on_disk(room) == 0
 
 
-def test_on_one_machine_the_archive_expires_by_the_time_that_gateways_have_seen_pass() -> None:
-    room = kept_for_a_day()
-    for half in range(2):
-        union = cared_for(room, lambda: room.now)
-        assert frames_on_disk(room) == 300, half
-        room.now += DAY_S / 2 + 30
-        at_once(union.look())
-    assert not at_once(Expiry(cared_for(room, lambda: 0)).is_held_up()) and frames_on_disk(room) == 0
-
-
 @pytest.mark.parametrize("addresses_differ", [False, True], ids=["on the loopback", "in containers"])
-def test_on_one_machine_no_server_drops_sound_by_its_own_date_or_confirms_one(
+def test_no_server_drops_sound_by_its_own_date_and_those_of_one_machine_confirm_none(
     servers: Servers, monkeypatch: pytest.MonkeyPatch, addresses_differ: bool
 ) -> None:
-    monkeypatch.setattr("micmesh.archive.jetstream.are_apart", lambda _: addresses_differ)
+    monkeypatch.setattr("micmesh.archive.stores.are_apart", lambda _: addresses_differ)
 
     async def max_age() -> float | None:
         async with await servers.connect(servers.urls[0], "fir") as client:
@@ -158,25 +213,25 @@ def test_on_one_machine_no_server_drops_sound_by_its_own_date_or_confirms_one(
     assert are_apart(["nats://127.0.0.1:1", "nats://birch:1", "nats://alder:1"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="B4: only a gateway takes an earlier version's max_age away"
-)
-def test_on_one_machine_a_server_does_not_start_with_the_max_age_that_an_earlier_version_gave_it(
-    servers: Servers,
-) -> None:
+def test_a_server_does_not_start_with_the_max_age_that_an_earlier_version_gave_it(servers: Servers) -> None:
     """NATS applies it as it starts, by whatever date the machine then has."""
 
-    async def story() -> float | None:
+    async def story() -> None:
         await store(servers, meeting("fir", time.time() - 80).requests)
         async with await servers.connect(servers.urls[0], "fir") as client:
             config = (await client.jetstream(timeout=30).stream_info("micmesh-fir-segments")).config
-            await client.jetstream(timeout=30).update_stream(config, max_age=30 * DAY_S)
-        servers.kill(0)
-        await servers.restart(0)
-        async with await servers.connect(servers.urls[0], "fir") as client:
-            return (await client.jetstream(timeout=30).stream_info("micmesh-fir-segments")).config.max_age
+        for length in range(32):  # the hash ends differently for each
+            async with await servers.connect(servers.urls[0], "fir") as client:
+                before = await client.jetstream(timeout=30).update_stream(
+                    config, max_age=30 * DAY_S, description="x" * (1 + length)
+                )
+            servers.kill(0)
+            await servers.restart(0)
+            async with await servers.connect(servers.urls[0], "fir") as client:
+                after = await client.jetstream(timeout=30).stream_info("micmesh-fir-segments")
+            assert not after.config.max_age and after.state.messages == before.state.messages > 0
 
-    assert not asyncio.run(story())
+    asyncio.run(story())
 
 
 @pytest.mark.parametrize("words", [("scrub",), ("retain", "--days", "inf")])

@@ -151,7 +151,6 @@ def test_a_deletion_in_a_blind_span_is_not_called_done_before_the_gateway_has_re
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q30: only the folder watches for what a keeper has")
 def test_a_deletion_in_a_blind_span_outlasts_a_restore_while_a_keeper_is_off(venue: VirtualVenue) -> None:
     async def story() -> None:
         meeting = await _closed_with_sound_only_on_a_keeper(venue, "701-later")
@@ -545,7 +544,6 @@ def test_clocks_that_are_set_on_together_while_the_proxy_runs_only_withhold_a_me
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M31: it is taken for an outage of that length")
 def test_clocks_that_are_set_on_together_while_the_proxy_is_off_destroy_no_meeting(venue: VirtualVenue) -> None:
     async def story() -> None:
         await _hold_a_meeting_while_every_clock_is_behind(venue)
@@ -557,7 +555,6 @@ def test_clocks_that_are_set_on_together_while_the_proxy_is_off_destroy_no_meeti
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M31: only the proxy that saw the close looks for a leap")
 def test_clocks_that_are_set_on_together_while_a_restarted_proxy_runs_destroy_no_meeting(venue: VirtualVenue) -> None:
     async def story() -> None:
         await _hold_a_meeting_while_every_clock_is_behind(venue)
@@ -571,18 +568,21 @@ def test_clocks_that_are_set_on_together_while_a_restarted_proxy_runs_destroy_no
 
 
 @pytest.mark.parametrize("servers_ahead_s", [0, -YEAR_S])
-def test_a_meeting_expires_after_an_outage_if_two_machines_agree_and_otherwise_raises_an_alarm(
+def test_after_an_outage_a_meeting_raises_an_alarm_and_expires_once_the_proxy_has_run_for_its_retention(
     venue: VirtualVenue, servers_ahead_s: float
 ) -> None:
+    """An outage looks just like clocks that were set on together. If they agree, the meeting is withheld meanwhile."""
+
     async def story() -> None:
         await venue.start_the_proxy()
-        await venue.hold("701", days=30)
+        await venue.hold("701", days=MINUTES_10)
         venue.ahead_s["servers"] = servers_ahead_s
         await venue.switch_off_for(31 * DAY_S)
         await venue.start_the_proxy()
-        assert (venue.whole, "has expired" in venue.troubles) == (
-            ({"701"}, True) if servers_ahead_s else (set(), False)
-        )
+        assert venue.whole == {"701"} and "has expired" in venue.troubles
+        assert bool(venue.withheld) == (not servers_ahead_s)
+        await asyncio.sleep(600)
+        assert not venue.on_disk and not venue.troubles
 
     venue.play(story)
 
@@ -595,7 +595,7 @@ def test_on_one_machine_a_date_that_has_jumped_only_withholds_a_meeting(host: Vi
         host.ahead_s["proxy"] = YEAR_S
         await host.switch_off_for(5)
         await host.start_the_proxy()
-        assert host.whole == host.withheld == {"701"} and "no second clock" in host.troubles
+        assert host.whole == host.withheld == {"701"} and "has not seen so much time" in host.troubles
         with pytest.raises(RefusalError, match="withheld"):
             await host.api.settle_for_reading(host.meetings.find(ROOM, meeting))
         if then == "the date is mended":
@@ -611,7 +611,10 @@ def test_on_one_machine_a_date_that_has_jumped_only_withholds_a_meeting(host: Vi
     host.play(story)
 
 
-def test_on_one_machine_a_meeting_expires_by_itself_across_a_restart(host: VirtualVenue) -> None:
+@pytest.mark.parametrize("one_machine", [False, True])
+def test_a_meeting_expires_by_itself_across_a_restart(tmp_path: Path, one_machine: bool) -> None:
+    host = VirtualVenue(tmp_path, one_machine=one_machine)
+
     async def story() -> None:
         await host.start_the_proxy()
         await host.hold("701", days=MINUTES_10)
@@ -786,7 +789,6 @@ def test_a_verdict_on_the_rest_of_a_restored_meeting_spares_the_next_meeting(ven
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M10: a doubt is cut only between pages")
 def test_a_verdict_on_the_rest_of_a_restored_meeting_spares_one_that_followed_at_once(venue: VirtualVenue) -> None:
     async def story() -> None:
         await asyncio.sleep(6)  # so that no page ends between the two meetings
@@ -866,7 +868,7 @@ def test_an_upgrade_expires_no_meeting_of_a_room_whose_clock_was_behind(venue: V
         kept_on_disk(venue.folder, Meeting("b0a2d", ROOM, "Board", closed_at - 4, 30, closed_at=closed_at))
         os.utime(venue.folder / "meetings/b0a2d.json", (venue.clock("proxy"), venue.clock("proxy")))
         await venue.start_the_proxy()
-        assert venue.whole == {"701"} and "no second clock" in venue.troubles
+        assert venue.whole == {"701"} and "has not seen so much time" in venue.troubles
 
     venue.play(story)
 
@@ -970,13 +972,15 @@ def test_a_folder_of_the_last_version_is_read_and_its_orders_are_carried_out(ven
 
     async def story() -> None:
         (venue.folder / "meetings").mkdir(parents=True)
-        for stream, days in (("701", 1), ("702", 30), ("703", 30)):
+        for stream, days in (("701", MINUTES_10), ("702", 30), ("703", 30)):
             at = venue.clock("gateway")
             erasures = [{"start": at, "stop": at + 3, "stream": None, "is_voice": False}] * (stream == "702")
             as_it_was(stream, at, days, erasures=erasures, deleted=bool(erasures))
             await venue.speak(stream)
         await venue.switch_off_for(2 * DAY_S)
         await venue.start_the_proxy()
+        assert venue.on_disk == {"701", "703"} and "701" in venue.withheld
+        await asyncio.sleep(600)
         assert venue.on_disk == venue.whole == {"703"} and not venue.troubles
 
     venue.play(story)

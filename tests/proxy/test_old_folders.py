@@ -1,10 +1,16 @@
 """What the stories of tests/life found about restarts and restores, each in its shortest form."""
 
 import asyncio
+import math
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
+from micmesh import vital
+from micmesh.events import Event, Frame, Gap
+from micmesh.gateway.api.cursor import Cursor
+from micmesh.gateway.api.feed import Feed
 from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
@@ -281,7 +287,6 @@ def test_a_proxy_stops_in_the_middle_of_an_erasure_that_the_archive_cannot_take(
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q9: only the folder has a meeting's retention")
 def test_a_meeting_that_a_restored_folder_lacks_expires_all_the_same(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
@@ -294,21 +299,62 @@ def test_a_meeting_that_a_restored_folder_lacks_expires_all_the_same(venue: Virt
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q10: only their own streams are withheld meanwhile")
-def test_while_an_erasure_waits_no_client_hears_the_talker_in_anothers_stream(venue: VirtualVenue) -> None:
+@pytest.mark.parametrize("lost_in", ["the meeting", "the time after it"])
+def test_a_meeting_of_a_lost_folder_is_withheld_by_its_date_and_takes_no_other_with_it(
+    venue: VirtualVenue, lost_in: str
+) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
-        meeting = await venue.open()
-        await venue.speak("701", "702")
-        venue.room.archive_is_up = False
-        await venue.erase(meeting, "701")
-        await asyncio.sleep(2)
-        assert venue.withheld == {"701", "702"}
+        empty, meeting = venue.back_up(), await venue.open(days=1)
+        await venue.speak("701")
+        if lost_in != "the meeting":
+            await venue.switch("close")
+            await asyncio.sleep(2)
+        await venue.start_the_proxy(empty)
+        await venue.hold("702")
+        assert not venue.troubles and not venue.withheld
+        await venue.switch_off_for(2 * DAY_S)
+        await venue.start_the_proxy()
+        assert venue.whole == {"701", "702"} and venue.withheld == {"701"} and meeting in venue.troubles
+        while venue.troubles:
+            await venue.settle(meeting, erase=True)
+        assert venue.on_disk == venue.whole == {"702"}
+        await venue.start_the_proxy()
+        assert len(venue.meetings.all()) == 1
 
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q16: its retention is counted from the restore")
+@pytest.mark.parametrize("then", ["the archive is back", "the folder is restored"])
+def test_while_an_erasure_waits_no_client_hears_the_talker_in_anothers_stream(venue: VirtualVenue, then: str) -> None:
+    """Nor is it told that sound is deleted which then stays."""
+    got: list[Event] = []
+
+    async def read() -> None:
+        past = Mock(steady_since=-math.inf)
+        async for run in Feed(venue.room.recent, past, Cursor.resuming({"from": "702:0"}), venue.room.clock).runs():
+            got.extend(it for it in run if isinstance(it, Frame | Gap) and it.stream == "702")
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting, backup = await venue.open(), venue.back_up()
+        await venue.speak("701", "702")
+        venue.room.archive_is_up = False
+        assert await venue.erase(meeting, "701") == 503
+        await asyncio.sleep(2)
+        async with vital.alongside(read()):
+            await asyncio.sleep(60)
+            assert not got and venue.withheld == {"701"}
+            if then == "the folder is restored":
+                await venue.start_the_proxy(backup)
+                await asyncio.sleep(30)
+            venue.room.archive_is_up = True
+            await asyncio.sleep(5)
+        assert {type(it) for it in got} == {Gap if then == "the archive is back" else Frame}
+
+    venue.play(story)
+
+
 def test_a_restored_meeting_whose_hours_and_retention_are_long_over_expires(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()

@@ -1,11 +1,15 @@
-"""Removes the pages that a room's own retention has passed. Servers that share one clock never do so by themselves."""
+"""Removes what a room's own retention has passed. Dates only withhold: it takes the room's count, or a person."""
+
+import math
+from collections.abc import AsyncGenerator
 
 from micmesh.archive.mending import mend
-from micmesh.archive.segment import page_of
+from micmesh.archive.replica import Horizon, Rules
+from micmesh.archive.segment import Label, page_of
 from micmesh.archive.union import Union
 
-_PATIENCE_S = 300.0
-_PAGES_AN_HOUR = 240
+_PATIENCE_S = 3600.0  # the count falls behind the dates by every restart
+_BEGIN_AGAIN_EVERY_S = 600.0  # earlier pages may have segments that were stored late
 
 
 class Expiry:
@@ -13,28 +17,52 @@ class Expiry:
 
     def __init__(self, union: Union) -> None:
         self._union = union
-        self._next_page = 0  # a server that was away loses the earlier ones as it is caught up
+        self._first_page = 0  # that had anything left; a server that was away loses the rest as it is caught up
+        self._next_page = 0
+        self._began_at_s = -math.inf
 
-    async def remove(self) -> None:
-        if (kept_page := page_of(self._union.expires_before)) > self._next_page:
-            if kept_page // _PAGES_AN_HOUR > self._next_page // _PAGES_AN_HOUR:
-                self._next_page = 0  # earlier pages may have segments that were stored late
-            async for page in self._union.pages(self._next_page, kept_page - 1):
-                await mend(self._union, page, deep=False)
-            self._next_page = kept_page
+    async def remove(self, *, is_ordered: bool = False) -> None:
+        """If it `is_ordered`, a person has been shown the date, and so the count need not bear it out."""
+        union = self._union
+        limit = Horizon(union.withheld_before, union.rules.count_s - union.rules.retention.seconds)
+        limit = limit._replace(count_s=math.inf) if is_ordered else limit
+        if union.steady_s() > self._began_at_s + _BEGIN_AGAIN_EVERY_S:
+            self._first_page, self._next_page, self._began_at_s = 0, 0, union.steady_s()
+        if limit.date <= 0:
+            return
+        async for page in union.pages(self._next_page, page_of(limit.date)):
+            labels = await _labels(union, page)
+            if due := [it for it in labels if limit.covers(it) or union.has_expired(it)]:
+                await self._remove(page, [it for it in due if not union.has_expired(it)])
+            if self._first_page == self._next_page:
+                self._first_page = page + (len(due) == len(labels))
+            self._next_page = page
+            if any(not it.stored_at and not limit.covers(it) and not union.has_expired(it) for it in labels):
+                return  # the later pages are newer still
+            self._next_page += 1
+
+    async def _remove(self, page: int, labels: list[Label]) -> None:
+        """The horizon reaches no further than they do. Full servers may refuse it, and are freed all the same."""
+        if labels:
+            horizon = Horizon(max(it.dated_at for it in labels), max(it.count_s for it in labels))
+            self._union.rules = self._union.rules.merged(Rules(expired=(horizon,)))
+            await self._union.look()
+        await mend(self._union, page, deep=False)
 
     async def is_held_up(self) -> bool:
-        """Whether sound is kept that has long expired by this machine's date."""
-        union = self._union
-        return await has_sound(
-            union, union.expires_before, union.unix_s() - union.rules.retention.seconds - _PATIENCE_S
-        )
+        """Whether sound is kept that has long expired by its own date and this machine's."""
+        until = self._union.unix_s() - self._union.rules.retention.seconds - _PATIENCE_S
+        return await anext(sound_before(self._union, until, self._first_page), None) is not None
 
 
-async def has_sound(union: Union, start: float, stop: float) -> bool:
-    if start < stop:
-        async for page in union.pages(page_of(start), page_of(stop)):
-            labels = (it for held in (await union.listing(page)).values() for it in held.values())
-            if any(it and it.frames and max(it.earliest, it.stored_at) < stop and it.latest > start for it in labels):
-                return True
-    return False
+async def sound_before(union: Union, at: float, first_page: int = 0) -> AsyncGenerator[Label, None]:
+    """By its own date."""
+    if at > 0:
+        async for page in union.pages(first_page, page_of(at)):
+            for label in await _labels(union, page):
+                if label.frames and label.earliest < at:
+                    yield label
+
+
+async def _labels(union: Union, page: int) -> list[Label]:
+    return [it for held in (await union.listing(page)).values() for it in held.values() if it]

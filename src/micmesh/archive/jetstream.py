@@ -8,7 +8,6 @@ from typing import Any, TypeVar
 
 from micmesh.archive.history import History, Page, read_summary_at
 from micmesh.archive.nats_replica import NatsReplica
-from micmesh.archive.servers import are_apart
 from micmesh.archive.summary import Summary
 from micmesh.archive.union import Union
 from micmesh.archive.writer import Writer
@@ -26,11 +25,8 @@ class RoomArchive:
         self, urls: Sequence[str], room: str, token: str | None = None, unix_s: Callable[[], float] = time.time
     ) -> None:
         names = dict[str, str]()
-        self.replicas = [NatsReplica(url, room, token, self._have_own_clocks, names) for url in sorted(set(urls))]
-        self.union = Union(
-            self.replicas, self.gather, unix_s, lambda: None if self._have_own_clocks() else time.monotonic()
-        )
-        self._are_apart = are_apart(urls)
+        self.replicas = [NatsReplica(url, room, token, names) for url in sorted(set(urls))]
+        self.union = Union(self.replicas, self.gather, unix_s, time.monotonic)
         self.writer = Writer(self.union)
         self._room = room
         self._is_first_use = True
@@ -66,11 +62,6 @@ class RoomArchive:
             await asyncio.wait(
                 [task for task in tasks.values() if not task.done()], return_when=asyncio.FIRST_COMPLETED
             )
-
-    def _have_own_clocks(self) -> bool:
-        """Containers, and two names of one machine, have different addresses and the same clock."""
-        machines = [replica.machine for replica in self.replicas if replica.machine]
-        return self._are_apart and len(set(machines)) == len(machines)
 
     async def _when_connected(self, call: Awaitable[T]) -> T:
         """Waits for a majority of the servers, or until every attempt has failed."""

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from itertools import groupby
 
 from micmesh.archive.replica import Handle
-from micmesh.archive.segment import PAGE_S, Label, Segment
+from micmesh.archive.segment import Label, Segment
 from micmesh.archive.union import ArchiveUnreachableError, Copy, Union, by_name
 
 _MOST_READINGS = 8  # of one page
@@ -54,17 +54,13 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
     listing = await union.listing(page)
     diagnosis, named = Diagnosis(set(listing)), by_name(listing)
     held = [(server, handle, label) for server, labels in listing.items() for handle, label in labels.items()]
-    if (page + 1) * PAGE_S < (kept_from := union.expires_before):
-        named = {name: its for name, its in named.items() if any(it.label.stored_at >= kept_from for it in its)}
-        spares = {name: it for name, it in spares.items() if it.label.stored_at >= kept_from}
-        if not (named or spares):
-            diagnosis.stale = [(server, handle) for server, handle, _ in held]
-            return diagnosis
+    named = {name: its for name, its in named.items() if not all(union.has_expired(it.label) for it in its)}
+    spares = {name: it for name, it in spares.items() if not union.has_expired(it.label)}
     tombstones = union.deleted_in(page)
     kept = set[tuple[int, Handle]]()
     for name in sorted(named.keys() | spares.keys()):
         copies, wanted = named.get(name, []), None
-        is_even = [it.server for it in copies] == sorted(listing) and len({it.label for it in copies}) == 1
+        is_even = [it.server for it in copies] == sorted(listing) and len({it.label.unstamped for it in copies}) == 1
         if deep or not is_even or any(map(copies[0].label.is_near, tombstones)):
             fetched = {copy: await union.fetch(copy) for copy in copies}
             intact = [segment for segment in (*fetched.values(), spares.get(name)) if segment]
@@ -73,9 +69,9 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
             if not intact:
                 diagnosis.lost += 1
                 continue
-            stored_at = max(it.label.stored_at for it in intact)
-            wanted = min(intact, key=lambda it: it.label.frames).redacted(tombstones).stored(stored_at)
-            copies = [copy for copy, segment in fetched.items() if segment and segment.label == wanted.label]
+            stamps = max(it.label.stored_at for it in intact), max(it.label.count_s for it in intact)
+            wanted = min(intact, key=lambda it: it.label.frames).redacted(tombstones).stored(*stamps)
+            copies = [it for it in diagnosis.intact[name] if it.label.unstamped == wanted.label.unstamped]
         diagnosis.labels[name] = wanted.label if wanted else copies[0].label
         for server in listing:
             # Everyone keeps a server's newest good copy, so two who mend at once never remove each other's.

@@ -5,23 +5,36 @@ from collections.abc import Collection, Iterable
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
+from msgspec.structs import astuple, replace
 
 REGISTERED = 128  # meetings; every look at a server reads them all
 
 _UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=2**36)]
 
 
-class Entry(Struct, array_like=True, frozen=True, order=True):
+class Entry(Struct, array_like=True, frozen=True):
     revision: Annotated[int, Meta(ge=0, lt=2**52)]  # of the meeting's last order
-    meeting: str
+    meeting: Annotated[str, Meta(pattern=r"\A[\w-]{1,64}\Z")]  # a proxy may name a file after it
     opened_at: _UnixTime
     closed_at: _UnixTime = 0.0  # 0 while it is open
     is_unsure: bool = False  # it has a blind span, in which other meetings may have been held
+    retention_days: Annotated[float, Meta(ge=0, le=36_500)] | None = None
+    deleted_until: _UnixTime = 0.0  # its close, when it was deleted or expired
+    is_gone: bool = False  # and no more of that sound is watched for, or in doubt
+
+    def __lt__(self, other: "Entry") -> bool:
+        return astuple(self)[:5] < astuple(other)[:5]
 
 
 def newest(entries: Iterable[Entry]) -> tuple[Entry, ...]:
-    """The last entry of each of the last meetings. So registers merge in any order."""
-    return tuple(sorted({entry.meeting: entry for entry in sorted(entries)}.values())[-REGISTERED:])
+    """The last entry of each of the last meetings. None undoes a deletion. So registers merge in any order."""
+    found = dict[str, Entry]()
+    for entry in sorted(entries):
+        last = found.get(entry.meeting, entry)
+        until, is_gone = max((it.deleted_until, it.is_gone) for it in (last, entry))
+        days = last.retention_days if entry.retention_days is None else entry.retention_days
+        found[entry.meeting] = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone)
+    return tuple(sorted(found.values())[-REGISTERED:])
 
 
 def ended_at(meeting: str, open_at: float, entries: Collection[Entry]) -> float:

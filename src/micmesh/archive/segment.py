@@ -16,7 +16,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
-from micmesh.archive.summary import Record, Summary
+from micmesh.archive.summary import FRAME_S, Record, Summary
 from micmesh.events import Frame, Gap, Saved
 from micmesh.tombstones import Tombstone, gaps_for
 
@@ -47,11 +47,22 @@ class Label(Struct, array_like=True, frozen=True):
     settled: tuple[Run, ...]  # the frames that have their `saved` here, or have been erased
     has_summary: bool
     has_notices: bool  # a plan, an end or a link
-    stored_at: float = 0.0  # by the servers, if long after its own date; the room's retention then counts from this
+    stored_at: float = 0.0  # by the servers, if long after its own date
+    count_s: float = 0.0  # the room's count had come no further when it was stored
 
     @property
     def page(self) -> int:
         return page_of(self.earliest)
+
+    @property
+    def dated_at(self) -> float:
+        """No clock says that it is any newer."""
+        return max(self.latest + FRAME_S, self.stored_at)
+
+    @property
+    def unstamped(self) -> tuple[object, ...]:
+        """Without when it was stored, in which two copies may differ. So every version finds it intact."""
+        return astuple(self)[:-2]
 
     def has_any_of(self, streams: Set[str]) -> bool:
         return not streams.isdisjoint([*self.audible, *(run.stream for run in self.settled)])
@@ -106,11 +117,12 @@ class Segment:
             return self
         label = self.label
         rest = Segment.of(Contents(records, contents.summary), (label.earliest, label.latest), label.name)
-        return rest.stored(label.stored_at)
+        return rest.stored(label.stored_at, label.count_s)
 
-    def stored(self, at: float) -> "Segment":
+    def stored(self, at: float, count_s: float) -> "Segment":
         """Sound that comes long after its date may be new, and dated by a wrong clock."""
-        return Segment(replace(self.label, stored_at=at), self.body) if at > self.label.latest + _LATE_S else self
+        stored_at = at if at > self.label.latest + _LATE_S else 0.0
+        return Segment(replace(self.label, stored_at=stored_at, count_s=count_s), self.body)
 
 
 def page_of(unix_s: float) -> int:
@@ -163,5 +175,4 @@ def _settled(records: Sequence[Record]) -> tuple[Run, ...]:
 
 
 def _checksum(label: Label, packed: bytes) -> bytes:
-    """It leaves out `stored_at`, so that a version without that field finds the same segments intact."""
-    return zlib.crc32(packed, zlib.crc32(_encode(astuple(label)[:-1]))).to_bytes(_CRC_BYTES)
+    return zlib.crc32(packed, zlib.crc32(_encode(label.unstamped))).to_bytes(_CRC_BYTES)

@@ -43,7 +43,7 @@ async def _expire(archive: RoomArchive, alarms: Alarms) -> None:
         with suppress(ArchiveUnreachableError):
             await expiry.remove()
             if await expiry.is_held_up():
-                text = "no second clock says that old sound has expired; check the date, then run `archive retain`"
+                text = "sound is kept that only dates say has expired; check them, then run `archive retain`"
                 alarms.report(Alarm.ERASURE_HELD, text, archive.union.unix_s(), 2 * _EXPIRE_EVERY_S)
 
 

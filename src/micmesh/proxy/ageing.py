@@ -1,4 +1,4 @@
-"""A meeting expires by time that has been seen to pass, and never by a date, since a machine may boot with any."""
+"""A meeting is destroyed by time that has been seen to pass. Dates only withhold it, since all of them may be wrong."""
 
 import math
 import time
@@ -12,7 +12,6 @@ from msgspec import Struct
 from micmesh.proxy.files import read_file, write_through
 
 _SAVE_EVERY_S = 60.0
-_LEAP_S = 300.0
 
 
 class Closing(Struct, frozen=True):
@@ -20,11 +19,10 @@ class Closing(Struct, frozen=True):
 
     by_proxy: float
     by_servers: float | None = None  # None until servers with clocks of their own have agreed
-    has_leapt: bool = False  # both clocks have since been set on together, so their agreement proves nothing
 
 
 class Age(NamedTuple):
-    sure_s: float  # a proxy has run for so long since the close, or two machines' clocks agree on it
+    sure_s: float  # a proxy has run for so long since the close
     least_s: float  # by the dates
     most_s: float
 
@@ -37,10 +35,8 @@ class Uptime:
         seen_s = read_file(path, dict[str, float]) if path.exists() else {}
         self._since_s = {meeting: time.monotonic() - seconds for meeting, seconds in seen_s.items()}
         self._saved_at_s = -math.inf
-        self._unbroken: set[str] = set()  # meetings that closed while this proxy ran, so that it has seen all the time
 
     def start(self, meeting: str) -> Closing:
-        self._unbroken.add(meeting)
         self._since_s[meeting] = time.monotonic()
         return Closing(time.time())
 
@@ -52,12 +48,7 @@ class Uptime:
         seen_s, dated_s = self.seen_s(meeting), time.time() - closing.by_proxy
         if by_servers is None or closing.by_servers is None:
             return Age(seen_s, dated_s, dated_s)
-        least_s, most_s = sorted((dated_s, by_servers - closing.by_servers))
-        return Age(seen_s if closing.has_leapt else max(seen_s, least_s), least_s, most_s)
-
-    def has_leapt(self, meeting: str, age: Age) -> bool:
-        """Whether the clocks agree on more time than can have passed, as when one time server sets them all."""
-        return meeting in self._unbroken and age.sure_s > self.seen_s(meeting) + _LEAP_S
+        return Age(seen_s, *sorted((dated_s, by_servers - closing.by_servers)))
 
     async def save_if_due(self, closed: Iterable[str]) -> None:
         """Raises OSError."""

@@ -54,6 +54,7 @@ class Eraser:
         self._entombed = defaultdict[str, set[Erasure]](set)  # by meeting: those that only await a sweep
         self._waiting: dict[str, tuple[float, str]] = {}  # by meeting: since when its erasures have waited, and why
         self._withheld = defaultdict[str, set[Tombstone]](set)  # by room: given to gateways, and not entombed
+        self._searched = defaultdict[str, set[Tombstone]](set)  # by room: likewise, the spans that clients wait for
         self._servers_offset_s: dict[str, float | None] = {}  # by room: their time less the monotonic clock's
 
     async def run(self, room: str) -> None:
@@ -79,7 +80,13 @@ class Eraser:
             some = tombstones[first : first + _MOST_WITHHELD]
             if not await self._gateways.ask("PUT", room, "withheld", ListeningReport, some, at):
                 return False
+        if searched := self._being_searched(room) if at not in self._gateways.standbys(room) else None:
+            self._searched[room] |= searched
+            return bool(await self._gateways.ask("PUT", room, "searched", ListeningReport, [*searched], at))
         return True
+
+    def _being_searched(self, room: str) -> set[Tombstone]:
+        return {Tombstone(one.start, one.stop) for it in self._meetings.of(room) for one in it.searched}
 
     def agreed_date(self, room: str) -> float | None:
         """If the archive's servers and this machine have clocks of their own, and agree."""
@@ -99,8 +106,9 @@ class Eraser:
         if meeting.doubts:
             return f"{meeting.doubts[0]}" + f", and {len(meeting.doubts) - 1} more such" * (len(meeting.doubts) > 1)
         age = self._meetings.age(meeting, self._by_servers(meeting.room))
-        if age and age.most_s > meeting.retention_s and age.sure_s < meeting.retention_s - _PATIENCE_S:
-            return "by the date it has expired, but no second clock confirms that so much time has passed"
+        is_due = age and meeting.is_listed and age.most_s > meeting.retention_s
+        if age and is_due and age.sure_s < meeting.retention_s - _PATIENCE_S:
+            return "by the date it has expired, but the proxy has not seen so much time pass"
         return None
 
     async def entomb(self, meeting: Meeting) -> None:
@@ -123,8 +131,9 @@ class Eraser:
             self._withheld[meeting.room].difference_update(tombstones)
 
     async def require_seen(self, meeting: Meeting) -> None:
-        """Raises InputError if the gateway may have sound to erase that no tombstone names. Only the folder says so."""
+        """Raises InputError if the gateway may have sound that no tombstone names, or a restore could forget that."""
         if meeting.watched and meeting.room in self._gateways:
+            await self._note(meeting.room)
             report = await self._report(meeting.room)
             until = max((it.stop for it in meeting.watched), default=0.0)
             is_behind = report.behind_from is not None and report.behind_from < until  # keepers may have more
@@ -136,7 +145,7 @@ class Eraser:
         """Gives the sweep of a short meeting the time to finish."""
         with suppress(TimeoutError):
             async with asyncio.timeout(_SWEPT_WITHIN_S):
-                while meeting.erasures:
+                while meeting.erasures or self._entombing[meeting.id].locked():
                     await asyncio.sleep(_SWEPT_POLL_S)
 
     def unswept_servers(self, room: str) -> int:
@@ -223,16 +232,21 @@ class Eraser:
             self._meetings.check(room, await self._archive.register(room))
             self._checked.add(room)
 
-    async def _keep_noting(self, room: str) -> None:
+    async def _note(self, room: str) -> None:
         """An order is on the disk before the archive hears of it, or a restart would take the folder for old."""
+        await self._check_the_folder(room)
+        stop = self._meetings.dated_stop(room)
+        if news := self._meetings.unregistered(room):
+            if not all([await self.save(it) for it in self._meetings.of(room)]):
+                raise InputError("the proxy cannot write to its folder")
+            self._meetings.registered(room, news, await self._archive.register(room, news, stop))
+
+    async def _keep_noting(self, room: str) -> None:
         while True:
             with suppress(InputError):
-                await self._check_the_folder(room)
-                stop = self._meetings.dated_stop(room)
-                if (news := self._meetings.unregistered(room)) and all(
-                    [await self.save(it) for it in self._meetings.of(room)]
-                ):
-                    self._meetings.registered(room, news, await self._archive.register(room, news, stop))
+                await self._note(room)
+            for meeting in self._meetings.follow_the_register(room):
+                await self.save(meeting)
             self.tried_to_check.add(room)
             await self._release(room)
             await asyncio.sleep(_SWEEP_EVERY_S)
@@ -241,10 +255,12 @@ class Eraser:
         """Gateways serve again what was withheld and has turned out not to be for erasing."""
         wanted = {one for it in self._meetings.of(room) for one in _tombstones(it, it.withheld)}
         spared = list(self._withheld[room] - wanted)[:_MOST_WITHHELD]
-        if not (spared and room in self._gateways and await self.withhold(room)):
+        found = self._searched[room] - self._being_searched(room)
+        if not ((spared or found) and room in self._gateways and await self.withhold(room)):
             return
-        if await self._gateways.ask("DELETE", room, "withheld", ListeningReport, spared):
-            self._withheld[room].difference_update(spared)
+        for resource, told, spans in ("withheld", self._withheld, spared), ("searched", self._searched, [*found]):
+            if spans and (await self._gateways.ask("DELETE", room, resource, ListeningReport, spans)) is not None:
+                told[room].difference_update(spans)
 
     async def _keep_expiring(self, room: str) -> None:
         read_at_s = -_READ_CLOCKS_EVERY_S
@@ -302,6 +318,10 @@ class Eraser:
             done = sorted([*meeting.untold, *entombed] * (meeting.room in self._gateways), key=lambda it: it.stop)
             meeting.untold = [*{(it.start, it.stream): it for it in done}.values()][-_MOST_WITHHELD:]
             self._entombed[meeting.id] -= entombed
+            if meeting.deleted:
+                async with self._entombing[meeting.id]:
+                    with suppress(InputError):  # its file stays until then
+                        await self._note(meeting.room)
 
 
 def _tombstones(meeting: Meeting, erasures: Iterable[Erasure]) -> list[Tombstone]:

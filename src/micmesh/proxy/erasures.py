@@ -14,8 +14,6 @@ from micmesh.archive.spans import Span
 from micmesh.events import plan_id_of
 from micmesh.protocol.messages import ListeningState
 
-_MOST_CUTS = 31  # of one span in doubt
-
 
 class Erasure(Struct, frozen=True, omit_defaults=True):
     start: float
@@ -117,6 +115,5 @@ def narrowed(
 
 def _cut_at_silences(erasure: Erasure, sounds: Iterable[Moment]) -> list[Erasure]:
     """No stream goes on from one meeting into the next. So each part has one meeting's sound, and its own verdict."""
-    silences = sorted((one[1] - other[0], other[0]) for one, other in pairwise(Moments(sounds).spans))
-    cuts = sorted(at for _, at in silences[:_MOST_CUTS])
+    cuts = [(stop + start) / 2 for (_, stop), (start, _) in pairwise(Moments(sounds).spans)]
     return [replace(erasure, start=start, stop=stop) for start, stop in pairwise([erasure.start, *cuts, erasure.stop])]
