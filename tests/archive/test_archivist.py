@@ -239,6 +239,7 @@ def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(server: s
 
     store(server, "birch", meeting("birch", time.time() - 80).requests)
     assert archive("retain", server, "birch", "--days", 1.5 / 86_400) == 2
+    time.sleep(2)  # its last summary is dated when it was stored
     assert archive("retain", server, "birch", "--days", 1.5 / 86_400, "--yes") == 0
     assert not asyncio.run(held())
     assert archive("verify", server, "birch") == 2

@@ -88,6 +88,13 @@ def test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_rete
         assert frames_on_disk(room) == frames_read(room) == frames
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q31: the test before asks the opposite of this archive")
+def test_sound_that_keepers_hand_over_a_year_late_expires_by_its_own_date() -> None:
+    """A gateway that stores sound of a year ago leaves just what one does whose date is a year behind."""
+    cared_for(room := dated_a_year_behind(), 600)
+    assert frames_read(room) == 0
+
+
 def test_sound_that_came_late_raises_an_alarm_and_goes_only_by_a_deletion(monkeypatch: pytest.MonkeyPatch) -> None:
     """It may be new and dated by a wrong clock, or old and handed over by a keeper that was off."""
     room = dated_a_year_behind()

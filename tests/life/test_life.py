@@ -41,11 +41,6 @@ def test_a_story_that_once_destroyed_sound_with_no_order_keeps_every_promise(see
     _require_no_breach(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q31: its retention counts from when it was stored")
-def test_sound_that_keepers_hand_over_a_year_late_expires_by_its_own_date() -> None:
-    _require_no_breach(70384)
-
-
 def test_a_seed_always_tells_the_same_story() -> None:
     assert play(3) == play(3)
 

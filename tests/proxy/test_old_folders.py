@@ -320,7 +320,7 @@ def test_a_meeting_of_a_lost_folder_is_withheld_by_its_date_and_takes_no_other_w
             await venue.settle(meeting, erase=True)
         assert venue.on_disk == venue.whole == {"702"}
         await venue.start_the_proxy()
-        assert len(venue.meetings.all()) == 1
+        assert venue.whole == {"702"} and not venue.troubles
 
     venue.play(story)
 

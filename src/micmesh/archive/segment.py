@@ -24,6 +24,7 @@ PAGE_S = 15
 PAGES_A_DAY = 86_400 // PAGE_S
 LAST_PAGE = 2**40
 _CRC_BYTES = 4
+_CHECKED_FIELDS = 8  # of a label
 _LATE_S = 300.0
 
 
@@ -62,7 +63,7 @@ class Label(Struct, array_like=True, frozen=True):
     @property
     def unstamped(self) -> tuple[object, ...]:
         """Without when it was stored, in which two copies may differ. So every version finds it intact."""
-        return astuple(self)[:-2]
+        return astuple(self)[:_CHECKED_FIELDS]
 
     def has_any_of(self, streams: Set[str]) -> bool:
         return not streams.isdisjoint([*self.audible, *(run.stream for run in self.settled)])
