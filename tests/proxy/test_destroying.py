@@ -611,6 +611,24 @@ def test_on_one_machine_a_date_that_has_jumped_only_withholds_a_meeting(host: Vi
     host.play(story)
 
 
+def test_a_meeting_that_a_wrong_date_withheld_is_served_again_if_the_proxy_restarts_to_mend_it(
+    host: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await host.start_the_proxy()
+        await host.hold("701", days=30)
+        await host.hold("702")
+        host.ahead_s["proxy"] = YEAR_S
+        await asyncio.sleep(3)
+        assert host.withheld == {"701"}
+        await host.stop_the_proxy()
+        host.ahead_s["proxy"] = 0
+        await host.start_the_proxy()
+        assert not host.withheld
+
+    host.play(story)
+
+
 @pytest.mark.parametrize("one_machine", [False, True])
 def test_a_meeting_expires_by_itself_across_a_restart(tmp_path: Path, one_machine: bool) -> None:
     host = VirtualVenue(tmp_path, one_machine=one_machine)

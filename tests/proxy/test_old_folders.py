@@ -191,6 +191,23 @@ def test_a_deletion_is_not_called_done_while_the_gateway_has_sound_that_no_tombs
     venue.play(story)
 
 
+def test_a_new_gateway_is_told_of_deleted_sound_that_the_archive_has_yet_to_get(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await say_unsaved_while_the_proxy_is_down(venue)
+        await venue.start_the_proxy()
+        await venue.switch("close")
+        await venue.delete(meeting)
+        await asyncio.sleep(2)
+        venue.room.archive_is_up = False
+        venue.replace_the_gateway()
+        await asyncio.sleep(2)
+        assert "702" in venue.withheld
+
+    venue.play(story)
+
+
 def test_a_meeting_whose_times_are_guessed_is_not_read_until_the_gateway_has_told_the_time(venue: VirtualVenue) -> None:
     async def story() -> None:
         venue.gateway_answers, venue.ahead_s["proxy"] = False, -DAY_S

@@ -56,6 +56,8 @@ class Eraser:
         self._withheld = defaultdict[str, set[Tombstone]](set)  # by room: given to gateways, and not entombed
         self._searched = defaultdict[str, set[Tombstone]](set)  # by room: likewise, the spans that clients wait for
         self._servers_offset_s: dict[str, float | None] = {}  # by room: their time less the monotonic clock's
+        for meeting in meetings.all():  # an earlier start may have told them
+            self._withheld[meeting.room].update(_tombstones(meeting, meeting.withheld))
 
     async def run(self, room: str) -> None:
         async with vital.alongside(self._keep_noting(room), self._keep_expiring(room), self._keep_watching(room)):
@@ -271,10 +273,10 @@ class Eraser:
                     told = await self._archive.agreed_unix_s(room)
                     self._servers_offset_s[room] = told and told - time.monotonic()
             for meeting in self._meetings.of(room):
-                closing = meeting.closing
+                before = meeting.closing, meeting.is_overdue
                 if self._meetings.expire_if_sure(meeting, self._by_servers(room)):
                     self._access_log.write("proxy", "expire", room=room, meeting=meeting.id)
-                if meeting.closing != closing:
+                if (meeting.closing, meeting.is_overdue) != before:
                     await self.save(meeting)
             with suppress(OSError):  # it then counts too little
                 await self._meetings.uptime.save_if_due(it.id for it in self._meetings.all() if it.closing)
@@ -289,8 +291,6 @@ class Eraser:
                     found = [it for it in meeting.watched if await self._has_sound(room, it)]
                     is_over = self._meetings.uptime.seen_s(meeting.id) > _WATCHED_FOR_S
                     meeting.erasures += found
-                    meeting.untold = [it for it in meeting.untold if it not in found]
-                    self._withheld[room].update(_tombstones(meeting, found))  # a person may yet spare it
                     meeting.watched = [it for it in meeting.watched if it not in found and not is_over]
 
     def _by_servers(self, room: str) -> float | None:
