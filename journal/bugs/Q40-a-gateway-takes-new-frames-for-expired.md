@@ -1,14 +1,14 @@
 # Q40: A gateway whose date is behind takes its new frames for expired, and saves none
 
-State: open
+State: fixed
 
 **How it showed.** In attacking [Q15](Q15-retention-of-sound-dated-behind.md), with a whole room on virtual time. A gateway that is a year behind leads, with a stream open, and then learns of
 a retention that has been changed or lifted. From then on its frames are live, and reach the archive, but get no `saved`. By the code no keeper is given them, so an outage of the archive leaves one copy.
 
 **Cause.** A changed retention notes the date before which all has expired. The gateway takes that for a tombstone, which covers its own present. It sets its clock on only when no stream is open.
 
-**Fix.** None was tried: it was found last. A leader could leave expiry to the archive for the frames that it has just made.
+**Fix.** Gateways and nodes are told to erase only what is before sound that has truly expired, and is also too old by the gateway's own date.
 
-**Test.** `tests/archive/test_wrong_clocks.py::test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_has_been_changed`, which is expected to fail. With a first retention it passes.
+**Test.** `tests/archive/test_wrong_clocks.py::test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_has_been_changed`.
 
-**Cost.** None so far.
+**Cost.** After a retention has been lengthened, a keeper that was off can bring back frames that the shorter one had taken and the longer one keeps.

@@ -183,11 +183,11 @@ def test_the_count_does_not_leap_over_what_another_gateway_has_just_stored(away:
     room = meeting("fir")
     union = cared_for(room)
     count_s = union.rules.count_s
-    with patch.object(union.replicas[0], "put_state", AsyncMock(return_value=None)):
-        with patch.object(union.replicas[1], "put_state", AsyncMock(return_value=None)):
-            for passed_s in [DAY_S] if away == "the gateway" else [20] * 100:
-                room.now += passed_s
-                at_once(union.look())
+    refuse = AsyncMock(return_value=None)
+    with patch.object(union.replicas[0], "put_state", refuse), patch.object(union.replicas[1], "put_state", refuse):
+        for passed_s in [DAY_S] if away == "the gateway" else [20] * 100:
+            room.now += passed_s
+            at_once(union.look())
     assert cared_for(room).rules.count_s <= count_s + 30
 
 
