@@ -1,11 +1,11 @@
-"""What goes wrong in a story. Faults overlap, but only one machine at a time has a wrong date."""
+"""What goes wrong in a story. Faults overlap, and either one machine has a wrong date, or all have the same."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 from random import Random
 
-from tests.life.machines import DAY_S, HOUR_S, MACHINES, YEAR_S
+from tests.life.machines import DAY_S, EVERY, HOUR_S, MACHINES, YEAR_S
 from tests.life.venue import Backup, Venue
 
 _SPANS_S = HOUR_S, DAY_S, YEAR_S
@@ -54,7 +54,7 @@ class Faults:
         self._remedies[fault] = heal
 
     def _set_a_date(self) -> str:
-        machine = "the one machine" if self._machines.is_one else self._random.choice([*MACHINES, "proxy", "gateway"])
+        machine = EVERY if self._machines.is_one else self._random.choice([*MACHINES, "proxy", "gateway", EVERY, EVERY])
         self._machines.wrong = machine, self._random.choice(_SPANS_S) * self._random.choice((-1, 1))
         self._note("a wrong date", partial(setattr, self._machines, "wrong", ("", 0.0)))
         self._tell(f"      of {machine}, by {self._machines.wrong[1]:+} s")
@@ -65,7 +65,7 @@ class Faults:
         machine = self._set_a_date()
         if self._random.random() < 0.3:
             return
-        if self._machines.is_one:
+        if machine == EVERY:
             await self._cut_the_power()
         elif machine == "proxy":
             await self._restart_the_proxy()

@@ -50,7 +50,6 @@ class Order:
     at_s: float
     covers: Callable[[Sound], bool] = _nothing
     demands: Callable[[Sound], bool] = _nothing
-    hides: Callable[[Sound], bool] = lambda _: True  # what of that no client gets, from the answer on
     listens_for: str = ""  # the meeting that it opens or unmutes
     revives: bool = False  # one that had ended, and that a backup showed as muted
     stops: bool = False  # a mute or a close
@@ -68,7 +67,8 @@ class Term:
     open_s: float  # it had surely not ended before this
     closed_s: float = math.inf  # the proxy was last seen to have closed it by this
     has_ended: bool = False
-    is_misdated: bool = False  # the only clock was wrong at its close
+    is_misdated: bool = False  # every clock was ahead at its close
+    is_registered: bool = False  # the proxy has had the chance to tell the archive of its close, by a true date
 
 
 class Ledger:
@@ -83,6 +83,7 @@ class Ledger:
         self.noted_s = -math.inf  # the proxy has had the chance to tell the archive of every order before this
         self._traceless: set[Order] = set()  # neither the folder nor the archive has them
         self._power_cut_s = -math.inf
+        self._retained_s: list[float] = []  # when each `archive retain` was answered
         self._listens: list[Order] = []
         self._spoken = defaultdict[int, list[Sound]](list)  # by plan id
 
@@ -150,11 +151,11 @@ class Ledger:
     def delete(self, what: str, meeting: str) -> Order:
         return self.note(Order(what, self.now_s(), partial(self._may_be_of, meeting), self._held_so_far(meeting)))
 
-    def erase(self, what: str, meeting: str, plans: Collection[int]) -> Order:
-        """The talker's streams, by plan id, and every stream in their moments."""
+    def erase(self, what: str, meeting: str, plans: Collection[int], only: Collection[Key] | None = None) -> Order:
+        """The talker's streams, by plan id, and every stream in their moments. A verdict demands `only` some."""
         at_s, is_held = self.now_s(), self._held_so_far(meeting)
         by_hand = [it for it in self.orders if not it.is_the_proxys]
-        own = (it for plan in plans for it in self._spoken[plan] if is_held(it))
+        own = {it for plan in plans for it in self._spoken[plan] if is_held(it) and (only is None or it.key in only)}
         shown = sorted((it for it in own if not any(order.covers(it) for order in by_hand)), key=_AT)
 
         def covers(sound: Sound) -> bool:
@@ -163,13 +164,9 @@ class Ledger:
             return sound.at_s < at_s + _EDGE_S and is_theirs and self._may_be_of(meeting, sound)
 
         def demands(sound: Sound) -> bool:
-            return (sound.plan in plans or _is_near(shown, sound, FRAME_S / 2)) and is_held(sound)
+            return (sound in own or _is_near(shown, sound, FRAME_S / 2)) and is_held(sound)
 
-        order = Order(what, at_s, covers, demands)
-        order.hides = lambda it: (
-            order.is_done or it.plan in plans
-        )  # a refusal says that the moments are yet to be found
-        return self.note(order)
+        return self.note(Order(what, at_s, covers, demands))
 
     def delete_streams(self, what: str, stream: str | None) -> Order:
         """With `micmesh archive`, which knows of no meeting. None is the whole room."""
@@ -180,11 +177,15 @@ class Ledger:
 
         return self.note(Order(what, at_s, covers, lambda it: covers(it) and it.saved_s < at_s, is_the_proxys=False))
 
-    def retain(self, what: str, seconds: float) -> Order:
-        def is_too_old(sound: Sound) -> bool:
-            return sound.at_s < self.now_s() - seconds + _EDGE_S
+    def retain(self, what: str, seconds: float, *, replaces: bool) -> None:
+        """It covers what is older until an order that is answered `replaces` it. One that failed may yet take hold."""
+        later = len(self._retained_s) + replaces
+        self._retained_s += [self.now_s()] * replaces
 
-        return self.note(Order(what, self.now_s(), is_too_old, is_the_proxys=False))
+        def is_too_old(sound: Sound) -> bool:
+            return sound.at_s < next(iter(self._retained_s[later:]), self.now_s()) - seconds + _EDGE_S
+
+        self.note(Order(what, self.now_s(), is_too_old, is_the_proxys=False))
 
     def outlive(self, what: str, seconds: float, date: float) -> None:
         """The room's retention is now owed. Sound that a wrong clock has dated ahead has nothing else to go by."""

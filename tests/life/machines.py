@@ -24,6 +24,7 @@ HOUR_S, DAY_S, YEAR_S = 3600, 86_400, 365 * 86_400
 ROOM = "aspen"
 SERVERS = "server-0", "server-1", "server-2"
 MACHINES = "proxy", "gateway", "operator", *SERVERS
+EVERY = "every machine"  # as when they share a time server, or all boot without one
 HERE = ContextVar("machine", default="operator")  # on which a task runs
 _BEGINS_AT = 1_800_000_000.0
 
@@ -37,7 +38,15 @@ class Machines:
 
     def date(self, machine: str) -> float:
         whose, by_s = self.wrong
-        return _BEGINS_AT + self.true_s + by_s * (self.is_one or whose == machine)
+        return self.true_date + by_s * (self.is_one or whose in (machine, EVERY))
+
+    @property
+    def are_all_ahead(self) -> bool:
+        return all(self.date(it) > self.true_date for it in MACHINES)
+
+    @property
+    def true_date(self) -> float:
+        return _BEGINS_AT + self.true_s
 
     def play(self, story: Coroutine[Any, Any, T]) -> T:
         """Other threads keep the real clocks."""

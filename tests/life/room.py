@@ -32,7 +32,7 @@ from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import ListeningState, Muted, Progress
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.timekeeper import Timekeeper
-from micmesh.web.alarms import Alarms
+from micmesh.web.alarms import Alarm, Alarms
 from tests.life.disks import Key
 from tests.life.ledger import Ledger
 from tests.life.machines import ROOM, Api, Machines, end, on
@@ -57,6 +57,7 @@ class Gateway:
         self.unstored: list[Record] = []
         self.known: Known | None = None
         self.recent = Recent(ROOM)
+        self.alarms = Alarms()
         link = Link(GATEWAY_ID, _KEYS, random)
         self.listening = ListeningAnnouncer(link, Timekeeper(link, random))
         self.api = Api(listening_routes(ROOM, self.listening, self.recent, self.now))
@@ -95,7 +96,7 @@ class Gateway:
         return Frame(ROOM, *label, (), 0, False, False, BLOCK, its_digest, at, self.now())
 
     async def run(self) -> None:
-        async with aclosing(self._archive), archive_care.caring(self._archive, Alarms()):
+        async with aclosing(self._archive), archive_care.caring(self._archive, self.alarms):
             while True:
                 await self._store()
                 for _ in range(round(_IDLE_EXCHANGE_S / _TICK_S)):
@@ -158,6 +159,11 @@ class Room:
     def meeting(self) -> str:
         """The one that the nodes were last told of."""
         return self._order.meeting
+
+    @property
+    def has_an_alarm(self) -> bool:
+        """Of sound that the room's retention has passed by the date."""
+        return self.gateway is not None and Alarm.ERASURE_HELD in self.gateway.alarms.current(self.gateway.now())
 
     def talk(self, seconds: float, voices: list[Callable[[int], str | None]]) -> None:
         """As its stream begins and ends, each voice is told the plan id, and may name a stream that it is taken for."""

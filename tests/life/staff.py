@@ -9,7 +9,9 @@ from random import Random
 from typing import Any
 
 from micmesh.events import plan_id_of
-from tests.life.ledger import Order
+from micmesh.tombstones import Tombstone
+from tests.life.disks import Key
+from tests.life.ledger import TOLD_WITHIN_S, Order
 from tests.life.machines import DAY_S, HOUR_S, ROOM
 from tests.life.venue import Venue
 
@@ -27,16 +29,20 @@ class Operator:
         self._venue, self._ledger, self._random, self._tell = venue, venue.ledger, random, tell
         self._people: dict[int, str] = {}  # by plan id, who truly speaks
         self._merged: list[set[int]] = []  # plan ids
-        self._retained_s = math.inf  # by `micmesh archive retain`
+        self._retained_s = self._asked_s = math.inf  # by `micmesh archive retain`, surely and perhaps
         self._chattiness = random.choice((0.1, 0.3, 0.6))
         self._uses_the_archive = random.random() < 0.3
 
     async def look(self) -> None:
         if self._venue.has_a_proxy:
             self.listed = {it["id"]: it for it in (await self._venue.ask("GET", "/v1/meetings"))[1]["meetings"]}
-            is_misdated = self._venue.machines.is_one and self._venue.machines.wrong[1] > 0
-            for meeting in self.listed.keys() & self._ledger.terms.keys():
-                self._ledger.see(meeting, is_closed=self.listed[meeting]["state"] == "closed", is_misdated=is_misdated)
+            machines, since_s = self._venue.machines, self._venue.well_since_s
+            for id in self.listed.keys() & self._ledger.terms.keys():
+                term, closed_at = self._ledger.terms[id], self.listed[id]["closed_at"]
+                self._ledger.see(id, is_closed=closed_at is not None, is_misdated=machines.are_all_ahead)
+                is_told = self._now_s > max(since_s, term.closed_s) + TOLD_WITHIN_S
+                is_dated = is_told and closed_at < machines.true_date - (self._now_s - term.closed_s) + 1
+                term.is_registered = closed_at is not None and (term.is_registered or is_dated)
 
     async def act(self) -> None:
         choices: list[tuple[float, Callable[[], Awaitable[None]]]] = [(1, self._talk)]
@@ -52,13 +58,26 @@ class Operator:
         for meeting in [it for it in self.listed.values() if it["doubt"]]:
             await self._settle(meeting)
 
+    async def see_to_the_archive(self) -> None:
+        """At the alarm, sound that is truly too old is deleted. The retention is lifted if it would withhold more."""
+        if not self._venue.room.has_an_alarm:
+            return
+        sounds, held = self._ledger.sounds.values(), set[Key]().union(*(it.traces() for it in self._venue.servers))
+        kept = {it.frame.stream for it in self._ledger.uncovered(held)}
+        if old := sorted({it.frame.stream for it in sounds if it.key in held} - kept):
+            if not kept:
+                await self._command("retain", "--days", str(self._asked_s / DAY_S), "--yes")
+            await self._command("delete", *(word for it in old for word in ("--stream", it)), "--yes")
+        elif kept:
+            await self._command("retain", "--days", "inf")
+
     async def await_expiries(self) -> None:
-        """A meeting that is still listed, and whose retention has truly passed, is now owed its deletion."""
+        """A meeting that the folder or the register has, and whose retention has truly passed, is now owed its end."""
         await self.look()
-        if not self._venue.machines.is_one:
-            self._ledger.outlive("archive retain", self._retained_s, self._venue.machines.date("operator"))
-        for meeting in self.listed:
-            term = self._ledger.terms[meeting]
+        self._ledger.outlive("archive retain", self._retained_s, self._venue.machines.true_date)
+        for meeting, term in self._ledger.terms.items():
+            if not (meeting in self.listed or term.is_registered):
+                continue
             can_be_known = not term.is_misdated or term.retention_s < _RUNS_FOR_S
             if self._now_s > term.closed_s + term.retention_s and can_be_known:
                 self._ledger.delete(f"the expiry of {meeting}", meeting)
@@ -167,20 +186,24 @@ class Operator:
         await self._destroy(order, "DELETE", f"/{meeting['id']}")
 
     async def _settle(self, meeting: Any) -> None:
-        verdicts = [(self._judge(meeting["id"], id), [id], why) for id, why in meeting["doubts"].items()]
-        for erases, ids, why in verdicts or [(self._judge_the_expiry(meeting["id"]), [], meeting["doubt"])]:
-            what = f"settle {meeting['id']} with {'--erase' if erases else '--keep'}: {why}"
-            await self._order(what, "POST", f"/{meeting['id']}/settle", {"erase": erases, "doubts": ids})
+        for doubt, why in [*meeting["doubts"].items()] or [("", meeting["doubt"])]:
+            id, path = meeting["id"], f"/{meeting['id']}/settle"
+            if not (doubted := self._venue.doubted(id, doubt)) and doubt:
+                continue  # an earlier verdict has changed it
+            erases, order = self._judge(id, *doubted) if doubted else (self._judge_the_expiry(id), None)
+            what = f"settle {id} with {'--erase' if erases else '--keep'}: {why}"
+            status = await self._order(what, "POST", path, {"erase": erases, "doubts": [doubt] * bool(doubt)})
+            if order:
+                order.is_done = order.is_entombed = status < 300
 
-    def _judge(self, meeting: str, doubt: str) -> bool:
+    def _judge(self, meeting: str, span: Tombstone, is_of_a_voice: bool) -> tuple[bool, Order | None]:
         """Sound goes if orders cover all of it. A verdict on a voice is an order of its own, and may go either way."""
-        ledger, (span, is_of_a_voice) = self._ledger, self._venue.doubted(meeting, doubt)
-        heard = [key for key, it in ledger.sounds.items() if span.covers(it.frame)]
+        ledger = self._ledger
+        heard = {key for key, it in ledger.sounds.items() if span.covers(it.frame)}
         erases = self._random.random() < 0.3 if is_of_a_voice else not ledger.uncovered(heard)
-        if erases and is_of_a_voice:
-            ledger.lapsed.add(ledger.erase("a verdict", meeting, self._with_the_merged({plan_id_of(str(span.stream))})))
         ledger.spared.update(() if erases or is_of_a_voice else heard)
-        return erases
+        plans = self._with_the_merged({plan_id_of(span.stream or "0")})
+        return erases, ledger.erase(f"a verdict on {span}", meeting, plans, heard) if erases and is_of_a_voice else None
 
     def _judge_the_expiry(self, meeting: str) -> bool:
         term = self._ledger.terms[meeting]
@@ -193,20 +216,23 @@ class Operator:
         stream = self._random.choice(streams) if self._random.random() < 0.8 else None
         words = ["--stream", stream] if stream else ["--all"]
         order = self._ledger.delete_streams(f"archive delete {' '.join(words)}", stream)
-        order.is_done = order.is_entombed = (status := await self._command("delete", *words, "--yes")) < 2
+        order.is_done = order.is_entombed = (status := (await self._command("delete", *words, "--yes"))[0]) < 2
         if status == 2:
             self._ledger.lapsed.add(order)
 
     async def _retain(self) -> None:
         """Without `--yes`, so it is refused if anything would go at once."""
-        days = self._random.choice((0.5, 30, 3650))
-        self._ledger.retain(f"archive retain --days {days}", days * DAY_S)
-        self._retained_s = days * DAY_S if await self._command("retain", "--days", str(days)) < 2 else math.inf
+        seconds = self._random.choice((60, 60, DAY_S / 2, 30 * DAY_S, 3650 * DAY_S))
+        status, refusal = await self._command("retain", "--days", str(seconds / DAY_S))
+        if "add --yes" not in refusal:
+            self._ledger.retain(f"archive retain for {seconds} s", seconds, replaces=status < 2)
+            self._retained_s, self._asked_s = seconds if status < 2 else math.inf, seconds
 
-    async def _command(self, *words: str) -> int:
+    async def _command(self, *words: str) -> tuple[int, str]:
         self._tell(f"archive {' '.join(words)}")
-        self._tell(f"      exits {(status := await self._venue.command(*words))}")
-        return status
+        status, refusal = await self._venue.command(*words)
+        self._tell(f"      exits {status} {refusal}")
+        return status, refusal
 
 
 def _plans(talker: Any) -> set[int]:

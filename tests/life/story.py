@@ -106,7 +106,7 @@ class Story:
         )
         _refuse(
             "readable by a client",
-            demanded(await venue.read_live(), lambda order, it: order.is_the_proxys and order.hides(it)),
+            demanded(await venue.read_live(), lambda order, _: order.is_the_proxys),
         )
         if meetings := list(self._operator.listed) if venue.has_a_proxy else []:
             exported = await venue.read_export(self._random.choice(meetings))
@@ -123,8 +123,10 @@ class Story:
         for _ in range(_MOST_CALM_S // _CALM_S):
             self._check_what_is_gone()
             await self._operator.settle_all()
+            await self._operator.see_to_the_archive()
             await asyncio.sleep(_CALM_S)
-            if not (kept := ledger.demanded(set[Key]().union(*(it.traces() for it in venue.servers)))):
+            kept = ledger.demanded(set[Key]().union(*(it.traces() for it in venue.servers)))
+            if not (kept or venue.room.has_an_alarm):
                 break
         self._check_what_is_gone()
         _refuse("kept on a disk", kept)

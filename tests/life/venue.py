@@ -82,6 +82,7 @@ class Venue:
     def __init__(self, folder: Path, machines: Machines, servers: list[Server], ledger: Ledger, seed: int) -> None:
         self.machines, self.servers, self.ledger = machines, servers, ledger
         self.backups: list[Backup] = []  # of the proxy's folder, at each change
+        self.well_since_s = math.inf  # the proxy has reached a gateway, and could write to the archive
         self._folder = folder
         self._random = Random(seed)
         self._urls = [f"nats://{'127.0.0.1' if machines.is_one else it}:{n}" for n, it in enumerate(SERVERS, 1)]
@@ -118,6 +119,7 @@ class Venue:
             )
             could = proxy and proxy is self._running and sum(writable) > 1 and not self.machines.cut
             since_s, proxy = min(since_s, now_s) if could else math.inf, self._running
+            self.well_since_s = min(self.well_since_s, now_s) if could and self.room.gateway else math.inf
             if now_s > since_s + TOLD_WITHIN_S:
                 self.ledger.noted_s = now_s - TOLD_WITHIN_S
 
@@ -134,7 +136,7 @@ class Venue:
         self._running = on("proxy", self._reconciler.run())
 
     async def stop_the_proxy(self) -> None:
-        running, self._running = self._running, None
+        running, self._running, self.well_since_s = self._running, None, math.inf
         await end(running)
 
     async def restore(self, backup: Backup) -> None:
@@ -150,17 +152,20 @@ class Venue:
         status, answer = await on("proxy", self._api.ask(method, URL(path), json.dumps(body).encode()))
         return status, json.loads(answer) if status < 300 else answer.decode()
 
-    async def command(self, action: str, *words: str) -> int:
-        """The exit status of `micmesh archive`, on the operator's machine."""
+    async def command(self, action: str, *words: str) -> tuple[int, str]:
+        """The exit status of `micmesh archive` on the operator's machine, and why it refuses."""
         arguments = self._parser.parse_args([action, ",".join(self._urls), ROOM, *words])
-        with suppress(InputError), redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
-            return int(await arguments.action(Servers(self._urls, None), arguments))
-        return 2
+        try:
+            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
+                return int(await arguments.action(Servers(self._urls, None), arguments)), ""
+        except InputError as error:
+            return 2, str(error)
 
-    def doubted(self, meeting: str, doubt: str) -> tuple[Tombstone, bool]:
+    def doubted(self, meeting: str, doubt: str) -> tuple[Tombstone, bool] | None:
         """What a person must hear in order to settle it, and whether that is for its voice. The API has it in words."""
-        erasure = next(it.erasure for it in self._meetings.find(ROOM, meeting).doubts if it.id == doubt)
-        return Tombstone(erasure.start, erasure.stop, erasure.stream), erasure.is_voice
+        doubts = (one for it in self._meetings.of(ROOM) if it.id == meeting for one in it.doubts)
+        erasure = next((it.erasure for it in doubts if it.id == doubt), None)
+        return (Tombstone(erasure.start, erasure.stop, erasure.stream), erasure.is_voice) if erasure else None
 
     async def read_live(self) -> set[Key]:
         """As the router serves a client: it connects, and then has the gateway told what to withhold."""
