@@ -23,10 +23,10 @@ class Expiry:
 
     async def remove(self, *, is_ordered: bool = False) -> None:
         """If it `is_ordered`, a person has been shown the date, and so the count need not bear it out."""
-        union = self._union
-        limit = Horizon(union.withheld_before, union.rules.count_s - union.rules.retention.seconds)
-        limit = limit._replace(count_s=math.inf) if is_ordered else limit
-        if union.steady_s() > self._began_at_s + _BEGIN_AGAIN_EVERY_S:
+        union, seconds = self._union, self._union.rules.retention.seconds
+        counted = Horizon(union.servers_told - seconds, union.rules.count_s - seconds)
+        limit = Horizon(union.withheld_before, math.inf) if is_ordered else counted
+        if union.steady_s() > self._began_at_s + min(_BEGIN_AGAIN_EVERY_S, seconds):
             self._first_page, self._next_page, self._began_at_s = 0, 0, union.steady_s()
         if limit.date <= 0:
             return
