@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install lint test demo audit
+.PHONY: install lint test demo audit audit-random audit-aimed audit-calm audit-full audit-stories
 
 install: .venv/installed
 
@@ -22,5 +22,27 @@ test: lint
 demo: install
 	$(BIN)/micmesh demo
 
+SEED := $(or $(SEED),$(shell $(PYTHON) -c 'import secrets; print(secrets.randbelow(10**6))'))
+SCENARIO ?= scenarios/crashes.toml
+speech = $(or $(SPEECH),$(error name a folder of speech: make audit SPEECH=DIR))
+# Plays a run into runs/NAME-SEED. Both judges have their say, even if the first finds a breach.
+judged = $(BIN)/python -m $(2) --speech $(speech) --seed $(SEED) --out runs/$(1)-$(SEED); status=$$?; \
+	$(BIN)/python -m audit.strict runs/$(1)-$(SEED) && exit $$status
+
 audit: install
-	$(BIN)/python -m audit --speech $(or $(SPEECH),$(error name a folder of speech: make audit SPEECH=DIR)) $(if $(SEED),--seed $(SEED))
+	$(MAKE) --keep-going --jobs 1 SPEECH=$(speech) SEED=$(SEED) audit-random audit-aimed audit-calm audit-full audit-stories
+
+audit-random: install
+	$(call judged,audit,audit)
+
+audit-aimed: install
+	$(call judged,aimed,audit --aimed)
+
+audit-calm: install
+	$(call judged,calm,audit.full_room scenarios/lively.toml)
+
+audit-full: install
+	$(call judged,full,audit.full_room $(SCENARIO))
+
+audit-stories: install
+	$(BIN)/pytest --numprocesses $$((($$(nproc) + 2) / 3)) --quiet tests/stories/story_*.py

@@ -78,8 +78,11 @@ def test_listeners_outputs_and_captions_go_on_through_takeovers(tmp_path: Path) 
         hall.kill(*hall.gateways)
         await sleep(6)
         hall.start(*hall.gateways)
-        await hall.finish(25)
+        await sleep(15)
+        pcm = hall.connect(f"{hall.door}{IN_ROOM}/streams/{stream}/pcm")
+        await hall.finish(10)
 
+        hall.expect(len(pcm.got) > 100 and pcm.code == 1000, "plain PCM goes on under its first id", pcm.code)
         waits = [b[0] - a[0] for a, b in pairwise([*pages[3:], (time.time(), 0)])]
         ahead_s = (pages[-1][1] - pages[3][1]) - (pages[-1][0] - pages[3][0])
         hall.expect(max(waits) < _PAUSE_S and abs(ahead_s) < _PAUSE_S, "an output never pauses", max(waits), ahead_s)
@@ -88,7 +91,6 @@ def test_listeners_outputs_and_captions_go_on_through_takeovers(tmp_path: Path) 
         is_whole = len(heard) > 45 * 32_000 and whole.endswith(heard) and listener.poll() == 0
         hall.expect(is_whole, "`listen` joins takeovers", len(heard), len(whole), listener.poll())
         starts = sorted({start for _, message in captions.got for _, start, *_ in message.get("lines", [])})
-        hall.say("phrases began at", [hall.record.when(it) + hall.record.began_at - hall.began_at for it in starts])
         longest_s = max(b - a for a, b in pairwise([*starts, hall.record.settled_at or 0]))
         hall.expect(longest_s < 15, "captions go on through takeovers", longest_s)
 

@@ -1,13 +1,16 @@
 """Meetings that close, expire or are deleted, and folders that are restored from a backup."""
 
+import os
+import sys
 import time
-from asyncio import sleep
+from asyncio import create_subprocess_exec, sleep
+from asyncio.subprocess import PIPE, STDOUT
 from pathlib import Path
 
 from micmesh.events import Frame, Saved
 from tests.field.judge import broken
 from tests.field.machines import needs_machines
-from tests.field.site import ARCHIVE, tell
+from tests.field.site import ARCHIVE, ARCHIVE_SECRET, ROOM, SECRET, tell
 from tests.stories.hall import IN_ROOM, Hall
 
 pytestmark = needs_machines
@@ -113,3 +116,28 @@ def test_restoring_the_gateways_the_nodes_and_two_servers_in_a_meeting_loses_no_
         await hall.finish(30)
 
     assert not broken(tell(story, Hall(tmp_path)), *_OF_ORDERS, "saved frame lost", "history")
+
+
+def test_without_yes_no_command_destroys_anything(tmp_path: Path) -> None:
+    async def story(hall: Hall) -> None:
+        meeting = "--id", "latest", "--url", hall.door
+        await hall.begin()
+        await hall.order("close")
+        await sleep(5)
+        before = await hall.archived()
+        for words in (
+            ("archive", "retain", ",".join(hall.urls), ROOM, "--days", "0.00001"),
+            ("archive", "delete", ",".join(hall.urls), ROOM, "--all"),
+            ("meeting", "erase", ROOM, "1", *meeting),
+            ("meeting", "delete", ROOM, *meeting),
+        ):
+            secrets = os.environ | {"MICMESH_TOKEN": SECRET, "MICMESH_ARCHIVE_TOKEN": ARCHIVE_SECRET}
+            command = await create_subprocess_exec(
+                *(sys.executable, "-m", "micmesh", *words), env=secrets, stdout=PIPE, stderr=STDOUT
+            )
+            said, _ = await command.communicate()
+            hall.expect(b"--yes" in said, "a command asks for --yes", words[:2], said)
+        await sleep(20)
+        hall.expect(before and before.keys() == (await hall.archived()).keys(), "without --yes nothing is destroyed")
+
+    assert not broken(tell(story, Hall(tmp_path)), *_OF_ORDERS)
