@@ -1,15 +1,16 @@
 # X51: Restoring the proxy's folder brings back revoked tokens and replaced codes
 
-State: open
+State: fixed
 
 **How it showed.** With real processes, the folder was backed up, a `staff` token was revoked, and the attendees were given a new code. After a restore,
 the token and the old code both let their holders in, and nothing said so. That breaks P71.
 
 **Cause.** Only the proxy's folder knows of either order.
 
-**Fix.** Left to try: note both in the archive, as orders to mute are, and look there when the proxy starts.
+**Fix.** The proxy notes both in every room's archive, signed, and reads them back when it starts (`proxy/revocations.py`). A token waits up to 1 s for that. A meeting whose code
+has been replaced before gets a new one. While the archive is away, a restored proxy cannot be told from one that has only restarted, whose tokens must work: it serves them until the archive is back.
 
 **Test.** `tests/proxy/test_lasting_access.py::test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored` and
-`test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder`, expected failures.
+`test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder`.
 
-**Cost.** None.
+**Cost.** **Format:** a server's rules have the new field `revoked`, with 25 bytes for each revocation, which every look at the server reads. After a restore, attendees need the new code.

@@ -1,14 +1,14 @@
 # X54: Two refusals have statuses that the API does not list
 
-State: open
+State: fixed
 
 **How it showed.** With real processes, a node was revoked while the gateways' disks were full. The answer was 507, where P56 promises a 4xx or 503. The revocation held.
 By reading, a gateway with the wrong secret gives 502.
 
 **Cause.** `gateway/api/fleet.py` and `proxy/gateways.py` name those statuses.
 
-**Fix.** Left to try: answer 503, as the proxy does when it cannot write a revoked token.
+**Fix.** Both answer 503, as the proxy does when it cannot write a revoked token.
 
-**Test.** `tests/audit/test_refusals.py::test_every_refusal_is_a_4xx_or_503`, an expected failure.
+**Test.** `tests/audit/test_refusals.py::test_every_refusal_is_a_4xx_or_503`.
 
 **Cost.** None.

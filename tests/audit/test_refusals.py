@@ -3,12 +3,9 @@
 import re
 from pathlib import Path
 
-import pytest
-
 import micmesh
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X54: two refusals have the statuses 502 and 507")
 def test_every_refusal_is_a_4xx_or_503() -> None:
     source = "".join(path.read_text() for path in Path(micmesh.__file__).parent.rglob("*.py"))
     assert {it for it in re.findall(r"RefusalError\(\s*(\d+)", source) if it[0] != "4"} == {"503"}

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from micmesh.archive.stores import Servers as Archivist
 from micmesh.client import Client
 from micmesh.web.access import Access
 from tests.archive.servers import TOKEN, Servers
@@ -30,7 +31,6 @@ async def issue(url: str) -> dict[str, str]:
     return await Client(url, SECRET).request("POST", "tokens", body={"who": "Ada", "role": "staff"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X50: a revocation that was not written is not retried")
 def test_a_revocation_on_a_full_disk_is_written_once_there_is_room(tmp_path: Path) -> None:
     async def story() -> int:
         async with venue(room := ScriptedRoom(), SECRET, state=tmp_path) as access:
@@ -46,7 +46,6 @@ def test_a_revocation_on_a_full_disk_is_written_once_there_is_room(tmp_path: Pat
     assert asyncio.run(story()) == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X51: only the proxy's folder knows of a revocation")
 def test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored(servers: Servers, tmp_path: Path) -> None:
     async def story() -> int:
         async with door(room := ScriptedRoom("fir"), tmp_path / "state", servers) as access:
@@ -61,7 +60,6 @@ def test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored(server
     assert asyncio.run(story()) == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X51: only the proxy's folder knows of a new code")
 def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(servers: Servers, tmp_path: Path) -> None:
     async def story() -> tuple[str, str]:
         async with door(room := ScriptedRoom("fir"), tmp_path / "state", servers) as access:
@@ -80,7 +78,6 @@ def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(serv
     assert now != leaked
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X52: a line that cannot be written is dropped")
 def test_a_change_that_was_made_while_the_disk_was_full_gets_its_line_in_the_access_log(tmp_path: Path) -> None:
     async def story() -> None:
         async with venue(ScriptedRoom(), SECRET, state=tmp_path) as access:
@@ -95,3 +92,15 @@ def test_a_change_that_was_made_while_the_disk_was_full_gets_its_line_in_the_acc
     asyncio.run(story())
     whole = [json.loads(line) for line in log.read_text().splitlines() if line.count('{"at"') == line.count("}") == 1]
     assert [line["path"][-1] for line in whole] == ["1", "2"]
+
+
+def test_a_stolen_gateway_can_revoke_no_token_through_its_rooms_archive(servers: Servers, tmp_path: Path) -> None:
+    async def story() -> int:
+        async with door(room := ScriptedRoom("fir"), tmp_path, servers) as access:
+            link = await issue(access.url)
+        await Archivist(servers.urls, TOKEN, 30).revocations("fir", [link["id"], f"{link['id']}.{link['id']}"])
+        async with door(room, tmp_path, servers) as access:
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+            return await status(access.url, "GET rooms", link["token"])
+
+    assert asyncio.run(story()) == 200

@@ -39,7 +39,7 @@ class FleetRelay:
             for node in (*fleet["members"], *fleet["waiting"]):  # a person checks this before another room gets the key
                 node["fingerprint"] = fingerprint(msgspec.convert(node["public_key"], bytes))
         except (*MALFORMED, KeyError, TypeError):
-            raise RefusalError(502, f"the gateway of room {room!r} gives no proper list of its nodes") from None
+            raise RefusalError(503, f"the gateway of room {room!r} gives no proper list of its nodes") from None
         if any(node["gateway"] not in self._fingerprints.values() for node in fleet["taken"]):
             await asyncio.gather(
                 *(self._learn_fingerprint(it) for it in self._gateways if it not in self._fingerprints)

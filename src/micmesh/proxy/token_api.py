@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -35,6 +36,7 @@ class TokenApi:
     def __init__(self, path: Path, secret: str | None) -> None:
         self._register = read_file(path, _Register) if path.exists() else _Register()
         self.revoked = self._register.revoked
+        self._saved_revocations = len(self.revoked)
         self._path = path
         self._secret = secret
         self._writing = asyncio.Lock()
@@ -42,6 +44,12 @@ class TokenApi:
     def routes(self) -> list[web.RouteDef]:
         revoke = web.delete("/v1/tokens/{token}", self._revoke)
         return [web.get("/v1/tokens", self._list), web.post("/v1/tokens", self._issue), revoke]
+
+    async def save_what_is_unsaved(self) -> None:
+        """Revocations that a full disk has refused, or that the archive has told of."""
+        if len(self.revoked) != self._saved_revocations:
+            with suppress(RefusalError):
+                await self._save()
 
     async def _list(self, _: web.Request) -> web.StreamResponse:
         return json_response({"tokens": self._current()})
@@ -70,6 +78,8 @@ class TokenApi:
     async def _save(self) -> None:
         async with self._writing:
             try:
+                count = len(self.revoked)
                 await write_through(self._path, msgspec.json.encode(self._register))
+                self._saved_revocations = count
             except OSError as error:
                 raise RefusalError(503, f"it is done, but a restart of the proxy would undo it: {error}") from None

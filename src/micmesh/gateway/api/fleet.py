@@ -138,7 +138,7 @@ class FleetApi:
             raise RefusalError(400, str(error)) from None
         _log.info("roster changed", extra={"request": f"{request.method} {request.path}"})
         if not await asyncio.shield(self._save(self._lobby)):
-            raise RefusalError(507, "the change is in force, but the gateway could not write it to its disk")
+            raise RefusalError(503, "the change is in force, but the gateway could not write it to its disk")
         return await self._list(request)
 
     async def _save(self, lobby: Lobby) -> bool:
