@@ -1,6 +1,6 @@
 # X53: A proxy whose clock is ahead sets a new room's clock as far ahead
 
-State: open
+State: fixed
 
 **How it showed.** With real processes, only the proxy's clock was wrong, by 40 s. Before the first meeting the gateway set its own clock on by 41.8 s, so every `captured_at` was that far out (P38).
 There was no `clocks_disagree`, since the two now agreed (P58). With a year it is the same, and a room's time never goes back.
@@ -8,8 +8,9 @@ meetings.md says that the first gateway takes the time from its machine, and tha
 
 **Cause.** `Meetings.listening` dates the stop of a room that has had no meeting by the proxy's guess. `calendar.correction_s` then sets a gateway that is about to lead past that stop.
 
-**Fix.** Left to try: give that stop no date until a gateway has told the time. A mute or a close that is dated by a guess may move a restarted gateway in the same way.
+**Fix.** A stop that is dated by a guess says so, also that of a mute or a close, and no gateway sets its clock by it.
 
-**Test.** `tests/field/test_site_clocks.py::test_a_new_room_takes_its_time_from_its_gateway_though_the_proxy_is_a_year_ahead`, an expected failure.
+**Test.** `tests/field/test_site_clocks.py::test_a_new_room_takes_its_time_from_its_gateway_though_the_proxy_is_a_year_ahead`,
+`tests/proxy/test_destroying.py::test_a_stop_that_is_dated_by_a_guess_does_not_set_a_new_gateways_clock_on`.
 
-**Cost.** None.
+**Cost.** The listening state has one more field, on the radio too.

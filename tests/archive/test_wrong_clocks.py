@@ -56,7 +56,7 @@ def test_one_machines_date_expires_nothing_of_a_rooms_archive(wrong: str) -> Non
         server.now_s = (lambda: ahead) if wrong == "every server" or (wrong, at) == ("one server", 0) else lambda: true
     union = cared_for(room)
     assert frames_on_disk(room) == 300 and not union.tombstones[0].overlaps(true - 60, true)
-    assert at_once(Expiry(union).is_held_up()) == (wrong == "standby")
+    assert at_once(Expiry(union).is_held_up()) == (wrong != "one server")
 
 
 def dated_a_year_behind(is_kept_for_ever_by_now: bool = False, stored_first: int = 0) -> ScriptedRoom:

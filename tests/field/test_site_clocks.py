@@ -14,7 +14,6 @@ pytestmark = [pytest.mark.slow, needs_machines]
 _YEAR_S = 365 * 86_400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X53: a gateway sets its clock past a guessed stop")
 def test_a_new_room_takes_its_time_from_its_gateway_though_the_proxy_is_a_year_ahead(tmp_path: Path) -> None:
     async def story(hall: Hall) -> None:
         hall.set_clock("door", _YEAR_S)

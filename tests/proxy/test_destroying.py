@@ -4,11 +4,14 @@ import asyncio
 import json
 import os
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
+from micmesh.archive.summary import Summary
 from micmesh.events import Frame
-from micmesh.protocol.messages import ListeningState
+from micmesh.gateway.failover.calendar import correction_s
+from micmesh.protocol.messages import ListeningState, Progress
 from micmesh.proxy.erasures import Erasure
 from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.web.access import RefusalError
@@ -442,6 +445,22 @@ def test_a_gateway_is_told_the_date_only_if_it_is_behind_all_other_clocks(
         await venue.start_the_proxy()
         is_told = abs(venue.room.listening.not_before - venue.clock("servers")) < 5
         assert is_told if (machine, ahead_s) == ("gateway", -DAY_S) else not venue.room.listening.not_before
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("orders", [(), ("mute",), ("close",)])
+def test_a_stop_that_is_dated_by_a_guess_does_not_set_a_new_gateways_clock_on(
+    venue: VirtualVenue, orders: tuple[str, ...]
+) -> None:
+    async def story() -> None:
+        venue.ahead_s["proxy"], venue.room.recent.opened_at = YEAR_S, None  # it has yet to lead
+        await venue.start_the_proxy()
+        for order in orders:
+            await venue.open()
+            await venue.switch(order)
+        context, now = Mock(listening=venue.room.listening), venue.clock("gateway")
+        assert venue.room.listening.state.stop and not correction_s(Progress(), Summary(), context, now)
 
     venue.play(story)
 

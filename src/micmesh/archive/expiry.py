@@ -50,9 +50,11 @@ class Expiry:
         await mend(self._union, page, deep=False)
 
     async def is_held_up(self) -> bool:
-        """Whether sound is kept that has long expired by its own date and this machine's."""
-        until = self._union.unix_s() - self._union.rules.retention.seconds - _PATIENCE_S
-        return await anext(sound_before(self._union, until, self._first_page), None) is not None
+        """Whether the oldest sound that is kept has long expired, by this machine's date or by the servers'."""
+        union = self._union
+        own, theirs = (it - union.rules.retention.seconds - _PATIENCE_S for it in (union.unix_s(), union.servers_told))
+        oldest = await anext(sound_before(union, max(own, theirs), self._first_page), None)
+        return oldest is not None and (oldest.earliest < own or oldest.dated_at < theirs)
 
 
 async def sound_before(union: Union, at: float, first_page: int = 0) -> AsyncGenerator[Label, None]:
