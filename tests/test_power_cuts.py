@@ -61,7 +61,7 @@ def test_an_export_is_on_the_disk_before_anyone_could_delete_its_meeting(platter
     assert "mixdown.flac" in files and {name: platter.read(tmp_path, "out", name) for name in files} == files
 
 
-def test_so_is_one_that_was_downloaded(platter: Platter, tmp_path: Path) -> None:
+def test_a_downloaded_export_is_on_the_disk_when_the_command_ends(platter: Platter, tmp_path: Path) -> None:
     async def download(file: BinaryIO, *_: str, gate: str) -> None:
         with ZipFile(file, "w") as packed:
             packed.writestr("board/export.json", "{}")
