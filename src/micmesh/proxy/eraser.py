@@ -69,9 +69,9 @@ class Eraser:
         Of what has been entombed it is told only the last, since the archive tells it the rest. A standby is told
         only that: nothing would release the others there, and it learns them when it is followed.
         """
-        done = [one for it in self._meetings.of(room) for one in _tombstones(it, it.untold)]
+        done = [one for it in self._meetings.unsettled(room) for one in _tombstones(it, it.untold)]
         pending = list[Tombstone]()
-        for meeting in self._meetings.of(room):
+        for meeting in self._meetings.unsettled(room):
             entombed = self._entombed[meeting.id]
             done += _tombstones(meeting, [it for it in meeting.withheld if it in entombed])
             pending += _tombstones(meeting, [it for it in meeting.withheld if it not in entombed])
@@ -88,7 +88,7 @@ class Eraser:
         return True
 
     def _being_searched(self, room: str) -> set[Tombstone]:
-        return {Tombstone(one.start, one.stop) for it in self._meetings.of(room) for one in it.searched}
+        return {Tombstone(one.start, one.stop) for it in self._meetings.unsettled(room) for one in it.searched}
 
     def agreed_date(self, room: str) -> float | None:
         """If the archive's servers and this machine have clocks of their own, and agree."""
@@ -97,7 +97,7 @@ class Eraser:
 
     def troubles(self, room: str) -> Iterator[str]:
         """What is neither erased nor let be, so that a person must look at it."""
-        for meeting in self._meetings.of(room):
+        for meeting in self._meetings.unsettled(room):
             since_s, why = self._waiting.get(meeting.id, (time.monotonic(), ""))
             if doubt := self.doubt(meeting):
                 yield f"meeting {meeting.id} awaits `micmesh meeting settle`: {doubt}"
@@ -255,7 +255,7 @@ class Eraser:
 
     async def _release(self, room: str) -> None:
         """Gateways serve again what was withheld and has turned out not to be for erasing."""
-        wanted = {one for it in self._meetings.of(room) for one in _tombstones(it, it.withheld)}
+        wanted = {one for it in self._meetings.unsettled(room) for one in _tombstones(it, it.withheld)}
         spared = list(self._withheld[room] - wanted)[:_MOST_WITHHELD]
         found = self._searched[room] - self._being_searched(room)
         if not ((spared or found) and room in self._gateways and await self.withhold(room)):
@@ -272,21 +272,22 @@ class Eraser:
                 with suppress(InputError):
                     told = await self._archive.agreed_unix_s(room)
                     self._servers_offset_s[room] = told and told - time.monotonic()
-            for meeting in self._meetings.of(room):
+            for meeting in self._meetings.in_turn(room):
                 before = meeting.closing, meeting.is_overdue
                 if self._meetings.expire_if_sure(meeting, self._by_servers(room)):
                     self._access_log.write("proxy", "expire", room=room, meeting=meeting.id)
                 if (meeting.closing, meeting.is_overdue) != before:
                     await self.save(meeting)
+                (self._meetings.attend_to if self.doubt(meeting) else self._meetings.set_aside_if_settled)(meeting)
             with suppress(OSError):  # it then counts too little
-                await self._meetings.uptime.save_if_due(it.id for it in self._meetings.all() if it.closing)
+                await self._meetings.save_uptime_if_due()
             await asyncio.sleep(_SWEEP_EVERY_S)
 
     async def _keep_watching(self, room: str) -> None:
         """A keeper that was off may hand over more of what was erased, on streams that no tombstone names."""
         while True:
             await asyncio.sleep(_WATCH_EVERY_S)
-            for meeting in [it for it in self._meetings.of(room) if it.watched and not it.erasures]:
+            for meeting in [it for it in self._meetings.unsettled(room) if it.watched and not it.erasures]:
                 with suppress(InputError):
                     found = [it for it in meeting.watched if await self._has_sound(room, it)]
                     is_over = self._meetings.uptime.seen_s(meeting.id) > _WATCHED_FOR_S
@@ -298,7 +299,7 @@ class Eraser:
 
     async def _keep_sweeping(self, room: str) -> None:
         while True:
-            for meeting in [it for it in self._meetings.of(room) if it.erasures or it.deleted]:
+            for meeting in [it for it in self._meetings.unsettled(room) if it.erasures or it.deleted]:
                 why = "it waits for the gateway, by whose clock the sound is dated"
                 for step in (self.entomb, self._sweep):
                     try:
