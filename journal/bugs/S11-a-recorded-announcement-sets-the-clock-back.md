@@ -10,6 +10,6 @@ clock back by 329 s, and dated new frames 27 s before saved ones.
 **Fix.** A node or a standby counts on from an announcement only if it agrees within 0.5 s with the leader's answer to its own challenge (`protocol/dating.py`). That answer is dated
 by when the question left, so holding it up gains nothing. Nor is any time believed that is over 5 s before a frame in the journal or the archive.
 
-**Test.** `tests/gateway/test_calendar.py::test_a_recorded_announcement_does_not_set_the_rooms_clock_back`.
+**Test.** `tests/gateway/test_calendar.py::test_a_recorded_announcement_does_not_set_the_rooms_clock_back`, and its neighbour for a standby.
 
 **Cost.** Two new messages, once for each boot of a node and each 0.5 s of drift. A new node tells an older gateway no time. With the archive away, a gateway whose machine's clock is ahead leads up to 1 s later.

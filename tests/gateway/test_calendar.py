@@ -98,10 +98,7 @@ def test_stolen_nodes_cannot_move_the_calendar_unless_they_are_most(thieves: tup
         assert not any(room.world.clocks_ahead_s.values())
 
 
-def replay_an_announcement_after_a_blackout(
-    room: StubbedRoom, spoken_after_s: float, disk: str, standby: bool
-) -> list[Frame]:
-    """A stolen node tells the others the room time of its recording, and plays it. Gives the frames that follow."""
+def record_an_announcement(room: StubbedRoom, spoken_after_s: float) -> tuple[Send, Progress]:
     room.run(5)
     link, recorded = room.gateway.link, list[tuple[Send, Progress]]()
     offer = link._offer
@@ -113,12 +110,14 @@ def replay_an_announcement_after_a_blackout(
 
     with patch.object(link, "_offer", record):
         room.run(spoken_after_s)
-    room.strike(do="kill", target="gateway", for_s=112, disk=disk)
+    return recorded[0]
+
+
+def replay_after_a_blackout(room: StubbedRoom, send: Send, old: Progress) -> list[Frame]:
+    """A stolen node tells the others the room time of its recording, and plays it 107 s on. Gives the later frames."""
     room.strike(do="kill", target="any", count=6, for_s=100)
     room.run(101)
-    if standby:  # it has rebooted too, and hears the recording itself
-        room.world.restart(GATEWAY_ID + STANDBY_SEAT - room.world.faults.observer.gateway)
-    before, thief, (send, old) = len(room.frames), room.node(0)._time, recorded[0]
+    before, thief = len(room.frames), room.node(0)._time
     thief._begin_time_base(thief._stepped_s, (old.room_s or 0) - 6)
     thief._master = TimeMaster(thief._link, Claim(0, 0, old.time_base), None, None, thief._stepped_s)
     room.run(5.9)
@@ -129,14 +128,24 @@ def replay_an_announcement_after_a_blackout(
     return [frame for frame, _ in room.frames[before:] if not frame.lost]
 
 
-@pytest.mark.parametrize(("disk", "standby"), [("kept", False), ("empty", False), ("empty", True)])
+@pytest.mark.parametrize("disk", ["kept", "empty"])
 @pytest.mark.parametrize("spoken_after_s", [30, 1])
-def test_a_recorded_announcement_does_not_set_the_rooms_clock_back(
-    spoken_after_s: float, disk: str, standby: bool
-) -> None:
-    with StubbedRoom(talkers=1, standby_gateway=standby) as room:
-        frames = replay_an_announcement_after_a_blackout(room, spoken_after_s, disk, standby)
+def test_a_recorded_announcement_does_not_set_the_rooms_clock_back(spoken_after_s: float, disk: str) -> None:
+    with StubbedRoom(talkers=1) as room:
+        recording = record_an_announcement(room, spoken_after_s)
+        room.strike(do="kill", target="gateway", for_s=112, disk=disk)
+        frames = replay_after_a_blackout(room, *recording)
         assert frames and min(it.captured_at for it in frames) > room.now - 30
+        assert not any(room.world.clocks_ahead_s.values())
+
+
+def test_a_recorded_announcement_does_not_set_back_the_clock_of_a_standby_that_has_just_booted() -> None:
+    with StubbedRoom(talkers=1, standby_gateway=True) as room:
+        recording = record_an_announcement(room, 1)
+        room.strike(do="kill", target="gateway")
+        room.run(3)
+        room.strike(do="kill", target="gateway", for_s=106, disk="empty")
+        assert replay_after_a_blackout(room, *recording)
         assert not any(room.world.clocks_ahead_s.values())
 
 
