@@ -160,6 +160,27 @@ def test_sound_that_was_stored_while_every_date_was_behind_outlives_their_mendin
     assert frames_on_disk(room) == 300
 
 
+def test_an_order_to_expire_at_once_takes_nothing_that_is_stored_after_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    """No gateway has counted in between, and every clock has gone back."""
+    room = meeting("fir")
+    monkeypatch.setattr(time, "time", lambda: room.now)
+    room.now += YEAR_S
+    asyncio.run(MemoryServers(room.archive).retain("fir", DAY_S, at_once=True))
+    room.now -= 2 * YEAR_S
+    client = room.archive.connect("fir")
+    assert all(client.exchange(request)[1].stored for request in meeting("fir", room.now - 20).requests)
+    asyncio.run(MemoryServers(room.archive).scrub("fir", repair=True))
+    assert frames_on_disk(room) == 300
+
+
+def test_retaining_says_so_if_it_leaves_sound_that_is_dated_before_its_limit(
+    servers: Servers, capsys: pytest.CaptureFixture[str]
+) -> None:
+    asyncio.run(store(servers, meeting("fir", time.time() - YEAR_S).requests))
+    assert archive_command("retain", servers, "--days", 30, "--yes") == 1 and "is kept:" in capsys.readouterr().err
+    assert asyncio.run(frames_in(servers)) == 300
+
+
 def test_the_archive_expires_by_the_time_that_gateways_have_seen_pass() -> None:
     room = kept_for_a_day()
     for half in range(2):

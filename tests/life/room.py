@@ -1,6 +1,7 @@
 """A room's gateway and nodes, with no radio and no signal processing.
 
-The gateway's routes, memory, feed, listening state, calendar, archive writer and scrubber are the real ones.
+The gateway's routes, memory, feed, listening state, calendar, archive writer, scrubber, expiry and orders to
+erase are the real ones, and so is a keeper's log.
 In place of its core stands a script that makes frames, and in place of the nodes one that holds the last order.
 """
 
@@ -26,14 +27,16 @@ from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.failover.calendar import correction_s, erased_until, overdue_s
 from micmesh.gateway.listening import ListeningAnnouncer
+from micmesh.gateway.replication.erasure import ErasureBroadcast
 from micmesh.gateway.terms import next_term
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import ListeningState, Muted, Progress
+from micmesh.protocol.messages import Erase, ListeningState, Muted, Progress
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.web.alarms import Alarm, Alarms
 from tests.life.disks import Key
+from tests.life.keeper import Keeper
 from tests.life.ledger import Ledger
 from tests.life.machines import ROOM, Api, Machines, end, on
 
@@ -61,6 +64,7 @@ class Gateway:
         link = Link(GATEWAY_ID, _KEYS, random)
         self.listening = ListeningAnnouncer(link, Timekeeper(link, random))
         self.api = Api(listening_routes(ROOM, self.listening, self.recent, self.now))
+        self.erasure = ErasureBroadcast(Mock(send=room.tell_the_keeper), Mock())
         self.term = self._epoch = 0
         self._room, self._urls = room, urls
 
@@ -133,6 +137,7 @@ class Gateway:
         if answer.stored and answer.known:
             self.known = answer.known
             self.recent.learn(answer.known)
+            self.erasure.update(answer.known.tombstones)
         return answer.stored
 
 
@@ -141,6 +146,7 @@ class Room:
         self.machines, self.ledger = machines, ledger
         self.gateway: Gateway | None = None
         self.has_a_node_off = False  # it confirms no stop, and keeps back what a dead gateway left with it
+        self.keeper = Keeper()
         self._urls, self._random = urls, random
         self._running: asyncio.Task[None] | None = None
         self._turn = asyncio.Lock()
@@ -176,12 +182,18 @@ class Room:
             if (gateway := self.gateway) and not self._turn.locked():
                 self.pass_on_the_order()
                 self._make_frames(gateway)
+                gateway.erasure.step(gateway.now())
+                self.keeper.step(self.machines.true_s)
                 if not self.has_a_node_off:
                     self._kept, self._kept_back = self._kept + self._kept_back, []
                 gateway.unstored, self._kept = gateway.unstored + self._kept, []
                 is_idle = not (self._streams or any(isinstance(it, Frame) for _, it in gateway.unstored))
                 if is_idle and (by_s := overdue_s(gateway.listening.not_before, gateway.known, gateway.now())):
                     await self.start_a_gateway(gateway.offset_s + by_s)
+
+    def tell_the_keeper(self, _: int, order: Erase) -> None:
+        if not self.has_a_node_off:
+            self.keeper.hear(order)
 
     def pass_on_the_order(self) -> None:
         """The nodes stop on any word, and begin to listen only on a fresh one."""
@@ -217,6 +229,7 @@ class Room:
         async with self._turn:
             await self.stop_the_gateway()
             self._order, self._listens, self._last = ListeningState(), False, Progress()
+            self.keeper.boot()
 
     async def start_a_gateway(self, offset_s: float | None = None) -> None:
         """In place of the one that runs, if one does."""
@@ -262,6 +275,7 @@ class Room:
             for stream in self._streams:
                 gateway.publish(frame := gateway.frame(stream, self._framed_s))
                 self.ledger.hear(frame, self._framed_s, self.meeting)
+                self.keeper.put(frame)
                 stream.seq += 1
                 self._journal = Summary({stream.name: Extent.up_to(frame.seq, frame.captured_at)})
             self._framed_s += FRAME_S

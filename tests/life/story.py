@@ -44,6 +44,7 @@ class Story:
         self._random = random = Random(outcome.seed)
         self._operator, self._faults = Operator(venue, random, self._tell), Faults(venue, random, self._tell)
         self._gone: set[Key] = set()
+        self._erased: set[Key] = set()  # from the keeper
 
     async def play(self) -> None:
         venue = self._venue
@@ -96,6 +97,9 @@ class Story:
             near = sorted(str(it) for it in tombstones if any(it.covers(sound.frame) for sound in lost))
             raise BreachError(f"destroyed with no order: {_words(lost)}, by {', '.join(near) or 'no tombstone'}")
         self._gone |= gone
+        if lost := self._ledger.uncovered(erased := sounds.keys() - self._erased - self._venue.room.keeper.held):
+            raise BreachError(f"destroyed on a keeper with no order: {_words(lost)}")
+        self._erased |= erased
 
     async def _check_the_readers(self) -> None:
         venue, demanded = self._venue, self._ledger.demanded
@@ -130,6 +134,7 @@ class Story:
                 break
         self._check_what_is_gone()
         _refuse("kept on a disk", kept)
+        _refuse("kept by a keeper", ledger.demanded(venue.room.keeper.traces))
         _refuse("readable by a client in the end", ledger.demanded(await venue.read_live()))
         if lost := ledger.uncovered(self._saved - await venue.read_archive(_ALL_TIME)):
             raise BreachError(f"unreadable in the end: {_words(lost)}")

@@ -191,6 +191,30 @@ def test_a_deletion_is_not_called_done_while_the_gateway_has_sound_that_no_tombs
     venue.play(story)
 
 
+def test_a_deletion_that_the_register_has_reaches_no_further_than_the_folders_own_close(venue: VirtualVenue) -> None:
+    """It was given with an older folder, by which the meeting had gone on through one that nothing else knows of."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting, older = await venue.open(), venue.back_up()
+        venue.room.archive_is_up = False
+        await venue.switch("close")
+        await venue.hold("701")
+        newer = venue.back_up()
+        await venue.hold("702")
+        await venue.switch_off_for(20)
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await venue.start_the_proxy(older)
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 409
+        await asyncio.sleep(3)
+        await venue.start_the_proxy(newer)
+        assert venue.whole == {"701", "702"}
+
+    venue.play(story)
+
+
 def test_a_new_gateway_is_told_of_deleted_sound_that_the_archive_has_yet_to_get(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
