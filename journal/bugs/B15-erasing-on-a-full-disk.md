@@ -1,6 +1,6 @@
 # B15: A keeper with a full disk lost a whole file by erasing one frame
 
-State: partly fixed
+State: fixed
 
 **How it showed.** It went on vouching for the other frames of that file, and a reboot lost them.
 
@@ -8,11 +8,11 @@ State: partly fixed
 
 **Fix.** The old file stays until the new one is synced, which is tried again every 10 s. So there is no moment at which a
 power cut loses a frame.
-**Open:** on a full disk the erased frames stay in the encrypted old file until there is room, or the rest of it is released, which is three minutes after it is saved.
-Between a reboot and the next order to erase, the keeper gives them to a gateway that asks. Left to try: overwrite them in place.
+If the new file fails, the erased span is noted in the name of an empty file, which needs no room. So the frames are given to nobody, also after a reboot, and
+leave the disk within 10 s of its having room, or when the rest of their file is released. They are not overwritten in place: one encrypted write holds several frames, and a power cut would lose the others.
 
 **Test.**
-`tests/node/test_keeper.py::test_a_keeper_with_a_full_disk_loses_no_other_frame_by_erasing_one_whenever_the_power_fails`.
-The expected failure is `tests/node/test_keeper.py::test_a_keeper_with_a_full_disk_serves_no_erased_frame_after_a_reboot`.
+`tests/node/test_keeper.py::test_a_keeper_with_a_full_disk_loses_no_other_frame_by_erasing_one_whenever_the_power_fails`,
+`tests/node/test_keeper.py::test_a_keeper_with_a_full_disk_serves_no_erased_frame_after_a_reboot`.
 
-**Cost.** A write every 10 s while the disk is full.
+**Cost.** A write every 10 s while the disk is full, and until then the erased frames stay in the encrypted old file.
