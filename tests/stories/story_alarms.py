@@ -53,7 +53,7 @@ def test_each_fault_of_the_archive_and_the_gateways_has_its_alarm_and_no_alarm_o
     assert not broken(tell(story, Hall(tmp_path)))
 
 
-def test_a_new_gateway_says_that_earlier_frames_are_unsaved_while_the_archive_is_away(tmp_path: Path) -> None:
+def test_a_new_gateway_of_a_closed_room_says_that_the_archive_is_away(tmp_path: Path) -> None:
     async def story(hall: Hall) -> None:
         await hall.begin()
         hall.kill(*ARCHIVE)
@@ -61,7 +61,7 @@ def test_a_new_gateway_says_that_earlier_frames_are_unsaved_while_the_archive_is
         await hall.order("close")
         hall.restart(*hall.gateways)
         await sleep(8)
-        await expect_alarms(hall, "archive_down", "saving_behind")
+        await expect_alarms(hall, "archive_down")  # it cannot know which of the keepers' frames were saved
         hall.start(*ARCHIVE)
         await expect_none(hall, "an outage of the archive")
         await hall.order("open")

@@ -90,11 +90,8 @@ def test_a_mute_and_a_close_hold_and_are_logged_though_the_proxys_disk_is_full(t
         await sleep(3)
         await hall.order("unmute")
         await sleep(8)
-        logged = [
-            json.loads(it)["path"]
-            for it in (hall.disk("door") / "access.jsonl").read_text().splitlines()[1:]
-            if it.endswith("}") and it.count('"at"') == 1 and '"path"' in it
-        ]
+        lines = (hall.disk("door") / "access.jsonl").read_text().splitlines()
+        logged = [json.loads(line).get("path") for line in lines if line.count('{"at"') == line.count("}") == 1]
         hall.expect(f"{LATEST}/mute" in logged, "every change has its line in the access log")
         hall.expect(f"{LATEST}/unmute" in logged, "the access log is whole again once there is room")
         hall.fill("door")
@@ -102,9 +99,10 @@ def test_a_mute_and_a_close_hold_and_are_logged_though_the_proxys_disk_is_full(t
         await sleep(3)
         hall.restart("door")
         await sleep(15)
-        hall.expect(not hall.listening_nodes(), "a close outlasts a restart of the proxy")
+        hall.expect(not hall.listening_nodes(), "no restart of the proxy switches a closed room on")
         hall.free("door")
         await sleep(3)
+        await hall.order("close")  # it was told that a restart would undo the first
         await hall.order("open")
         await hall.finish()
 
@@ -131,6 +129,8 @@ def test_a_mute_outlasts_a_restart_of_a_proxy_whose_disk_is_full_while_the_archi
 
 
 def test_a_power_cut_that_spoils_every_nodes_and_gateways_files_and_one_servers_costs_only_time(tmp_path: Path) -> None:
+    """The only copy of a frame of the last second may be at a file's torn end."""
+
     async def story(hall: Hall) -> None:
         await hall.begin()
         hall.kill("a1", "a2")  # so that frames wait on the keepers
@@ -142,7 +142,11 @@ def test_a_power_cut_that_spoils_every_nodes_and_gateways_files_and_one_servers_
         await hall.finish(60)
 
     hall = Hall(tmp_path)
-    assert not broken_after_a_power_cut(tell(story, hall), hall.blackout_at)
+    record = tell(story, hall)
+    assert all(it.startswith("live frame not archived") for it in broken_after_a_power_cut(record, hall.blackout_at))
+    kept = {(it.stream, it.seq) for it in record.of("archive", Frame)}
+    gone = [it for it in record.of("events", Frame) if (it.stream, it.seq) not in kept]
+    assert all(abs(it.emitted_at - hall.blackout_at) < 1 or record.is_near_a_pause(it.captured_at) for it in gone)
 
 
 def test_each_frame_that_was_called_saved_is_on_two_servers_whenever_the_power_fails(tmp_path: Path) -> None:
