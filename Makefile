@@ -45,4 +45,4 @@ audit-full: install
 	$(call judged,full,audit.full_room $(SCENARIO))
 
 audit-stories: install
-	$(BIN)/pytest --numprocesses $$(($$(nproc) / 2)) --quiet tests/stories/story_*.py
+	$(BIN)/pytest --numprocesses $$(($$(nproc) / 3)) --quiet tests/stories/story_*.py
