@@ -126,7 +126,7 @@ def test_without_yes_no_command_destroys_anything(tmp_path: Path) -> None:
         await sleep(5)
         before = await hall.archived()
         for words in (
-            ("archive", "retain", ",".join(hall.urls), ROOM, "--days", "0.00001"),
+            ("archive", "retain", ",".join(hall.urls), ROOM, "--days", "0.00005"),
             ("archive", "delete", ",".join(hall.urls), ROOM, "--all"),
             ("meeting", "erase", ROOM, "1", *meeting),
             ("meeting", "delete", ROOM, *meeting),
