@@ -9,7 +9,7 @@ The check plays rooms as real processes under faults, records what clients send 
 - **The aimed rooms:** five of 12 nodes, each under the faults behind one known bug.
 - **A room of 60 nodes** and 8 talkers, under crashes, partitions or a storm of faults.
 
-Beside the audit and `micmesh check`, a third checker reads the raw records, and imports nothing from the project. It and the aimed rooms are not in this repository yet.
+Beside the audit and `micmesh check`, a third checker reads the raw records, and imports nothing from the project. `make audit` now has its own forms of it and of the aimed rooms ([audit/PROMISES.md](../audit/PROMISES.md)); the runs below used the originals.
 Each seed is written down beforehand and played once, and every run is on this page. Numbers such as P5 are the list's.
 
 | Commit | Seeds | Rooms | Broken | Held | Saved frames | Lost or changed |
@@ -170,3 +170,14 @@ Nothing was played at 0b20f5c for comparison. X21's room had no mute, and the ru
 ### What this run does not cover
 
 The same as 850001. Both erasures were answered 503, so they say little. `Client.frames` was not compared by talker.
+
+## The deployed stories, at d13e6eb
+
+The 19 stories of a venue whose parts each have a machine were played once each, two at a time on three cores each. The machine's load average was 36 to 73.
+Seventeen broke nothing. In all 19, no saved frame of 39,740 was lost or changed, no epoch fell, no mute was heard or kept, and no process crashed.
+
+| Story | What its judge found | Bug |
+|---|---|---|
+| A power cut, after which all comes back in the worst order | `Client.frames` skipped about 26 ms at both talkers' takeovers (P54). | [R31](bugs/R31-a-seam-where-room-time-began-anew.md) |
+| The same | 30 frames were `lost`, from the last second before every node lost power. | None: no living node had them, so P41 allows it. |
+| The same, and the story in which each machine loses power in turn | A client that never pings heard no more once the proxy's machine had lost power. | No server can help that ([I5](bugs/I5-J4-a-gateway-that-lost-power.md)). The API's example now pings. |

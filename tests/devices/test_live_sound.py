@@ -158,6 +158,22 @@ def test_a_source_that_is_starved_for_twenty_seconds_and_then_catches_up_is_hear
     assert len(card.errors_s) == 250 and max(card.errors_s) < CAPTURED_AT_S
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X55: a node that starts waits far less than a minute")
+def test_a_source_that_is_starved_while_its_node_starts_is_heard_once_it_keeps_up(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    class Starved(Card):
+        def play(self, seconds: float, held_s: float = 0) -> None:
+            played_s = self._pieces * self._piece_s
+            super().play(seconds, 0.1 * played_s if played_s < 20 else 0)
+
+    heard = 0
+    with suppress(InputError):
+        (card := Starved(monkeypatch)).listen(30)
+        heard = len(card.errors_s)
+    assert heard > 2000
+
+
 def test_a_source_that_a_busy_machine_holds_up_by_a_few_milliseconds_loses_no_sound(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

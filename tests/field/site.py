@@ -182,7 +182,7 @@ class Site(Machines):
             self._fail("client failed", client, repr(error))
 
     async def _raw_client(self) -> AsyncIterator[Event]:
-        """As the example in docs/api.md, it never pings. When it is closed it comes again, as a fresh client."""
+        """As a browser, it never pings. When it is closed it comes again, as a fresh client."""
         async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {SECRET}"}) as session:
             while True:
                 with suppress(aiohttp.ClientError, OSError):
