@@ -1,7 +1,8 @@
 """Whether frames stay on time, and a mute takes under 1 s, under each flood and under all: python -m benchmarks.floods
 
 It starts the venue of `benchmarks.siege` on the loopback of a network namespace of its own, so it needs root, and wants
-seven cores or more. In each spell one client times every frame through the proxy, and then mutes the room ten times.
+seven cores or more. In each spell one client times every frame through the proxy, and then mutes the room: once over a
+line that it has held since before the flood, as a page does, and ten times over new connections.
 Only the WHEP listener has a token. It exits 1 if a flood made a mute slow, or made frames late.
 """
 
@@ -147,12 +148,24 @@ def encoder_mb() -> int:
     return round(sum(it.memory_info().rss for it in encoders) / 1e6)
 
 
-def spell(owner: Client, floods: Sequence[Callable[[], None]], for_s: float) -> dict[str, Any]:
-    asyncio.run(until_everyone_talks(owner))
+async def time_a_held_mute(line: aiohttp.ClientWebSocketResponse[bool]) -> float:
+    began_s = time.monotonic()
+    await line.send_str("mute")
+    while not (answer := await line.receive_json()):
+        pass
+    return round(time.monotonic() - began_s, 3) if answer.get("confirmed") else float("inf")
+
+
+async def spell(owner: Client, line_url: str, floods: Sequence[Callable[[], None]], for_s: float) -> dict[str, Any]:
+    await until_everyone_talks(owner)
     attempts.value = 0
-    with running(*floods, cores=FOR_ATTACKERS):
-        figures = asyncio.run(time_frames(owner, for_s)) | {"connections": attempts.value, "encoder_mb": encoder_mb()}
-        return figures | asyncio.run(time_mutes(owner))
+    async with aiohttp.ClientSession() as session, session.ws_connect(line_url, ssl=False) as line:
+        with running(*floods, cores=FOR_ATTACKERS):
+            figures = await time_frames(owner, for_s) | {"connections": attempts.value, "encoder_mb": encoder_mb()}
+            figures["held_mute_s"] = await time_a_held_mute(line)
+            with suppress(InputError):
+                await owner.request("POST", *MEETING, "unmute")
+            return figures | await time_mutes(owner)
 
 
 async def until_everyone_talks(owner: Client) -> None:
@@ -170,7 +183,7 @@ def main(speech: Path | None, spell_s: float, tls: bool, addresses: int) -> int:
         stack.enter_context(talking_venue(speech, 60, *(["--tls-cert", pem] if pem else [])))
         url = "{}://{}:{}".format("https" if tls else "http", *PROXY)
         pinned = x509.load_pem_x509_certificate(pem.read_bytes()).fingerprint(SHA256()) if pem else None
-        owner = Client(url, tokens.issue(SECRET, "operator", "operate", "aspen", 86_400), pinned=pinned)
+        owner = Client(url, token := tokens.issue(SECRET, "operator", "operate", "aspen", 86_400), pinned=pinned)
         asyncio.run(open_the_meeting(owner))
         sources = [f"127.0.1.{number + 1}" for number in range(addresses)] or ["127.0.0.1"]
         floods = floods_by(Stranger(sources, ssl._create_unverified_context() if tls else None), url)
@@ -179,10 +192,12 @@ def main(speech: Path | None, spell_s: float, tls: bool, addresses: int) -> int:
         for name, some in (
             {"calm": []} | {name: [it] for name, it in floods.items()} | {"all": [*floods.values()]}
         ).items():
-            found[name] = spell(owner, some, spell_s)
+            found[name] = asyncio.run(spell(owner, f"{url}/v1/rooms/aspen/mute?token={token}", some, spell_s))
             print(f"{name:19}", json.dumps(found[name]), flush=True)
     most_late = found["calm"]["late_share"] + MOST_LATE_SHARE
-    return int(any(it["slowest_mute_s"] >= 1 or it["late_share"] > most_late for it in found.values()))
+    return int(
+        any(max(it["slowest_mute_s"], it["held_mute_s"]) >= 1 or it["late_share"] > most_late for it in found.values())
+    )
 
 
 if __name__ == "__main__":
