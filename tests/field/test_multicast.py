@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from micmesh.devices import multicast
-from micmesh.devices.multicast import DEFAULT_PORT, MulticastRadio
+from micmesh.devices.multicast import DEFAULT_PORT, LOBBY, MulticastRadio
 from micmesh.protocol.station import Send, Tune
 from micmesh.proxy.programs import MICMESH
 from tests.field.hosts import ip, loopback, why_no_namespaces
@@ -43,6 +43,14 @@ def test_lazy_topics_wait_in_any_number_and_wake_nobody() -> None:
     assert rings(witness, None)
     assert not rings(sleeper)
     assert sorted(arrival.datagram[0] for arrival in sleeper.receive()) == list(range(60))
+
+
+def test_a_room_whose_key_draws_the_lobbys_groups_is_not_heard_in_the_lobby() -> None:
+    room, node, gateway = radio(b"139"), radio(LOBBY), radio(LOBBY)
+    gateway.tune(Tune(frozenset(), frozenset([0])))
+    room.send(Send(0, b"a beacon"))
+    node.send(Send(0, b"a hello"))
+    assert rings(gateway, None) and gateway.receive()[0].datagram == b"a hello"
 
 
 def test_a_topic_that_turns_urgent_keeps_what_had_arrived_with_its_time() -> None:

@@ -29,6 +29,7 @@ from micmesh.commands.connecting import access_from, add_server_arguments, archi
 from micmesh.common import InputError, log_as_json
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.keys import RosterFile, read_identity
+from micmesh.devices.multicast import LOBBY
 from micmesh.devices.protocols import Devices
 from micmesh.gateway.api.fleet import Lobby
 from micmesh.gateway.process import serve
@@ -70,7 +71,7 @@ def run(arguments: argparse.Namespace) -> int:
         raise InputError(f"a room's name is letters, digits, - and _, not {room!r}")
     access, clock = access_from(arguments), _UnixClock()
     access.tls()  # so that a bad certificate is refused before anything starts
-    lobby_radio = stations.open_radio(arguments, stations.LOBBY, clock.local_s)
+    lobby_radio = stations.open_radio(arguments, LOBBY, clock.local_s)
     lobby_radio.tune(Tune(frozenset({TO_GATEWAYS, TO_NODES}), frozenset()))
     key = arguments.key or Path(f"{room}.key")
     keys, roster_file = _read_keys(key, room)

@@ -35,6 +35,7 @@ from micmesh.devices.battery import battery_percent
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
 from micmesh.devices.keys import RosterFile, read_identity
+from micmesh.devices.multicast import LOBBY
 from micmesh.devices.protocols import Devices, Radio
 from micmesh.devices.sound import LiveSound, SoundEndedError, pipe, sound_card
 from micmesh.node.enrolment import Enrolment
@@ -80,7 +81,7 @@ def run(arguments: argparse.Namespace) -> int:
     if not 1 <= channels <= _MOST_MICROPHONES:
         raise InputError(f"--channels must be from 1 to {_MOST_MICROPHONES}")
     sound = LiveSound(pipe(sys.stdin.fileno()) if arguments.stdin else sound_card(arguments.device, channels), channels)
-    lobby = stations.open_radio(arguments, stations.LOBBY, lambda _: 0.0)
+    lobby = stations.open_radio(arguments, LOBBY, lambda _: 0.0)
     disk, key = _open_disk(arguments.disk), arguments.key or arguments.disk / "node.key"
     identity, roster_file = read_identity(key), RosterFile(key)
     _lock(arguments.disk)

@@ -10,8 +10,6 @@ from micmesh.devices.multicast import DEFAULT_PORT, MulticastRadio
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.station import Note
 
-LOBBY = b"lobby"
-
 _log = logging.getLogger("micmesh.station")
 
 
