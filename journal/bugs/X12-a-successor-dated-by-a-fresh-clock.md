@@ -1,6 +1,6 @@
 # X12: A successor's first frames are misdated if the announcement has gone
 
-State: open
+State: fixed
 
 **How it showed.** In [the check of seed 850002](../promise-checks.md), a gateway was away for 43 s, and the nodes rebooted, one half at a time. The first 4 s of three successors, 191 frames, had a
 `captured_at` that was 10.0 to 11.1 ms late, where the audit allows 10. The error shrank steadily towards the present. On virtual time, three rooms under such faults were out by 1 to 3 ms, and by
@@ -10,8 +10,10 @@ the same at 0b20f5c. After an outage of 200 s, one of two was out by 17 ms.
 what the gateway's own clock says of that slot. That clock has just been set, and its error of rate is multiplied by the length of the outage: here about 250 ppm, by 44 s.
 By reading, an error of over 32 ms would also choose the wrong slot, and skip or repeat a frame. [Y14](Y14-sound-from-before-any-gateway-is-misdated.md) is of the same kind.
 
-**Fix.** Nothing has been tried. Next: if the time base began before the stream's last frame, keep the predecessor's date, and take the slot from the journal's last record.
+**Fix.** If the time base is older than the stream's last frame, and the two fit, that frame keeps its date (`calendar.placed`). Its slot comes from the journal, or else from the nominal rate, and not
+from the young clock. After the outage of 200 s, frames are now out by at most 3 ms, with the gateway's disk or without, where it was 17; after 700 s, with its disk, too.
+By reading, a gateway with no journal still takes the wrong slot once room time has drifted 32 ms from Unix time, which at 25 ppm takes an outage of 20 minutes: that is Y14's question.
 
-**Test.** The expected failure `tests/gateway/test_owed_sound.py::test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage`. It is slow.
+**Test.** `tests/gateway/test_owed_sound.py::test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage`. It is slow.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -109,12 +109,12 @@ def has_its_sound(fallback: Frame) -> bool:
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X12: a clock that was just set dates the far past")
-def test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage() -> None:
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage(disk: str) -> None:
     """Room time lives on, and the announcement does not."""
     with StubbedRoom(talkers=1, seed=2) as room:
         room.run(10)
-        room.strike(do="kill", target="gateway", for_s=200)
+        room.strike(do="kill", target="gateway", for_s=200, disk=disk)
         room.run(180)
         for half in (0, 1):
             for node in range(half, 6, 2):
