@@ -116,12 +116,14 @@ def test_sound_at_nearly_16_khz_is_refused_or_keeps_its_time(monkeypatch: pytest
         errors_s = (card := Card(monkeypatch, rate_hz)).errors_s
         card.listen(120)
         assert len(errors_s) > 14_000, "it is neither refused nor heard"
-    assert max(errors_s, default=0) < 0.025
+    assert max(errors_s, default=0) < CAPTURED_AT_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="E11: sound is withheld only once its error is evident")
-def test_sound_at_a_wrong_rate_is_not_misdated_before_it_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
-    card = Card(monkeypatch, 15_960, jitter_s=0.03)
+@pytest.mark.parametrize("rate_hz", [15_900, 15_960, 15_975, 16_040])
+def test_sound_at_a_wrong_rate_is_not_misdated_before_it_is_refused(
+    monkeypatch: pytest.MonkeyPatch, rate_hz: int
+) -> None:
+    card = Card(monkeypatch, rate_hz, jitter_s=0.03)
     with suppress(InputError):
         card.listen(60)
     assert max(card.errors_s, default=0) < CAPTURED_AT_S + 0.03
@@ -196,10 +198,18 @@ def test_samples_that_are_dropped_while_a_node_starts_misdate_nothing_later(
     assert len(card.errors_s) == 1250 and max(card.errors_s) < CAPTURED_AT_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1: a node begins again only once")
-def test_a_second_drop_while_a_node_starts_misdates_nothing_later(monkeypatch: pytest.MonkeyPatch) -> None:
-    (card := Card(monkeypatch, early_drops=[(2.2, 0.4), (4.5, 0.4)])).listen(10)
-    assert max(card.errors_s) < CAPTURED_AT_S
+@pytest.mark.parametrize("dropped_s", [0.024, 0.4])
+@pytest.mark.parametrize("times_s", [(2.2, 4.5), (2.5, 5.9), (1.5, 3.1, 5.2, 7.4, 9.9)])
+def test_a_second_drop_while_a_node_starts_misdates_nothing_later(
+    monkeypatch: pytest.MonkeyPatch, times_s: Sequence[float], dropped_s: float
+) -> None:
+    (card := Card(monkeypatch, early_drops=[(at_s, dropped_s) for at_s in times_s])).listen(10)
+    assert len(card.errors_s) == 1250 and max(card.errors_s) < CAPTURED_AT_S
+
+
+def test_a_source_that_never_stops_dropping_samples_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    with pytest.raises(InputError, match="too fast or too slowly"):
+        Card(monkeypatch, early_drops=[(at_s, 0.024) for at_s in range(2, 60, 2)])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="G2: a drop of under 10 ms passes for lateness")
@@ -208,3 +218,17 @@ def test_after_a_pipe_drops_one_piece_no_sound_is_given_as_another_moments(monke
     card.drop(PIECE / RATE_HZ, says_so=False)
     card.listen(10)
     assert max(card.errors_s) < 0.001  # the most that a stream may jump
+
+
+def test_a_drop_of_one_piece_cannot_be_told_in_time_from_a_machine_that_is_busy_for_a_second(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The same pieces come at the same times, and their true moments differ by 8 ms. A frame must be out in 250 ms."""
+    arrivals_s = []
+    for dropped_s, held_s in ((PIECE / RATE_HZ, 0), (0, PIECE / RATE_HZ)):
+        (card := Card(monkeypatch)).listen(10)
+        card.drop(dropped_s, says_so=False)
+        for _ in range(125):
+            card.play(0, held_s)
+        arrivals_s.append([at_s for at_s, _ in card.sound._deliveries])
+    assert arrivals_s[0] == pytest.approx(arrivals_s[1], abs=1e-9, rel=0)
