@@ -28,11 +28,19 @@ def test_a_knock_or_a_howl_does_not_end_a_talkers_captions(at_s: float, for_s: f
     assert captioned_s(with_noise(speech, at_s, for_s), whole_from_s) > 0.97 * captioned_s(speech, whole_from_s)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H5: the noise is taken for the talker's level for 5 s")
-@pytest.mark.parametrize(("at_s", "for_s"), [(1, 0.04), (20, 3)], ids=["a knock in the first phrase", "a long howl"])
+@pytest.mark.parametrize(
+    ("at_s", "for_s"),
+    [(1, 0.04), (0, 3), (20, 3), (20, 20)],
+    ids=["a knock in the first phrase", "a howl at first", "a howl", "a long howl"],
+)
 def test_the_words_just_after_a_loud_noise_have_captions(at_s: float, for_s: float) -> None:
     speech = voice(at_s + for_s + 10, dbfs=-55)
     assert captioned_s(with_noise(speech, at_s, for_s), at_s + for_s) > 0.9 * captioned_s(speech, at_s + for_s)
+
+
+def test_the_words_after_a_second_howl_have_captions() -> None:
+    speech = voice(38, dbfs=-55)
+    assert captioned_s(with_noise(with_noise(speech, 20, 3), 25, 3), 28) > 0.9 * captioned_s(speech, 28)
 
 
 @pytest.mark.parametrize(("at_s", "for_s", "level_from_s"), [(20, 0.04, 21), (5, 0.5, 20), (20, 3, 35)])
