@@ -89,15 +89,23 @@ def test_one_talker_in_a_dry_quiet_room_is_not_taken_for_copies() -> None:
         micmesh.separate([*sounds, np.roll(sounds[1], 4000)], rate_hz=RATE_HZ)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="E7: a changed copy is as coherent as two microphones can be"
-)
 def test_a_copy_that_has_been_through_a_coarse_codec_is_refused() -> None:
     """Rounding stands in for the codec."""
     sounds = recorded(RATE_HZ)
     step, refusal = sounds[1].std() / 2, ""
     try:
         micmesh.separate([*sounds, np.roll(np.rint(sounds[1] / step) * step, 4000)], rate_hz=RATE_HZ)
+    except ValueError as error:
+        refusal = str(error)
+    assert "copies of one sound" in refusal
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="E7: such a copy is as alike as two microphones can be")
+def test_a_copy_through_the_coarsest_codec_is_refused_among_two_recordings() -> None:
+    """Keeping only each sample's sign stands in for the codec."""
+    sound, refusal = recorded(RATE_HZ)[1], ""
+    try:
+        micmesh.separate([sound, np.roll(np.sign(sound) * sound.std(), 4000)], rate_hz=RATE_HZ)
     except ValueError as error:
         refusal = str(error)
     assert "copies of one sound" in refusal
