@@ -10,9 +10,13 @@ wrong by about 7 ms, so a change of reference can make a stream jump.
 **Fix.** Tried: (1) the latency that the card reports. By PortAudio's source, on ALSA that is the buffer's size less one period: how long samples
 *may* wait, which the sample clock already leaves out by going by the quickest deliveries. It says nothing of the converter, and a pipe reports
 nothing. To subtract it would misdate prompt cards, so it is not used; no real card was at hand. (2) Other tests for lateness, on 150 rooms. With
-cards up to 45 ms late, today's finds 74 and raises no false alarm. Others found 75 or 76 with none, 99 with 2, and 118 with 5. So the limit stays.
-What was added: an operator who knows the delays gives them as `--card-delay-ms`, and then nothing is guessed. Left to try: go on fitting as talkers
-at other places are heard, since travel changes with the talker and a card's delay does not.
+cards up to 45 ms late, today's finds 74 and raises no false alarm. Others found 75 or 76 with none, 99 with 2, and 118 with 5. So the limit stays. (3) Eight seconds of sound in place of three fit no better ([late-cards.md](../late-cards.md)).
+
+**No system can find them all.** *A shared delay:* in one history every card is prompt, and a word is spoken at noon. In the other every card is 30 ms late, reports nothing, and the word is spoken 30 ms before noon.
+Every node gets the same samples at the same times, and nodes make no sound of their own. The right dates differ by 30 ms, where 10 are allowed.
+*One card's delay:* while one talker has spoken, or two, a microphone can be moved 1.7 m further from both, along a hyperbola, with a card that is 5 ms prompter and more gain. Where echoes are weak its speech is the same, and its right dates
+differ by 5 ms. Talkers at more places would narrow that, but only after frames have gone out, and each correction would make a stream jump. That was not built.
+An operator who knows the delays gives them as `--card-delay-ms`, and then nothing is guessed. [clocks.md](../clocks.md) has what is left in ten rooms.
 
 **Test.** The expected failures `tests/lab/test_sound.py::test_frames_of_late_sound_cards_say_when_they_were_captured[aspen-34]` and
 `tests/node/test_card_survey.py::test_late_cards_are_found_closely_enough_for_a_stream_to_change_its_reference`

@@ -7,12 +7,12 @@ State: partly fixed
 
 **Cause.** Lateness was judged by a median over the newcomers alone, and a desk hears early.
 
-**Fix.** It is judged only if most nodes are new. **Open:** 6 of 300 rooms of 4 to 8 nodes, scattered over a hall with a desk, still raise the alarm
-at their start; none of 400 rooms with no desk did. Leaving out the loudest node made that 2, but of 250 small rooms with late cards it then found 148
-and not 184, so it was not kept. Left to try: leave out the node that the tracker has found to be the desk. `--card-delay-ms 0` on every node avoids
-the survey.
+**Fix.** It is judged only if most nodes are new. A node that is over 4 dB clearer than every other, as a desk's is, is left out of the verdict, and then three others must agree with some node.
+Of 300 prompt rooms of 4 to 8 nodes, scattered over three halls with a desk, 1 raises the alarm, where 8 did. **Open:** that one. Microphones that are 7 m apart have the lag of cards that differ by 20 ms
+([G10](G10-missed-card-delays.md)), so a stricter test misses more late rooms: asking for three nodes in every room found 14 of 60 small late rooms, and not 22, and kept that alarm.
+`--card-delay-ms 0` on every node avoids the survey.
 
-**Test.** `tests/node/test_card_survey.py::test_the_desks_node_and_another_that_join_a_room_of_prompt_cards_end_no_streams`, and the expected failure
-`::test_a_desks_node_and_a_few_scattered_ones_are_not_taken_for_late_cards`
+**Test.** `tests/node/test_card_survey.py::test_the_desks_node_and_another_that_join_a_room_of_prompt_cards_end_no_streams` and
+`::test_a_desks_node_and_a_few_scattered_ones_are_not_taken_for_late_cards`. The expected failure is `::test_no_small_room_with_a_desk_is_taken_for_late_cards`
 
-**Cost.** Late cards that join a larger room of prompt ones are taken to be prompt.
+**Cost.** Late cards that join a larger room of prompt ones are taken to be prompt. Of 90 small rooms with a desk and late cards, 29 are found, where 43 were.

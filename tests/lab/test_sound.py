@@ -54,13 +54,8 @@ def test_frames_of_late_sound_cards_say_when_they_were_captured(tmp_path: Path, 
     assert not [breach for breach in report["broken"] if breach.startswith("order")]
 
 
-WIPED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="G6: only a node's own disk keeps its card's delay"
-)
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("disk", ["kept", pytest.param("empty", marks=WIPED)])
+@pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_late_cards_are_still_allowed_for_after_a_power_cut(tmp_path: Path, disk: str) -> None:
     """The cards are up to 77 ms late. What is left is the survey's own error, as in a room with no power cut."""
     cut = f'fault = [{{ at_s = 12, target = "any", count = 14, for_s = 0.5, disk = "{disk}" }}]'

@@ -129,7 +129,12 @@ def test_the_desks_node_and_another_that_join_a_room_of_prompt_cards_end_no_stre
     assert not any(raises_alarm({DESK, other}) for other in range(24) if other != DESK)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G8: a few nodes far apart look like late cards")
 def test_a_desks_node_and_a_few_scattered_ones_are_not_taken_for_late_cards() -> None:
     rooms = (1, 14, 16, DESK), (1, 5, 16, DESK), (2, 3, 12, DESK, 23), (1, 6, DESK, 23)
     assert not any(raises_alarm(nodes, nodes) for nodes in rooms)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G8: nodes far apart can still look like late cards")
+def test_no_small_room_with_a_desk_is_taken_for_late_cards() -> None:
+    nodes = 11, 15, 14, 2, 3, 1, DESK
+    assert not raises_alarm(nodes, nodes)

@@ -23,10 +23,12 @@ _BLUR_MS = 2.5  # the travel between neighbours
 _NEAR_MS = 12  # and between most nodes that clearly agree
 _LATE_SPREAD_MS = 8.5  # the median deviation of fitted delays: 10 to 23 for late cards, and up to 6 for prompt ones
 _LATE_SHARE = 0.8  # prompt cards leave more than this of the evidence near no lag at all
+_FEWEST_WITH_A_DESK = 3  # linked nodes, since loudspeakers make a pair agree that is far apart
 _LEAST_EVIDENCE = 10.0  # about one clear pair's
 _SPREAD_MS = 23.0  # the standard deviation of cards that are up to 80 ms late
 _RANGE_MS, _EDGE = 80, 0.15  # and what each millisecond of a wider range costs in log likelihood
 _SPEECH_BANDS, _EARLIER_MS_A_DB = slice(3, 18), 1.0
+_DESK_CLEARER_DB = 4.0  # than any microphone
 _FLOOR, _SHARPNESS = 0.005, 8.0  # make evidence into a log likelihood
 
 
@@ -63,10 +65,14 @@ class LagEvidence:
 
     def shows_lateness(self, delays_ms: Floats, nodes: NDArray[np.bool_]) -> bool:
         """Whether those nodes' fitted delays are more than the travel of sound would give to prompt cards."""
-        evidence = self._both_ways()[nodes]
+        is_placed = ~self._is_far_the_clearest()
+        nodes = nodes & is_placed
+        evidence = self._both_ways()[nodes] * is_placed[:, None]
         evidence *= evidence.max(axis=2, keepdims=True) > (_CLEAR - _NOTABLE) / _POINTS_A_MS
         linked_ms, fitted_ms = delays_ms[nodes][evidence.any(axis=(1, 2))], delays_ms - delays_ms[nodes, None]
-        if not len(linked_ms) or np.median(np.abs(linked_ms - np.median(linked_ms))) < _LATE_SPREAD_MS:
+        if len(linked_ms) < (1 if is_placed.all() else _FEWEST_WITH_A_DESK):
+            return False
+        if np.median(np.abs(linked_ms - np.median(linked_ms))) < _LATE_SPREAD_MS:
             return False
         if_prompt, if_late = (
             np.sum(evidence * (np.abs(_LAGS_MS - lags_ms) <= _NEAR_MS)) + _LEAST_EVIDENCE
@@ -91,10 +97,18 @@ class LagEvidence:
 
     def _head_starts_ms(self) -> Floats:
         """A node near a talker hears them early, so its card looks prompter than it is. Its loudness tells on it."""
-        levels_db = self._levels_db[..., _SPEECH_BANDS]
-        above_noise_db = (quantile(levels_db, 0.9) - quantile(levels_db, 0.1)).mean(axis=1)
+        above_noise_db = self._above_noise_db()
         louder_db = np.nan_to_num(above_noise_db - quantile(above_noise_db, 0.5))
         return np.asarray(_EARLIER_MS_A_DB * louder_db.clip(-3, 10))
+
+    def _is_far_the_clearest(self) -> NDArray[np.bool_]:
+        """A mixing desk's node agrees well with nodes at any distance, so its lags say nothing of their cards."""
+        above_noise_db = np.nan_to_num(self._above_noise_db())
+        return np.asarray(above_noise_db > np.sort(above_noise_db)[-2:][0] + _DESK_CLEARER_DB)
+
+    def _above_noise_db(self) -> Floats:
+        levels_db = self._levels_db[..., _SPEECH_BANDS]
+        return np.asarray((quantile(levels_db, 0.9) - quantile(levels_db, 0.1)).mean(axis=1))
 
     def _both_ways(self) -> Floats:
         """(a, b, lag), with no lag in the middle."""
