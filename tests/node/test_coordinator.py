@@ -2,7 +2,7 @@
 
 import json
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from random import Random
 from unittest.mock import patch
 
@@ -46,10 +46,10 @@ def room() -> ToyRoom:
     return room
 
 
-def hear(coordinator: Coordinator, room: ToyRoom, slot: int) -> None:
+def hear(coordinator: Coordinator, room: ToyRoom, slot: int, soundless: Collection[int] = ()) -> None:
     now_s = (slot + 1) * SLOT_S
     for node, sketched in enumerate(sketch(room.sound[:, slot * BLOCK :][:, :BLOCK].astype(np.float32))):
-        coordinator.receive(Heard(node, Sketches(slot, (sketched,), ME, 0, 0), now_s))
+        coordinator.receive(Heard(node, Sketches(slot, () if node in soundless else (sketched,), ME, 0, 0), now_s))
     while coordinator.step(now_s) <= now_s:
         pass
 
@@ -155,3 +155,18 @@ def test_the_log_line_of_a_change_of_congestion_keeps_its_own_level(caplog: pyte
         log_note(note)
     line = json.loads(JsonLines().format(caplog.records[-1]))
     assert (line["level"], line["congestion_level"]) == ("info", 1)
+
+
+@pytest.mark.parametrize("is_muted", [False, True])
+def test_a_reference_whose_card_stops_is_replaced_unless_the_whole_room_is_silent(
+    room: ToyRoom, is_muted: bool
+) -> None:
+    link, stopped = BareLink(ME), room.nearest(SEAT)
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
+    for slot in range(70):
+        hear(coordinator, room, slot)
+    assert plans.newest and [group.reference for group in plans.newest.published] == [stopped]
+    for slot in range(70, 73):
+        hear(coordinator, room, slot, range(20) if is_muted else [stopped])
+    assert (plans.newest.published[0].reference == stopped) == is_muted

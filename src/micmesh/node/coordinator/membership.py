@@ -1,5 +1,7 @@
 """Membership, as the coordinator sees it: which nodes are alive, and which follow it."""
 
+from collections import Counter
+
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Signal, Sketches
@@ -7,6 +9,7 @@ from micmesh.protocol.messages import Signal, Sketches
 _SPARE_SILENCE_S = 1.6  # six batches of sketches
 _ROLL_CALL_S = 0.55  # two batches
 _SENDER_SILENCE_S = 0.42  # six signals
+_SOUNDLESS_BATCHES = 2
 
 
 class Membership:
@@ -14,13 +17,17 @@ class Membership:
         self._opened_at_s = now_s
         self._heard_at_s: dict[int, float] = {}
         self._signalled_at_s: dict[int, float] = {}
+        self._empty_batches = Counter[int]()  # in a row, while most nodes had sound
         self.reports: dict[int, Sketches] = {}
         self.jammed = False
 
     def note(self, heard: Heard) -> None:
         if isinstance(message := heard.message, Sketches):
             self.reports[heard.sender] = message
+            is_alone = not message.sketches and self._most_have_sound(heard.at_s)
+            self._empty_batches[heard.sender] = self._empty_batches[heard.sender] + 1 if is_alone else 0
         elif isinstance(message, Signal):
+            self._empty_batches[heard.sender] = 0
             self._signalled_at_s[heard.sender] = heard.at_s
         else:
             return
@@ -39,8 +46,17 @@ class Membership:
             if now_s - at_s < patience * (_SENDER_SILENCE_S if self._was_sending(node) else _SPARE_SILENCE_S)
         )
 
+    @property
+    def soundless(self) -> set[int]:
+        """They live, but their cards have stopped, or their sound is withheld since its time is in doubt."""
+        return {node for node, batches in self._empty_batches.items() if batches >= _SOUNDLESS_BATCHES}
+
     def following(self, coordinator: int, now_s: float) -> int:
         return sum(self.reports[node].follows == coordinator for node in self.alive(now_s) & self.reports.keys())
+
+    def _most_have_sound(self, now_s: float) -> bool:
+        alive = self.alive(now_s) & self.reports.keys()
+        return 2 * sum(bool(self.reports[node].sketches) for node in alive) >= len(alive) > 0
 
     def _was_sending(self, node: int) -> bool:
         return node in self._signalled_at_s and self._heard_at_s[node] - self._signalled_at_s[node] < SLOT_S
