@@ -60,6 +60,7 @@ current, or names the page that replaced it.
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
 | [library.md](library.md) | `micmesh.separate` runs the mesh's stages in a plain loop, with no radio and no lab. |
 | [late-cards.md](late-cards.md) | Uneven sound was taken for a slipping clock and a congested radio. A fixed delay is found from the first seconds of sound, and still costs 2 dB. |
+| [clocks.md](clocks.md) | The fixes to clocks and sound cards, checked again, and every breach in ten rooms of late cards. |
 | [gate.md](gate.md) | One gate mutes a resting stream for captions, outputs and exports, and adds no delay to the mix. |
 | [meetings.md](meetings.md) | The proxy owns the meetings, nodes listen under a lease, and a gateway's secrets open only its own room. |
 | [audience.md](audience.md) | 500 readers and all the outputs cost a room under a millisecond, because the heavy work is in child processes. |

@@ -5,15 +5,15 @@ State: partly fixed
 **How it showed.** The time master was killed every 3 or 5 s for eight minutes. The rate ended up to 445 ppm slow, where the gateway allows 200, and
 clocks were up to 16 ms apart.
 
-**Cause.** Each stand-in passed on its own error of rate, so the rate took a random walk.
+**Cause.** Each stand-in passed on its own error of rate, so the rate took a random walk. Followers coasted on the error of each handover, and took an unsure stand-in's offset for drift.
 
-**Fix.** A stand-in takes its own crystal as the prior for the rate, weighted by its doubt. One that is sure to 1 ppm moves it by under 0.3 ppm. In
-six such runs the worst rate at any time was 84 to 161 ppm, where it had been 247 to 467. **Open:** clocks still part in such a storm, by 1 to 24 ms,
-since a follower coasts for 8 s after each handover and so never mends its error. Letting surer followers go first, or refuse an unsure stand-in, did
-not help. Letting a disagreement count across every disturbance cut that to 2 to 17 ms, but moved a clock by 3 ms after a spell of slow radio, so it
-was undone. Left to try: let it count across handovers alone.
+**Fix.** A stand-in takes its own crystal as the prior for the rate, weighted by its doubt. A follower slews away a small error that came with a new master, without waiting for a round trip, and
+a larger disagreement counts on across handovers. It expects more of an offset from a stand-in that is less sure.
+In twelve storms of 280 s, with a death every 3 or 5 s, the worst spread is now 0.8 to 2.5 ms, and over 2 ms in two. In six before, it was 1 to 24 ms, and over 2 ms in four.
+**Open:** those two. A node that booted seconds ago knows the rate only to 100 ppm, and may have to coast for 4 s, or stand in. Also tried: surer followers go first, which let a node with no room time go before
+unsure ones (21 ms in one storm of six); and coasting for 3 s and not 8, which was worse.
 
-**Test.** `tests/protocol/test_timekeeper.py::test_room_time_keeps_its_rate_while_the_master_dies_again_and_again`, and the expected failure
-`::test_clocks_stay_together_while_the_master_dies_again_and_again`
+**Test.** `tests/protocol/test_timekeeper.py::test_room_time_keeps_its_rate_while_the_master_dies_again_and_again` and `::test_clocks_stay_together_while_the_master_dies_again_and_again`.
+The expected failure is `::test_clocks_stay_together_in_every_such_storm`.
 
 **Cost.** None was seen at a single handover.

@@ -7,13 +7,14 @@ gateway that had been cut off for 30 minutes stayed 62 ms ahead.
 
 **Cause.** While it coasts, a follower takes any error for a change of the radio's delay, and nothing took that out again.
 
-**Fix.** A follower that disagrees by 0.8 ms asks for a round trip, and slews the error away once one has met no queue. Over 3 ms it gives up its
-time, unless its signal is in use: a step would then make a stream jump for certain, so up to 10 ms are slewed, in 10 s. After five minutes alone it
-finds room time afresh. None of those 100 rooms now ends apart, and nodes are over 2 ms apart for 268 s in all, where it was 625. **Open:** clocks
-still part during a spell of slow radio and for some seconds after it, while no round trip can show the error. A stricter test before a node locks did
-not help. The audits were not played again.
+**Fix.** A follower that disagrees by 0.8 ms for a second asks for round trips, and slews the error away once one has met no queue. Over 3 ms it gives up its
+time, unless its signal is in use: a step would then make a stream jump for certain, so up to 10 ms are slewed, in 10 s. After five minutes alone it finds room time afresh.
+A node that joins a running room waits up to 4 s for a round trip that leaves under 1.6 ms of doubt, and only then accepts 6 ms. [The figures](../clocks.md) are of those 100 rooms.
+**Open:** a node that boots in a longer spell of slow radio is out by what the spell adds. Its beacons and round trips are the same as if only its own way *to* the master were slower by twice that, and then its time would be right.
+So it could only stay out of the room, perhaps for good. Also, a young follower can learn a wrong drift from a draining queue, and be some milliseconds out for 10 to 30 s.
+Letting young clocks follow every small move of the beacons was built, and did not help (310 s apart, against 303).
 
-**Test.** `tests/protocol/test_timekeeper.py::test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again`, and the two after it. Case `1`
-of `::test_nodes_that_boot_while_the_radio_is_slow_do_not_keep_that_error` is the expected failure
+**Test.** `tests/protocol/test_timekeeper.py::test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again`, and the four after it. The expected failure is
+`::test_nodes_that_boot_in_a_long_spell_of_slow_radio_are_never_out`
 
-**Cost.** A question every 2 s from each station in doubt. A station that gives up its time is away for about half a second.
+**Cost.** A station in doubt asks four times a second at first, and then every 2 s. One that gives up its time is away for about half a second. A node may join up to 4 s later; in those rooms, nodes had room time for 0.4% less.

@@ -1,5 +1,6 @@
 """Room time, held against the true clock while masters die, sleep and meet, and the radio misbehaves."""
 
+import math
 from functools import cache, partial
 from random import Random
 
@@ -102,6 +103,28 @@ def test_after_a_long_pause_it_follows_its_stand_in_and_does_not_take_the_room_b
     room.run_to(49)
     assert 0 not in room.masters() and room.lives[0].keeper.locked
     assert_in_step(room, 18, NODES[1:])
+
+
+def halted_master(for_s: float) -> ClockRoom:
+    """Its clock stands still, as a virtual machine's may. Returns the room 5 s later."""
+    room = settled_room(4)
+    room.lives[0].paused_until_s = 20 + for_s
+    room.run_to(20 + for_s - 1e-3)
+    room.lives[0].jump_s = -for_s
+    room.run_to(25 + math.ceil(for_s))
+    return room
+
+
+@pytest.mark.parametrize("for_s", [3, 10, 60])
+def test_a_master_whose_clock_has_stood_still_does_not_take_the_room_back(for_s: float) -> None:
+    room = halted_master(for_s)
+    assert_in_step(room, 18, NODES[1:], within_s=150e-6)
+    assert_agreed(room)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U50: a brief halt looks like a queue")
+def test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step() -> None:
+    assert_agreed(halted_master(0.3))
 
 
 @pytest.mark.parametrize("away_s", [0, 0.5, 5])
@@ -381,21 +404,43 @@ def test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again(monke
     assert abs(ahead_s(room, GATEWAY_ID)) < 2e-3
 
 
-AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="G3: an error takes seconds to prove and mend")
-
-
-@pytest.mark.parametrize("after_s", [90, pytest.param(1, marks=AT_ONCE)])
-def test_nodes_that_boot_while_the_radio_is_slow_do_not_keep_that_error(after_s: float) -> None:
+def booted_while_the_radio_was_slow(until_s: float) -> ClockRoom:
     room = ClockRoom(seed=0)
     room.run_to(10)
     room.impose(Radio(delay_ms=5.5))
     room.run_to(10.5)
     for node in NODES[4:]:
         room.boot(node)
-    room.run_to(13)
+    room.run_to(until_s)
     room.impose()
-    room.run_to(13 + after_s)
+    return room
+
+
+def worst_error_s(room: ClockRoom, nodes: list[int]) -> float:
+    """Of all the room time that they have ever had."""
+    true_s = room.lives[0].readings
+    return max(abs(room_s - true_s[at_s]) for node in nodes for at_s, room_s in room.lives[node].readings.items())
+
+
+@pytest.mark.parametrize("until_s", [13, 20])
+def test_nodes_that_boot_while_the_radio_is_slow_do_not_keep_that_error(until_s: float) -> None:
+    (room := booted_while_the_radio_was_slow(until_s)).run_to(until_s + 90)
     assert max(abs(ahead_s(room, node)) for node in NODES[4:]) < 2e-3
+
+
+def test_nodes_that_boot_in_a_brief_spell_of_slow_radio_wait_and_are_never_out() -> None:
+    (room := booted_while_the_radio_was_slow(13)).run_to(16)
+    assert all(life.keeper.locked for life in room.lives.values())
+    room.run_to(30)
+    assert worst_error_s(room, NODES[4:]) < 2e-3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="G3: a slow radio that lasts passes for a node's own path"
+)
+def test_nodes_that_boot_in_a_long_spell_of_slow_radio_are_never_out() -> None:
+    (room := booted_while_the_radio_was_slow(20)).run_to(30)
+    assert worst_error_s(room, NODES[4:]) < 2e-3
 
 
 @pytest.mark.parametrize("is_in_use", [False, True])
@@ -426,8 +471,12 @@ def test_room_time_keeps_its_rate_while_the_master_dies_again_and_again() -> Non
     assert abs(after_masters_died_every_five_seconds(2)[0]) < MOST_DRIFT * 0.75
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="G11: each handover makes followers coast on their errors"
-)
 def test_clocks_stay_together_while_the_master_dies_again_and_again() -> None:
     assert all(after_masters_died_every_five_seconds(seed)[1] < 2e-3 for seed in (2, 1, 0))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="G11: a stand-in that has just booted is unsure of the rate"
+)
+def test_clocks_stay_together_in_every_such_storm() -> None:
+    assert all(after_masters_died_every_five_seconds(seed)[1] < 2e-3 for seed in range(4, 12))

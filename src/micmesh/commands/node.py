@@ -38,6 +38,7 @@ from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.multicast import LOBBY
 from micmesh.devices.protocols import Devices, Radio
 from micmesh.devices.sound import LiveSound, SoundEndedError, pipe, sound_card
+from micmesh.devices.suspension import SuspensionWatch
 from micmesh.node.enrolment import Enrolment
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
@@ -112,15 +113,17 @@ def _serve(
     disk: FolderDisk,
     settings: NodeSettings,
 ) -> None:
-    """Until the node is moved or revoked."""
+    """Until the node is moved or revoked, or its machine has slept: then it begins again, as after a reboot."""
     me, keys = seat
     _log.info("joined a room", extra={"room": keys.roster.room, "node": me})
-    node = Node(me, keys, SystemRandom(), settings, disk.load())
+    node, watch = Node(me, keys, SystemRandom(), settings, disk.load()), SuspensionWatch()
     gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
     with closing(stations.open_radio(arguments, keys.roster.gateway, sound.local_s)) as radio:
-        Driver(node, Devices(sound, radio, disk, stations.log_note, sound)).run(lambda: enrolment.seat is seat)
+        driver = Driver(node, Devices(sound, radio, disk, stations.log_note, sound))
+        driver.run(lambda: enrolment.seat is seat and not watch.has_slept())
     gc.unfreeze()
-    _log.warning("moved or revoked: it has left its room", extra={"room": keys.roster.room})
+    news = "its machine has slept: it joins again" if watch.has_slept() else "moved or revoked: it has left its room"
+    _log.warning(news, extra={"room": keys.roster.room})
 
 
 def _attend(lobby: Radio, enrolment: Enrolment, roster_file: RosterFile) -> None:

@@ -83,9 +83,9 @@ class MinDelayKalman:
     def drift_std(self) -> float:
         return math.sqrt(self._covariance.drift)
 
-    def is_sharp(self, now_s: float) -> bool:
+    def is_sharp(self, now_s: float, for_s: float) -> bool:
         """Whether beacons keep landing on it, as they do not while they queue."""
-        return now_s - self._at_s < 1 < now_s - self.moved_at_s and self._noise_s < _SEARCH_STD_S / 10
+        return now_s - self._at_s < for_s < now_s - self.moved_at_s and self._noise_s < _SEARCH_STD_S / 10
 
     def loosen(self, at_s: float, offset_std_s: float, drift_std: float) -> None:
         """Allows for the envelope, its drift and its trend having changed by about so much."""

@@ -1,0 +1,18 @@
+# U50: A machine that was suspended took the room's time back
+
+State: partly fixed
+
+**How it showed.** Among timekeepers, the master was halted with its clock for 3, 10 or 60 s. When it woke, every station went back by that much, for good. Any node that was halted gave its
+sound from before the halt as that of the halt.
+
+**Cause.** The clock that nodes read stands still in a suspension, so the master knew of no pause, and its claim was the surest. Blocks are cut again by their sample numbers after a step of room time.
+
+**Fix.** A node whose kernel says that the machine has slept begins again, as after a reboot, before its next step. For a halt that the kernel does not know of, as a virtual machine's: of two masters that are over 0.7 s apart,
+the one that is ahead prevails, and a node whose clock proves to have stood still so long forgets the blocks in its memory.
+**Open:** such a halt of the master that ends before any node stands in, which takes 0.8 to 4 s. To the others its beacons look as if they queued, so they coast for some 20 s, and then follow it back. No real machine was suspended.
+
+**Test.** `tests/devices/test_suspension.py`, `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_does_not_take_the_room_back`,
+`tests/node/test_capture_gaps.py::test_sound_from_before_the_nodes_clock_stood_still_is_not_given_as_that_of_the_halt`.
+The expected failure is `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step`.
+
+**Cost.** A suspension costs a node what a reboot does. A stand-in whose clock leaps ahead by 0.7 to 20 s now takes the room with it.
