@@ -160,7 +160,6 @@ def test_a_source_that_is_starved_for_twenty_seconds_and_then_catches_up_is_hear
     assert len(card.errors_s) == 250 and max(card.errors_s) < CAPTURED_AT_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X55: a node that starts waits far less than a minute")
 def test_a_source_that_is_starved_while_its_node_starts_is_heard_once_it_keeps_up(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -207,9 +206,15 @@ def test_a_second_drop_while_a_node_starts_misdates_nothing_later(
     assert len(card.errors_s) == 1250 and max(card.errors_s) < CAPTURED_AT_S
 
 
+def test_sound_at_48_khz_is_refused_within_ten_seconds(monkeypatch: pytest.MonkeyPatch) -> None:
+    with pytest.raises(InputError, match="too fast or too slowly"):
+        Card(monkeypatch, 48_000)
+    assert sound._host_s() < 510
+
+
 def test_a_source_that_never_stops_dropping_samples_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
     with pytest.raises(InputError, match="too fast or too slowly"):
-        Card(monkeypatch, early_drops=[(at_s, 0.024) for at_s in range(2, 60, 2)])
+        Card(monkeypatch, early_drops=[(at_s, 0.024) for at_s in range(2, 70, 2)])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="G2: a drop of under 10 ms passes for lateness")
