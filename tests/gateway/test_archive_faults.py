@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from micmesh.events import Frame
+from micmesh.events import Frame, plan_id_of
 from micmesh.lab.fuzz.gateways import ROOM
 from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault
 from micmesh.lab.fuzz.stubs import ScriptedTalker
@@ -12,6 +12,7 @@ from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
 from micmesh.lab.simulator.world import STARTED_AT
 from tests.gateway.stories import fault_at, frames_of, trial
+from tests.gateway.test_split_rooms import repeated_s
 
 STAYS, LEAVES = ScriptedTalker(-math.inf, math.inf, 1.5), ScriptedTalker(-math.inf, 2, math.inf)
 DEAD_FOR_GOOD = ScheduledFault(0.5, Fault(at_s=0.5, do="kill", target="archive"))
@@ -88,7 +89,10 @@ def test_a_gateway_whose_successor_died_before_reaching_the_archive_learns_from_
     )
     played = Trial(Schedule(1, faults, 6, standby_gateway=True))
     frames_of(played)
-    assert len(played.promises.links) == 4  # two for each talker
+    # Two takeovers for each talker. The leader froze before it missed the archive, so the first are in doubt.
+    assert [link.takeover for link in played.promises.links] == [True, True, False, False, True, True]
+    for plan_id in {plan_id_of(stream) for stream in played.promises.heard}:
+        assert repeated_s([it for it in played.promises.told.values() if plan_id_of(it.stream) == plan_id]) <= 2
 
 
 def test_a_new_room_can_be_saved_while_one_server_is_dead() -> None:

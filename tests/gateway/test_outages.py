@@ -265,7 +265,6 @@ def test_a_talker_who_is_found_just_as_the_sound_ends_gets_one_stream() -> None:
         assert len({frame.stream for frame, _ in room.frames}) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A11: a node that has just booted may stand first")
 def test_a_node_that_has_just_booted_does_not_lead_with_an_older_epoch_than_its_neighbour_has() -> None:
     def see(_: int, effect: Effect) -> None:
         if isinstance(effect, Note) and "coordinator" in effect.fields:

@@ -382,7 +382,7 @@ def test_a_talker_who_began_among_nodes_that_were_cut_off_for_long_is_fetched_wh
 
 
 def test_the_sound_of_a_few_scattered_frames_is_fetched_again_without_all_that_lies_between_them() -> None:
-    writer, refetched = ArchiveWriter("room", 1, None), list[range]()
+    writer, refetched = ArchiveWriter("room", 1, None, {}), list[range]()
     writer._stored["1-a"] = [range(10), range(11, 14), range(15, 80), range(81, 100)]
     closed = ClosedStreams("room", writer, lambda *_: None, lambda _, seqs, __: refetched.append(seqs))
     closed.add(Frontier("1-a", 100, 100, STARTED_AT, 0, successor="1-b"))

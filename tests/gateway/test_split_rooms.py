@@ -8,6 +8,7 @@ import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame, SameTalker
+from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.channel import Reception
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz import lasting
@@ -110,6 +111,21 @@ def test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames() -> None:
     assert sum(it.stream == takeover.earlier for it in frames) <= (takeover.from_seq or 0) + 16
 
 
+@pytest.mark.parametrize("nodes_with_the_leader", [2, 3])
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_leader_that_reaches_the_archive_stops_within_a_second_of_its_takeover(
+    nodes_with_the_leader: int, seed: int
+) -> None:
+    with StubbedRoom(nodes=8, talkers=1, seed=seed, standby_gateway=True) as room:
+        room.run(4)
+        split(room, nodes_with_the_leader, for_s=6)
+        room.run(10)
+        (takeover,) = takeovers(room)
+        archived = [it for it in room.archived() if isinstance(it, Frame)]
+        assert sum(it.stream == takeover.earlier for it in archived) <= (takeover.from_seq or 0) + 16
+        assert repeated_s(archived) <= 1
+
+
 def test_one_split_makes_one_takeover_however_long_it_lasts() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
         room.run(7)
@@ -181,9 +197,15 @@ def test_two_gateways_do_not_take_turns_over_the_one_node_that_is_left() -> None
 _UNKNOWABLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y12: it cannot know of the other leader")
 
 
-@pytest.mark.parametrize("nodes_with_the_leader", [1, pytest.param(2, marks=_UNKNOWABLE)])
-def test_one_split_makes_one_takeover_though_the_archive_goes_away_meanwhile(nodes_with_the_leader: int) -> None:
+@pytest.mark.parametrize(
+    ("nodes_with_the_leader", "has_a_proxy"), [(1, False), (2, True), pytest.param(2, False, marks=_UNKNOWABLE)]
+)
+def test_one_split_makes_one_takeover_though_the_archive_goes_away_meanwhile(
+    nodes_with_the_leader: int, has_a_proxy: bool
+) -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
+        if not has_a_proxy:
+            room.enter_context(patch.object(Gateway, "hear_of_a_leader"))
         room.run(4)
         split(room, nodes_with_the_leader, for_s=20)
         room.run(4)
@@ -191,6 +213,18 @@ def test_one_split_makes_one_takeover_though_the_archive_goes_away_meanwhile(nod
         term = room.gateway.term
         room.run(24)
         assert room.gateway.term == term
+
+
+def test_a_standby_in_a_minority_takes_over_with_no_archive_once_the_other_side_serves_nobody() -> None:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
+        room.run(4)
+        split(room, 2, for_s=40)
+        room.run(4)
+        room.strike(do="partition", target="archive", count=3, for_s=40)
+        room.run(6)
+        room.strike(do="kill", target="gateway")
+        room.run(9)
+        assert max(frame.captured_at for frame, _ in room.frames) > room.now - 1
 
 
 @pytest.mark.parametrize("reaches_the_standby", [True, False])

@@ -3,16 +3,18 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from pathlib import Path
 from unittest.mock import Mock
 
 import aiohttp
-import pytest
+import msgspec
 import uvloop
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from micmesh import vital
 from micmesh.proxy.gateways import Gateways
+from micmesh.web.status import ListeningReport
 from tests.proxy.test_meetings import until
 
 
@@ -61,15 +63,18 @@ def test_when_a_standby_takes_over_the_proxy_cuts_its_clients_off_from_the_froze
 class _Pair:
     """Two gateways that only tell their terms. One whose term is None does not answer properly."""
 
-    def __init__(self, first: int, second: int) -> None:
+    def __init__(self, first: int, second: int, file: Path | None = None) -> None:
         self.terms: list[int | None] = [first, second]
         self.told: list[str] = []  # the paths of the requests that were no polls
         self.redirects = False
+        self.report: ListeningReport | None = None
+        self.is_served = [False, False]  # as each was last told
+        self._file = file
 
     @asynccontextmanager
     async def followed(self, at_first: int | None = 1) -> AsyncIterator[Gateways]:
         async with self._server(0) as first, self._server(1) as second, aiohttp.ClientSession() as session:
-            gateways = Gateways({"aspen": f"{first.make_url('')},{second.make_url('')}"}, None, session)
+            gateways = Gateways({"aspen": f"{first.make_url('')},{second.make_url('')}"}, None, session, self._file)
             async with asyncio.timeout(60), vital.alongside(gateways.follow_the_leaders()):
                 await until(lambda: at_first in (None, gateways.leader("aspen")))
                 yield gateways
@@ -80,6 +85,9 @@ class _Pair:
                 self.told.append(request.path)
                 if self.redirects and request.path != "/elsewhere":
                     return web.Response(status=307, headers={"Location": "/elsewhere"})
+            if request.path.endswith("/listening"):
+                return web.Response(body=msgspec.json.encode(self.report))
+            self.is_served[index] = "served" in request.query
             return web.json_response(self.terms[index])
 
         application = web.Application()
@@ -132,14 +140,27 @@ def test_a_gateway_that_gave_way_once_is_told_again_if_a_successor_has_come_and_
     uvloop.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="I9: the highest term is only in the proxy's memory")
-def test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_lost_successor() -> None:
+def test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_lost_successor(tmp_path: Path) -> None:
     async def story() -> None:
-        async with (pair := _Pair(5, 6)).followed():
+        async with (pair := _Pair(5, 6, tmp_path / "leaders.json")).followed():
+            await until(lambda: b"[6,1]" in b"".join(it.read_bytes() for it in tmp_path.glob("*.json")))
             pair.terms[1] = None
         async with pair.followed(at_first=None) as gateways:
             await until(lambda: gateways.terms("aspen") == (5, -1))
             assert gateways.leader("aspen") == 1
+            await until(lambda: bool(pair.told))
+            pair.terms[0] = 7
+            await until(lambda: gateways.leader("aspen") == 0)
+
+    uvloop.run(story())
+
+
+def test_a_standby_is_told_that_the_room_is_served_only_while_its_leader_publishes() -> None:
+    async def story() -> None:
+        async with (pair := _Pair(0, 6)).followed():
+            for heard_until, is_served in ((99.5, True), (90, False)):
+                pair.report = ListeningReport(100, 1, 1, 4, {}, {}, [], True, heard_until)
+                await until(lambda: pair.is_served == [is_served, False])  # noqa: B023
 
     uvloop.run(story())
 

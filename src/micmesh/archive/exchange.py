@@ -2,11 +2,13 @@
 
 from dataclasses import dataclass
 
+from micmesh.archive.replica import UNANNOUNCED, Announced
+from micmesh.archive.segment import Original
 from micmesh.archive.summary import Record, Summary
 from micmesh.protocol.runs import joined
 from micmesh.tombstones import Tombstone
 
-__all__ = ["Answer", "Holds", "Known", "Record", "Request"]
+__all__ = ["UNANNOUNCED", "Announced", "Answer", "Holds", "Known", "Original", "Record", "Request"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -15,6 +17,10 @@ class Request:
 
     term: int  # 0 for a standby, which only asks
     records: tuple[Record, ...] = ()  # with none, the request only asks
+    early: tuple[Record, ...] = ()  # frames that wait for their keepers, and so have no `saved` yet
+    originals: tuple[Original, ...] = ()  # of those
+    announced: Announced = UNANNOUNCED
+    claims: int = 0  # a candidate's term, which shuts out lower ones as a leader's does
 
 
 class Holds:
@@ -42,9 +48,12 @@ class Known:
     losses: int  # rises whenever `holds` shrinks because the servers have lost something
     is_whole: bool = True  # no server, silent or just back, may have more than the summary says
     stop: str = ""  # the listening state of the last mute or close that the proxy has noted, in JSON
+    announced: Announced = UNANNOUNCED
 
 
 @dataclass(frozen=True, slots=True)
 class Answer:
     stored: bool  # every record is on two servers
     known: Known | None  # None until two servers have answered once
+    unsaved: tuple[Original, ...] = ()  # newly found, of frames that another gateway stored early and never saved
+    is_noted: bool = False  # two servers have the request's term and announcement, and for a claim have lost nothing

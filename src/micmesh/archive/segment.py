@@ -2,13 +2,15 @@
 
 The filing is the archive's whole index. A frame has one page, whoever stores it and however late, so reading, erasing
 and repairing a span of time touch only that span's pages.
+
+A frame that waits for its keepers is stored early, with its original in place of a `saved`, and again once it has one.
 """
 
 import hashlib
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -36,6 +38,10 @@ class Run(NamedTuple):
     last: int
     reached_at: float  # `captured_at` of the last
 
+    @property
+    def seqs(self) -> range:
+        return range(self.first, self.last + 1)
+
 
 class Label(Struct, array_like=True, frozen=True):
     """What a server can tell of a segment without sending its audio."""
@@ -50,6 +56,7 @@ class Label(Struct, array_like=True, frozen=True):
     has_notices: bool  # a plan, an end or a link
     stored_at: float = 0.0  # by the servers, if long after its own date
     count_s: float = 0.0  # the room's count had come no further when it was stored
+    unsaved: tuple[Run, ...] = ()  # the frames that have their originals here
 
     @property
     def page(self) -> int:
@@ -73,9 +80,18 @@ class Label(Struct, array_like=True, frozen=True):
         return has_stream and tombstone.overlaps(self.earliest, self.latest + 1)
 
 
+class Original(NamedTuple):
+    """A frame as keepers take it, from which any gateway can go on to save it. It is erased with the frame."""
+
+    stream: str
+    seq: int
+    packed: bytes
+
+
 class Contents(Struct, array_like=True, frozen=True):
     records: tuple[Record, ...]  # a gap's time is when its frame was captured
     summary: Summary | None = None
+    originals: tuple[Original, ...] = ()
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -91,6 +107,7 @@ class Segment:
     def of(contents: Contents, times: Sequence[float], name: bytes | None = None) -> "Segment":
         packed = zlib.compress(_encode(contents), 1)
         frames = [event for _, event in contents.records if isinstance(event, Frame)]
+        originals = {(it.stream, it.seq) for it in contents.originals}
         label = Label(
             name=name or hashlib.blake2b(_encode(max(times)) + packed, digest_size=12).digest(),
             earliest=float(min(times)),
@@ -100,6 +117,7 @@ class Segment:
             settled=_settled(contents.records),
             has_summary=contents.summary is not None,
             has_notices=any(not isinstance(event, Frame | Saved | Gap) for _, event in contents.records),
+            unsaved=_runs((it.stream, it.seq, it.captured_at) for it in frames if (it.stream, it.seq) in originals),
         )
         return Segment(label, _checksum(label, packed) + packed)
 
@@ -116,9 +134,8 @@ class Segment:
         contents = self.contents()
         if (records := redacted(contents.records, near)) == contents.records:
             return self
-        label = self.label
-        rest = Segment.of(Contents(records, contents.summary), (label.earliest, label.latest), label.name)
-        return rest.stored(label.stored_at, label.count_s)
+        label, rest = self.label, Contents(records, contents.summary, _of_frames(contents.originals, records))
+        return Segment.of(rest, (label.earliest, label.latest), label.name).stored(label.stored_at, label.count_s)
 
     def stored(self, at: float, count_s: float) -> "Segment":
         """Sound that comes long after its date may be new, and dated by a wrong clock."""
@@ -130,7 +147,9 @@ def page_of(unix_s: float) -> int:
     return math.floor(min(max(unix_s / PAGE_S, 0), LAST_PAGE))
 
 
-def cut(records: Sequence[Record], summary: Summary | None, now: float) -> list[Segment]:
+def cut(
+    records: Sequence[Record], summary: Summary | None, now: float, originals: Sequence[Original] = ()
+) -> list[Segment]:
     """One segment for each page, in order. A summary is filed by the time at which it is stored."""
     pages, times = defaultdict[int, list[Record]](list), defaultdict[int, list[float]](list)
     for filed_at, record in filed(records):
@@ -138,10 +157,13 @@ def cut(records: Sequence[Record], summary: Summary | None, now: float) -> list[
         times[page_of(filed_at)].append(filed_at)
     if summary is not None:
         times[page_of(now)].append(now)
-    return [
-        Segment.of(Contents(tuple(pages[page]), summary if page == page_of(now) else None), times[page])
+    contents = {
+        page: Contents(
+            tuple(pages[page]), summary if page == page_of(now) else None, _of_frames(originals, pages[page])
+        )
         for page in sorted(times)
-    ]
+    }
+    return [Segment.of(it, times[page]) for page, it in contents.items()]
 
 
 def filed(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:
@@ -162,14 +184,22 @@ def redacted(records: Sequence[Record], tombstones: Sequence[Tombstone]) -> tupl
     return tuple(kept)
 
 
+def _of_frames(originals: Sequence[Original], records: Sequence[Record]) -> tuple[Original, ...]:
+    frames = {(it.stream, it.seq) for _, it in records if isinstance(it, Frame)}
+    return tuple(it for it in originals if (it.stream, it.seq) in frames)
+
+
 def _settled(records: Sequence[Record]) -> tuple[Run, ...]:
-    places = {
+    return _runs(
         (event.stream, event.seq if isinstance(event, Saved) else event.first, at)
         for at, (_, event) in filed(records)
         if isinstance(event, Saved | Gap)
-    }
+    )
+
+
+def _runs(places: Iterable[tuple[str, int, float]]) -> tuple[Run, ...]:
     runs: list[Run] = []
-    for stream, seq, at in sorted(places):
+    for stream, seq, at in sorted(set(places)):
         follows = runs and (runs[-1].stream, runs[-1].last) == (stream, seq - 1)
         runs.append(Run(stream, runs.pop().first if follows else seq, seq, float(at)))
     return tuple(runs)

@@ -2,13 +2,23 @@
 
 The gateway announces each stream's frontier to the whole room, and a successor goes on from there. So it publishes only
 a window of frames past a frontier that two keepers have heard, and only for a second. A takeover then repeats under
-1 s of audio, whatever became of the gateway. Frames wait for this only when no node can hear the gateway.
+1 s of audio, whatever became of the gateway.
+
+An announcement that the keepers miss goes to the archive, whose answer does as well. A successor must then ask there
+too, so each announcement says whether it must. A leader that has lost the archive says that it need not, and keeps to
+that until two keepers have heard otherwise.
 """
 
 import math
 
+import msgspec
+
+from micmesh.archive.exchange import Announced, Known
+from micmesh.gateway.stamps import stamp_of
 from micmesh.gateway.versions import COPIES
 from micmesh.protocol.messages import ReplicaSet
+from micmesh.protocol.messages.wire import MALFORMED
+from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.timing import LEASE_FRAMES, LEASE_S
 
 _SHORT_FRAMES = 4  # with no more than this left of a window, it is renewed ahead of time
@@ -17,23 +27,37 @@ _REMEMBERED = 64
 
 
 class Lease:
-    def __init__(self) -> None:
-        self.confirmed = 0  # the number of the newest announcement that two keepers have heard
+    def __init__(self, predecessor: ReplicaSet | None = None) -> None:
+        self.confirmed = 0  # the number of the newest announcement that two keepers have heard, or the archive has
+        self.kept = ReplicaSet(0, 0, ())  # the newest that two keepers have heard
         self._announced: dict[int, ReplicaSet] = {}  # by number
         self._heard: dict[int, int] = {}  # by keeper, the newest number
         self._limits: dict[str, int] = {}  # by stream, the first seq that may not be published
         self._ends_at_s = -math.inf
+        self._forsworn_in = -1 if predecessor is None or predecessor.may_use_archive else 0  # the archive was
+
+    @property
+    def may_use_archive(self) -> bool:
+        """Whichever announcement a successor goes on from, that sends it to the archive."""
+        return self.kept.number > self._forsworn_in
 
     def announced(self, replica_set: ReplicaSet) -> None:
         self._announced[replica_set.number] = replica_set
         self._announced.pop(replica_set.number - _REMEMBERED, None)
+        if not replica_set.may_use_archive:
+            self._forsworn_in = replica_set.number
 
     def heard(self, keeper: int, number: int) -> None:
-        if number <= self.confirmed or number not in self._announced:
+        if number <= self.kept.number or number not in self._announced:
             return
         self._heard[keeper] = number
         numbers = sorted(self._heard.values(), reverse=True)
-        if len(numbers) >= COPIES and (number := numbers[COPIES - 1]) > self.confirmed and number in self._announced:
+        if len(numbers) >= COPIES and (number := numbers[COPIES - 1]) > self.kept.number and number in self._announced:
+            self.kept = self._announced[number]
+            self.renew(number)
+
+    def renew(self, number: int) -> None:
+        if number > self.confirmed and number in self._announced:
             self.confirmed, progress = number, self._announced[number].progress
             self._limits = {it.stream: it.seq + LEASE_FRAMES for it in progress.frontiers if it.is_open}
             self._ends_at_s = progress.at + LEASE_S
@@ -45,5 +69,30 @@ class Lease:
         return not self.permits(stream, seq + _SHORT_FRAMES, now_s + _SHORT_S)
 
     def has_lapsed(self, now_s: float) -> bool:
-        """The keepers have not answered for a long while, so that asking often would only waste the air."""
+        """Nobody has answered for a long while, so that asking often would only waste the air."""
         return now_s > self._ends_at_s + LEASE_S and bool(self.confirmed)
+
+    def rests_on_the_archive(self, now_s: float) -> bool:
+        return self.confirmed > self.kept.number and now_s > self.kept.progress.at + LEASE_S
+
+    def for_the_archive(self, newest: ReplicaSet, held: Announced, is_in_a_minority: bool) -> Announced | None:
+        """That announcement, if the keepers have missed the one before, or most nodes are out of reach.
+
+        Or else a blank, if what the archive has `held` is stale.
+        """
+        kept = self.kept
+        is_missed = is_in_a_minority or newest.number > kept.number + 1
+        if self.may_use_archive and is_missed and newest.progress.frontiers:
+            return Announced(*newest.rank, msgspec.msgpack.encode(newest))
+        is_stale = held.number < kept.number if held.term == kept.term else (held.term, held.number) <= kept.inherited
+        return Announced(*kept.rank) if held.packed and is_stale else None
+
+
+def announcement_in(archive: Known | None, keys: Keyring) -> ReplicaSet | None:
+    if archive is None or not archive.announced.packed:
+        return None
+    try:
+        announcement = msgspec.msgpack.decode(archive.announced.packed, type=ReplicaSet)
+    except MALFORMED:
+        return None
+    return announcement if announcement.stamp == stamp_of(announcement, keys) else None

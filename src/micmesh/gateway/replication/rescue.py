@@ -2,13 +2,16 @@
 
 Stations offer what they hold until they are told that the archive has it (`protocol.offers`). One copy is enough.
 A frame that has been fetched is saved as any other is, so its `saved` names keepers that have just synced it.
+The gateway's own journal is a source too, and so are the frames that the archive has without their `saved`.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import islice
 
+from micmesh.archive.exchange import Original
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.stamps import stamp_of
@@ -53,10 +56,15 @@ class Rescue:
         self._save = save
         self._holders: dict[int, _Holder] = {}
         self._from_journal: list[_Key] = []
+        self._from_archive = deque[Original]()
 
     @property
     def idle(self) -> bool:
-        return bool(self.round) and not self._from_journal and not any(it.wanted for it in self._holders.values())
+        is_fetching = any(it.wanted for it in self._holders.values())
+        return bool(self.round) and not (self._from_journal or self._from_archive or is_fetching)
+
+    def take_up(self, originals: Iterable[Original]) -> None:
+        self._from_archive += originals
 
     def receive(self, heard: Heard) -> None:
         if isinstance(offer := heard.message, Offer) and self.round:
@@ -74,11 +82,15 @@ class Rescue:
             self.round = known.losses + 1
             held = self._journal.held().items()
             self._from_journal = [key for stream, seqs in held for key in self._unsaved(stream, runs_of(seqs), None)]
-        for key in self._from_journal[:_A_REQUEST]:  # a few at a time, so that no live frame waits
-            if record := self._journal.get(*key):
-                self._save_once(record, False, now_s)
+        for _ in range(min(_A_REQUEST, len(self._from_archive))):  # a few at a time, so that no live frame waits
+            for record in wal_records.parse(self._from_archive.popleft().packed):
+                if self._is_genuine(record):
+                    self._save_once(Unsaved(record, overheard=False, is_rescued=True, is_stored=True), now_s)
+        for key in self._from_journal[:_A_REQUEST]:
+            if journalled := self._journal.get(*key):
+                self._save_once(Unsaved(journalled, overheard=False, is_rescued=True), now_s)
         del self._from_journal[:_A_REQUEST]
-        return min(self._ask(now_s), now_s + 0.002 if self._from_journal else math.inf)
+        return min(self._ask(now_s), now_s + 0.002 if self._from_journal or self._from_archive else math.inf)
 
     def _ask(self, now_s: float) -> float:
         """Keeps one request in flight to each station, as far as the spare air allows. Returns when to ask again."""
@@ -115,14 +127,18 @@ class Rescue:
         holder.asked.discard(record.key)
         if not holder.asked:
             holder.ask_at_s = -math.inf
-        if record.stamp == stamp_of(record, self._context.link.keys):
-            self._save_once(record, True, now_s)
+        if self._is_genuine(record):
+            self._save_once(Unsaved(record, overheard=True, is_rescued=True), now_s)
         else:  # it is forged, or from before the gateway's key was changed
             holder.wanted.pop(record.key, None)
             self._context.link.send(inbox_topic(station), Archived({record.stream: ((record.seq, record.seq + 1),)}))
 
-    def _save_once(self, record: FrameRecord, overheard: bool, now_s: float) -> None:
+    def _is_genuine(self, record: FrameRecord) -> bool:
+        return record.stamp == stamp_of(record, self._context.link.keys)
+
+    def _save_once(self, frame: Unsaved, now_s: float) -> None:
+        record = frame.record
         for holder in self._holders.values():
             holder.wanted.pop(record.key, None)
         if any(self._unsaved(record.stream, [range(record.seq, record.seq + 1)], None)):
-            self._save(Unsaved(record, overheard, is_rescued=True), now_s)
+            self._save(frame, now_s)

@@ -10,6 +10,7 @@ from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 class VirtualClient:
     def __init__(self, receive: Callable[[Event], None]) -> None:
         self.term = 0  # of the gateway that it follows, which is the newest to have led, as the proxy would have it
+        self.served_at_s = -math.inf  # when that gateway last published a frame, in true time
         self._receive = receive
         self._next_seq: Counter[str] = Counter()
         self._unsaved: defaultdict[str, set[int]] = defaultdict(set)
@@ -45,7 +46,7 @@ class VirtualClient:
         self.resume(event for event in events if isinstance(event, Saved))  # the live API finds them in history
 
     def _deliver(self, event: Event) -> None:
-        if isinstance(event, End) and event in self._ended_elsewhere and self._next_seq[event.stream] == 0 <= event.seq:
+        if isinstance(event, End) and event in self._ended_elsewhere and self._next_seq[event.stream] <= event.seq:
             self._early_ends[event.stream] = event  # of a stream from the other side of a split, yet to be rescued
             return
         match event:

@@ -1,27 +1,30 @@
 """Who coordinates. There is no vote, so that each side of a partition can have a coordinator of its own.
 
 A node that hears none for a while takes the job. Of two that hear each other, the one with fewer followers gives it
-up. Two at once are never unsafe, only wasteful: they cannot make the same epoch.
+up. Two at once are never unsafe, only wasteful: they cannot make the same epoch. Before anyone stands, a node that
+has the last plan repeats it, so that one which has just booted does not start from nothing.
 """
 
 import math
 from random import Random
 
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Heartbeat
+from micmesh.protocol.messages import Heartbeat, LastPlan, Topic
 from micmesh.protocol.plan_follower import SILENCE_S, PlanFollower
 
 _VACANT_S = 1.0
 _SPREAD_S = 0.3  # so that the first to stand is heard before the next does
 _BUSY_S = 0.4  # a node with a signal to send lets the spares go first
+_REMIND_EVERY_S = 0.1
 
 
 class Election:
     def __init__(self, link: Link, plans: PlanFollower, random: Random) -> None:
         self._link = link
         self._plans = plans
-        self._patience_s = _VACANT_S + _SPREAD_S * random.random()
-        self._stepped_at_s = self._listening_since_s = -math.inf
+        self._turn = random.random()
+        self._patience_s = _VACANT_S + _SPREAD_S * self._turn
+        self._stepped_at_s = self._listening_since_s = self._reminded_at_s = -math.inf
         self.leading = False
 
     def wake(self, now_s: float) -> None:
@@ -32,6 +35,10 @@ class Election:
 
     def receive(self, heard: Heard, following: int) -> None:
         rival, mine = heard.message, self._plans.newest
+        is_leaderless = not self.leading and heard.at_s - self._plans.heard_at_s > SILENCE_S
+        if isinstance(rival, LastPlan) and is_leaderless and (mine is None or rival.plan.epoch >= mine.epoch):
+            self._plans.adopt(rival.plan)
+            self._reminded_at_s = heard.at_s
         if not isinstance(rival, Heartbeat):
             return
         if not self.leading:
@@ -43,7 +50,18 @@ class Election:
         busy = self._plans.newest is not None and self._link.me in self._plans.newest.senders
         stand_at_s = self._listening_since_s + self._patience_s + _BUSY_S * busy
         self.leading |= now_s >= stand_at_s
-        return math.inf if self.leading else stand_at_s
+        return math.inf if self.leading else min(stand_at_s, self._remind(now_s))
+
+    def _remind(self, now_s: float) -> float:
+        """Nodes take turns, and one that has just heard it said stays silent. Returns when to say it next."""
+        if self._plans.newest is None:
+            return math.inf
+        due_s = max(self._listening_since_s + SILENCE_S, self._reminded_at_s + _REMIND_EVERY_S)
+        if now_s < (due_s := due_s + _REMIND_EVERY_S * self._turn):
+            return due_s
+        self._link.send(Topic.HEARTBEATS, LastPlan(self._plans.newest))
+        self._reminded_at_s = now_s
+        return now_s + _REMIND_EVERY_S
 
     def _stand_down(self, now_s: float) -> None:
         self.leading, self._listening_since_s = False, now_s

@@ -9,6 +9,7 @@ from micmesh.protocol.messages import (
     Erase,
     Heartbeat,
     HighestEpoch,
+    LastPlan,
     Listening,
     Message,
     Outdated,
@@ -87,8 +88,8 @@ def is_allowed(sender: int, message: Message, at_s: float, epochs: EpochCeiling)
         elif isinstance(message, Outdated):
             epochs.vouch(message.plan.epoch)
         return True
-    if isinstance(message, Heartbeat | Outdated):
-        is_own = isinstance(message, Outdated) or message.plan.coordinator == sender
+    if isinstance(message, Heartbeat | Outdated | LastPlan):
+        is_own = not isinstance(message, Heartbeat) or message.plan.coordinator == sender
         return is_own and _is_well_formed(message.plan) and epochs.admits(message.plan.epoch, at_s)
     return not isinstance(message, GATEWAY_ONLY)
 

@@ -1,0 +1,158 @@
+"""Two keepers renew a gateway's lease, and so does the archive. A takeover repeats under a second either way."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.archive.replica import UNANNOUNCED
+from micmesh.events import End, Frame
+from micmesh.gateway.playout.stream import StreamPlayout
+from micmesh.lab.emulation.memory_archive import at_once
+from micmesh.lab.fuzz.promises import ON_TIME_S
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.fuzz.stubs import ScriptedTalker
+from micmesh.lab.simulator.world import STARTED_AT
+from tests.gateway.test_failover import assert_all_is_saved, assert_seamless, links, streams
+from tests.gateway.test_owed_sound import heard_s, holes_s
+from tests.gateway.test_split_rooms import assert_takeovers_repeat_at_most_a_second, repeated_s, takeovers
+
+UNHEARD: dict[str, Any] = {"do": "partition", "target": "gateway", "one_way": True}
+ONE_NODE_LEFT: dict[str, Any] = {"target": "any", "count": 7}
+NO_ARCHIVE: dict[str, Any] = {"do": "partition", "target": "archive", "count": 3}
+
+
+def worst_delay_s(room: StubbedRoom, since: float) -> float:
+    return max(at - frame.captured_at for frame, at in room.frames if frame.captured_at > since)
+
+
+@contextmanager
+def waits_for_the_lease(room: StubbedRoom) -> Iterator[list[float]]:
+    """For how long each frame waited, once it had been chosen and the one before it had gone."""
+    waits_s, chosen_at = list[float](), dict[tuple[str, int], float]()
+    push, take = StreamPlayout._push, StreamPlayout.take
+
+    def pushing(playout: StreamPlayout, version: Any) -> bool:
+        chosen_at.setdefault((playout.stream, version.slot), room.now)
+        return push(playout, version)
+
+    def taking(playout: StreamPlayout, now_s: float) -> Any:
+        before_s = playout.published_at_s
+        if version := take(playout, now_s):
+            waits_s.append(now_s - max(before_s, chosen_at[playout.stream, version.slot]))
+        return version
+
+    with patch.object(StreamPlayout, "_push", pushing), patch.object(StreamPlayout, "take", taking):
+        yield waits_s
+
+
+@pytest.mark.parametrize("fault", [UNHEARD, ONE_NODE_LEFT, {"do": "radio", "kbps": 300}])
+def test_no_frame_is_withheld_while_the_gateway_hears_a_microphone_and_the_archive(fault: dict[str, Any]) -> None:
+    with StubbedRoom(nodes=8, talkers=1) as room, waits_for_the_lease(room) as waits_s:
+        room.run(4)
+        struck_at = room.now
+        waits_s.clear()
+        room.strike(for_s=8, **fault)
+        room.run(12)
+        assert max(waits_s) < ON_TIME_S
+        assert fault is UNHEARD or worst_delay_s(room, struck_at) < 4
+        assert_all_is_saved(room)
+
+
+def test_a_gateway_that_no_node_hears_stays_on_time_and_gives_a_new_talker_a_stream() -> None:
+    with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
+        room.run(4)
+        struck_at = room.now
+        room.cast.append(ScriptedTalker(struck_at - STARTED_AT + 2, 99, 99))
+        room.strike(for_s=8, **UNHEARD)
+        room.run(7.9)
+        assert len(streams(room)) == 2 and worst_delay_s(room, struck_at + 3) < ON_TIME_S
+        assert not links(room) and not any(isinstance(it, End) for it, _ in room.notices)
+        assert_all_is_saved(room)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_successor_goes_on_from_the_announcement_that_only_the_archive_has(disk: str) -> None:
+    with StubbedRoom(loss=0) as room:
+        room.run(2)
+        room.strike(for_s=5, **UNHEARD)
+        room.run(5)
+        assert room.frames[-1][1] > room.now - 0.1
+        room.strike(do="kill", target="gateway", for_s=0.2, disk=disk)
+        room.run(4)
+        assert_seamless(room)
+        assert_all_is_saved(room)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_successor_that_cannot_ask_the_archive_makes_no_takeover_that_repeats_over_a_second(disk: str) -> None:
+    with StubbedRoom(loss=0) as room:
+        room.run(2)
+        room.strike(for_s=5, **UNHEARD)
+        room.run(5)
+        room.strike(do="kill", target="gateway", for_s=0.2, disk=disk)
+        room.strike(for_s=5, **NO_ARCHIVE)
+        room.run(4)
+        assert room.frames[-1][0].captured_at > room.now - 0.3
+        room.run(8)
+        assert_takeovers_repeat_at_most_a_second(room)
+        assert not holes_s(heard_s(room))
+        first = room.frames[0][0].stream.partition("-")[0]
+        talker = [it for it in room.archived() if isinstance(it, Frame) and it.stream.startswith(first)]
+        assert disk == "empty" or repeated_s(talker) <= 1
+
+
+def test_a_leader_that_is_heard_by_the_archive_alone_stops_before_its_successor_repeats_a_second() -> None:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True, loss=0) as room:
+        room.run(4)
+        room.strike(do="partition", target="any", count=1, with_gateway=True, for_s=8)
+        room.run(12)
+        assert [it.takeover for it in links(room)] == [True] and takeovers(room)[0].stream in streams(room)
+        assert_takeovers_repeat_at_most_a_second(room)
+
+
+def test_the_archive_keeps_no_announcement_once_two_keepers_have_heard_a_later_one() -> None:
+    with StubbedRoom(loss=0) as room:
+        union = room._room.archive.memory.open("stubbed")
+        room.run(2)
+        room.strike(for_s=2, **UNHEARD)
+        for is_held in (True, False):
+            room.run(1.9)
+            at_once(union.look())
+            assert union.rules.announced != UNANNOUNCED and bool(union.rules.announced.packed) == is_held
+
+
+def test_a_gateway_that_has_forsworn_the_archive_keeps_to_that_so_a_takeover_needs_none() -> None:
+    with StubbedRoom(loss=0) as room:
+        room.run(2)
+        room.strike(for_s=3, **NO_ARCHIVE)
+        room.run(2.5)
+        room.strike(for_s=6, **UNHEARD)
+        room.run(6)
+        room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
+        room.strike(for_s=5, **NO_ARCHIVE)
+        room.run(4)
+        assert_seamless(room)
+
+
+def test_the_archive_renews_the_lease_again_after_an_outage_that_began_while_no_node_heard_the_gateway() -> None:
+    with StubbedRoom(loss=0) as room:
+        room.run(2)
+        room.strike(for_s=10, **UNHEARD)
+        room.run(2)
+        room.strike(for_s=2, **NO_ARCHIVE)
+        room.run(7)
+        assert worst_delay_s(room, room.now - 2) < ON_TIME_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C7: a frame waits for the one before it")
+def test_no_frame_waits_behind_one_that_was_lost_while_no_node_can_be_asked_for_it() -> None:
+    with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
+        room.run(4)
+        room.strike(for_s=8, **UNHEARD)
+        room.run(1)
+        room.strike(do="radio", loss=1, for_s=0.3)
+        room.run(11)
+        assert worst_delay_s(room, room.now - 10) < 4
