@@ -66,4 +66,10 @@ def _spells_without_keepers(record: Record) -> Iterator[tuple[float, float]]:
         if fault["target"] == "gateway" and fault["do"] in ("kill", "pause"):
             yield at, at + fault.get("landing_s", 0)
         elif fault["target"] in ("gateway", "radio") or (keepers & struck and len(keepers - out) < 2):
-            yield at, at + _LEASE_S
+            yield at, at + _LEASE_S * _has_no_archive(record, at)
+
+
+def _has_no_archive(record: Record, at: float) -> bool:
+    """Whether what a gateway stores about then may fail to reach the archive, or be lost there."""
+    faults = (it for it in record.faults if it["target"] == "archive" and until(it) + _BACK_S > at)
+    return any(it["at"] < at + _BACK_S or it.get("disk", "kept") != "kept" for it in faults)

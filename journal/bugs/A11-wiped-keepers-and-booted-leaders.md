@@ -8,11 +8,16 @@ empty plan for some 20 ms. No client lost anything.
 **Cause.** A `saved` named the keepers as they were when the archive was asked, however long it took to answer. And a node that has just booted waits
 no longer to stand than one that remembers the plan.
 
-**Fix.** Keepers are counted again when the archive answers. The two that reported last are named, and a frame that has lost its copies is copied
-again first. No gateway can know of a wipe before it misses that keeper, which takes 0.7 s. The election is not changed. Left to try: a node with no
-plan waits 0.7 s longer, which every start after a blackout would pay.
+**Fix.** Keepers are counted again when the archive answers, and a frame that has lost its copies is copied again first. A `saved` names only keepers
+that have vouched for their disks in the last 0.4 s, where before any would do that had not been given up, which took up to 1.1 s. No system can close the
+rest: a keeper that is wiped just after its last word looks like one that is not, and `saved` must some day be said. The archive has such a frame all the same.
 
-**Test.** `tests/gateway/test_saving.py::test_no_frame_is_called_saved_on_a_keeper_that_was_wiped_while_the_archive_took_its_time`, and the expected
-failure `tests/gateway/test_outages.py::test_a_node_that_has_just_booted_does_not_lead_with_an_older_epoch_than_its_neighbour_has`.
+While no coordinator is heard, a node that has the last plan repeats it (`LastPlan`), from 0.7 s of silence on. Nobody stands before 1 s, so a node that has
+just booted has that plan by then. No election takes longer.
 
-**Cost.** Such a frame is stored twice. A live `saved` may name other nodes than history's does.
+**Test.** `tests/gateway/test_saving.py::test_no_frame_is_called_saved_on_a_keeper_that_was_wiped_while_the_archive_took_its_time`,
+`::test_no_frame_is_called_saved_on_a_keeper_that_was_wiped_just_before_the_archive_came_back`, whose shortest case is an expected failure, and
+`tests/gateway/test_outages.py::test_a_node_that_has_just_booted_does_not_lead_with_an_older_epoch_than_its_neighbour_has`.
+
+**Cost.** Such a frame is stored twice. A live `saved` may name other nodes than history's does, and comes a quarter of a second later if reports were lost.
+An election costs a few more datagrams, of a new kind.

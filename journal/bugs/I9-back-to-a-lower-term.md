@@ -1,6 +1,6 @@
 # I9: Epochs fell when the proxy went back to an older leader
 
-State: partly fixed
+State: fixed
 
 **How it showed.** In a split the proxy followed the new leader, lost it, and went back to the old one. Streams that had been taken over got 530 more live frames.
 
@@ -10,12 +10,12 @@ State: partly fixed
 silent for as long as the newer gateway is away.
 That request at first followed redirects, so a stolen gateway could send the proxy elsewhere. And a gateway that had been told once could be followed
 untold, behind a later successor. Both are mended.
-**Open:** a proxy that restarts forgets the highest term. If the successor is then out of reach, it follows the older leader, so epochs can fall.
-In one play on real processes, streams that had been taken over then got 560 more live frames in 18 s. No `groups` went back, and no epoch fell within a stream.
-Left to try: keep that term in the proxy's folder.
+A proxy that restarted forgot the highest term, and followed the older leader: streams that had been taken over got 560 more live frames in 18 s.
+It now writes the term and its gateway to `leaders.json` before it follows them. If that file is lost too, the older leader still gives way once it reaches
+the archive, where its successor has left its term. With neither, nothing that knew of the successor is within reach.
 
 **Test.** `tests/proxy/test_leaders.py::test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards` and
 `tests/field/test_site_splits.py::test_epochs_do_not_fall_when_the_proxy_loses_the_newer_leader`.
-The expected failure is `tests/proxy/test_leaders.py::test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_lost_successor`. It shows whom the proxy follows, and has no client.
+`tests/proxy/test_leaders.py::test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_lost_successor` shows whom the proxy follows, and has no client.
 
-**Cost.** One more takeover, which made clients wait 10 s in one play, and one new request from the proxy to a gateway.
+**Cost.** One more takeover, which made clients wait 10 s in one play, and one new request from the proxy to a gateway. Each takeover waits for one synced file, and for at most 0.5 s.

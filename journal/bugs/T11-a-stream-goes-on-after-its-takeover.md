@@ -1,6 +1,6 @@
 # T11: In a split room, a stream goes on after its takeover
 
-State: open
+State: partly fixed
 
 **How it showed.** The audit's `order_takeover` said "which went on" in 11 of 19 stubbed rooms with a split. In one, on real processes, a stream had 238 frames past
 its `from_seq`, and was then taken over a second time. [docs/api.md](../../docs/api.md#takeovers) had promised that history gains only a stream's last frames after a takeover.
@@ -8,9 +8,14 @@ its `from_seq`, and was then taken over a second time. [docs/api.md](../../docs/
 **Cause.** A standby cannot tell a dead leader from one that it cannot hear, nor stop it. Both publish and save, and since I1's fix clients are sent both.
 In every split that we played the standby knew its doubt: its successor had no frames, and the talker went on under a plain link. So no takeover itself repeated over 1 s.
 
-**Fix.** None has been built. Hiding those frames was I1, which is worse. `Stitcher` gives each moment once; a client of your own, and `Client.frames` of an older version, hears the split twice.
-Left to try: a standby in doubt makes only the plain link at first, and the takeover once the archive shows where the earlier stream stopped. That stream would have no `end` until then.
+**Fix.** The archive is the witness. A leader that hears under half of the nodes stores each announcement there, and a standby leaves its term there before it leads.
+One of the two sees the other's, so the takeover is from a fresh frontier and the leader stops at its next announcement.
 
-**Test.** `tests/gateway/test_split_rooms.py::test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames`, an expected failure.
+No system can do that if either gateway lacks the archive. In one history the leader and its nodes have died, and in the other they are cut off for an hour.
+The standby sees the same in both. In the first, the stream must some day get its `end` or takeover. In the second, the leader has two nodes and a signal, so it may
+not withhold. Whenever the standby speaks, the second history can outlast it. Hiding those frames was I1, which is worse. `Stitcher` gives each moment once; a client of your own, and `Client.frames` of an older version, hears the split twice.
 
-**Cost.** None.
+**Test.** `tests/gateway/test_split_rooms.py::test_a_leader_that_reaches_the_archive_stops_within_a_second_of_its_takeover`, and the expected failure
+`::test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames`, which has no archive.
+
+**Cost.** Four more writes a second to each archive server, while most nodes are silent and for at most ten minutes.

@@ -113,6 +113,20 @@ def test_a_leader_that_is_heard_by_the_archive_alone_stops_before_its_successor_
         assert_takeovers_repeat_at_most_a_second(room)
 
 
+def test_a_stream_that_ends_while_no_node_hears_the_gateway_is_not_taken_over() -> None:
+    """An announcement may have no room for a stream whose end has been told."""
+    with StubbedRoom(talkers=0, loss=0) as room, patch("micmesh.gateway.leader._filling", return_value=[]):
+        room.cast.extend([ScriptedTalker(-9, 99, 99), ScriptedTalker(-9, 3, 99)])
+        room.run(2)
+        room.strike(for_s=6, **UNHEARD)
+        room.run(6)
+        (end,) = (it for it, _ in room.notices if isinstance(it, End))
+        room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
+        assert_all_is_saved(room)
+        room.run(3)
+        assert end in room.archived() and end.stream not in {link.earlier for link in links(room)}
+
+
 def test_the_archive_keeps_no_announcement_once_two_keepers_have_heard_a_later_one() -> None:
     with StubbedRoom(loss=0) as room:
         union = room._room.archive.memory.open("stubbed")

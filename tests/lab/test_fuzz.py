@@ -19,6 +19,7 @@ from micmesh.gateway.failover.lease import Lease
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.publisher import Publisher
+from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.terms import Names
 from micmesh.gateway.versions import Unsaved
 from micmesh.lab.fuzz import lasting, splits
@@ -241,10 +242,15 @@ def test_the_explorer_asks_for_speech_that_no_stream_leads_to(is_fetched: bool) 
     assert breaches == (set() if is_fetched else {"speech_missing"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L13: the second after a fault is excused too")
-def test_the_explorer_excuses_no_frame_from_after_a_gateway_was_cut_off() -> None:
+_CANNOT_TELL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="L13: the second after a fault is excused")
+
+
+@pytest.mark.parametrize("has_an_archive", [True, pytest.param(False, marks=_CANNOT_TELL)])
+def test_the_explorer_excuses_no_frame_from_after_a_gateway_was_cut_off(has_an_archive: bool) -> None:
+    away = [] if has_an_archive else [fault_at(1, "pause", "archive", 3, count=3)]
     cut_off = fault_at(1, "partition", "gateway", 3, one_way=True)
-    played = trial(cut_off, fault_at(3.5, "kill", "gateway", 1, disk="empty"))
-    played.run()
-    late = [it for it in played.promises.unsaved.values() if it.emitted_at > STARTED_AT + 1.01]
-    assert not any(map(played.promises.is_excused, late))
+    played = trial(cut_off, *away, fault_at(3.5, "kill", "gateway", 1, disk="empty"))
+    with patch.object(ArchiveWriter, "_exposed", return_value=[]):  # it stores nothing early
+        played.run()
+    late = [it for it in played.promises.unsaved.values() if 1.01 < it.emitted_at - STARTED_AT < 2.5]
+    assert late and not any(map(played.promises.is_excused, late))

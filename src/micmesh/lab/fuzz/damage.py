@@ -56,6 +56,8 @@ class Damage:
         self._has_led_blind = False  # an archive server has been away since the last gateway came to lead
         self._gone: set[int] = set()  # dead or cut off for good
         self._exposed: list[Span] = []  # in which a frame may be emitted that never has two keepers
+        self._exposed_without_archive: list[Span] = []  # likewise, and then only the archive can have it
+        self._archive_faults: list[Span] = []
         self._clock_offset_s = self._time_stepped_s = -math.inf
         self._gateway_changed_s = self._led_s = self._archive_harmed_s = -math.inf
 
@@ -76,13 +78,13 @@ class Damage:
 
     def see_rival(self, until_s: float) -> Span:
         self.gateway_faults.append(span := Span(self._world.now_s, until_s, is_pending=True))
-        self._lose_keepers(span.from_s)
+        self._depose(span.from_s)
         return span
 
     def see_rival_lead(self, span: Span) -> None:
         """A rival strikes the leader when it takes over, however long after its start that is."""
         span.until_s, span.is_pending = max(span.until_s, now_s := self._world.now_s), False
-        self._lose_keepers(now_s)
+        self._depose(now_s)
 
     def see_clock(self, offset_s: float) -> None:
         """Of room time against a gateway's clock."""
@@ -96,6 +98,7 @@ class Damage:
         fault, span = strike.fault, Span(strike.at_s, strike.until_s or math.inf)
         destroys = fault.do == "kill" and fault.disk != "kept"
         if strike.room is None:
+            self._archive_faults.append(span)
             with self.harming_servers(strike.victims if destroys else ()):
                 yield
             return
@@ -159,7 +162,11 @@ class Damage:
         emitted_s = frame.emitted_at - STARTED_AT
         if self._gateway_changed_s < emitted_s - 1e-6 or self._holders(frame):
             return False
-        was_unkept = any(it.from_s <= emitted_s <= it.until_s + 1e-6 for it in self._exposed)
+        had_no_archive = self._archive_harmed_s >= emitted_s - _BOOT_S or any(
+            it.from_s - _UNKEPT_S < emitted_s < it.until_s + _BOOT_S for it in self._archive_faults
+        )
+        exposed = self._exposed + self._exposed_without_archive * had_no_archive
+        was_unkept = any(it.from_s <= emitted_s <= it.until_s + 1e-6 for it in exposed)
         was_struck = any(emitted_s < it.until_s + _BOOT_S for it in self.gateway_faults)
         return was_struck and (was_unkept or len(self.synced_by(frame.digest)) >= 2)
 
@@ -191,7 +198,12 @@ class Damage:
         return self._time_stepped_s < true_s
 
     def _lose_keepers(self, at_s: float) -> None:
-        """Promise 2 allows the second before, whether one counts from the fault or from when the gateway can tell."""
+        """Promise 2 allows the second before. The gateway takes another to tell, in which it needs the archive."""
+        self._exposed.append(Span(at_s - _UNKEPT_S, at_s))
+        self._exposed_without_archive.append(Span(at_s, at_s + _UNKEPT_S))
+
+    def _depose(self, at_s: float) -> None:
+        """A rival ends a leader when that one hears of it, which is within a second."""
         self._exposed.append(Span(at_s - _UNKEPT_S, at_s + _UNKEPT_S))
 
     def _holders(self, frame: Frame) -> set[int]:
