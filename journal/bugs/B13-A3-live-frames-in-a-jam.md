@@ -7,7 +7,7 @@ archive, and history had `damaged` gaps. Their moments were fetched again, and n
 
 **Cause.** A frame went to the archive only after two keepers had synced it, so the wire waited for the radio. So did a rescued frame.
 
-**Fix.** A frame that has lacked two keepers for 0.45 s is stored early, without a `saved`. The archive has decoded audio, which no keeper can be given, so the
+**Fix.** A frame that has lacked two keepers for 0.35 s is stored early, without a `saved`, just as a frontier passes it. The archive has decoded audio, which no keeper can be given, so the
 segment also has the frame's signed record, its original. `Segment.redacted` erases both at once. A successor's scrubber finds such segments by their labels,
 and hands the originals to `Rescue`, so `saved` is said in the end. Summaries are still of saved frames only, since resuming reads them as what clients were told.
 Sending late frames to keepers before clients was tried first. It doubled the delay in a jam.

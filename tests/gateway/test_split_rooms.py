@@ -27,6 +27,11 @@ def split(room: StubbedRoom, nodes_with_the_leader: int, for_s: float) -> None:
     room.strike(do="partition", target="any", count=nodes_with_the_leader, with_gateway=True, for_s=for_s)
 
 
+def without_a_proxy() -> AbstractContextManager[object]:
+    """Nobody tells the standby that the room is being served."""
+    return patch.object(Gateway, "hear_of_a_leader")
+
+
 def standby_seat(room: StubbedRoom) -> int:
     return GATEWAY_ID + STANDBY_SEAT - room.world.faults.observer.gateway
 
@@ -73,7 +78,7 @@ def test_an_archive_that_is_whole_again_after_a_blackout_does_not_vouch_for_a_fr
 
 
 def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
-    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, without_a_proxy():
         room.run(6)
         room.strike(do="kill", target="archive", count=3, for_s=30)
         room.run(1)
@@ -86,7 +91,7 @@ def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
 
 def split_with_no_archive(standby_ahead_s: float) -> tuple[list[Frame], SameTalker]:
     """Both gateways go on. Returns all their frames, and the takeover."""
-    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, without_a_proxy():
         room.run(3)
         room.world.clocks_ahead_s[standby_seat(room)] = standby_ahead_s
         room.world.restart(standby_seat(room))
@@ -205,7 +210,7 @@ def test_one_split_makes_one_takeover_though_the_archive_goes_away_meanwhile(
 ) -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
         if not has_a_proxy:
-            room.enter_context(patch.object(Gateway, "hear_of_a_leader"))
+            room.enter_context(without_a_proxy())
         room.run(4)
         split(room, nodes_with_the_leader, for_s=20)
         room.run(4)

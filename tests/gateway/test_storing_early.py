@@ -65,6 +65,17 @@ def test_a_successor_saves_what_only_the_archive_has_however_old(for_s: float, m
         assert not any(isinstance(it, Gap) for it in room.archived())
 
 
+@pytest.mark.parametrize("after_s", [4.0, 4.07, 4.14, 4.21])
+def test_a_gateway_that_is_wiped_in_a_jam_leaves_no_hole_in_history(after_s: float) -> None:
+    with StubbedRoom(nodes=8) as room:
+        room.run(2)
+        room.strike(do="radio", kbps=250, for_s=5)
+        room.run(after_s)
+        room.strike(do="kill", target="gateway", for_s=1, disk="empty")
+        room.run(5)
+        assert not any(isinstance(it, Gap) for it in room.archived())
+
+
 def test_an_erasure_takes_a_frame_that_was_stored_early_with_its_original_and_no_successor_brings_it_back() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(2)
