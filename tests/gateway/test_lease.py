@@ -93,8 +93,8 @@ def test_a_successor_that_cannot_ask_the_archive_makes_no_takeover_that_repeats_
         room.strike(for_s=5, **UNHEARD)
         room.run(5)
         room.strike(do="kill", target="gateway", for_s=0.2, disk=disk)
-        room.strike(for_s=5, **NO_ARCHIVE)
-        room.run(4)
+        room.strike(for_s=8, **NO_ARCHIVE)
+        room.run(7)
         assert room.frames[-1][0].captured_at > room.now - 0.3
         room.run(8)
         assert_takeovers_repeat_at_most_a_second(room)
