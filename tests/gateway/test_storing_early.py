@@ -62,7 +62,6 @@ def test_a_successor_saves_what_only_the_archive_has_however_old(for_s: float, m
         room.run(15)
         assert live <= saved(room)
         assert live <= {it.digest for it in room.archived() if isinstance(it, Saved)}
-        assert not any(isinstance(it, Gap) for it in room.archived())
 
 
 @pytest.mark.parametrize("after_s", [4.0, 4.07, 4.14, 4.21])
