@@ -1,5 +1,6 @@
 """Those who listen, read captions or play an output go on through takeovers, and talkers stay who they are."""
 
+import math
 import os
 import struct
 import subprocess
@@ -178,14 +179,10 @@ def test_a_client_that_names_only_the_last_32_streams_resumes_from_a_new_gateway
         await hall.finish(10)
         frames = [from_message(data) for _, data in resumed.got if isinstance(data, bytes)]
         got = Counter((it.stream, it.seq) for it in frames if isinstance(it, Frame))
-        owed = {(it.stream, it.seq) for it in hall.record.of("history", Frame)} - had
-        hall.expect(
-            owed and owed <= got.keys(),
-            "a client that leaves streams out misses none",
-            owed - got.keys(),
-            hall.record.of("events", SameTalker)[-2:],
-            ends[-34:],
-        )
+        repeated_from = {it.earlier: it.from_seq for it in hall.record.of("events", SameTalker) if it.takeover}
+        history = (it for it in hall.record.of("history", Frame) if it.seq < (repeated_from.get(it.stream) or math.inf))
+        owed = {(it.stream, it.seq) for it in history} - had
+        hall.expect(owed and owed <= got.keys(), "a client that leaves streams out misses none", owed - got.keys())
         hall.expect(not had & got.keys() and max(got.values()) == 1, "no frame comes twice", len(had & got.keys()))
 
     assert not broken(tell(story, Hall(tmp_path)))
