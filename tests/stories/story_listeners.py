@@ -116,6 +116,8 @@ def test_talkers_keep_their_numbers_names_and_channels_through_takeovers_and_a_m
         await sleep(3)
         hall.restart("door", *hall.gateways)
         await sleep(8)
+        hall.restart(*hall.nodes)  # so that only their voices tell who they are
+        await sleep(15)
         await hall.order("unmute")
         await hall.expect_soon(are_seated, 60, "talkers have their names again after a mute")
         hall.say(named, await seats(hall))
