@@ -3,6 +3,7 @@
 import json
 import logging
 from collections.abc import Callable, Collection
+from copy import deepcopy
 from random import Random
 from unittest.mock import patch
 
@@ -13,7 +14,7 @@ from micmesh.commands.stations import log_note
 from micmesh.common import JsonLines
 from micmesh.dsp.identity.segments import Segment
 from micmesh.dsp.identity.talkers import MOST_FILTERED
-from micmesh.dsp.primitives.units import BLOCK, SLOT_S
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.node.coordinator.coordinator import Coordinator
@@ -170,3 +171,16 @@ def test_a_reference_whose_card_stops_is_replaced_unless_the_whole_room_is_silen
     for slot in range(70, 73):
         hear(coordinator, room, slot, range(20) if is_muted else [stopped])
     assert (plans.newest.published[0].reference == stopped) == is_muted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U52: a dead microphone is found only by its sketches")
+def test_a_reference_whose_microphone_dies_in_mid_speech_is_replaced_at_once(room: ToyRoom) -> None:
+    link, room = BareLink(ME), deepcopy(room)
+    room.sound[dead := room.nearest(SEAT), 70 * BLOCK :] = np.random.default_rng(0).normal(
+        0, 1e-5, 9 * RATE_HZ - 70 * BLOCK
+    )
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
+    for slot in range(78):
+        hear(coordinator, room, slot)
+    assert plans.newest and plans.newest.published[0].reference != dead
