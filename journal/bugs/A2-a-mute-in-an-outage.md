@@ -7,15 +7,20 @@ State: partly fixed
 **Cause.** The order named only the latest span of listening. The gateway refused all older sound, and nodes that had missed a mute erased their whole
 time alone. In a muted room a gateway also gave up after 6 s, and opened no stream.
 
-**Fix.** `ListeningState.earlier` names the meeting's last 16 spans. Nodes erase only what lies between them, and a stream that is behind goes on in
-each. After a stop the gateway fetches for as long as it gets anywhere, and opens the streams of talkers who began in its absence. Left: if the next
-meeting has opened too, the earlier one's end is dropped, since its frames would go to the new meeting's clients. That needs streams that go only to
-the archive.
+**Fix.** `ListeningState.earlier` names the room's last 16 spans, also those of the meetings before, unless the last was deleted. Nodes erase only what lies between them, and a stream that is behind goes on in
+each, but never into the open meeting from an earlier one. After a stop the gateway fetches for as long as it gets anywhere, and opens the streams of talkers who began in its absence.
+An earlier meeting's frames are published as any late ones are: a token and the captions begin at the latest opening, and outputs play nothing old.
+Nodes that hear of an opening late have been [blind](X21-nobody-is-found-in-a-jam.md) since then, so whoever they find next goes back to it.
+A gateway that had missed over 16 mutes used to fetch none of the spans. It now fetches those that are named.
+
+**Open:** spans before the last 16 of one outage are taken for muted. A longer list would not fit the one datagram that carries a mute, and nodes of earlier versions would refuse it.
+Left to try: send the older spans apart from the order, and have nodes withhold what they cannot place until those have come.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them`,
 `::test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_however_long_that_takes`,
-`tests/proxy/test_meetings.py::test_an_unmute_names_the_spans_before_it`, and the expected failure
-`tests/gateway/test_owed_sound.py::test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun`.
+`::test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun` and the two after it, and
+`tests/proxy/test_meetings.py::test_an_unmute_names_the_spans_before_it`. The expected failure is
+`tests/gateway/test_owed_sound.py::test_a_gateway_that_missed_twenty_mutes_fetches_the_speech_between_the_first_of_them`.
 
-**Cost.** The order and a meeting's file gain a field, of 19 bytes a span on the air. Frames from before a mute can reach clients long after it. The
-last 0.2 s before a missed mute are left out.
+**Cost.** The order and a meeting's file gain a field, of 19 bytes a span on the air. Frames from before a mute or a close can reach clients long after it. The
+last 0.2 s before a missed mute are left out. If two meetings both close in one outage, a talker's streams in them are linked, as the nodes knew of no break.

@@ -14,8 +14,8 @@ That start is the announcement's `needed_from_slot`, which also covers frames th
 In a stubbed room, erased moments came again only as `lost` frames.
 
 **Fix.** Once a meeting has been muted, a gateway notes how far each talker's ended streams reach in the archive. Their next stream is linked to the last of those, and begins no earlier than its end.
-While the archive is away it cannot know of them. A first form went on noting after the close, and linked a talker into the next meeting.
+So that it knows of them with the archive away too, the announcement keeps the `end` of each talker in the plan who has no stream. A talker whose unmute it has missed goes on from that unmute. A first form went on noting after the close, and linked a talker into the next meeting.
 
-**Test.** `tests/gateway/test_owed_sound.py::test_a_gateway_that_restarts_in_a_mute_does_not_publish_the_sound_from_before_it_again`, and the three after it.
+**Test.** `tests/gateway/test_owed_sound.py::test_a_gateway_that_restarts_in_a_mute_does_not_publish_the_sound_from_before_it_again`, and the four after it.
 
-**Cost.** None was found.
+**Cost.** A muted room's announcements are about 50 bytes longer for each talker.

@@ -10,12 +10,14 @@ A new stream went back only to its birth. So any talker who began in a jam, duri
 
 **Fix.** The coordinator knows since when the room has been *blind*, says so in its heartbeat, and dates the birth of whoever is found as that ends back to its start. The gateway has the nodes keep that sound.
 Orphans' streams go on until sketches come again. A stream that was born out of the gateway's range now begins with its first words too.
+In place of sketches nodes send their level. If one is clearly louder than every reference, and nobody is found there afterwards, the gateway gives that speech a stream with no name.
+In two simulated rooms with speech and a jam of 18 s, the talker who began in it had their first word, and no needless stream was made.
 
-**Open:** a new talker who speaks only while the room is blind, and not as that ends, gets no stream. Their words are only in the streams of others, if there are any.
-Left to try: nodes sketch the blind time afterwards, for a second tracker.
+**Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if the gateway is away or restarts meanwhile, if no level gets through, or if a known talker is
+as loud all the while. Their words are then only in the streams of others. Left to try: nodes sketch the blind time afterwards, for a second tracker.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
-The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream`.
+The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_the_gateway_restarts`.
 
-**Cost.** One more field in the heartbeat. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
-Nodes write their audio to disk once the room has been blind for 20 s.
+**Cost.** One more field in the heartbeat, and one in a batch of sketches. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
+A long noise in a jam may get a stream. Nodes write their audio to disk once the room has been blind for 20 s.

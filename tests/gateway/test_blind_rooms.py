@@ -99,11 +99,40 @@ def test_a_talker_who_begins_well_after_a_jam_does_not_go_back_to_it() -> None:
         assert max(map(min, times_by_talker(room))) > 38
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: only the present is searched for talkers")
-def test_a_talker_who_speaks_only_in_a_jam_has_a_stream() -> None:
+def speak_only_in_a_jam(room: StubbedRoom, is_served: bool) -> int:
+    """From 10 s to 14 s. Returns the node that hears it."""
+    room.run(6)
+    nodes = room.frames[-1][0].nodes
+    node = nodes[0] if is_served else next(it for it in range(6) if it not in nodes[:2])
+    jam(room, 12)
+    room.run(4)
+    with patch.object(room.node(node)._member.floor, "excess_db", return_value=25.0):
+        room.run(4)
+    return node
+
+
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_from_the_node_that_heard_them() -> None:
     with StubbedRoom(talkers=1) as room:
-        room.cast.append(ScriptedTalker(9, 14, math.inf))
-        room.run(6)
-        jam(room, 12)
-        room.run(40)
+        node = speak_only_in_a_jam(room, is_served=False)
+        room.run(50)
+        _, later = sorted(times_by_talker(room), key=min)
+        assert 7 < min(later) < 10 and 14 < max(later) < 17 and not holes_s(later)
+        assert {it.reference for it, _ in room.frames if it.stream != room.frames[0][0].stream} == {node}
+        assert_all_is_saved(room)
+
+
+def test_a_known_talker_who_speaks_in_a_jam_gets_no_second_stream() -> None:
+    with StubbedRoom(talkers=1) as room:
+        speak_only_in_a_jam(room, is_served=True)
+        room.run(50)
+        assert len(times_by_talker(room)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: only the gateway's memory has the nodes' levels")
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_the_gateway_restarts() -> None:
+    with StubbedRoom(talkers=1) as room:
+        speak_only_in_a_jam(room, is_served=False)
+        room.run(2)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.run(50)
         assert len(times_by_talker(room)) == 2

@@ -54,7 +54,6 @@ def test_a_talker_who_moved_in_an_outage_is_fetched_from_where_they_then_were(do
         assert poor_share(room, 25, away_from_s + 1, 89) < 0.04
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: moves are kept only in the nodes' memory")
 def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_every_node_has_rebooted_since() -> None:
     """The talker moves at 10 s and at 20 s."""
     with StubbedRoom(nodes=10, talkers=1) as room:

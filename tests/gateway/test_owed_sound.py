@@ -1,7 +1,7 @@
 """What is unknown is owed: every moment of listening that the nodes still have comes to be in a stream."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import Any
 from unittest.mock import patch
@@ -147,7 +147,8 @@ def test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage(fa
 def test_a_stream_that_no_node_remembers_is_fetched_from_its_talkers_own_microphone(disk: str) -> None:
     with StubbedRoom(nodes=4, talkers=3) as room:
         reboot_every_node_in_an_outage(room, do="kill", disk=disk)
-        references = {plan_id_of(frame.stream): frame.reference for frame, _ in room.frames if not frame.degraded}
+        served = Counter((plan_id_of(it.stream), it.reference) for it, _ in room.frames if not it.degraded)
+        references = dict(pair for pair, _ in reversed(served.most_common()))
         room.run(15)
         fetched = [it for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 21]
         assert any(references.values()) and len(fetched) > 700
@@ -166,7 +167,6 @@ def test_talkers_who_began_in_an_outage_have_streams_though_every_node_has_reboo
         assert_all_is_saved(room)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: no slot is that long before room time began")
 def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(4)
@@ -177,7 +177,6 @@ def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour() -> None:
         assert holes_s(heard_s(room))[0][0] > 16.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: that speech is then dated in the gateway's future")
 def test_speech_on_the_nodes_disks_outlives_their_reboot_though_the_gateways_clock_has_gone_back() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         reboot_every_node_in_an_outage(room, do="kill")
@@ -314,6 +313,31 @@ def test_a_gateway_that_dies_in_a_mute_and_misses_the_unmute_has_each_moment_aro
         assert not any(10.1 < it < 12.9 for it in heard_s(room))
 
 
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+@pytest.mark.parametrize("gone_s", [1, 10], ids=["is back for the unmute", "misses it"])
+def test_a_gateway_that_restarts_in_a_mute_with_the_archive_away_has_each_moment_once(disk: str, gone_s: float) -> None:
+    with StubbedRoom(talkers=1) as room:
+        order(room, ListeningState(1, "m", began := room.now - 5))
+        room.run(10)
+        order(room, mute := ListeningState(2, "m", began, muted_at := room.now))
+        room.run(3)
+        room.strike(do="kill", target="archive", count=3)
+        unmute = ListeningState(3, "m", room.now + 2 * (gone_s < 2), earlier=((began, muted_at),))
+        if gone_s > 2:
+            order(room, unmute)
+            room.run(0.01)
+        room.strike(do="kill", target="gateway", for_s=gone_s, disk=disk)
+        room.run(gone_s + 0.01)
+        order(room, mute if gone_s < 2 else unmute)
+        room.run(1)
+        for _ in range(15):
+            order(room, unmute)
+            room.run(1)
+        for first, last in (5, 8), (16, 25):
+            assert sum(first < it < last for it in heard_s(room)) * SLOT_S == pytest.approx(last - first, abs=0.1)
+        assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
+
+
 def test_a_gateway_that_restarts_in_a_mute_links_nobody_into_the_next_meeting() -> None:
     with StubbedRoom(talkers=1) as room:
         order(room, ListeningState(1, "m", began := room.now - 5, opened_at=began))
@@ -349,15 +373,65 @@ def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_how
         assert leader_of(room).idle
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A2: a new meeting ends the search for the last one's sound"
-)
 def test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun() -> None:
     with StubbedRoom(talkers=1) as room:
         listen_and_lose_the_gateway(room, for_s=12)
-        order(room, ListeningState(3, "next", STARTED_AT + 13))  # the first was closed at 10 s
-        room.run(10)
+        open_the_next_meeting(room)
         assert any(8 < it.captured_at - STARTED_AT < 9 for it in room.archived() if isinstance(it, Frame))
+
+
+@pytest.mark.parametrize("do", ["kill", "partition"])
+@pytest.mark.parametrize("for_s", [12, 45])
+def test_each_of_two_meetings_in_an_outage_has_its_own_speech_in_streams_of_its_own(do: str, for_s: float) -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.cast.append(ScriptedTalker(6, math.inf, math.inf))
+        order(room, ListeningState(1, "m", STARTED_AT - 5))
+        room.run(4)
+        room.strike(do=do, target="gateway", for_s=for_s)
+        room.run(for_s + 0.01)
+        open_the_next_meeting(room)
+        talkers = sorted(times_by_talker(room), key=min)
+        assert not any(map(holes_s, talkers)) and not links_across(room, STARTED_AT + 11)
+        assert [max(it) for it in talkers[:2]] == [pytest.approx(9.8, abs=0.15)] * 2
+        assert [min(it) for it in talkers[2:]] == [pytest.approx(13.2, abs=0.2)] * 2
+
+
+def open_the_next_meeting(room: StubbedRoom) -> None:
+    """The first was closed at 10 s, and this one opened at 13 s."""
+    closed, at = ListeningState(2, "", STARTED_AT - 5, STARTED_AT + 10), STARTED_AT + 13
+    for _ in range(16):
+        order(room, ListeningState(3, "next", at, opened_at=at, earlier=closed.spans_held(at)))
+        room.run(1)
+
+
+def links_across(room: StubbedRoom, at: float) -> set[str]:
+    talkers = Talkers(links(room))
+    earlier = {talkers.of(it.stream) for it, _ in room.frames if it.captured_at < at}
+    return earlier & {talkers.of(it.stream) for it, _ in room.frames if it.captured_at > at}
+
+
+def test_a_gateway_that_missed_more_mutes_than_an_order_names_fetches_all_the_spans_that_it_does_name() -> None:
+    with StubbedRoom(talkers=1) as room:
+        miss_twenty_mutes(room)
+        assert all(any(start < it < start + 1 for it in heard_s(room)) for start in range(13, 46, 2))
+        assert not any(stop - 0.1 < it < stop + 1 for it in heard_s(room) for stop in range(6, 45, 2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A2: an order names only the last 16 spans")
+def test_a_gateway_that_missed_twenty_mutes_fetches_the_speech_between_the_first_of_them() -> None:
+    with StubbedRoom(talkers=1) as room:
+        miss_twenty_mutes(room)
+        assert any(7 < it < 8 for it in heard_s(room))
+
+
+def miss_twenty_mutes(room: StubbedRoom) -> None:
+    """Every other second from 6 s to 45 s is muted."""
+    listen_and_lose_the_gateway(room, for_s=44)
+    state = ListeningState(41, "m", STARTED_AT - 5, opened_at=STARTED_AT - 5)
+    for stop_s in range(6, 45, 2):
+        state = replace(state, stop=STARTED_AT + stop_s).resumed(STARTED_AT + stop_s + 1)
+    order(room, state)
+    room.run(20)
 
 
 def test_a_talker_whom_the_plans_lose_for_a_while_goes_on_with_no_gap() -> None:

@@ -158,7 +158,7 @@ def test_sketches_wait_for_their_send_offset_even_if_the_node_is_awake_for_its_s
 
     link = BareLink(ME)
     time = TrueTime(BareLink(ME), Random(0))
-    sketcher = Sketcher(link, PlanFollower(link), time, CaptureBuffer(time))
+    sketcher = Sketcher(link, PlanFollower(link), time, CaptureBuffer(time), codec.NoiseFloor())
     send_offset_s, _ = sketcher.step(10.0)
     assert send_offset_s % SLOT_S > SLOT_S / 4
     assert sketcher.step(send_offset_s - send_offset_s % SLOT_S + 0.002) == (send_offset_s, None)

@@ -15,6 +15,7 @@ _ALIKE_S = 0.3
 class ClockWitnesses:
     def __init__(self, link: Link) -> None:
         self._dating = Dating(link)
+        self._least_behind_s: dict[int, float] = {}  # by node that has rebooted: as the audio on its disk shows
         self._behind_s: dict[int, float] = {}  # by node: how far it finds this gateway's clock behind
         self._overheard_s: float | None = None  # the same by the last announcement that was no recording
 
@@ -27,11 +28,19 @@ class ClockWitnesses:
         agreeing = max((self._near(it, _ALIKE_S) for it in self._behind_s.values()), default=0)
         return agreeing >= _CONFIRMING and 2 * agreeing > nodes
 
+    @property
+    def least_behind_s(self) -> float:
+        """How far this gateway's clock must be behind, as most of the nodes that answer show."""
+        told = sorted(((dict.fromkeys(self._behind_s, 0.0)) | self._least_behind_s).values())
+        return told[(len(told) - 1) // 2] if len(told) >= _CONFIRMING else 0.0
+
     def receive(self, heard: Heard) -> None:
         self._dating.receive(heard)
         match heard.message:
             case TakeoverReply(unix_s=float() as unix_s):
                 self._behind_s[heard.sender] = unix_s - heard.at_s
+            case TakeoverReply(earliest_s=earliest_s):
+                self._least_behind_s[heard.sender] = max((earliest_s or 0) - heard.at_s, 0)
             case ReplicaSet() as announcement if heard.sender == GATEWAY_ID:
                 if self._dating.is_fresh(announcement, heard.at_s):
                     self._overheard_s = announcement.progress.at - heard.at_s

@@ -26,6 +26,7 @@ class PlanFollower:
         self.congestion_level = 0
         self.doubts: tuple[tuple[int, int], ...] = ()
         self.blind_from: int | None = None  # see `Heartbeat`
+        self.missed_opening: int | None = None  # the first slot of a meeting of which this node heard late
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
 
     @property

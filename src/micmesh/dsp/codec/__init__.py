@@ -118,6 +118,12 @@ class NoiseFloor:
         if len(self._unmeasured) == self._BATCH:
             self._measure()
 
+    def excess_db(self, blocks: Samples) -> float:
+        """How far those blocks are above it."""
+        in_band = dct(blocks)[:, _LOW_BIN:]
+        rms = math.sqrt(float(np.vecdot(in_band, in_band).mean()) / BLOCK)
+        return 20 * math.log10(max(rms / self.rms, 1))
+
     def _measure(self) -> None:
         in_band = dct(np.array(self._unmeasured))[:, _LOW_BIN:]
         self._unmeasured.clear()

@@ -5,18 +5,19 @@ published once the keepers have heard that, since no successor could then treat 
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from micmesh.events import End, Event
+from micmesh.events import End, Event, plan_id_of
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.versions import link_event
 from micmesh.protocol.messages import Frontier
 from micmesh.protocol.timing import LEASE_FRAMES
 
 _GONE_AFTER_S = 5.0  # in which no station has offered a frame that the archive lacks
+_MOST_TALKERS = 64
 
 
 @dataclass(slots=True)
@@ -42,6 +43,7 @@ class ClosedStreams:
         self._save_end = save_end
         self._refetch = refetch
         self._closed: dict[str, _Closed] = {}
+        self._last_saved: dict[int, Frontier] = {}  # by plan id, of the streams that have ended
 
     @property
     def idle(self) -> bool:
@@ -60,6 +62,10 @@ class ClosedStreams:
     def told(self) -> list[Frontier]:
         """The others, likewise."""
         return [it.frontier for it in reversed(self._closed.values()) if it.is_published]
+
+    def resting(self, plan_ids: Iterable[int]) -> list[Frontier]:
+        """The saved ends of talkers who have no stream, as in a mute. A successor must not begin those afresh."""
+        return [self._last_saved[it] for it in plan_ids if it in self._last_saved]
 
     def add(self, frontier: Frontier) -> None:
         notice: Event = End(self._room, frontier.stream, frontier.seq - 1)
@@ -92,6 +98,14 @@ class ClosedStreams:
             is_storing = self._writer.is_storing(closed.notice) or self._writer.is_saving(stream, closed.frontier.seq)
             if closed.is_published and closed.frontier.archived >= closed.frontier.seq and not is_storing:
                 del self._closed[stream]
+                self._note_saved(closed.frontier)
+
+    def _note_saved(self, frontier: Frontier) -> None:
+        if frontier.has_ended and frontier.seq:
+            last = self._last_saved.pop(plan_id := plan_id_of(frontier.stream), frontier)
+            self._last_saved[plan_id] = max(frontier, last, key=lambda it: it.captured_at)
+            if len(self._last_saved) > _MOST_TALKERS:
+                del self._last_saved[next(iter(self._last_saved))]
 
     def _await_frames(self, closed: _Closed, is_rescuing: bool, now_s: float) -> None:
         frontier = closed.frontier

@@ -56,8 +56,11 @@ class Blindness:
             self.from_slot = None
 
     def cover(self, slot: int) -> None:
-        """Orphans have had the sound up to that slot, and their talkers' next streams must not repeat it."""
-        if self.from_slot is not None:
+        """Orphans have had the sound up to that slot, and their talkers' next streams must not repeat it.
+
+        Those of an earlier meeting have had none of this one's.
+        """
+        if self.from_slot not in (None, self._plans.missed_opening):
             self.from_slot = slot
 
     def birth(self, slot: int, turn_slot: int) -> tuple[int, int]:

@@ -1,7 +1,7 @@
 """A node's part in saving. While it is in the replica set, it syncs the gateway's frames and acknowledges them."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -56,11 +56,14 @@ class _AckWindow:
 
 
 class Keeper:
-    def __init__(self, link: Link, files: Mapping[str, bytes]) -> None:
+    def __init__(
+        self, link: Link, files: Mapping[str, bytes], earliest_unix_s: Callable[[float], float | None] = lambda _: None
+    ) -> None:
+        """`earliest_unix_s` is the spool's."""
         self._link = link
         self._wal = WriteAheadLog(link, files, _SYNC_EVERY_S)
         self._offers = Offers(link, self._wal)
-        self._witness = Witness(link)
+        self._witness = Witness(link, earliest_unix_s)
         self._serve(ReplicaSet(0, 0, ()))
         self._overheard: dict[tuple[int, int], list[bytes]] = {}  # by slot and reference
         self._rescued: dict[tuple[str, int], bytes] = {}  # the audio of records that other nodes sent to the gateway

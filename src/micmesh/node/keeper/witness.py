@@ -1,5 +1,7 @@
 """Every node remembers the leading gateway's last announcement for its successor, and follows only the highest term."""
 
+from collections.abc import Callable
+
 from micmesh.protocol.dating import Dating
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import ReplicaSet, Superseded, Takeover, TakeoverReply, inbox_topic
@@ -10,7 +12,8 @@ _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 
 
 class Witness:
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, earliest_unix_s: Callable[[float], float | None]) -> None:
+        self._earliest_unix_s = earliest_unix_s
         self.replica_set: ReplicaSet | None = None
         self.dating = Dating(link)
         self._heard_unix_s: float | None = None  # the time in the last announcement that was no recording
@@ -31,8 +34,10 @@ class Witness:
         unix_s = self._heard_unix_s and self._heard_unix_s + local_s - self._heard_local_s
         if not self._follows(request):
             self.refuse()
-        elif last is None or last.rank <= request.inherited:
-            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, last is not None, unix_s=unix_s))
+        elif last is None:
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, False, earliest_s=self._earliest_unix_s(local_s)))
+        elif last.rank <= request.inherited:
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, unix_s=unix_s))
         elif self._link.me in last.keepers or (self._link.me + request.number) % _TURNS == 0:
             self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, last, unix_s))
 

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from micmesh.dsp.codec import NoiseFloor
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.node.sender.capture_buffer import CaptureBuffer
@@ -13,11 +14,15 @@ from micmesh.protocol.send_schedule import BATCH_SLOTS, sketch_offset
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _BATCH_S = BATCH_SLOTS * SLOT_S
+_MOST_LEVEL_DB = 127
 _EARLY_S = 0.002  # a node that is awake this soon before its send time saves itself another wake-up
 
 
 class Sketcher:
-    def __init__(self, link: Link, plans: PlanFollower, time: Timekeeper, capture: CaptureBuffer) -> None:
+    def __init__(
+        self, link: Link, plans: PlanFollower, time: Timekeeper, capture: CaptureBuffer, floor: NoiseFloor
+    ) -> None:
+        self._floor = floor
         self._capture = capture
         self._card_delay_ms = capture.delay_ms  # that the blocks allow for
         self._link = link
@@ -46,6 +51,7 @@ class Sketcher:
     def _send(self, now_s: float, span_s: float) -> Sketches:
         plan = self._plans.newest
         wanted = self._blocks and BITRATE_PROFILES[self._plans.congestion_level].sketches
+        level_db = self._floor.excess_db(np.array(self._blocks)) if self._blocks and not wanted else None
         message = Sketches(
             first_slot=self._next_slot - len(self._blocks),
             sketches=tuple(sketch(np.array(self._blocks))) if wanted else (),
@@ -54,6 +60,7 @@ class Sketcher:
             sent_kbps=round((self._link.sent_bytes - self._sent_bytes) * 8e-3 / span_s),
             steady=self._time.steady,
             card_delay_ms=self._card_delay_ms,
+            level_db=None if level_db is None else round(min(level_db, _MOST_LEVEL_DB)),
         )
         self._blocks, self._sent_bytes = [], self._link.sent_bytes
         self._link.send(Topic.SKETCHES, message)

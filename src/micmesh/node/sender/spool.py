@@ -5,7 +5,7 @@ boot, so the spool is also held in memory: 14 MB when it is full.
 
 Each time base is dated by the room's calendar. So audio outlives a reboot of every node, after which room time begins
 anew: a gateway asks for it by the slots that it would have had in the present time base. The streams that were born
-with no gateway there are noted beside their audio, since the reboot also takes every plan.
+with no gateway there, and where the talkers were, are noted beside their audio, since the reboot takes every plan.
 """
 
 import math
@@ -31,6 +31,7 @@ _RECORD = struct.Struct(">QH")  # slot, and the length of the coded frame that f
 _DATE = struct.Struct(">d")  # the Unix time at which room time was 0
 _DATE_SLOT = 2**64 - 1  # marks the record that holds a date, and no frame
 _STREAMS_SLOT = 2**64 - 2  # and the one that holds lifetimes
+_STAYS_SLOT = 2**64 - 3  # and stays
 _MOST_STREAMS, _NODES_NAMED = 40, 3
 _UNSURE_SLOTS = round(1 / SLOT_S)  # by which two time bases may drift apart in the life of a spool
 _SEGMENT_SLOTS = 512
@@ -46,12 +47,21 @@ _decode_lifetimes = msgspec.msgpack.Decoder(list[Lifetime]).decode
 
 
 class AudioSpool:
-    def __init__(self, link: Link, time: Timekeeper, files: Mapping[str, bytes]) -> None:
+    def __init__(
+        self,
+        link: Link,
+        time: Timekeeper,
+        files: Mapping[str, bytes],
+        stays: Callable[[int], list[Lifetime]] | None = None,
+    ) -> None:
+        """`stays` tells where talkers have been, up to a slot."""
+        self._stays = stays
         self._link = link
         self._time = time
         self._segments: dict[tuple[int, int], dict[int, bytes]] = {}  # by time base and number, then by slot
         self._dates: dict[int, float] = {}  # by time base
         self._recalled: dict[tuple[int, int], Lifetime] = {}  # from before the boot, by time base and plan id
+        self._recalled_stays: dict[tuple[int, int, int], Lifetime] = {}  # likewise, and by first slot
         for name, data in sorted(files.items()):
             if found := _FILE.fullmatch(name):
                 frames = self._segments[int(found[1]), int(found[2])] = dict(_parse(data))
@@ -59,6 +69,9 @@ class AudioSpool:
                     (self._dates[int(found[1])],) = _DATE.unpack(date)
                 if lifetimes := frames.pop(_STREAMS_SLOT, None):
                     self._recalled |= {(int(found[1]), it.stream): it for it in _decode_lifetimes(lifetimes)}
+                if places := frames.pop(_STAYS_SLOT, None):
+                    decoded = _decode_lifetimes(places)
+                    self._recalled_stays |= {(int(found[1]), it.stream, it.born_slot): it for it in decoded}
         self._unattended: dict[int, Lifetime] = {}  # by plan id: born since a gateway was last heard
         self._attended_slot = 0
         self._unwritten: dict[int, bytes] = {}
@@ -85,14 +98,27 @@ class AudioSpool:
         is_undated = self._leader[1] != self._time.time_base and slot < self._first_slot
         return is_undated and any(time_base != self._time.time_base for time_base, _ in self._segments)
 
-    def take_recalled(self) -> list[Lifetime]:
-        """The streams of earlier time bases that no gateway attended, in the present one's slots, once it can."""
-        if not self._recalled or self._leader[1] != self._time.time_base:
-            return []
-        recalled, self._recalled = self._recalled, {}
-        shifted = ((it, round(self._shifts[base])) for (base, _), it in recalled.items() if base in self._shifts)
+    def earliest_unix_s(self, now_s: float) -> float | None:
+        """The least that the room's time can be, if the present time base began after the audio of the others."""
+        ends_s = [
+            self._dates[time_base] + max(frames) * SLOT_S
+            for (time_base, _), frames in self._segments.items()
+            if frames and time_base != self._time.time_base and time_base in self._dates
+        ]
+        return max(ends_s) + now_s - self._time.began_at_s if ends_s and self._time.locked else None
+
+    def take_recalled(self) -> tuple[list[Lifetime], list[Lifetime]]:
+        """The streams and stays of earlier time bases that no gateway attended, in the present one, once it can."""
+        if not (self._recalled or self._recalled_stays) or self._leader[1] != self._time.time_base:
+            return [], []
+        streams, stays = ([(key[0], it) for key, it in kind.items()] for kind in (self._recalled, self._recalled_stays))
+        self._recalled, self._recalled_stays = {}, {}
+        return self._shifted(streams, _APPEND_SLOTS), self._shifted(stays, 0)
+
+    def _shifted(self, recalled: list[tuple[int, Lifetime]], longer_slots: int) -> list[Lifetime]:
+        shifted = ((it, round(self._shifts[base])) for base, it in recalled if base in self._shifts)
         return [  # another node may have written for a little longer
-            replace(it, born_slot=max(it.born_slot - shift, 0), ended_slot=it.ended_slot - shift + _APPEND_SLOTS)
+            replace(it, born_slot=max(it.born_slot - shift, 0), ended_slot=it.ended_slot - shift + longer_slots)
             for it, shift in shifted
             if 0 < it.ended_slot - shift < self._first_slot
         ]
@@ -202,6 +228,9 @@ class AudioSpool:
         lifetimes = [it for it in self._unattended.values() if it.ended_slot >= key[1] * _SEGMENT_SLOTS]
         if lifetimes and key[0] == self._time_base:
             records[_STREAMS_SLOT] = msgspec.msgpack.encode(lifetimes[-_MOST_STREAMS:])
+        if self._stays and key[0] == self._time_base:
+            stays = [it for it in self._stays(self._next_slot) if it.ended_slot >= key[1] * _SEGMENT_SLOTS]
+            records[_STAYS_SLOT] = msgspec.msgpack.encode(stays[-_MOST_STREAMS:])
         data = b"".join(_RECORD.pack(slot, len(coded)) + coded for slot, coded in records.items())
         self._link.emit(Append(_name(*key), data, _NO_TOKEN))
 

@@ -1,4 +1,4 @@
-"""A map between a station's own clock and another count of time: unbroken, rising, and never rewritten in the past."""
+"""A map between a station's own clock and another count of time: unbroken, rising, and fixed in the near past."""
 
 from collections import deque
 from typing import NamedTuple
@@ -18,17 +18,30 @@ class CountClock:
         self.set_at_s = local_s
         self._knots = deque([_Knot(local_s, count_s, drift)], maxlen=_KNOTS)  # newest first
 
+    @property
+    def is_seasoned(self) -> bool:
+        """It has been steered for so long that it no longer knows how it was set."""
+        return len(self._knots) == _KNOTS
+
     def count_s(self, local_s: float) -> float:
         for knot in self._knots:
             if knot.local_s <= local_s:
                 break
+        else:
+            knot = self._before_the_first()
         return knot.count_s + (local_s - knot.local_s) * (1 + knot.drift)
 
     def local_s(self, count_s: float) -> float:
         for knot in self._knots:
             if knot.count_s <= count_s:
                 break
+        else:
+            knot = self._before_the_first()
         return knot.local_s + (count_s - knot.count_s) / (1 + knot.drift)
+
+    def _before_the_first(self) -> _Knot:
+        """The far past has the best drift that is known, and no slew."""
+        return self._knots[-1]._replace(drift=self._knots[0].drift) if self.is_seasoned else self._knots[-1]
 
     def steer(self, now_s: float, drift: float, slew: float) -> None:
         """From now on runs at this drift, and for a moment faster by `slew`."""
