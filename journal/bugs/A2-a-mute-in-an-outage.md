@@ -10,7 +10,7 @@ time alone. In a muted room a gateway also gave up after 6 s, and opened no stre
 **Fix.** `ListeningState.earlier` names the room's last 16 spans, also those of the meetings before, unless the last was deleted. Nodes erase only what lies between them, and a stream that is behind goes on in
 each, but never into the open meeting from an earlier one. After a stop the gateway fetches for as long as it gets anywhere, and opens the streams of talkers who began in its absence.
 An earlier meeting's frames are published as any late ones are: a token and the captions begin at the latest opening, and outputs play nothing old.
-Nodes that hear of an opening late have been [blind](X21-nobody-is-found-in-a-jam.md) since then, so whoever they find next goes back to it.
+Nodes that hear of an opening late, or within 3 s of a close, have been [blind](X21-nobody-is-found-in-a-jam.md) since then, so whoever they find next goes back to it.
 A gateway that had missed over 16 mutes used to fetch none of the spans. It now fetches those that are named.
 
 **Open:** spans before the last 16 of one outage are taken for muted. A longer list would not fit the one datagram that carries a mute, and nodes of earlier versions would refuse it.

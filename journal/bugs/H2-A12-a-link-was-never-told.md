@@ -11,7 +11,7 @@ State: partly fixed
 **Open:** a talker whom the coordinator does not recognise still has unlinked streams, which is [F4](F4-one-voice-becomes-two-people.md). And a stream that began in the gateway's
 absence is never linked if every node reboots before the gateway has heard its voiceprint, though its sound is fetched.
 
-A voiceprint was made from such sound, and that failed. For eight talkers in two simulated rooms, the loudest 8 s of 18 to 25 s of one microphone, as it is coded in a jam, were scored against each talker's filtered speech.
+A voiceprint was made from such sound, and that failed. For eight talkers in two simulated rooms, the loudest 8 s of about 20 s of one microphone, as it is coded in a jam, were scored against each talker's filtered speech.
 The right talker's log likelihood ratio was -3.5 to 2.0, and a link needs 3.9. With the loudest 3 s, a wrong talker came first for five of the eight. Nothing says when in that sound its talker spoke.
 Left to try: nodes note that beside their audio. A voiceprint itself is never put on a disk, and a link on weaker evidence could give one person's words another's name.
 

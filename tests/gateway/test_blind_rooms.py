@@ -90,6 +90,15 @@ def test_a_talker_who_begins_while_there_is_no_coordinator_is_fetched_whole() ->
         assert heard_s(room)[0] < 5 and not holes_s(heard_s(room))
 
 
+def test_a_new_talker_who_is_far_from_the_orphans_nodes_is_fetched_from_when_the_nodes_were_back() -> None:
+    with StubbedRoom(nodes=12, talkers=1) as room:
+        room.cast.append(ScriptedTalker(7, math.inf, math.inf))
+        room.run(6)
+        room.strike(do="kill", target="any", count=12, for_s=1)
+        room.run(18)
+        assert sum(sum(10 < it < 12 for it in times_s) > 30 for times_s in times_by_talker(room)) == 2
+
+
 def test_a_talker_who_begins_well_after_a_jam_does_not_go_back_to_it() -> None:
     with StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(40, math.inf, math.inf))

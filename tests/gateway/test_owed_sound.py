@@ -396,6 +396,22 @@ def test_each_of_two_meetings_in_an_outage_has_its_own_speech_in_streams_of_its_
         assert [min(it) for it in talkers[2:]] == [pytest.approx(13.2, abs=0.2)] * 2
 
 
+@pytest.mark.parametrize("after_s", [0.3, 2])
+def test_a_meeting_that_opens_just_after_the_last_has_its_first_words(after_s: float) -> None:
+    with StubbedRoom(talkers=1) as room:
+        order(room, ListeningState(1, "m", began := room.now - 5, opened_at=began))
+        room.run(6)
+        order(room, closed := ListeningState(2, "", began, room.now, opened_at=began))
+        room.run(after_s)
+        at = room.now
+        for _ in range(12):
+            order(room, ListeningState(3, "next", at, opened_at=at, earlier=closed.spans_held(at)))
+            room.run(1)
+        later = [it for it in heard_s(room) if it > 6]
+        assert later[0] == pytest.approx(6.2 + after_s, abs=0.2) and not holes_s(later)
+        assert len(later) * SLOT_S < 12 and not links_across(room, at)
+
+
 def open_the_next_meeting(room: StubbedRoom) -> None:
     """The first was closed at 10 s, and this one opened at 13 s."""
     closed, at = ListeningState(2, "", STARTED_AT - 5, STARTED_AT + 10), STARTED_AT + 13

@@ -26,7 +26,7 @@ class PlanFollower:
         self.congestion_level = 0
         self.doubts: tuple[tuple[int, int], ...] = ()
         self.blind_from: int | None = None  # see `Heartbeat`
-        self.missed_opening: int | None = None  # the first slot of a meeting of which this node heard late
+        self.missed_opening: int | None = None  # a meeting's first slot, if the last one's streams outlasted that
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
 
     @property

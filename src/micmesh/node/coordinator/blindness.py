@@ -4,15 +4,18 @@ A room is blind while it has no coordinator, while too few sketches come, and wh
 """
 
 import math
+from collections.abc import Iterable, Sequence
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.places import are_too_few
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Sketches
+from micmesh.protocol.plan import Group
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.timing import SPOOL_S
 
+_NEAR_NODES = 3
 _SKETCHED_S = 0.8  # three batches
 _LEAST_SLOTS = round(1 / SLOT_S)  # the tracker looks back so far in any case
 _NOTICED_SLOTS = round(2 / SLOT_S)  # in which it hears all who are talking
@@ -25,6 +28,7 @@ class Blindness:
         self.from_slot = plans.blind_from  # None once all who may have spoken in it have their streams
         self._plans = plans
         self._sketched_at_s: dict[int, float] = {}
+        self._covered_until: dict[int, int] = {}  # by node: the slot up to which an orphan's stream has its sound
         self._saw_at_s = plans.heard_at_s  # when this coordinator or the last could last find anyone
         self._pause_until_slot = self._until_slot = 0  # a turn that begins by the second may have begun in it
 
@@ -53,18 +57,15 @@ class Blindness:
         if not (has_orphans or self.lacks_sketches(now_s)):
             self._saw_at_s = now_s
         if slot > self._until_slot + _NAMED_SLOTS:
-            self.from_slot = None
+            self.from_slot, self._covered_until = None, {}
 
-    def cover(self, slot: int) -> None:
-        """Orphans have had the sound up to that slot, and their talkers' next streams must not repeat it.
-
-        Those of an earlier meeting have had none of this one's.
-        """
+    def cover(self, orphans: Iterable[Group], slot: int) -> None:
+        """Their streams have had their references' sound up to that slot, unless they are of an earlier meeting."""
         if self.from_slot not in (None, self._plans.missed_opening):
-            self.from_slot = slot
+            self._covered_until |= {group.reference: slot for group in orphans if group.nodes}
 
-    def birth(self, slot: int, turn_slot: int) -> tuple[int, int]:
-        """The `born_slot` and `lead_slots` of a stream that enters the plans now."""
+    def birth(self, slot: int, turn_slot: int, ranking: Sequence[int]) -> tuple[int, int]:
+        """The `born_slot` and `lead_slots` of a stream that enters the plans now. It repeats no orphan's sound."""
         if self.from_slot is not None and self.from_slot < turn_slot <= self._until_slot:
-            return self.from_slot, 0
+            return max([self.from_slot, *(self._covered_until.get(node, 0) for node in ranking[:_NEAR_NODES])]), 0
         return slot, min(max(slot - turn_slot, 0), 255)
