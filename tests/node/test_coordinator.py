@@ -184,3 +184,28 @@ def test_a_reference_whose_microphone_dies_in_mid_speech_is_replaced_at_once(roo
     for slot in range(78):
         hear(coordinator, room, slot)
     assert plans.newest and plans.newest.published[0].reference != dead
+
+
+@pytest.mark.parametrize("has_the_gateway", [True, False])
+def test_a_few_nodes_that_have_outlived_the_rest_find_a_talker_if_they_have_the_gateway(
+    room: ToyRoom, has_the_gateway: bool
+) -> None:
+    """All but seven nodes fall silent at 1 s. A talker speaks at 2 s, and again at 34 s."""
+    link, nodes, again = BareLink(ME), len(room.sound), round(32 / SLOT_S)
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0.0)
+    quiet = sketch(room.sound[:, :BLOCK].astype(np.float32))
+    for slot in range(again + 90):
+        now_s, few = (slot + 1) * SLOT_S, range(7)
+        plans.gateway_heard_at_s = now_s if has_the_gateway else None
+        is_spoken = 30 <= slot % again < 90
+        sound = room.sound[:, slot % again * BLOCK :][:, :BLOCK]
+        sketches = sketch(sound.astype(np.float32)) if is_spoken else quiet
+        for node in range(20, 20 + 2 * nodes) if slot < 16 else ():
+            coordinator.receive(Heard(node, Sketches(slot, (quiet[node % nodes],), ME, 0, 0), now_s))
+        for node in few:
+            coordinator.receive(Heard(node, Sketches(slot, (sketches[node],), ME, 0, 0), now_s))
+        while coordinator.step(now_s) <= now_s:
+            pass
+        assert plans.newest and not (plans.newest.groups and slot < again - 40)
+    assert plans.newest and bool(plans.newest.groups) == has_the_gateway

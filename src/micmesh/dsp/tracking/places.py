@@ -1,5 +1,6 @@
 """A room as its sketches show it: where people talk, which nodes hear each place best, and which are broken."""
 
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
 
@@ -44,7 +45,7 @@ class TrackNews(NamedTuple):
     began: Mapping[int, int] = {}  # those that were heard: when that run of hearings began, perhaps before confirmation
 
 
-def are_too_few(sketching: int, nodes: int) -> bool:
+def are_too_few(sketching: int, nodes: float) -> bool:
     """A few nodes that have lost the rest of the room would only find the known talkers again, under new ids."""
     return sketching < min(_FEW_NODES, nodes / 2)
 
@@ -56,6 +57,7 @@ class PlaceFinder:
         self.desk: int | None = None  # the node that is plugged into the mixing desk
         self.holder: int | None = None  # the track that has the loudspeakers' microphone
         self.news = TrackNews(0)
+        self.most_nodes = math.inf  # that the room may still have: it waits for no others
         self._weights = weights or load_weights()
         self.tracker = Tracker(new_serial, self._weights)
         self._columns: dict[int, int] = {}  # each node's place in every array
@@ -80,7 +82,7 @@ class PlaceFinder:
         self._slot, sketched = until_slot, self._take(range(until_slot - WINDOW_SLOTS, until_slot))
         if not self._columns:
             return
-        is_cut_off = are_too_few(np.isfinite(sketched.peaks_db).any(axis=0).sum(), self._width)
+        is_cut_off = are_too_few(np.isfinite(sketched.peaks_db).any(axis=0).sum(), min(self._width, self.most_nodes))
         self._set_aside_the_faulty(sketched)
         window = self._levels.window(sketched, REFRESH_SLOTS)
         self.tracker.two_people = two_people

@@ -13,8 +13,9 @@ from micmesh.protocol.messages import Sketches
 from micmesh.protocol.plan import Group
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
-from micmesh.protocol.timing import SPOOL_S
+from micmesh.protocol.timing import LEASE_S, SPOOL_S
 
+_AWAITED_S = 30.0
 _NEAR_NODES = 3
 _SKETCHED_S = 0.8  # three batches
 _LEAST_SLOTS = round(1 / SLOT_S)  # the tracker looks back so far in any case
@@ -24,7 +25,8 @@ _PAUSE_A_SLOT, _LONGEST_PAUSE_SLOTS = 3, round(30 / SLOT_S)  # whoever is heard 
 
 
 class Blindness:
-    def __init__(self, plans: PlanFollower) -> None:
+    def __init__(self, plans: PlanFollower, now_s: float) -> None:
+        self._waits_since_s = now_s  # with the gateway, and with sketches from some
         self.from_slot = plans.blind_from  # None once all who may have spoken in it have their streams
         self._plans = plans
         self._sketched_at_s: dict[int, float] = {}
@@ -38,8 +40,18 @@ class Blindness:
             self._sketched_at_s[heard.sender] = heard.at_s
 
     def lacks_sketches(self, now_s: float) -> bool:
-        sketching = sum(now_s - at_s < _SKETCHED_S for at_s in self._sketched_at_s.values())
+        sketching = self._sketching(now_s)
         return sketching < 2 or are_too_few(sketching, len(self._sketched_at_s))
+
+    def most_nodes(self, now_s: float) -> float:
+        """A few nodes that have the gateway wait only so long for the rest, or they would never find anyone again."""
+        has_the_gateway = now_s - (self._plans.gateway_heard_at_s or -math.inf) < LEASE_S
+        if not has_the_gateway or self._sketching(now_s) < 2:
+            self._waits_since_s = now_s
+        if now_s - self._waits_since_s < _AWAITED_S:
+            return math.inf
+        self._sketched_at_s = {node: at_s for node, at_s in self._sketched_at_s.items() if now_s - at_s < _AWAITED_S}
+        return len(self._sketched_at_s)
 
     def step(self, slot: int, has_orphans: bool, hears_someone: bool, now_s: float) -> None:
         if self._saw_at_s == -math.inf:
@@ -58,6 +70,9 @@ class Blindness:
             self._saw_at_s = now_s
         if slot > self._until_slot + _NAMED_SLOTS:
             self.from_slot, self._covered_until = None, {}
+
+    def _sketching(self, now_s: float) -> int:
+        return sum(now_s - at_s < _SKETCHED_S for at_s in self._sketched_at_s.values())
 
     def cover(self, orphans: Iterable[Group], slot: int) -> None:
         """Their streams have had their references' sound up to that slot, unless they are of an earlier meeting."""
