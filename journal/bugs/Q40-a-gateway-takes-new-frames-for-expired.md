@@ -8,7 +8,9 @@ a retention that has been changed or lifted. From then on its frames are live, a
 **Cause.** A changed retention notes the date before which all has expired. The gateway takes that for a tombstone, which covers its own present. It sets its clock on only when no stream is open.
 
 **Fix.** Gateways and nodes are told to erase only what is before sound that has truly expired, and is also too old by the gateway's own date.
+An idle gateway still sets its clock past that sound. A first form of the fix lost that, and a story then had new frames erased from a keeper.
 
-**Test.** `tests/archive/test_wrong_clocks.py::test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_has_been_changed`.
+**Test.** `tests/archive/test_wrong_clocks.py::test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_has_been_changed`,
+`tests/archive/test_wrong_clocks.py::test_a_gateway_sets_its_clock_on_past_sound_that_has_expired`.
 
 **Cost.** After a retention has been lengthened, a keeper that was off can bring back frames that the shorter one had taken and the longer one keeps.

@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock, patch
 import msgspec
 import pytest
 
+from micmesh.archive.exchange import Request
 from micmesh.archive.expiry import Expiry
 from micmesh.archive.replica import Retention, Rules, State
 from micmesh.archive.segment import Label, Segment, cut
@@ -16,6 +17,7 @@ from micmesh.archive.servers import are_apart
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.union import Union
 from micmesh.events import Frame, Saved
+from micmesh.gateway.failover.calendar import erased_until
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.tombstones import Tombstone
@@ -179,6 +181,23 @@ def test_retaining_says_so_if_it_leaves_sound_that_is_dated_before_its_limit(
     asyncio.run(store(servers, meeting("fir", time.time() - YEAR_S).requests))
     assert archive_command("retain", servers, "--days", 30, "--yes") == 1 and "is kept:" in capsys.readouterr().err
     assert asyncio.run(frames_in(servers)) == 300
+
+
+def test_sound_that_the_dates_withhold_can_be_deleted(servers: Servers) -> None:
+    """Or a longer retention would bring it back."""
+    asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))
+    asyncio.run(Archivist(servers.urls, TOKEN).retain("fir", 1))
+    assert asyncio.run(frames_in(servers)) == 0 and archive_command("delete", servers, "--stream", "2", "--yes") == 0
+    assert archive_command("retain", servers, "--days", "inf") == 0 and asyncio.run(frames_in(servers)) == 200
+
+
+def test_a_gateway_sets_its_clock_on_past_sound_that_has_expired() -> None:
+    """Keepers would take what it dates before that for expired."""
+    room = kept_for_a_day()
+    ended_at = room.now
+    cared_for(room, DAY_S + 120)
+    room.now -= YEAR_S
+    assert erased_until(room.archive.connect("fir").exchange(Request(0))[1].known) > ended_at - 1
 
 
 def test_the_archive_expires_by_the_time_that_gateways_have_seen_pass() -> None:

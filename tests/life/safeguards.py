@@ -3,9 +3,11 @@
 import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from functools import partialmethod
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
+from micmesh.archive.expiry import Expiry
 from micmesh.archive.segment import Segment
 from micmesh.archive.union import Union
 from micmesh.proxy.ageing import Age
@@ -38,6 +40,8 @@ async def _store_one_copy(union: Union, segment: Segment) -> None:
     await union.replicas[0].put(segment)
 
 
+_BY_THE_DATES: Any = partialmethod(Expiry.remove, is_ordered=True)
+
 REMOVALS = {
     "an old folder's erasures are vetted": Removal("destroyed", 12, "proxy.meetings.Meetings.unsure", lambda *_: []),
     "no date alone expires a meeting": Removal("destroyed", 17, "proxy.ageing.Age", _by_the_date),
@@ -47,5 +51,9 @@ REMOVALS = {
     "a gateway withholds": Removal("readable", 1, "gateway.api.recent.Recent.withhold", _nothing),
     "a missed stop is erased": Removal("", 25, "proxy.meetings.Meeting.settle_stop", _nothing),
     "the disks are swept": Removal("kept", 0, "archive.segment.Segment.redacted", lambda segment, _: segment),
+    "no date alone expires a room": Removal("destroyed", 0, "archive.expiry.Expiry.remove", _BY_THE_DATES),
+    "history waits for a search": Removal("readable", 0, "gateway.api.recent.Recent.awaits_a_search", _nothing),
+    "keepers erase": Removal("kept by a keeper", 0, "protocol.wal.WriteAheadLog.erase", _nothing),
+    "a forgotten meeting expires": Removal("kept", 0, "proxy.meetings.Meetings.follow_the_register", lambda *_: []),
     "meetings expire": Removal("kept", 7, "proxy.meetings.Meetings.expire_if_sure", _nothing),
 }

@@ -130,11 +130,12 @@ class Story:
             await self._operator.see_to_the_archive()
             await asyncio.sleep(_CALM_S)
             kept = ledger.demanded(set[Key]().union(*(it.traces() for it in venue.servers)))
-            if not (kept or venue.room.has_an_alarm):
+            by_a_keeper = ledger.demanded(venue.room.keeper.traces)
+            if not (kept or by_a_keeper or venue.room.has_an_alarm):
                 break
         self._check_what_is_gone()
         _refuse("kept on a disk", kept)
-        _refuse("kept by a keeper", ledger.demanded(venue.room.keeper.traces))
+        _refuse("kept by a keeper", by_a_keeper)
         _refuse("readable by a client in the end", ledger.demanded(await venue.read_live()))
         if lost := ledger.uncovered(self._saved - await venue.read_archive(_ALL_TIME)):
             raise BreachError(f"unreadable in the end: {_words(lost)}")

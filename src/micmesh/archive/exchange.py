@@ -49,6 +49,7 @@ class Known:
     is_whole: bool = True  # no server, silent or just back, may have more than the summary says
     stop: str = ""  # the listening state of the last mute or close that the proxy has noted, in JSON
     announced: Announced = UNANNOUNCED
+    expired_until: float = 0.0  # which `tombstones` stop short of if this gateway's date is behind
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,6 +6,7 @@ from collections.abc import AsyncGenerator
 from micmesh.archive.mending import mend
 from micmesh.archive.replica import Horizon, Rules
 from micmesh.archive.segment import Label, page_of
+from micmesh.archive.summary import FRAME_S
 from micmesh.archive.union import Union
 
 _PATIENCE_S = 3600.0  # the count falls behind the dates by every restart
@@ -45,7 +46,8 @@ class Expiry:
         """The horizon reaches no further than they do. Full servers may refuse it, and are freed all the same."""
         if labels:
             horizon = Horizon(max(it.dated_at for it in labels), max(it.count_s for it in labels))
-            self._union.rules = self._union.rules.merged(Rules(expired=(horizon,)))
+            rules = Rules(expired=(horizon,), expired_until=max(it.latest for it in labels) + FRAME_S)
+            self._union.rules = self._union.rules.merged(rules)
             await self._union.look()
         await mend(self._union, page, deep=False)
 
