@@ -31,7 +31,7 @@ class Operator:
         self._merged: list[set[int]] = []  # plan ids
         self._retained_s = self._asked_s = math.inf  # by `micmesh archive retain`, surely and perhaps
         self._chattiness = random.choice((0.1, 0.3, 0.6))
-        self._uses_the_archive = random.random() < 0.3
+        self._uses_the_archive = random.random() < 0.5
 
     async def look(self) -> None:
         if self._venue.has_a_proxy:
@@ -47,7 +47,7 @@ class Operator:
     async def act(self) -> None:
         choices: list[tuple[float, Callable[[], Awaitable[None]]]] = [(1, self._talk)]
         if self._uses_the_archive and self._ledger.sounds:
-            choices += [(0.5, self._delete_streams), (0.3, self._retain)]
+            choices += [(0.5, self._delete_streams), (0.5, self._retain)]
         if self._venue.has_a_proxy:
             choices += [(8, self._open)] * all(it["state"] == "closed" for it in self.listed.values())
             choices += [choice for it in self.listed.values() for choice in self._choices_for(it)]

@@ -396,6 +396,23 @@ def test_while_an_erasure_waits_no_client_hears_the_talker_in_anothers_stream(ve
     venue.play(story)
 
 
+def test_a_restored_meeting_of_a_room_whose_clock_is_ahead_is_withheld_after_an_outage(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        venue.ahead_s["gateway"] = 30 * DAY_S
+        await venue.start_the_proxy()
+        await venue.open(days=1)
+        await venue.speak("701")
+        backup = venue.back_up()
+        await venue.switch("close")
+        await asyncio.sleep(2)
+        await venue.start_the_proxy(backup)
+        await venue.switch_off_for(2 * DAY_S)
+        await venue.start_the_proxy()
+        assert venue.whole == venue.withheld == {"701"}
+
+    venue.play(story)
+
+
 def test_a_restored_meeting_whose_hours_and_retention_are_long_over_expires(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()

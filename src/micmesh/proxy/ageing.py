@@ -20,6 +20,11 @@ class Closing(Struct, frozen=True):
     by_proxy: float
     by_servers: float | None = None  # None until servers with clocks of their own have agreed
 
+    @staticmethod
+    def at(date: float) -> "Closing":
+        """Only the room's clock saw it. If that is ahead, the dates count from now."""
+        return Closing(date, date) if date <= time.time() else Closing(time.time())
+
 
 class Age(NamedTuple):
     sure_s: float  # a proxy has run for so long since the close
