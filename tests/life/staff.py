@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from itertools import takewhile
 from random import Random
@@ -17,6 +17,7 @@ from tests.life.venue import Venue
 
 _PEOPLE = "Ada", "Ben", "Cy"
 _RETENTIONS_S = 20, 90, HOUR_S / 2, DAY_S / 2, 30 * DAY_S, 30 * DAY_S, 3650 * DAY_S
+_KEPT_S = 60, 60, DAY_S / 2, 30 * DAY_S, 3650 * DAY_S  # by the room
 _LENGTHS_S = 40, HOUR_S / 2, 12 * HOUR_S, 12 * HOUR_S
 _MEETINGS = f"/v1/rooms/{ROOM}/meetings"
 _RUNS_FOR_S = 300  # a retention under this passes while the proxy runs on after the story
@@ -32,6 +33,11 @@ class Operator:
         self._retained_s = self._asked_s = math.inf  # by `micmesh archive retain`, surely and perhaps
         self._chattiness = random.choice((0.1, 0.3, 0.6))
         self._uses_the_archive = random.random() < 0.5
+
+    async def begin(self) -> None:
+        """Or few stories would have a retention by the time that their dates go wrong."""
+        if self._uses_the_archive and self._random.random() < 0.6:
+            await self._retain((DAY_S / 2, 30 * DAY_S))
 
     async def look(self) -> None:
         if self._venue.has_a_proxy:
@@ -220,9 +226,9 @@ class Operator:
         if status == 2:
             self._ledger.lapsed.add(order)
 
-    async def _retain(self) -> None:
+    async def _retain(self, choices_s: Sequence[float] = _KEPT_S) -> None:
         """Without `--yes`, so it is refused if anything would go at once."""
-        seconds = self._random.choice((60, 60, DAY_S / 2, 30 * DAY_S, 3650 * DAY_S))
+        seconds = self._random.choice(choices_s)
         status, refusal = await self._command("retain", "--days", str(seconds / DAY_S))
         if "add --yes" not in refusal:
             self._ledger.retain(f"archive retain for {seconds} s", seconds, replaces=status < 2)

@@ -51,6 +51,7 @@ class Story:
         room, watch = on("gateway", venue.room.run()), on("operator", venue.watch())
         try:
             await self._faults.begin()
+            await self._operator.begin()
             for _ in range(_STEPS):
                 await self._step()
                 self._operator.chat()
