@@ -32,7 +32,9 @@ class Holdings(NamedTuple):
 
 @lru_cache(4096)
 def _frames_in(segment: Segment) -> frozenset[Key]:
-    return frozenset((it.stream, it.seq) for _, it in segment.contents().records if isinstance(it, Frame))
+    contents = segment.contents()
+    frames = (it for _, it in contents.records if isinstance(it, Frame))
+    return frozenset({(it.stream, it.seq) for it in frames} | {(it.stream, it.seq) for it in contents.originals})
 
 
 async def _holdings(replica: Replica) -> Holdings:

@@ -15,7 +15,7 @@ from unittest.mock import Mock
 
 import numpy as np
 
-from micmesh.archive.exchange import Known, Request
+from micmesh.archive.exchange import Known, Original, Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.summary import FRAME_S, Extent, Record, Summary
 from micmesh.dsp.primitives.units import BLOCK
@@ -119,10 +119,13 @@ class Gateway:
         return heard
 
     async def _store(self) -> None:
+        """While a node is off, each frame is also stored early, as one is that waits for its keepers."""
         records = [*self.unstored]
         frames = [it for _, it in records if isinstance(it, Frame)]
         saves = [(self.now(), Saved(ROOM, it.stream, it.seq, it.digest, (1, 2))) for it in frames]
-        if await self._exchange(Request(self.term, (*records, *saves))) and records:
+        early = tuple(it for it in records if isinstance(it[1], Frame) and self._room.has_a_node_off)
+        originals = tuple(Original(it.stream, it.seq, b"coded") for it in frames if early)
+        if await self._exchange(Request(self.term, (*records, *saves), early, originals)) and records:
             del self.unstored[: len(records)]
             rescued = [it for it in frames if it.stream not in self.recent.own_streams]
             late = [it for _, it in records if not _is_prompt(it)]
