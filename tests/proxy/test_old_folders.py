@@ -310,6 +310,23 @@ def test_hours_that_end_early_because_the_rooms_clock_was_set_on_destroy_nothing
     venue.play(story)
 
 
+def test_hours_that_end_early_because_every_clock_was_set_on_in_a_restart_destroy_nothing(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open(hours=0.02)
+        await venue.stop_the_proxy()
+        venue.ahead_s = dict.fromkeys(venue.ahead_s, 60)
+        await venue.start_the_proxy()
+        venue.gateway_answers = False
+        await asyncio.sleep(15)
+        await venue.speak("701")
+        venue.gateway_answers = True
+        await asyncio.sleep(5)
+        assert venue.whole == venue.withheld == {"701"} and venue.troubles
+
+    venue.play(story)
+
+
 def test_a_proxy_stops_in_the_middle_of_an_erasure_that_the_archive_cannot_take(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()

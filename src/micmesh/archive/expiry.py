@@ -9,7 +9,7 @@ from micmesh.archive.segment import Label, page_of
 from micmesh.archive.summary import FRAME_S
 from micmesh.archive.union import Union
 
-_PATIENCE_S = 3600.0  # the count falls behind the dates by every restart
+_PATIENCE_S = 300.0
 _BEGIN_AGAIN_EVERY_S = 600.0  # earlier pages may have segments that were stored late
 
 
