@@ -250,6 +250,7 @@ class Room:
     def _correction_s(self, gateway: Gateway) -> float:
         """Room time is the true time, and the nodes bear it out."""
         context = Mock(listening=Mock(state=self._order), time=Mock(time_base=1, room_s=lambda _: self.machines.true_s))
+        context.clock_witnesses.least_behind_s = 0.0
         stored = self._journal.merged(gateway.known.summary) if gateway.known else self._journal
         return correction_s(self._last, stored, context, gateway.now(), erased_until(gateway.known))
 

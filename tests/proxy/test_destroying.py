@@ -459,7 +459,8 @@ def test_a_stop_that_is_dated_by_a_guess_does_not_set_a_new_gateways_clock_on(
         for order in orders:
             await venue.open()
             await venue.switch(order)
-        context, now = Mock(listening=venue.room.listening), venue.clock("gateway")
+        context = Mock(listening=venue.room.listening, clock_witnesses=Mock(least_behind_s=0.0))
+        now = venue.clock("gateway")
         assert venue.room.listening.state.stop and not correction_s(Progress(), Summary(), context, now)
 
     venue.play(story)

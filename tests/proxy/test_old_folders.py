@@ -327,6 +327,23 @@ def test_hours_that_end_early_because_every_clock_was_set_on_in_a_restart_destro
     venue.play(story)
 
 
+@pytest.mark.parametrize("step_s", [30, DAY_S])
+def test_a_stop_does_not_take_what_was_said_before_it_by_a_clock_that_had_stepped_unseen(
+    venue: VirtualVenue, step_s: float
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        venue.gateway_answers, venue.ahead_s["gateway"] = False, step_s
+        await venue.speak("701")
+        await venue.switch("mute")
+        venue.gateway_answers = True
+        await asyncio.sleep(5)
+        assert venue.whole == {"701"} and venue.troubles
+
+    venue.play(story)
+
+
 def test_a_proxy_stops_in_the_middle_of_an_erasure_that_the_archive_cannot_take(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()

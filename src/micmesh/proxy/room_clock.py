@@ -18,6 +18,7 @@ class RoomClock:
 
     def __init__(self, not_before: float = 0.0) -> None:
         self.is_guessed = True  # until a gateway has answered, it tells this machine's time
+        self.followed_at = 0.0  # later times are only reckoned, and the gateway's clock may have stepped
         self._offset_s = max(time.time(), not_before + _LATER_S) - time.monotonic()
 
     def now(self) -> float:
@@ -33,4 +34,5 @@ class RoomClock:
         least_s, most_s = told - time.monotonic(), told - asked_at_s
         step_s = min(max(self._offset_s, least_s), most_s) - self._offset_s
         self._offset_s, self.is_guessed = self._offset_s + step_s, False
+        self.followed_at = self.now()
         return step_s
