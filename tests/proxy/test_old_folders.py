@@ -5,12 +5,14 @@ import math
 from pathlib import Path
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from micmesh import vital
 from micmesh.events import Event, Frame, Gap
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
+from micmesh.gateway.terms import next_term
 from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
@@ -327,19 +329,28 @@ def test_hours_that_end_early_because_every_clock_was_set_on_in_a_restart_destro
     venue.play(story)
 
 
-@pytest.mark.parametrize("step_s", [30, DAY_S])
+@pytest.mark.parametrize("step_s", [0, 30, DAY_S])
+@pytest.mark.parametrize("then", ["at once", "much later", "unmuted much later"])
 def test_a_stop_does_not_take_what_was_said_before_it_by_a_clock_that_had_stepped_unseen(
-    venue: VirtualVenue, step_s: float
+    venue: VirtualVenue, step_s: float, then: str
 ) -> None:
+    """A gateway that sets its clock on begins a new term."""
+
     async def story() -> None:
         await venue.start_the_proxy()
         await venue.open()
         venue.gateway_answers, venue.ahead_s["gateway"] = False, step_s
-        await venue.speak("701")
+        term = np.base_repr(next_term(0, 1, venue.clock("gateway")), 36).lower()
+        await venue.speak(before := f"701-{term}")
         await venue.switch("mute")
+        await venue.speak(after := f"702-{term}")
+        await asyncio.sleep(0 if then == "at once" else 60)
+        if then == "unmuted much later":
+            await venue.switch("unmute")
+            await asyncio.sleep(3)
         venue.gateway_answers = True
         await asyncio.sleep(5)
-        assert venue.whole == {"701"} and venue.troubles
+        assert before in venue.whole and (step_s or after not in venue.on_disk)
 
     venue.play(story)
 

@@ -5,6 +5,7 @@ docs/archive.md lists every way in which saved sound can be removed.
 
 import asyncio
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -18,6 +19,7 @@ from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.archive.summary import FRAME_S
 from micmesh.common import InputError
+from micmesh.gateway.terms import began_at, term_of
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.erasures import Doubt, Erasure, narrowed
@@ -33,6 +35,7 @@ _READ_CLOCKS_EVERY_S = 10.0
 _WATCH_EVERY_S = 10.0
 _WATCHED_FOR_S = 7 * DAY_S  # after a meeting's close
 _CLOCKS_AGREE_S = 60.0
+_TERM_DATED_WITHIN_S = 1.0
 _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
 _MOST_WITHHELD = 100  # tombstones in one request
 
@@ -168,6 +171,11 @@ class Eraser:
         def due() -> list[Erasure]:
             return [it for it in meeting.dated_erasures if not it.is_voice and it not in self._entombed[meeting.id]]
 
+        followed_at = self._meetings.clocks[meeting.room].followed_at or math.inf
+        for missed in [it for it in due() if it.is_missed and it.start > followed_at]:
+            heard = await self._archive.heard(meeting.room, missed.start, missed.stop)
+            if any(began_at(term_of(it)) > followed_at - _TERM_DATED_WITHIN_S for it in heard):
+                raise InputError("a new gateway has saved sound by a clock that the proxy has yet to read")
         for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
             await self._doubt(meeting, guess, "is from after a mute that the proxy only presumed")
         while met := next(((it, near) for it in self._meetings.unsure(meeting) if (near := it.met(due()))), None):
