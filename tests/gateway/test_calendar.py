@@ -6,7 +6,6 @@ from unittest.mock import patch
 import pytest
 
 from micmesh.events import Frame, Saved
-from micmesh.gateway.terms import began_at
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import ListeningState, Message, Progress, ReplicaSet
@@ -14,6 +13,7 @@ from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Send
 from micmesh.protocol.timesync.clock import CountClock
 from micmesh.protocol.timesync.master import Claim, TimeMaster
+from micmesh.terms import began_at
 from micmesh.tombstones import Tombstone
 
 

@@ -9,27 +9,15 @@ from functools import cached_property
 
 import numpy as np
 
-_TICKS_PER_S = 1024
-_RANDOM_BITS = 10
-_TICK = 1 << _RANDOM_BITS
+from micmesh.terms import TICK, TICKS_PER_S
+
 _EPOCHS_UNHEARD_OF = 1024  # far more than a gateway can use after its last announcement
 _REMEMBERED = 1024  # planned streams
 
 
 def next_term(after: int, boot: int, now_s: float) -> int:
     """`after` is the highest term or epoch that is known. It matters only if the clock is behind."""
-    return max(after // _TICK + _EPOCHS_UNHEARD_OF, int(now_s * _TICKS_PER_S)) * _TICK + boot % _TICK
-
-
-def term_of(stream: str) -> int:
-    """0 if the id has none, as one that a client has made up may not."""
-    term = [*stream.split("-"), ""][1]
-    return int(term, 36) if term.isascii() and term.isalnum() else 0
-
-
-def began_at(term: int) -> float:
-    """About when that gateway began to lead, in Unix time."""
-    return term / _TICK / _TICKS_PER_S
+    return max(after // TICK + _EPOCHS_UNHEARD_OF, int(now_s * TICKS_PER_S)) * TICK + boot % TICK
 
 
 class Names:
@@ -77,5 +65,5 @@ class Names:
         return np.base_repr(self.term, 36).lower()
 
     def _next_epoch(self) -> int:
-        self.last_epoch += _TICK
+        self.last_epoch += TICK
         return self.last_epoch

@@ -19,12 +19,12 @@ from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.archive.summary import FRAME_S
 from micmesh.common import InputError
-from micmesh.gateway.terms import began_at, term_of
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.erasures import Doubt, Erasure, narrowed
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import DAY_S, Meeting, Meetings
+from micmesh.terms import began_at, term_of
 from micmesh.tombstones import Tombstone
 from micmesh.web.status import ListeningReport
 
