@@ -68,6 +68,14 @@ def test_two_people_who_spoke_at_once_in_an_outage_are_both_captioned() -> None:
         assert sum(it.end - it.start for it in captions if it.stream == stream) > 19
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U53: phrases are compared only as wholes")
+def test_words_from_before_a_second_person_joined_in_are_not_shown_again_with_theirs() -> None:
+    first, second = voice(7), 3 * voice(7, from_s=21)
+    second[: 2 * RATE_HZ] = 0
+    again = [it for it in final_captions(fetched_in_turn(first, first + second)) if it.stream == "2"]
+    assert STARTED_AT + 1.3 < again[0].start < STARTED_AT + 2.1 and again[-1].end > STARTED_AT + 6.5
+
+
 def test_words_that_the_first_stream_to_catch_up_could_not_give_come_from_the_next() -> None:
     captions = final_captions(fetched_in_turn(0.6 * voice(35), voice(35)), unintelligible="1")
     assert sum(it.end - it.start for it in captions) > 33
