@@ -12,6 +12,7 @@ A new stream went back only to its birth. So any talker who began in a jam, duri
 Orphans' streams go on until sketches come again. A stream that was born out of the gateway's range now begins with its first words too.
 In place of sketches nodes send their level. If one is clearly louder than every reference, and nobody is found there afterwards, the gateway gives that speech a stream with no name.
 In two simulated rooms with speech and a jam of 18 s, the talker who began in it had their first word, and no needless stream was made.
+In two more, the jam came before four of five talkers were found. Seven such streams were made, and some had the same speech from two nodes.
 
 **Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if the gateway is away or restarts meanwhile, if no level gets through, or if a known talker is
 as loud all the while. Their words are then only in the streams of others. Left to try: nodes sketch the blind time afterwards, for a second tracker.
@@ -20,4 +21,4 @@ as loud all the while. Their words are then only in the streams of others. Left 
 The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_the_gateway_restarts`.
 
 **Cost.** One more field in the heartbeat, and one in a batch of sketches. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
-A long noise in a jam may get a stream. Nodes write their audio to disk once the room has been blind for 20 s.
+A long noise in a jam may get a stream, and one talker two. No link joins those to anybody, so erasing a talker leaves them, unless they are named too. Nodes write their audio to disk once the room has been blind for 20 s.

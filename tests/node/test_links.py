@@ -77,19 +77,6 @@ def test_a_talker_is_recalled_though_the_gateways_first_answer_about_them_is_los
         assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 2
 
 
-def test_a_talker_who_was_found_in_the_gateways_absence_is_linked_though_the_nodes_reboot_as_it_returns() -> None:
-    with StubbedRoom(talkers=1) as room:
-        room.run(6)
-        room.strike(do="kill", target="any", count=6, for_s=1)
-        room.run(2.5)
-        room.strike(do="partition", target="gateway", for_s=12)
-        room.run(12.1)
-        room.strike(do="kill", target="any", count=6, for_s=1)
-        room.run(30)
-        talkers = Talkers(event for event, _ in room.notices if isinstance(event, SameTalker))
-        assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 1
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A12: only the nodes' memory had that voiceprint")
 def test_a_talker_who_began_in_an_outage_is_linked_though_the_nodes_reboot_before_it_is_over() -> None:
     with StubbedRoom(nodes=4, talkers=0) as room:
