@@ -14,6 +14,8 @@ from random import Random
 from typing import Any, NamedTuple
 from urllib.request import Request, urlopen
 
+import numpy as np
+
 from micmesh.common import RATE_HZ, Samples, to_pcm16
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.microphone import LabMicrophone
@@ -130,4 +132,6 @@ class _Loop:
 
     def recorded(self, node: int, start: int, stop: int) -> Samples:
         first = start % self._scene.samples
-        return self._scene.recorded(node, first, first + stop - start)
+        count = min(stop - start, self._scene.samples - first)
+        sound = self._scene.recorded(node, first, first + count)
+        return sound if start + count == stop else np.hstack([sound, self.recorded(node, start + count, stop)])
