@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, ReplicaSet, Signal
 from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
@@ -22,6 +23,7 @@ class Room:
         self.controller, self._random = RateController(0), Random(0)
         self.controller.follow(PLAN)
         self.delay_s, self._jitter_s, self._loss = delay_s, jitter_s, loss
+        self.late_s = 0.0  # the senders' own, which no round trip has
         self.slot, self._free_at_s, self._most_held_ms = 0, 0.0, held_ms
 
     def play(self, span_s: float, kbps: int, repairs: int = 0) -> list[tuple[int, float]]:
@@ -34,7 +36,7 @@ class Room:
             for node in by_rank(PLAN, profile.depth):
                 at_s = self._queue(end_s + signal_offsets_s(PLAN)[node], profile.signal_bytes + 70, kbps)
                 if self._random.random() > self._loss:
-                    at_s += self.delay_s + self._jitter_s * self._random.expovariate(1)
+                    at_s += self.late_s + self.delay_s + self._jitter_s * self._random.expovariate(1)
                     held_ms = self._random.randint(0, self._most_held_ms) if self._most_held_ms else 0
                     at_s += held_ms / 1000
                     self.controller.note(Heard(node, Signal(self.slot, b"", held_ms=held_ms), at_s), at_s)
@@ -42,7 +44,14 @@ class Room:
             for _ in range(repairs):
                 self.controller.note(Heard(0, Signal(self.slot, b"", repeated=True), end_s + 0.04), end_s + 0.04)
             self.controller.update(end_s + SLOT_S)
+            self._answer(end_s + SLOT_S, kbps)
         return history
+
+    def _answer(self, now_s: float, kbps: int) -> None:
+        """The question and its answer each meet the queue, and either may be lost."""
+        if (question := self.controller.time_a_round_trip(now_s)) and self._random.random() < (1 - self._loss) ** 2:
+            at_s = now_s + 2 * (max(self._free_at_s - now_s, 0) + self.delay_s) + 400 * 8e-3 / kbps
+            self.controller.note(Heard(question[0], Signal(question[1].slots[0], b"", repeated=True), at_s), at_s)
 
     def _queue(self, at_s: float, size: int, kbps: int) -> float:
         self._free_at_s = min(max(self._free_at_s, at_s) + size * 8e-3 / kbps, at_s + 0.1)
@@ -152,9 +161,10 @@ def test_senders_that_stay_late_on_a_clear_channel_do_not_keep_the_room_degraded
     assert all(level <= 1 for level, _ in room.play(60, 4000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L2: late senders on a lossy radio are taken for a jam")
-def test_senders_that_stay_late_on_a_lossy_channel_do_not_keep_the_room_degraded() -> None:
-    room = Room(delay_s=0.1, loss=0.08)
+@pytest.mark.parametrize("loss", [0.08, 0.15, 0.3])
+def test_senders_that_stay_late_on_a_lossy_channel_do_not_keep_the_room_degraded(loss: float) -> None:
+    room = Room(loss=loss)
+    room.late_s = 0.097
     room.play(30, 4000)
     assert all(level <= 1 for level, _ in room.play(60, 4000))
 
@@ -188,3 +198,12 @@ def test_a_queue_that_now_and_then_drops_signals_or_shortens_is_not_taken_for_la
         is_spell = slot % 150 < 100
         standing.hear(is_spell and slot % missed_every == 1)
         assert not standing.allowance_s(0.08 - wanders_s * is_spell, 0.003, slot * SLOT_S)
+
+
+def test_a_whole_room_finds_by_round_trips_that_its_lossy_radio_has_no_queue(monkeypatch: pytest.MonkeyPatch) -> None:
+    """To the coordinator every signal seems 100 ms late, as it would by a wrong clock."""
+    note = RateController.note
+    monkeypatch.setattr(RateController, "note", lambda self, heard, room_s: note(self, heard, room_s + 0.1))
+    with StubbedRoom(loss=0.15) as room:
+        room.run(25)
+        assert room.node(0)._plans.congestion_level <= 1
