@@ -116,16 +116,7 @@ def test_heads_get_fresh_paths_and_the_reference_keeps_up_with_a_walker() -> Non
     assert [(group.reference, group.moves) for group in plans.newest.published] == [(room.nearest((3, 2)), 0)]
 
 
-@pytest.mark.parametrize(
-    "seat",
-    [
-        (0.0, 3.0),
-        pytest.param(
-            (4.0, 3.0),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4: the coordinator is in no group"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("seat", [(0.0, 3.0), (4.0, 3.0)])
 def test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates(seat: tuple[float, float]) -> None:
     room, link = ToyRoom(5), BareLink(ME)
     room.talk(0.5, 5, seat)
@@ -134,6 +125,7 @@ def test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates(seat
     for slot in range(75):
         hear(coordinator, room, slot)
     assert plans.newest and [room.nearest(seat) in group.nodes for group in plans.newest.groups] == [True]
+    assert ME not in plans.newest.filterers
 
 
 def test_the_heartbeat_of_the_fullest_room_fits_a_datagram() -> None:

@@ -60,6 +60,12 @@ def follow(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     )
 
 
+def is_best(node: int, group: Group, scores_db: Mapping[int, float], others: Iterable[int]) -> bool:
+    """Whether it is that group's reference, or would oust any of the others."""
+    rival_db = max((scores_db.get(other, _UNRANKED_DB) for other in others), default=_UNRANKED_DB)
+    return node in group.nodes[:1] or scores_db.get(node, _UNRANKED_DB) > rival_db + _REFERENCE_MARGIN_DB
+
+
 def without_desk(groups: Iterable[Group]) -> tuple[Group, ...]:
     """Nodes and heads are chosen without the desk, so a microphone that changes hands disturbs no filter."""
     return tuple(replace(it, nodes=it.nodes[1:], has_desk=False) if it.has_desk else it for it in groups)
