@@ -130,3 +130,16 @@ def test_no_head_is_relieved_of_a_shortage_that_all_share() -> None:
     room.staffing.note(Heard(second, Overloaded(OverloadLevel.RESTING, gives_up=True), room.now_s))
     room.play(1)
     assert not room.staffing.relieved
+
+
+@pytest.mark.parametrize(("talkers", "crowded", "within_s"), [(8, 12, 30), (8, 22, 60), (2, 10, 60)])
+def test_streams_leave_a_crowded_machine_for_nodes_that_have_time(talkers: int, crowded: int, within_s: int) -> None:
+    """Every head among the first so many nodes rests, and gives up after five seconds."""
+    room, served_s = Room(), Counter[int]()
+    room.plan = Plan(1, 0, 0, room.plan.groups[:talkers])
+    for _ in range(within_s):
+        served_s.update(starved := room.plan.filterers & {*range(crowded)})
+        for head in starved:
+            room.staffing.note(Heard(head, Overloaded(OverloadLevel.RESTING, served_s[head] > 5), room.now_s))
+        room.play(1)
+    assert min(room.plan.filterers) >= crowded

@@ -22,6 +22,7 @@ _STREAMS_PER_HEAD = 3
 _MOST_HEADS = 12  # standby heads included. Each models every talker, so in a crowd more would only repeat that work.
 _UNRANKED_DB = -100.0
 _UNSTEADY_DB = 10.0  # off the bid of a node whose clock still slews: no filter can use it, nor any frame be its signal
+_RELIEVED_DB = 30.0  # likewise, while processors are short: only a sender can be a head, so others must get a seat
 
 
 class Limits(NamedTuple):
@@ -105,13 +106,14 @@ class _Seating:
 
     def fill(self, size: int, margin_db: float, incumbents: Sequence[Collection[int]]) -> None:
         """Brings every group up to `size`, best bid first. A bid is relative, so a quiet talker is not outbid."""
-        bids = []
+        bids, are_seats_few = [], size > 1 and self._situation.limits.senders < SENDERS
         for index, group in enumerate(self._groups):
             scores_db = self._situation.scores_db.get(group.stream, {})
             best_db = max(scores_db.values(), default=0)
             for node in self._free:
                 bonus_db = margin_db * (node in incumbents[index]) + margin_db / 2 * (size > 1 and node in group.nodes)
                 bonus_db -= _UNSTEADY_DB * (node in self._situation.unsteady)
+                bonus_db -= _RELIEVED_DB * (are_seats_few and node in self._situation.relieved)
                 bids.append((best_db - scores_db.get(node, _UNRANKED_DB) - bonus_db, index, node))
         for _, index, node in sorted(bids):
             has_airtime = size == 1 or len(self._situation.usable) - len(self._free) < self._situation.limits.senders
@@ -150,7 +152,8 @@ def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group
         else:
             scores_db = situation.scores_db.get(group.stream, {})
             able = [(load[node], -scores_db.get(node, _UNRANKED_DB), node) for node in load]
-            last_resort = 0, 0, group.reference if own is None else own
+            idle = sorted(seated - {*load}, key=lambda node: (-scores_db.get(node, _UNRANKED_DB), node))
+            last_resort = 0, 0, next(iter(idle), group.reference) if own is None else own
             head = min((bid for bid in able if bid[0] < most_streams), default=last_resort)[-1]
             load[head] += 1
         heads.append(head)

@@ -4,7 +4,8 @@ Every head models every talker, so one that stands in for another's stream saves
 little loss. Senders are dearer to give up: a third go only when two heads are losing frames, and another third when
 one has had to rest. A spell of calm gives something back, the senders first.
 
-A head that gives up is relieved for a while, unless others are short of processors too: then none would do better.
+A head that gives up is relieved for a while. If others are short of processors too, that waits until nothing is left to
+shed: they may share one machine, but so may all.
 """
 
 import math
@@ -17,6 +18,7 @@ from micmesh.protocol.plan import Plan
 _FEWEST_HEADS = 2  # no node ever filters a whole room, or takes every stream with it when it dies
 _SENDERS_A_STEP = 8
 _FEWEST_SENDERS = SENDERS - 2 * _SENDERS_A_STEP
+_TIGHTEST = Limits(_FEWEST_HEADS, _FEWEST_SENDERS)
 _SETTLE_S = 1.5  # for new limits to be heard of, and to show whether they are enough
 _CALM_FOR_SENDERS_S, _CALM_FOR_A_HEAD_S = 15.0, 90.0  # a try that fails degrades frames, and a head adds no gain
 _PROVEN_S = 12.0
@@ -43,7 +45,8 @@ class LoadShedder:
         if not isinstance(message := heard.message, Overloaded):
             return
         others_s = (at_s for head, at_s in self._complained_at_s.items() if head != heard.sender)
-        if message.gives_up and (not message.level or heard.at_s > max(others_s, default=-math.inf) + _SHARED_WITHIN_S):
+        is_shared = message.level and heard.at_s <= max(others_s, default=-math.inf) + _SHARED_WITHIN_S
+        if message.gives_up and (not is_shared or self.limits == _TIGHTEST):
             self._relieved_until_s[heard.sender] = heard.at_s + _RELIEVED_FOR_S
         if message.level:
             self._complained_at_s[heard.sender] = heard.at_s
