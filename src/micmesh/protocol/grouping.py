@@ -67,6 +67,12 @@ def is_best(node: int, group: Group, scores_db: Mapping[int, float], others: Ite
     return node in group.nodes[:1] or scores_db.get(node, _UNRANKED_DB) > rival_db + _REFERENCE_MARGIN_DB
 
 
+def count_near(scores_db: Mapping[int, float]) -> int:
+    """How many nodes hear a talker nearly as well as the best does."""
+    least_db = max(scores_db.values(), default=0) - _MEMBER_MARGIN_DB
+    return sum(score_db > least_db for score_db in scores_db.values())
+
+
 def without_desk(groups: Iterable[Group]) -> tuple[Group, ...]:
     """Nodes and heads are chosen without the desk, so a microphone that changes hands disturbs no filter."""
     return tuple(replace(it, nodes=it.nodes[1:], has_desk=False) if it.has_desk else it for it in groups)

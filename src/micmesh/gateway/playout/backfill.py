@@ -17,6 +17,7 @@ _ASK_BYTES = 100
 _SENDER_ANSWERS_S = 0.05
 _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
+_DROWNED_S = 2.0
 _TRIES_A_NODE = 4
 _MOST_PASSED_OVER = 5
 
@@ -46,17 +47,23 @@ class Backfill:
             return node
         return node if all(self.has_any(slot + ahead, [node]) for ahead in (1, 2)) else current
 
-    def best_to_be_had(self, slot: int, preferred: Sequence[int], now_s: float) -> int | None:
-        """The best node heard for a slot that is late anyway, or None while a better one is worth waiting for."""
+    def best_to_be_had(self, slot: int, preferred: Sequence[int], good: Sequence[int], now_s: float) -> int | None:
+        """The best node heard for a slot that is late anyway, or None while a better one is worth waiting for.
+
+        In a jam each request adds to the queue, so any of the `good` ones will do, and only the best is asked.
+        """
         heard = self._received.slots[slot]
-        if self._budget.is_jammed and heard.signals:  # a request for a better one would only add to the queue
+        if self._budget.is_jammed and heard.signals:
+            best = next((it for it in good if it not in heard.unrecorded and self._may_answer(it, now_s)), None)
+            if not self.has_any(slot, good) and best is not None and self._nacks.attempts(slot, best) < _TRIES_A_NODE:
+                return None
             return self.best_heard(slot, preferred)
         channel = self._received.channel  # a node's silence says nothing while the gateway is deaf, or just after
         settling = not channel.has_heard(now_s - _SETTLE_S) or channel.hearing_for_s(now_s) < _SPARE_ANSWERS_S
         for node in preferred:
             if node in heard.signals:
                 return node
-            may_answer = settling or self._received.may_answer(node, now_s)
+            may_answer = settling or self._may_answer(node, now_s)
             if may_answer and node not in heard.unrecorded and self._nacks.attempts(slot, node) < _TRIES_A_NODE:
                 return None
         return min(heard.signals, default=None)
@@ -94,7 +101,14 @@ class Backfill:
         if best is not None and best not in signals:
             self._link.send(inbox_topic(best), SignalsRequest((slot,)))
 
-    def fetch(self, slots: Sequence[int], preferred: Sequence[int], senders: frozenset[int], now_s: float) -> float:
+    def fetch(
+        self,
+        slots: Sequence[int],
+        preferred: Sequence[int],
+        senders: frozenset[int],
+        now_s: float,
+        good: Sequence[int] = (),
+    ) -> float:
         """Asks for as many of the slots as the air allows, and returns when to call again."""
         channel = self._received.channel
         if channel.hearing_for_s(now_s) < _SETTLE_S or not channel.has_heard(now_s - _SETTLE_S):
@@ -103,7 +117,7 @@ class Backfill:
             return now_s + RTT_S / 4
         if now_s < self._budget.free_at_s:
             return self._budget.free_at_s
-        missing = [slot for slot in slots if self.best_to_be_had(slot, preferred, now_s) is None]
+        missing = [slot for slot in slots if self.best_to_be_had(slot, preferred, good, now_s) is None]
         due = [slot for slot in missing if now_s >= self._due_at_s(slot, senders)][:_SLOTS_AN_ASK]
         wanted = defaultdict(list)
         for slot in due:
@@ -121,6 +135,11 @@ class Backfill:
     def forget(self, slot: int) -> None:
         self._nacks.forget(slot)
 
+    def _may_answer(self, node: int, now_s: float) -> bool:
+        """A full queue can drop all that one node sends for a second or more."""
+        is_drowned = self._budget.rtt.is_congested and self._received.reaches(node, now_s, _DROWNED_S)
+        return is_drowned or self._received.may_answer(node, now_s)
+
     def _due_at_s(self, slot: int, senders: frozenset[int]) -> float:
         """A node that sends nothing wakes seldom, and so answers later."""
         answers_s = _SENDER_ANSWERS_S if self._nacks.last_node(slot) in senders else _SPARE_ANSWERS_S
@@ -130,6 +149,6 @@ class Backfill:
         """One node at first, and more at once the more have said no."""
         unrecorded = self._received.slots[slot].unrecorded
         everyone = dict.fromkeys([*preferred, *sorted(senders), *self._received.heard_at_s])
-        candidates = [node for node in everyone if node not in unrecorded and self._received.may_answer(node, now_s)]
+        candidates = [node for node in everyone if node not in unrecorded and self._may_answer(node, now_s)]
         candidates.sort(key=lambda node: self._nacks.attempts(slot, node) // _TRIES_A_NODE)
         return candidates[: max(1, 2 * (len(unrecorded) - 1))]
