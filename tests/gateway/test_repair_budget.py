@@ -1,7 +1,5 @@
 """Repairs take only the air that live traffic leaves."""
 
-import pytest
-
 from micmesh.gateway.repair_budget import RepairBudget
 
 _DATAGRAM_BYTES = 1000
@@ -23,6 +21,5 @@ def test_catching_up_beside_steady_live_traffic_fits_the_channel() -> None:
     assert max(offered_kbps(2900, 2900, ms) for ms in range(5000, 5200, 20)) < 4000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: the budget learns of more live traffic too slowly")
 def test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return() -> None:
     assert max(offered_kbps(1000, 2900, ms) for ms in range(5000, 5200, 20)) < 4000

@@ -11,6 +11,7 @@ _CONGESTED_KBPS = 150
 _REGAINED_KBPS_A_SECOND = 1500  # a burst of its own makes a queue too, and must not cost it seconds
 _BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel
 _MOST_DEBT_S = 1.0  # late frames go to the keepers at once, whatever is left, and no queue holds them for longer
+_UNREPORTED_S = 0.8  # until the nodes have sent a whole batch at new rates, reported it, and it has been measured
 _BYTES_PER_KBIT = 125
 
 
@@ -19,6 +20,9 @@ class RepairBudget:
         self.rtt = RttEstimator()
         self.is_short = False  # repairs have been using all that they may
         self.live_kbps = 0.0  # all traffic but repairs
+        self._latest_kbps = 0.0  # its last measure: a rise is believed at once
+        self._congestion_level = 0
+        self._rising_until_s = -math.inf
         self._use = 0.0
         self._bearable_kbps = float(_MOST_KBPS)  # halves while there is a queue, since the channel may have shrunk
         self._first_cut_kbps, self._was_congested = 0.0, False
@@ -42,13 +46,20 @@ class RepairBudget:
         self._spent_bytes += size
         self._free_at_s = min(max(self._free_at_s, now_s) + size / self._bytes_per_s, now_s + _MOST_DEBT_S)
 
+    def follow(self, congestion_level: int, now_s: float) -> None:
+        """When the level falls, live traffic rises by more than anyone knows yet."""
+        if congestion_level < self._congestion_level:
+            self._rising_until_s = now_s + _UNREPORTED_S
+        self._congestion_level = congestion_level
+
     def measure(self, nodes_kbps: int, sent_bytes: int, now_s: float) -> None:
         """From what the nodes report and all that the gateway has sent, less repairs, which both of them include."""
         if (span_s := now_s - self._measured_at_s) >= 0.2:
             own_kbps = (sent_bytes - self._sent_bytes - self._spent_bytes) / _BYTES_PER_KBIT / span_s
             self._use += 0.5 * (min(self._spent_bytes / span_s / self._bytes_per_s, 1) - self._use)
             self.is_short = self._use > (0.35 if self.is_short else 0.6)
-            self.live_kbps += 0.4 * (nodes_kbps + own_kbps - self.live_kbps)
+            self._latest_kbps = nodes_kbps + own_kbps
+            self.live_kbps += 0.4 * (self._latest_kbps - self.live_kbps)
             self._adapt(span_s)
             self._measured_at_s, self._sent_bytes, self._spent_bytes = now_s, sent_bytes, 0
 
@@ -64,4 +75,6 @@ class RepairBudget:
 
     @property
     def _bytes_per_s(self) -> float:
-        return _BYTES_PER_KBIT * min(max(_CEILING_KBPS - self.live_kbps, _LEAST_KBPS), self._bearable_kbps)
+        is_known = self._measured_at_s >= self._rising_until_s
+        spare_kbps = _CEILING_KBPS - max(self.live_kbps, self._latest_kbps) if is_known else 0
+        return _BYTES_PER_KBIT * min(max(spare_kbps, _LEAST_KBPS), self._bearable_kbps)
