@@ -2,6 +2,7 @@
 
 from random import Random
 
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from micmesh.protocol.link import Link
@@ -58,6 +59,22 @@ def test_a_room_with_too_few_microphones_says_so() -> None:
     with WatchedRoom(nodes=4) as room:
         room.run(2)
         assert room.status.alarms == ["microphones_few"]
+
+
+@pytest.mark.parametrize(("nodes", "talkers"), [(22, 24), (5, 7)])
+def test_a_room_with_more_talkers_than_it_can_serve_says_so(nodes: int, talkers: int) -> None:
+    with WatchedRoom(nodes, talkers) as room:
+        room.run(2)
+        assert "talkers_many" in room.status.alarms
+
+
+def test_a_room_whose_channel_cannot_carry_its_sketches_says_so_until_it_can() -> None:
+    with WatchedRoom() as room:
+        room.strike(do="radio", kbps=250, for_s=9)
+        room.run(8)
+        assert "channel_crowded" in room.status.alarms
+        room.run(8)
+        assert "channel_crowded" not in room.status.alarms
 
 
 def heard_of(receiver: Link, sender: Link, at_s: float) -> bool:

@@ -19,6 +19,8 @@ class Alarm(StrEnum):
     FRAMES_LATE = auto()
     FRAMES_DEGRADED = auto()
     INSEPARABLE = auto()
+    TALKERS_MANY = auto()
+    CHANNEL_CROWDED = auto()
     ARCHIVE_DOWN = auto()
     ARCHIVE_STALE = auto()
     ARCHIVE_SERVER_DOWN = auto()

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 
+from micmesh.dsp.identity.talkers import MOST_FILTERED
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Saved
 from micmesh.gateway.api.recent import Recent
@@ -21,6 +22,7 @@ from micmesh.protocol.messages import (
     signal_topic,
 )
 from micmesh.protocol.plan import GATEWAY_ID, Plan
+from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.security.roster import Member
 from micmesh.web.alarms import Alarm, Alarms
 from micmesh.web.status import NodeStatus, RoomStatus, StreamStatus, Totals
@@ -60,7 +62,7 @@ class Monitor:
         self._link = link
         self._recent = recent
         self._plan: Plan | None = None
-        self._plan_heard_at = -math.inf
+        self._plan_heard_at = self._tracked_at = -math.inf
         self._health: dict[int, NodeHealth] = {}
         self._sketched_at: dict[int, float] = {}
         self._captured_at: dict[str, float] = {}  # of each open stream's newest frame
@@ -79,8 +81,10 @@ class Monitor:
                 for queue, node in self._taps.items():
                     if node == heard.sender and not queue.full():
                         queue.put_nowait(signal)
-            case Heartbeat(plan=plan):
+            case Heartbeat(plan=plan, congestion_level=level):
                 if not self._plan or plan.epoch >= self._plan.epoch or self._is_silent(heard.at_s):
+                    if BITRATE_PROFILES[level].sketches or self._is_silent(heard.at_s):
+                        self._tracked_at = heard.at_s
                     self._plan, self._plan_heard_at = plan, heard.at_s
             case NodeStatusReport() as census if self._plan and heard.sender == self._plan.coordinator:
                 self._air_kbps = census.nodes_kbps
@@ -161,6 +165,13 @@ class Monitor:
                 Alarm.INSEPARABLE,
                 "people cannot be told apart, so one stream has them all: spread the microphones out",
             )
+        if self._plan_heard_at > self._tracked_at + _WINDOW_S and not self._is_silent(now):
+            yield Alarm.CHANNEL_CROWDED, f"the channel is too narrow for {len(status.nodes)} nodes to find new talkers"
+        groups = self._plan.groups if self._plan and not self._is_silent(now) else ()
+        if len(groups) >= MOST_FILTERED:
+            yield Alarm.TALKERS_MANY, f"no more than {MOST_FILTERED} talkers have streams, so others may have none"
+        elif unheard := sum(not (it.nodes or it.is_candidate) for it in groups):
+            yield Alarm.TALKERS_MANY, f"no node is left for {unheard} of {len(groups)} talkers"
         if lost := sum(frame.lost for frame in frames):
             yield Alarm.FRAMES_LOST, f"{lost * SLOT_S:.1f} s of sound lost"
         behind_s = max((now - captured_at for captured_at in self._captured_at.values()), default=0)
