@@ -3,6 +3,7 @@
 import asyncio
 from itertools import accumulate, count
 from pathlib import Path
+from random import Random
 from types import SimpleNamespace
 from typing import Any, cast
 
@@ -62,6 +63,28 @@ def test_a_running_clock_is_slewed_and_says_how_wrong_it_still_is() -> None:
     offset = follower.measure(gently=True)
     assert 0.019 < follower.ahead_s < 0.02
     assert offset.within_s >= follower.ahead_s
+
+
+class Stalled(Follower):
+    """Each question and each answer is held up, for anything from a microsecond to a second."""
+
+    def __init__(self, random: Random) -> None:
+        super().__init__(random.uniform(-3, 3))
+        self._random = random
+
+    async def _get(self, machine: int, path: str, kind: type[Any]) -> Any:
+        answered_s = self.true_s + 10 ** self._random.uniform(-6, 0)
+        self.true_s = answered_s + 10 ** self._random.uniform(-6, 0)
+        return answered_s
+
+
+def test_no_stall_makes_a_clock_more_wrong_than_it_says() -> None:
+    random = Random(0)
+    for _ in range(200):
+        follower = Stalled(random)
+        for gently in (True, False, True):
+            offset = follower.measure(gently=gently)
+            assert abs(offset.host_ahead_s) <= offset.within_s + 1e-9
 
 
 @pytest.mark.parametrize("stopped_before", range(4))
