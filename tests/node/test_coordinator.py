@@ -201,3 +201,13 @@ def test_a_few_nodes_that_have_outlived_the_rest_find_a_talker_if_they_have_the_
             pass
         assert plans.newest and not (plans.newest.groups and slot < again - 40)
     assert plans.newest and bool(plans.newest.groups) == has_the_gateway
+
+
+def test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left() -> None:
+    link, began_s = BareLink(ME), 8 * SLOT_S + 0.001
+    coordinator = Coordinator(link, PlanFollower(link), TrueTime(link), Snapshots(link), began_s)
+    with patch.object(coordinator, "_refresh") as refresh:
+        assert [coordinator.step(began_s, began_s + 0.005) for _ in range(2)] == [began_s, began_s + 0.005]
+        assert not refresh.called
+        coordinator.step(began_s + 0.005, began_s + 0.005 + SLOT_S)
+        assert refresh.called

@@ -5,7 +5,7 @@ NACK. `RttEstimator` gives the timeout. `ChannelSensor` tells a loss from a queu
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
@@ -17,6 +17,7 @@ from micmesh.protocol.timing import RTT_S, TIMEOUT_RTTS
 
 _CONGESTED_RTT_S = 5 * RTT_S
 _MEDIAN_STEP, _CLEAR_STEP = 1.03, 1.002
+_SLOW_IN_A_ROW = 4  # show a jam, in which answers are too few for the median to creep up
 _IDLE_S = 0.005
 _DEAF_S = 0.4
 
@@ -28,6 +29,7 @@ class RttEstimator:
 
     def __init__(self) -> None:
         self.median_s = RTT_S
+        self._latest_s = deque([RTT_S], maxlen=_SLOW_IN_A_ROW)
         self.clear_s = RTT_S  # the lower tercile, over seconds: a passing queue does not move it
 
     @property
@@ -41,6 +43,8 @@ class RttEstimator:
 
     def observe(self, rtt_s: float) -> None:
         self.median_s *= _MEDIAN_STEP if rtt_s > self.median_s else 1 / _MEDIAN_STEP
+        self._latest_s.append(rtt_s)
+        self.median_s = max(self.median_s, min(self._latest_s) / 2)
         self.median_s = min(self.median_s, max(2 * rtt_s, _CONGESTED_RTT_S / 2))  # one quick answer ends a jam
         self.clear_s *= _CLEAR_STEP ** (1 if rtt_s > self.clear_s else -2)
 

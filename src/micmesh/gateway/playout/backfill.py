@@ -19,6 +19,7 @@ _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
 _DROWNED_S = 2.0
 _TRIES_A_NODE = 4
+_TRIES_A_WILLING_NODE, _WILLING_S = 16, 4.0
 _MOST_PASSED_OVER = 5
 
 
@@ -55,7 +56,7 @@ class Backfill:
         heard = self._received.slots[slot]
         if self._budget.is_jammed and heard.signals:
             best = next((it for it in good if it not in heard.unrecorded and self._may_answer(it, now_s)), None)
-            if not self.has_any(slot, good) and best is not None and self._nacks.attempts(slot, best) < _TRIES_A_NODE:
+            if not self.has_any(slot, good) and best is not None and not self._rounds(slot, best, now_s):
                 return None
             return self.best_heard(slot, preferred)
         channel = self._received.channel  # a node's silence says nothing while the gateway is deaf, or just after
@@ -64,7 +65,7 @@ class Backfill:
             if node in heard.signals:
                 return node
             may_answer = settling or self._may_answer(node, now_s)
-            if may_answer and node not in heard.unrecorded and self._nacks.attempts(slot, node) < _TRIES_A_NODE:
+            if may_answer and node not in heard.unrecorded and not self._rounds(slot, node, now_s):
                 return None
         return min(heard.signals, default=None)
 
@@ -135,6 +136,11 @@ class Backfill:
     def forget(self, slot: int) -> None:
         self._nacks.forget(slot)
 
+    def _rounds(self, slot: int, node: int, now_s: float) -> int:
+        """How often a node has used up its tries. If it answers other requests, these were only lost on the way."""
+        is_willing = now_s - self._received.answered_at_s.get(node, -math.inf) < _WILLING_S
+        return self._nacks.attempts(slot, node) // (_TRIES_A_WILLING_NODE if is_willing else _TRIES_A_NODE)
+
     def _may_answer(self, node: int, now_s: float) -> bool:
         """A full queue can drop all that one node sends for a second or more."""
         is_drowned = self._budget.rtt.is_congested and self._received.reaches(node, now_s, _DROWNED_S)
@@ -150,5 +156,5 @@ class Backfill:
         unrecorded = self._received.slots[slot].unrecorded
         everyone = dict.fromkeys([*preferred, *sorted(senders), *self._received.heard_at_s])
         candidates = [node for node in everyone if node not in unrecorded and self._may_answer(node, now_s)]
-        candidates.sort(key=lambda node: self._nacks.attempts(slot, node) // _TRIES_A_NODE)
+        candidates.sort(key=lambda node: self._rounds(slot, node, now_s))
         return candidates[: max(1, 2 * (len(unrecorded) - 1))]

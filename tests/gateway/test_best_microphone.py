@@ -1,0 +1,44 @@
+"""A fallback comes from a microphone near its talker, even if another's signal is easier to have."""
+
+from random import Random
+
+import pytest
+
+from micmesh.events import plan_id_of
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.retransmit import RttEstimator
+
+NODES, TALKERS = 10, 3
+SCORES_DB = [[place.uniform(0, 20) for _ in range(NODES)] for place in map(Random, range(0, 1000 * TALKERS, 1000))]
+
+
+def poor_share(room: StubbedRoom, since: float) -> float:
+    """Of the fallbacks, those over 6 dB below the best microphone. The scores are as lab/fuzz/stubs.py draws them."""
+    by_best = {scores_db.index(max(scores_db)): scores_db for scores_db in SCORES_DB}
+    filtered = (it for it, _ in room.frames if it.captured_at < since and not it.degraded)
+    scores_db = {plan_id_of(it.stream): by_best.get(it.reference) for it in filtered}
+    fallbacks = [it for it, _ in room.frames if it.degraded and it.captured_at > since]
+    losses_db = [max(its) - its[it.reference] for it in fallbacks if (its := scores_db[plan_id_of(it.stream)])]
+    if len(losses_db) < 100:
+        pytest.fail("too few fallbacks were judged")
+    return sum(loss_db > 6 for loss_db in losses_db) / len(losses_db)
+
+
+@pytest.mark.parametrize("kbps", [250, 400])
+def test_in_a_jam_the_best_microphone_is_waited_for(kbps: int) -> None:
+    with StubbedRoom(NODES, TALKERS) as room:
+        room.run(1)
+        room.strike(do="radio", kbps=kbps, for_s=6)
+        room.run(11)
+        assert poor_share(room, room.now - 11) < 0.05
+
+
+def test_a_few_slow_answers_show_a_jam_and_a_quick_one_ends_it() -> None:
+    rtt = RttEstimator()
+    for rtt_s in (0.2, 0.2, 0.2, 0.01, 0.2, 0.2, 0.2):
+        rtt.observe(rtt_s)
+        assert not rtt.is_congested
+    rtt.observe(0.2)
+    assert rtt.is_congested
+    rtt.observe(0.01)
+    assert not rtt.is_congested
