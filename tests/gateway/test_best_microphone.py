@@ -9,7 +9,6 @@ import pytest
 from micmesh.events import plan_id_of
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
-from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.protocol.retransmit import RttEstimator
 
 NODES, TALKERS = 10, 3
@@ -19,10 +18,10 @@ SCORES_DB = [[place.uniform(0, 20) for _ in range(NODES)] for place in map(Rando
 def poor_share(room: StubbedRoom, since: float) -> float:
     """Of the fallbacks, those over 6 dB below the best microphone. The scores are as lab/fuzz/stubs.py draws them."""
     by_best = {scores_db.index(max(scores_db)): scores_db for scores_db in SCORES_DB}
-    filtered = (it for it, _ in room.frames if it.captured_at < STARTED_AT + 1 and not it.degraded)
+    filtered = (it for it, _ in room.frames if it.captured_at < since and not it.degraded)
     scores_db = {plan_id_of(it.stream): by_best.get(it.reference) for it in filtered}
     fallbacks = [it for it, _ in room.frames if it.degraded and it.captured_at > since]
-    losses_db = [max(its) - its[it.reference] for it in fallbacks if (its := scores_db.get(plan_id_of(it.stream)))]
+    losses_db = [max(its) - its[it.reference] for it in fallbacks if (its := scores_db[plan_id_of(it.stream)])]
     if len(losses_db) < 100:
         pytest.fail("too few fallbacks were judged")
     return sum(loss_db > 6 for loss_db in losses_db) / len(losses_db)
@@ -38,18 +37,20 @@ def test_in_a_jam_the_best_microphone_is_waited_for(kbps: int) -> None:
 
 
 def test_an_outage_is_not_fetched_from_the_node_that_stood_in_just_before_it() -> None:
-    with StubbedRoom(NODES, TALKERS) as room:
+    with StubbedRoom(NODES, talkers=1) as room:
         room.run(1)
-        far = {node for node, score_db in enumerate(SCORES_DB[0]) if score_db < max(SCORES_DB[0]) - 6}
-        received = room.gateway._context.received
-        receive = received.receive
-        with patch.object(received, "receive", lambda heard: heard.sender in far and receive(heard)):
+        best, stream = room.frames[-1][0].reference, plan_id_of(room.frames[-1][0].stream)
+        hear = (link := room.gateway.link).open
+        with patch.object(link, "open", lambda it: heard if (heard := hear(it)) and heard.sender != best else None):
             room.run(2)
+        stood_in = len(room.frames)
         room.strike(do="kill", target="gateway", for_s=15)
         room.run(13)
         room.cast.append(ScriptedTalker(-math.inf, math.inf, math.inf))  # so the next gateway hears only a newer plan
-        room.run(8)
-        assert poor_share(room, room.now - 18) < 0.07
+        room.run(6)
+        fetched = [it.reference for it, _ in room.frames[stood_in:] if plan_id_of(it.stream) == stream and it.degraded]
+        assert room.frames[stood_in - 1][0].reference != best
+        assert len(fetched) > 200 and fetched.count(best) > 0.8 * len(fetched)
 
 
 def test_a_few_slow_answers_show_a_jam_and_a_quick_one_ends_it() -> None:

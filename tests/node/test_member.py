@@ -1,6 +1,7 @@
 """What a member puts on the air, when, and how finely."""
 
 from random import Random
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -163,3 +164,14 @@ def test_sketches_wait_for_their_send_offset_even_if_the_node_is_awake_for_its_s
     assert send_offset_s % SLOT_S > SLOT_S / 4
     assert sketcher.step(send_offset_s - send_offset_s % SLOT_S + 0.002) == (send_offset_s, None)
     assert isinstance(sketcher.step(send_offset_s)[1], Sketches)
+
+
+@pytest.mark.parametrize("quiet_samples", [128, 256, 384])
+def test_spooled_sound_that_is_cut_anew_just_before_an_onset_is_still_its_microphones(quiet_samples: int) -> None:
+    """As after a reboot of every node, when slots begin at other moments."""
+    sound = FLOOR * np.random.default_rng(1).standard_normal(2 * BLOCK, np.float32)
+    sound[BLOCK + quiet_samples :] *= 18
+    node, cut = Harness((ME,), ME), slice(quiet_samples, BLOCK + quiet_samples)
+    with patch.object(node.capture, "replay", dict(enumerate(np.split(sound, 2))).get):
+        spooled = np.concatenate([codec.decode(node.member._code_for_the_spool(slot) or b"") for slot in (0, 1)])
+    assert np.mean((spooled - sound)[cut] ** 2) < np.mean(sound[cut] ** 2) / 16

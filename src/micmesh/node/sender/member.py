@@ -32,6 +32,7 @@ _FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
 _FINE_SLACK = 2  # on that step, for a block too loud to fit a datagram, as a mixing desk's often are: adds 8%
 _FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has no estimate of its floor yet
 _UNSETTLED_STEP_PER_RMS = 0.2
+_ONSET_STEP_PER_RMS = 0.8  # of the frame before: an error of 5%
 _FLOOR_SETTLING_SLOTS = round(12 / SLOT_S)  # nobody talks for so long without a breath
 _FINE_SLOTS = 24  # for which a request for detail holds
 _RETRANSMIT_EVERY_S = 0.008
@@ -116,8 +117,12 @@ class Member:
         return self._capture.frame_recorded_at_s(min(self._asked_ahead)) if self._asked_ahead else math.inf
 
     def _code_for_the_spool(self, slot: int) -> bytes | None:
-        block = self._capture.replay(slot)
-        return None if block is None else self._code_frame(block, BITRATE_PROFILES[0].signal_bytes)
+        """In a later time base frames are cut anew, so an onset's coding noise must not drown the quiet before it."""
+        if (block := self._capture.replay(slot)) is None:
+            return None
+        coded, before = self._code_frame(block, BITRATE_PROFILES[0].signal_bytes), self._capture.replay(slot - 1)
+        step = math.inf if before is None else _ONSET_STEP_PER_RMS * max(float(before.std()), self.floor.rms)
+        return coded if codec.step_of(coded) <= step else codec.encode(block, step)
 
     def _code_frame(self, frame: Samples, target_bytes: int) -> bytes:
         """A node that has just booted into speech takes that for its noise floor, and would code it too coarsely."""
