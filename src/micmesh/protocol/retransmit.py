@@ -44,7 +44,8 @@ class RttEstimator:
     def observe(self, rtt_s: float) -> None:
         self.median_s *= _MEDIAN_STEP if rtt_s > self.median_s else 1 / _MEDIAN_STEP
         self._latest_s.append(rtt_s)
-        self.median_s = max(self.median_s, min(self._latest_s) / 2)
+        if min(self._latest_s) > 2 * _CONGESTED_RTT_S:
+            self.median_s = max(self.median_s, min(self._latest_s) / 2)
         self.median_s = min(self.median_s, max(2 * rtt_s, _CONGESTED_RTT_S / 2))  # one quick answer ends a jam
         self.clear_s *= _CLEAR_STEP ** (1 if rtt_s > self.clear_s else -2)
 
