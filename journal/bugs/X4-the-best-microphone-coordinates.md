@@ -1,19 +1,29 @@
 # X4: A fallback is far below the best microphone
 
-State: open
+State: partly fixed
 
 **How it showed.** In [the check of seed 850001](../promise-checks.md), 35 of 417 seconds of fallback were over 6 dB below the best living microphone, and the worst 12.7 dB.
-[G1](G1-A10-where-the-talker-was.md) mended only those that are fetched long after. In the same rooms on virtual time, 0b20f5c has 16 such seconds of 200, and 3d6d4c4 has 7 of 197.
+Twelve of the audit's rooms under the aimed and the random faults (seeds 755000 to 755011, on virtual time) had 26 of 599. Each was traced, with what the gateway knew as it chose.
 
-**Cause.** In 12 of the 35, a talker's best microphone had become the coordinator. `Coordinator._situation` leaves that node out of every group while others can be had, since
-tracking delays its signal. So the talker was 6 to 9 dB down for most of the run's last 80 s. Another 11 were in a jam, where the gateway takes the best node that it has heard, and
-some of those groups had the second-best node as their reference. The other 12 were not traced.
+**Cause.** There were six.
+1. The best microphone's node coordinated, and so was in no group.
+2. In a jam the gateway took any node that it had heard.
+3. It often did not notice the jam: its estimate of the round trip rose by 3% with each answer, and few came. So it offered 1,300 kbps to a channel of 250, lost its four requests to the best node, and took another.
+4. A jam unsettles clocks, and an unsteady reference lost its place.
+5. After an outage, the stream went on from whichever node had last stood in.
+6. Another stream had the best node, mostly a second stream of the same talker ([X5](X5-too-many-streams-in-an-echoing-room.md)).
 
-**Fix.** One was tried, and not kept: a coordinator that is 3 dB better than any other node joins that talker's group, but heads none. The test then passes.
-But in a room of 60 nodes tracking took 37 to 46 ms of every fourth slot on a busy machine, and a head has 102 ms for its signals and their repair. What that
-costs in late frames does not show on virtual time, and was not measured. The gateway's ranking does name the coordinator, but a fallback stays on the
-stream's reference where it can, since a change is a splice. Next: a coordinator that is clearly some talker's best microphone hands its role over.
+**Fix.** (1) Such a coordinator is the reference, but no head, and tracks only after its signal has left. (2) It asks for the best node, unless it has heard one within 3 dB. (3) Four slow answers show a jam, and a node that
+answers other requests is asked 16 times. (4) Steadiness does not count while the room has no sketches. (5) Unless keepers tell of a move, it returns to the reference after 2 s.
+(6) A run of late fallbacks goes by the ranking. Without (5), those rooms have 9 of 606 seconds, and 34 over 3 dB where they had 79.
 
-**Test.** The second case of `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates` is an expected failure. It shows only the first cause.
+A frame whose best signal the radio has dropped can be on time or the best, but not both. It goes out on time.
 
-**Cost.** None yet.
+**Open:** a node is in one group only, and a head's own degraded frames and single misses stay on the stream's reference, since a change is a splice. In 5 of the 9 the worst frame was a head's own. In three the tracker's ranking
+was wrong, or of another place, and in one the better nodes had just been struck. Left to try: let a head pass through a node that it borrows.
+
+**Test.** `tests/gateway/test_best_microphone.py`, of which the last is an expected failure. `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`,
+`::test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left`.
+
+**Cost.** Protocol: `Rankings.near`, which older stations ignore; rankings go twice a second, for up to 12 kbps more. In those rooms 25.0% of frames were late, against 25.5%. In a jam of 250 kbps they wait a second longer, on average.
+A coordinator that sends repeats a lost signal late while it tracks, which was not measured with real processes.

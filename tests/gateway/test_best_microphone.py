@@ -6,10 +6,14 @@ from unittest.mock import patch
 
 import pytest
 
+from micmesh.dsp.tracking.places import Place
 from micmesh.events import plan_id_of
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Frame
 from micmesh.protocol.retransmit import RttEstimator
+from micmesh.protocol.station import Arrival
 
 NODES, TALKERS = 10, 3
 SCORES_DB = [[place.uniform(0, 20) for _ in range(NODES)] for place in map(Random, range(0, 1000 * TALKERS, 1000))]
@@ -62,3 +66,23 @@ def test_a_few_slow_answers_show_a_jam_and_a_quick_one_ends_it() -> None:
     assert rtt.is_congested
     rtt.observe(0.01)
     assert not rtt.is_congested
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4: a single miss stays on the stream's own reference")
+def test_two_talkers_who_share_their_best_microphone_both_have_their_fallbacks_from_it() -> None:
+    """Node 0 hears both far better than any other, and every third frame of the heads' is lost."""
+
+    def place(_: object, scores_db: dict[int, float], slot: int) -> Place:
+        scores_db = scores_db | {0: 30}
+        return Place(tuple(sorted(scores_db, key=scores_db.__getitem__, reverse=True)), scores_db, slot)
+
+    def hear(arrival: Arrival) -> Heard | None:
+        heard = really_hear(arrival)
+        return None if heard and isinstance(heard.message, Frame) and heard.message.slot % 3 == 0 else heard
+
+    with patch("micmesh.lab.fuzz.stubs.Place", place), StubbedRoom(NODES, talkers=2) as room:
+        room.run(1)
+        really_hear, before = room.gateway.link.open, len(room.frames)
+        with patch.object(room.gateway.link, "open", hear):
+            room.run(2)
+        assert {it.reference for it, _ in room.frames[before:] if it.degraded} == {0}
