@@ -13,9 +13,9 @@ Twelve of the audit's rooms under the aimed and the random faults (seeds 755000 
 5. After an outage, the stream went on from whichever node had last stood in.
 6. Another stream had the best node, mostly a second stream of the same talker ([X5](X5-too-many-streams-in-an-echoing-room.md)).
 
-**Fix.** (1) Such a coordinator is the reference, but no head, and tracks only after its signal has left. (2) It asks for the best node, unless it has heard one within 3 dB. (3) Four slow answers show a jam, and a node that
-answers other requests is asked 16 times. (4) Steadiness does not count while the room has no sketches. (5) Unless keepers tell of a move, it returns to the reference after 2 s.
-(6) A run of late fallbacks goes by the ranking. Without (5), those rooms have 9 of 606 seconds, and 34 over 3 dB where they had 79.
+**Fix.** (1) Such a coordinator is the reference, but no head, and tracks only after its signal has left. (2) It asks for the best node, unless it has heard one within 3 dB. (3) Four slow answers show a jam, and then, or if it
+answers other requests, a node is asked 32 times. (4) Steadiness does not count while the room has no sketches. (5) Unless keepers tell of a move, it returns to the reference after 2 s.
+(6) A run of late fallbacks goes by the ranking of its time. With an earlier form of (3) and (6), and without (5), those rooms had 9 of 606 seconds, and 34 over 3 dB where they had 79.
 
 A frame whose best signal the radio has dropped can be on time or the best, but not both. It goes out on time.
 

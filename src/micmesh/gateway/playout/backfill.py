@@ -19,7 +19,7 @@ _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
 _DROWNED_S = 2.0
 _TRIES_A_NODE = 4
-_TRIES_A_WILLING_NODE, _WILLING_S = 16, 4.0
+_TRIES_A_WILLING_NODE, _WILLING_S = 32, 4.0
 _MOST_PASSED_OVER = 5
 
 
@@ -137,8 +137,9 @@ class Backfill:
         self._nacks.forget(slot)
 
     def _rounds(self, slot: int, node: int, now_s: float) -> int:
-        """How often a node has used up its tries. If it answers other requests, these were only lost on the way."""
+        """How often a node has used up its tries. In a jam, or if it answers others, they were probably only lost."""
         is_willing = now_s - self._received.answered_at_s.get(node, -math.inf) < _WILLING_S
+        is_willing |= self._budget.rtt.is_congested
         return self._nacks.attempts(slot, node) // (_TRIES_A_WILLING_NODE if is_willing else _TRIES_A_NODE)
 
     def _may_answer(self, node: int, now_s: float) -> bool:
