@@ -1,7 +1,7 @@
 # The whole life of meetings
 
 Current. `tests/life` tells a story from a seed: 60 steps in which people talk, an operator opens, mutes, closes, names, merges,
-erases, deletes, settles and uses `micmesh archive delete` and `retain`, and faults overlap. One machine's date is an hour, a day or
+erases, deletes, settles and uses `micmesh archive delete` and `retain`, and faults overlap. One machine's date, or every machine's, is an hour, a day or
 a year out; the proxy's folder is restored from any earlier write, or lost; a node is off; servers are silent, off, wiped or full;
 cables are cut; the gateway is replaced; the power is off for up to a year. Every fourth seed is on one machine.
 
@@ -13,12 +13,12 @@ python -m tests.life 17              # one story, step by step
 
 **The oracle** (`ledger.py`) has only what was said and ordered, by the true time. After each step it reads the disks copy by copy, and
 a saved frame that is gone must be covered by an order. What an order demands must not reach a client, an export or the archive's own token.
-Once the faults are over and the doubts settled, it must be on no disk, and everything uncovered must be readable.
-Nine tests each take a safeguard out, and a story must then fail.
+Once the faults are over and the doubts settled, it must be on no disk, a keeper's included, and everything uncovered must be readable.
+Thirteen tests each take a safeguard out, and a story must then fail.
 
-**What is real:** the proxy's meetings, reconciler, eraser and endpoints; the gateway's listening routes, memory, feed and calendar; and all
-of the archive's code. **What is not:** sockets, the router, the gateway's core and the nodes, for which a script stands in. So there is no standby,
-no split and no node's disk. A server's date is put into its answer, so NATS's own `max_age` never acts. A full real server has a lower limit, and not a full disk.
+**What is real:** the proxy's meetings, reconciler, eraser and endpoints; the gateway's listening routes, memory, feed, calendar, expiry, alarm and orders to erase; one keeper's log; and all
+of the archive's code. **What is not:** sockets, the router, the gateway's core with its choice of what to store, and the nodes, for which a script stands in. So there is no standby,
+no split and no node's spool. A server's date is put into its answer. A full real server has a lower limit, and not a full disk.
 
 ## What the oracle excuses
 
@@ -28,18 +28,18 @@ no split and no node's disk. A server's date is put into its answer, so NATS's o
 | A mute lapses if the folder is put back, the archive could not be told, and the nodes then lose power. An opening or an unmute that reached nobody is as if never given. | Nothing anywhere has a trace of it. |
 | A deletion leaves what was said after a restored meeting was unmuted, if the archive could not be told and the folder was put back again. | Nothing says whose that sound is. |
 | An erasure may take any sound that was not yet saved, and need not take the moments of a stream that `archive delete` had taken. | Only saved frames show when a talker spoke. |
-| On one machine, time switched off does not count towards an expiry if the date was ahead at the close, nor towards `archive retain`. Sound that was dated ahead outlives `retain`. | No clock saw that time pass. |
+| Time switched off does not count towards a meeting's expiry if every date was ahead at the close. Sound that was dated ahead outlives `retain`. | No clock saw that time pass. |
+| After an outage, expiry may wait for the operator, who acts only at an alarm. If the room's retention would withhold new sound, the operator lifts it. | No date destroys: [M31](bugs/M31-clocks-that-leap-together.md), [Q31](bugs/Q31-late-sound-outlives-the-rooms-retention.md). |
 | A second disk is wiped only after 45 s without faults. A frame within two of an order's edge may go or stay. | There are two copies, and a frame lasts 64 ms. |
-| A meeting that the folder lacks need not expire, and an erasure answered with 503 need hide only the talker's own streams. | A system could do better: [Q9](bugs/Q9-a-forgotten-meeting-never-expires.md) and [Q10](bugs/Q10-a-waiting-erasure-leaves-the-voice.md) are open. |
-| An `archive retain` covers what is older for good, even if it was refused or has been replaced by a longer one. | No reason: this is wider than it need be. |
-| A verdict of `--erase` on a voice covers its sound, and demands none. | No reason: `test_destroying.py` checks such verdicts. |
+| A meeting that the folder lacks need expire only if the proxy could tell the archive of its close, by a clock that was not ahead. | Nothing else has its retention and its age. |
+| An `archive retain` that failed for want of servers covers what is older, until a later one is answered. | One server may have taken it. |
 | Ordered sound may stay if it shares a doubt with sound that no order covers, and a person spares that. | A doubt has one verdict. |
 
 It does not demand that sound from after a meeting's hours be erased, or that `archive delete` reach a gateway's memory before the faults end.
 
 ## Every run
 
-The stories and the oracle changed up to 047defe, so a seed of an earlier run now tells another story. "Own" is a mistake of the test's.
+The stories and the oracle changed up to 047defe, and again from 20a2f18 to 374d4b0. So a seed of an earlier run now tells another story, as do the four that `test_life.py` keeps from those runs. "Own" is a mistake of the test's.
 
 | Source | Seeds | Broken | By |
 |---|---|---|---|
