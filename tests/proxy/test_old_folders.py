@@ -217,6 +217,19 @@ def test_a_deletion_that_the_register_has_reaches_no_further_than_the_folders_ow
     venue.play(story)
 
 
+def test_a_gateway_has_been_told_of_a_deletion_by_the_time_that_it_is_answered(
+    venue: VirtualVenue, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or a restore at that moment would leave its memory readable until it next reaches the archive."""
+    monkeypatch.setattr("micmesh.proxy.reconciler._TELL_EVERY_S", 60)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        assert await venue.delete(await venue.hold("701")) == 200 and venue.withheld == {"701"}
+
+    venue.play(story)
+
+
 def test_a_new_gateway_is_told_of_deleted_sound_that_the_archive_has_yet_to_get(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
