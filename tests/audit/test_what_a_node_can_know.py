@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 import micmesh
-from micmesh.archive import history, mending, segment, union
+from micmesh.archive import history, segment, union
 from micmesh.commands.cli import main
 from micmesh.gateway.api import cursor, feed
 from tests.lab.tiny_runs import log, write_scenario
@@ -51,7 +51,7 @@ def test_the_sound_is_the_same_whatever_the_hosts_clock_reads(
     # A successor reads the archive by pages of Unix time. Their number sets when it sends, and so which datagrams the
     # radio loses. Pages that divide the shift keep the gateway in step, while no round period is in step for a node.
     later_s, page_s = 12_345_679, 37
-    for reader in (segment, union, mending, history, cursor, feed):
+    for reader in (segment, union, history, cursor, feed):
         monkeypatch.setattr(reader, "PAGE_S", page_s)
     scenario = write_scenario(tmp_path, f"duration_s = 8\n{fault}")
     frames, sounds = [], []
