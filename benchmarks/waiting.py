@@ -54,7 +54,7 @@ def measure(fault: str, seed: int) -> Counter[str]:
                 was_heard = heard_at.get(version.slot, math.inf) < due_s
                 was_chosen = chosen_at[playout.stream, version.slot] < due_s
                 causes[playout.stream] = "lease" if was_chosen else "better" if was_heard else "no signal"
-            counts[f"late: {causes[playout.stream]}"] += 1
+            counts[f"late: {causes.get(playout.stream, 'past sound')}"] += 1
         return version
 
     def transmitting(sender: int, topic: int, size: int, at_s: float) -> Any:

@@ -1,17 +1,47 @@
 # C7, A6: Frames are withheld though the gateway has them
 
-State: open
+State: partly fixed
 
-**How it showed.** A gateway that hears and is not heard, or has one node left, stops within 1 s. It had a signal in time for 97% of the frames that
-then waited. Most other late frames wait behind earlier ones that are being fetched, as gap-free order requires.
+**How it showed.** A gateway that heard and was not heard, or had one node left, stopped within 1 s. It had a signal in time for 97% of the frames that then waited.
 
-**Cause.** Only two keepers can renew the lease, which bounds what a takeover repeats.
+**Cause.** Only two keepers could renew the lease, which bounds what a takeover repeats.
 
-**Fix.** Not yet built, since it needs B13's first: such frames reach no keeper, so without the archive they would all be exposed. The archive's
-answer could then renew the lease. But a successor that cannot read the archive could no longer be sure of any frontier. So the leader must announce
-beforehand that it may rely on the archive, and a successor that heard that, and has no whole archive, must use a plain link.
-A leader that its standby hears, and no node does, also keeps the room.
+**Fix.** An announcement that the keepers miss goes into each archive server's state, and two servers' answers renew the lease. A candidate writes its term
+there before it leads. A state is replaced only as it was last read, so one of the two sees the other's. Each announcement says whether its leader may do this.
+A successor that is told so, and has neither the archive nor that leader's journal, uses a plain link. The frames are [stored early](B13-A3-live-frames-in-a-jam.md).
 
-**Test.** The expected failure `tests/gateway/test_failover.py::test_no_frame_is_withheld_while_the_gateway_hears_a_microphone_and_the_archive`.
+What still waits, and why nothing could have been sent:
 
-**Cost.** None so far.
+| Cause | Why |
+|---|---|
+| No signal was heard, or the gateway was away | There is no sound to send, and `lost` would be false. |
+| An earlier frame waits | A stream has no gaps. So one lost slot holds up a stream for as long as no node hears the gateway. A standby ends that. |
+| In a jam, only a far microphone was heard | That is not the talker's signal. A fallback must be their best microphone, so the gateway first asks for that. |
+| It reaches neither two nodes nor the archive | A successor takes it for dead, and would repeat all that it sent. |
+| The archive was away when the radio failed, and came back first | The nodes tell a successor that it need not ask the archive. That successor sees the same whether the leader died, or went on for a minute. It can leave no gap in the first case only if the second cannot happen. |
+
+So one part of the rule is wrong: a gateway cannot always use an archive that it reaches, if a takeover is to need no archive.
+
+**Test.** `tests/gateway/test_lease.py`. The expected failures are `::test_no_frame_waits_behind_one_that_was_lost_while_no_node_can_be_asked_for_it`
+and `::test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_gateway`.
+
+**Cost.** A new field in an announcement, and one in a server's state. If the archive fails within 2 s of the gateway, a takeover has a plain link, and is up to 1 s later.
+`benchmarks/waiting.py` gave these figures at d13e6eb and after, each the mean of two seeds. They are of 10 s of a stubbed room, with a fault in the first five.
+The later ones include other fixes. A run of late frames has the cause of its first.
+
+| Fault | Late for the lease | Other late frames | Air, kB | Archive, kB | Median wait for `saved`, ms |
+|---|--:|--:|--:|--:|--:|
+| None | 0 / 0 | 0 / 0 | 1,042 / 1,053 | 210 / 233 | 269 / 272 |
+| The gateway is unheard | 149 / 0 | 0 / 0 | 1,032 / 1,364 | 338 / 380 | 239 / 552 |
+| One node is left | 192 / 0 | 0 / 1 | 1,212 / 1,730 | 396 / 715 | 216 / 1,930 |
+| The gateway is cut off | 1 / 0 | 166 / 166 | 884 / 901 | 358 / 404 | 224 / 168 |
+| It is killed and wiped | 0 / 0 | 190 / 192 | 829 / 836 | 383 / 426 | 206 / 152 |
+| Four keepers are killed | 0 / 0 | 0 / 0 | 953 / 868 | 207 / 246 | 290 / 282 |
+| 30% is lost | 0 / 0 | 2 / 0 | 1,066 / 1,069 | 216 / 275 | 323 / 326 |
+| A jam of 376 kbps | 0 / 0 | 150 / 154 | 1,091 / 1,074 | 350 / 532 | 315 / 322 |
+
+In the jam 39 of the 154 began with a far microphone, and the rest with no signal. With no fault, only a stream's first words are stored twice.
+
+One room of 12 nodes was played as real processes, on three shared cores (seed 752001). It had six jams, and its gateway was wiped in each. Its 89 spells of late frames were in
+jams, or catching up. History had no gap, and every archived frame had its `saved`. The archive lacks 10 of 11,499 live frames, all from the last half second of a gateway.
+Its heads were overloaded and rested 17 times. It broke the 1 dB promise, two streams were not live again in time, and one successor carried another talker. Those were not traced.

@@ -170,3 +170,14 @@ def test_no_frame_waits_behind_one_that_was_lost_while_no_node_can_be_asked_for_
         room.strike(do="radio", loss=1, for_s=0.3)
         room.run(11)
         assert worst_delay_s(room, room.now - 10) < 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C7: the nodes have been told that it uses no archive")
+def test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_gateway() -> None:
+    with StubbedRoom(loss=0) as room:
+        room.run(2)
+        room.strike(for_s=3, **NO_ARCHIVE)
+        room.run(2.5)
+        room.strike(for_s=6, **UNHEARD)
+        room.run(5.5)
+        assert room.frames[-1][1] > room.now - 1

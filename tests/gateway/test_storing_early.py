@@ -64,14 +64,15 @@ def test_a_successor_saves_what_only_the_archive_has_however_old(for_s: float, m
         assert live <= {it.digest for it in room.archived() if isinstance(it, Saved)}
 
 
-@pytest.mark.parametrize("after_s", [4.0, 4.07, 4.14, 4.21])
-def test_a_gateway_that_is_wiped_in_a_jam_leaves_no_hole_in_history(after_s: float) -> None:
-    with StubbedRoom(nodes=8) as room:
+@pytest.mark.parametrize("after_s", [0.55, 0.65, 0.8, 2.0])
+def test_a_frontier_passes_no_frame_that_only_its_gateway_has(after_s: float) -> None:
+    with StubbedRoom(talkers=1) as room:
         room.run(2)
-        room.strike(do="radio", kbps=250, for_s=5)
-        room.run(after_s)
-        room.strike(do="kill", target="gateway", for_s=1, disk="empty")
-        room.run(5)
+        with no_keeper_takes_a_frame():
+            room.run(after_s)
+            room.strike(do="kill", target="gateway", for_s=1, disk="empty")
+            room.run(0.5)
+        room.run(4)
         assert not any(isinstance(it, Gap) for it in room.archived())
 
 
