@@ -20,7 +20,10 @@ What still waits, and why nothing could have been sent:
 | It reaches neither two nodes nor the archive | A successor takes it for dead, and would repeat all that it sent. |
 | The archive was away when the radio failed, and came back first | The nodes tell a successor that it need not ask the archive. That successor sees the same whether the leader died, or went on for a minute. It can leave no gap in the first case only if the second cannot happen. |
 
-So one part of the rule is wrong: a gateway cannot always use an archive that it reaches, if a takeover is to need no archive.
+Not built: stepping over such a lost slot into a linked stream, as over a silent node's hole. That slot would be as late, but those behind it would not.
+Each burst of loss would add two streams for each talker to every announcement, so it would need a bound.
+
+One part of the rule is wrong: a gateway cannot always use an archive that it reaches, if a takeover is to need no archive.
 
 **Test.** `tests/gateway/test_lease.py`. The expected failures are `::test_no_frame_waits_behind_one_that_was_lost_while_no_node_can_be_asked_for_it`
 and `::test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_gateway`.
