@@ -1,18 +1,20 @@
 """A frame that is on time does not leave behind a burst of late ones until the client has read those."""
 
 import asyncio
+from collections.abc import Sequence
 from unittest.mock import AsyncMock
 
+import pytest
 from msgspec.structs import replace
 
-from micmesh.events import Frame
+from micmesh.events import Event, Frame, Saved
 from micmesh.gateway.api.catch_up import CatchUp
 
 ON_TIME = Frame("aspen", "1", 0, 1, (1,), (), 1, False, False, 1024, "", 0, 0)
 LATE = replace(ON_TIME, late=True)
 
 
-def waits(frames: list[Frame]) -> list[int]:
+def waits(frames: Sequence[Event]) -> list[int]:
     """The places of the frames that waited for the client."""
 
     async def story() -> list[int]:
@@ -29,3 +31,9 @@ def test_the_gateway_waits_after_every_burst_and_not_only_the_first() -> None:
 
 def test_late_frames_that_come_singly_cause_no_wait() -> None:
     assert waits([LATE, ON_TIME, ON_TIME] * 100) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X56: only late frames count as unread")
+def test_the_gateway_waits_after_a_burst_of_saved_too() -> None:
+    burst: list[Event] = [Saved("aspen", "1", seq, "", (1, 2)) for seq in range(600)]
+    assert waits([*burst, ON_TIME, ON_TIME]) == [600]
