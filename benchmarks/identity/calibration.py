@@ -67,7 +67,7 @@ class _Taught(Talkers):
     def _case(self, turn: Turn) -> _Case:
         persons, case = (
             len(self._persons),
-            _Case(np.full(_COLUMNS, -1e4), np.zeros((_COLUMNS, len(_FITTED))), np.zeros((_COLUMNS, 4))),
+            _Case(np.full(_COLUMNS, -1e4), np.zeros((_COLUMNS, len(_FITTED))), np.zeros((_COLUMNS, 5))),
         )
         columns, every = [*range(persons), NOBODY, STRANGER], [_UNFITTED._replace(**{name: 1.0}) for name in _FITTED]
         offsets, *terms = (prior_logits(turn, self.hypotheses, odds)[0, columns] for odds in [_UNFITTED, *every])

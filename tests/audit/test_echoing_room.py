@@ -23,9 +23,6 @@ def overlapping(_: Path, talkers: int, samples: int, *__: object) -> tuple[np.nd
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="X5: the tracker finds more places than there are talkers"
-)
 def test_talkers_who_sway_and_turn_in_an_echoing_room_have_one_stream_each(tmp_path: Path) -> None:
     room = rooms.Room(
         "hall", 4146430445, "horseshoe", NODES, TALKERS, (12.25, 6.84, 3.92), 0.5, 1.8, 0.15, 0, 1, 0, 0, -40, 28

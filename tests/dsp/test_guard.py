@@ -218,7 +218,6 @@ def test_a_head_that_knows_its_talker_keeps_out_a_loudspeaker_that_is_far_louder
     assert mutes_after_a_turn(level=0.4, usual_level=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F2: a head with a new reference does not count as new")
 def test_a_head_that_has_forgotten_its_talkers_level_does_not_mute_a_risky_frame() -> None:
     assert not mutes_after_a_turn(level=0.1, usual_level=0.025)
 
@@ -235,9 +234,26 @@ def test_a_head_that_has_lost_microphones_does_not_mute_a_talker_who_may_be_spea
     assert not at_rest().may_mute(replace(thin, reference=None))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F6: the noise that the head foretells is trusted")
-def test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_for_another() -> None:
+@pytest.mark.parametrize(("quiet_frames", "opens"), [(14, False), (24, True)])
+def test_a_stream_opens_if_the_tracker_hears_its_place_long_after_the_filter_did(quiet_frames: int, opens: bool) -> None:
+    guard, tracked = Guard(1), replace(between_turns(), is_tracked=True)
+    for estimate in [estimate_at(0.1, 0)] * 40 + [between_turns()] * quiet_frames:
+        guard.decide(estimate)
+    assert guard.decide(tracked).samples is (tracked.reference if opens else None)
+
+
+def in_a_hush() -> Guard:
     guard, hushed = Guard(1), replace(between_turns(), reference=estimate_at(0.001, 0).reference)
     for _ in range(100):
         guard.decide(hushed)
-    assert fragile_ends(guard.decide(between_turns(), elsewhere=True)) == (True, True)
+    return guard
+
+
+def test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_for_another() -> None:
+    assert fragile_ends(in_a_hush().decide(between_turns(), elsewhere=True)) == (True, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F6: with no doubt, the foretold noise is trusted")
+def test_a_loud_rest_that_opens_on_its_risk_alone_has_fragile_ends() -> None:
+    risky = replace(between_turns(), outlook=outlook_of([1, 1, 1], [0.1, 0.1]))
+    assert fragile_ends(in_a_hush().decide(risky)) == (True, True)

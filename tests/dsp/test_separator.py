@@ -281,3 +281,12 @@ def test_quiet_rivals_sleep_and_those_who_speak_again_are_still_removed() -> Non
     estimates = run(scene.mics, 9, lambda separator, *_: awake.append(len(separator.filter.network.awake)))
     assert np.median(awake[60:110]) <= 7, "of nine talkers and the noise, while they take turns"
     assert gain_db(estimates, scene) > 12
+
+
+def test_an_estimate_says_for_half_a_second_that_the_tracker_heard_its_place_unless_a_rival_speaks() -> None:
+    def hear(separator: Separator, slot: int, _: object) -> None:
+        if slot in (20, 60):  # in talker 0's turn, and in talker 1's
+            separator.aim({**room().paths, 100: {**room().paths[100], 5: (float(slot), 0.01)}})
+
+    tracked = [slot for slot, it in enumerate(run(room().mics[:, :70], meddle=hear), 1) if it.is_tracked]
+    assert tracked == [*range(20, 27)]

@@ -11,6 +11,7 @@ from micmesh.dsp.identity.snapshot import Snapshot
 from micmesh.dsp.identity.talkers import MOST_FILTERED, Talkers
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.dsp.speaker.embedding import DIMENSIONS, trained_net
+from micmesh.dsp.speaker.scoring import Voiceprint
 from micmesh.dsp.tracking.places import TrackNews
 
 ANN, BOB, CAT, NOISE = 0, 1, 2, -1
@@ -253,12 +254,36 @@ def test_a_double_that_no_head_reported_on_does_not_stay_for_ever(room: Room) ->
     assert muted_doubles(room) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F4: persons whose turns interleave are never joined")
 def test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people(room: Room) -> None:
     room.kin = {(3, 1): -3, (1, 3): -3}
     for track in [3, 1] * 6:
         room.talk({track: ANN})
     assert muted_doubles(room) == []
+    assert len(room.streams) == 2
+
+
+def test_two_alike_voices_that_have_spoken_at_once_keep_their_streams_and_doubt_nothing(room: Room) -> None:
+    room.talk({1: ANN, 3: CAT}, 3)
+    for track in [3, 1] * 6:
+        room.talk({track: ANN})
+    room.talk({1: ANN, 3: ANN})
+    assert ({*room.streams}, room.talkers.doubts) == ({1, 2, 3}, ())
+
+
+def test_a_voice_that_matches_opens_a_stream_though_every_hypothesis_has_two_people() -> None:
+    """As when two coordinators each gave her a stream."""
+    room, ann = Room(), Voiceprint.of(np.eye(DIMENSIONS)[ANN], 2.5)
+    for track, stream in {1: 901, 3: 903}.items():
+        room.talkers.adopt(track, stream, 0)
+        room.talkers.recall(Snapshot(stream, stream, track, ann))
+    room.talk({}, 0.5)
+    assert room.talkers.doubts == ((901, 3), (903, 1))
+
+
+def test_the_first_words_of_two_strangers_are_not_taken_for_one_voice() -> None:
+    """Two people's embeddings of 0.4 s have a cosine of about 0.04."""
+    one, other = np.eye(DIMENSIONS)[:2]
+    assert Voiceprint.of(one, 0.375).log_likelihood_ratio(Voiceprint.of(other + 0.04 * one, 0.375)) < 0
 
 
 def test_only_tracks_with_whole_voiceprints_that_differ_are_two_people(room: Room) -> None:

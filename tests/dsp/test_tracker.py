@@ -120,3 +120,15 @@ def test_a_few_samples_are_a_lean_near_the_nodes_and_another_person_far_from_the
 @pytest.mark.parametrize(("hearings", "holder"), [(12, 2), (60, 1)], ids=["a holder", "a presenter"])
 def test_only_a_presenters_track_leaps_to_another_mouth_behind_the_loudspeakers(hearings: int, holder: int) -> None:
     assert after_a_leap(hearings, 30, is_amplified=True).holder == holder
+
+
+@pytest.mark.parametrize(("swing", "tracks"), [(0, 2), (0.6, 1)], ids=["still", "swaying"])
+def test_a_far_talker_who_was_seen_to_sway_may_begin_again_a_few_samples_off(swing: float, tracks: int) -> None:
+    tracker = TableTracker()
+    for refresh, delays in [*enumerate(swing * np.sin(np.arange(24) / 4)), *((60 + it, 1.0) for it in range(8))]:
+        heard = detection(1, 8, slot := REFRESH_SLOTS * (refresh + 1))
+        heard.paths.delays[2:] += delays * np.arange(2, NODES)
+        heard.scores_db *= 0
+        tracker.odds = {(1, 1): 100}
+        tracker.update([heard], slot)
+    assert len(tracker.confirmed) == tracks

@@ -5,6 +5,7 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
@@ -136,9 +137,9 @@ def test_a_head_asks_for_detail_and_marks_a_passthrough_of_another_nodes_coarse_
     assert (inbox_topic(0), DetailRequest()) in said
 
 
-@pytest.mark.parametrize("doubts", [(), ((100, 1),)])
+@pytest.mark.parametrize(("doubts", "is_moving"), [((), False), (((100, 1),), False), (((100, 0),), True)])
 def test_a_resting_stream_carries_its_microphone_while_a_place_sounds_where_its_talker_may_be(
-    doubts: tuple[tuple[int, int], ...], monkeypatch: pytest.MonkeyPatch
+    doubts: tuple[tuple[int, int], ...], is_moving: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(TrueTime, "steady", True)
     link, mics = BareLink(0), room(TALKERS, NODES).mics
@@ -147,6 +148,9 @@ def test_a_resting_stream_carries_its_microphone_while_a_place_sounds_where_its_
         Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first, track=first) for first in range(TALKERS)
     ]
     plans.adopt(Plan(1, 0, 1, tuple(groups)))
+    if is_moving:  # the doubt is of the place that the stream is about to leave
+        swapped = replace(groups[0], stream=101), replace(groups[1], stream=100), groups[2]
+        plans.adopt(Plan(2, 80, 1, swapped))
     plans.doubts = doubts
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
     for slot in range(75):  # talker 0 speaks until slot 42, and then talker 1

@@ -29,6 +29,7 @@ class Guard:
         self._policy = Policy(caution, silent_rests)
         self._floor = NoiseFloor()
         self._blocks = 0
+        self._usual_energy = 0.0  # when the talker last spoke
         self._last = GuardDecision(None)
 
     @property
@@ -48,6 +49,8 @@ class Guard:
 
         `members` are the nodes whose signals could be sent in the reference's place.
         """
+        self._note_the_level(estimate)
+        elsewhere |= estimate.is_tracked and self._policy.has_long_rested  # the filter has lost its talker
         decision = self._at_the_reference(estimate, elsewhere)
         clearer = [(noise, node) for (node, mic), noise in estimate.clearer.items() if node in members and mic == 0]
         if clearer and estimate.outlook and not fragile_ends(self._last)[1]:
@@ -56,6 +59,13 @@ class Guard:
                 decision = GuardDecision(None, substitute=node)
         self._last = decision
         return decision
+
+    def _note_the_level(self, estimate: Estimate) -> None:
+        """Only speech teaches a talker's level. One that falls in a rest has been forgotten, as with a new reference."""
+        if estimate.active > 0.5:
+            self._usual_energy = estimate.usual_energy
+        elif estimate.usual_energy < self._usual_energy / 2:
+            self._policy.forget_the_level()
 
     def _at_the_reference(self, estimate: Estimate, elsewhere: bool) -> GuardDecision:
         reference, outlook = estimate.reference, estimate.outlook
@@ -70,6 +80,7 @@ class Guard:
         if option == SILENCE or (estimate.is_anothers and not elsewhere):
             return GuardDecision(None)
         if option == PASSTHROUGH:
+            noise_power = min(noise_power, self._floor.rms**2) if self._policy.is_in_doubt else noise_power
             plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
             return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)
         return GuardDecision(self._faded(estimate.voice, reference, before, errors[option]), step, True, noise_power)

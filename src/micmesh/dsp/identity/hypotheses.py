@@ -28,7 +28,7 @@ LEAST_COMPARED_S = 3.0  # of speech, in a voiceprint that is compared as a whole
 _HANDOVER_SLOTS = 32  # for which two tracks of one walker may both be heard
 _WHOLE_WEIGHT = 2.0  # whole voiceprints are surer than the calibration on turns says
 _REUNION = -2.0  # a log-likelihood ratio that hardly any two real people reach
-_STILL_SEATED = -6.0  # for somebody who still has a seat, since some voices are alike
+_STILL_SEATED = -3.0  # for somebody who still has a seat, since some voices are alike
 _LEAST_FUSED = -4.0  # log odds
 _LONG_AGO = -(2**20)  # a slot
 _PERSON = np.dtype(
@@ -125,17 +125,18 @@ class Hypotheses:
         self.log_weights += _ONE_PLACE * ((earlier == later) & (earlier != VACANT))
         self._fuse(two, later[two], earlier[two], _ONE_PLACE + voices[0].log_likelihood_ratio(voices[1]))
 
-    def reunite(self, track: int) -> None:
-        """Whoever is speaking there may be somebody who has been silent ever since they came.
+    def reunite(self, turn: Turn) -> None:
+        """Whoever is speaking there may be any other person, but one who has spoken since at a rival track.
 
         Turn by turn, a fresh voiceprint from this place foretells better than an old one, even of the same person.
         So the two are also compared as wholes.
         """
-        persons, speakers = self.persons, self.occupant(track)
+        persons, speakers = self.persons, self.occupant(turn.track)
         theirs = persons[self.rows, speakers, None]
         ratios = self.voiceprints.log_likelihood_ratio(Voiceprint(theirs["voice"]))
         is_heard = np.minimum(self.voiceprints.seconds, theirs["voice"][..., -1]) > LEAST_COMPARED_S
-        ratios[~is_heard | (persons["spoke_slot"] > theirs["first_slot"] + _HANDOVER_SLOTS)] = -np.inf
+        has_spoken_since = persons["spoke_slot"] > theirs["first_slot"] + _HANDOVER_SLOTS
+        ratios[~is_heard | (has_spoken_since & np.isin(persons["home"], [*turn.rivals]))] = -np.inf
         ratios[self.rows, speakers] = -np.inf
         ratios += _STILL_SEATED * (self.homes() != 0)
         log_odds = _WHOLE_WEIGHT * (_REUNION + ratios.max(axis=1))

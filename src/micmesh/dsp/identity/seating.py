@@ -3,11 +3,17 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+import numpy as np
+from scipy.special import expit
+
 from micmesh.dsp.identity.beliefs import Beliefs, Talker
 from micmesh.dsp.identity.seats import Seat, Turn
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.speaker.scoring import Voiceprint
 
 _UNREPORTED_HEARINGS = 8  # after which a candidate is believed, though no head has reported on it
+_LEAST_VOICE_S = 1.5  # on each side, for a doubt by voice alone
+_ONE_VOICE = -4.0  # log odds that another track has a talker's voice, before it is heard
 _MOST_DOUBTS = 8  # so that a heartbeat fits its datagram
 
 
@@ -52,7 +58,7 @@ def seat_everyone(
     def may_rest(talker: Talker) -> bool:
         """With no voiceprint, nothing could ever show that it is a double, silent while its talker speaks elsewhere."""
         is_new = talker.track in seats and SLOT_S * (slot - seats[talker.track].heard_slot) < limits.unheard_s
-        return beliefs.is_real[talker] > limits.real and (is_new or beliefs.heard_s[talker] > 0)
+        return beliefs.is_real[talker] > limits.real and (is_new or bool(beliefs.voiceprints[talker].seconds))
 
     silent = [talker for talker in talkers if talker.is_live and may_rest(talker)]
     homes = {it: track for track, chances in beliefs.sits_at.items() for it in silent if chances[it] > 0.5}
@@ -69,16 +75,34 @@ def seat_everyone(
 
 
 def doubts(
-    tracks: Sequence[int], speakers: Mapping[int, Talker], beliefs: Beliefs, least: float
+    seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs: Beliefs, least: float
 ) -> tuple[tuple[int, int], ...]:
-    """Each is a stream, and another track where its talker may be speaking, or may speak next."""
+    """Each is a stream, and another track where its talker may be speaking, or may speak next.
+
+    Few hypotheses are kept, and all may have one person as two. So a voice that matches is enough, whatever they say.
+    """
     found = []
-    for own, talker in speakers.items():
-        for track in tracks:
+    for (own, talker), by_voice in zip(speakers.items(), _chances_by_voice(seats, speakers, beliefs), strict=True):
+        for (track, seat), sounds in zip(seats.items(), by_voice, strict=True):
             sits = beliefs.sits_at.get(track, {}).get(talker, 0)
-            if track != own and (chance := beliefs.speaks_at.get(track, {}).get(talker, sits)) > least:
+            chance = max(beliefs.speaks_at.get(track, {}).get(talker, sits), sounds * (own not in seat.rivals))
+            if track != own and chance > least:
                 found.append((chance, talker.last_stream, track))
     return tuple(sorted(doubt[1:] for doubt in sorted(found)[-_MOST_DOUBTS:]))
+
+
+def _chances_by_voice(seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs: Beliefs) -> list[list[float]]:
+    """(speaker, seat): that the voice at the seat is theirs. It is its turn's or, until that is long, its talker's."""
+    if not speakers:
+        return []
+    wholes = {track: beliefs.voiceprints.get(talker, Voiceprint()) for track, talker in speakers.items()}
+    turns = {track: seat.turn.voiceprint if seat.turn else Voiceprint() for track, seat in seats.items()}
+    voices = [it if it.seconds >= _LEAST_VOICE_S else wholes.get(track, it) for track, it in turns.items()]
+    theirs = Voiceprint(np.array([[it.sums] for it in wholes.values()]))
+    there = Voiceprint(np.array([it.sums for it in voices]))
+    is_heard = np.minimum(theirs.seconds, there.seconds) >= _LEAST_VOICE_S
+    chances: list[list[float]] = (is_heard * expit(_ONE_VOICE + theirs.log_likelihood_ratio(there))).tolist()
+    return chances
 
 
 def _speaker(turn: Turn, talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds) -> Talker | None:

@@ -1,8 +1,8 @@
 """What has been heard at one place, whoever said it, cut into turns. Each turn is taken to be one person's."""
 
 import math
-from collections import deque
-from collections.abc import Hashable, Mapping
+from collections import Counter, deque
+from collections.abc import Collection, Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from micmesh.dsp.identity.segments import Segment
@@ -12,6 +12,7 @@ _PAUSE_SLOTS = 20  # a longer silence ends a turn
 _MOST_SEGMENTS = 12  # a longer turn is cut, since the place may have changed hands without a pause
 _MOST_SLOTS = 200  # and so is one on which no head reports
 _LEAST_FED_S = 0.1
+_TOGETHER_HEARINGS = 8  # a walker's two tracks are both heard for fewer
 _VOICE_KEPT = 0.99  # of a seat's, at each segment
 
 
@@ -23,6 +24,7 @@ class Turn:
     pause_slots: float = math.inf  # since the last turn here
     has_jumped: bool = False  # the track was found somewhere else as it began
     kin: Mapping[int, float] = field(default_factory=dict)  # the tracker's log odds that it is each track's talker's
+    rivals: Collection[int] = ()  # see `Seat`
     hearings: int = 0  # by the tracker
     segments: int = 0  # from a head, of speech or not
     speech_log_odds: float = 0.0  # the sum of theirs
@@ -40,6 +42,8 @@ class Seat:
         self.turn_slot = slot  # when the last turn began
         self.reported_slot = -1  # the end of the last segment
         self.voiceprint = Voiceprint()  # of whoever has spoken here lately
+        self.rivals: set[int] = set()  # tracks that have sounded at once with it, and so are other people's
+        self._together = Counter[int]()
         self._ended_slot = -math.inf
         self._heard_slots = deque[int](maxlen=4)
 
@@ -61,6 +65,10 @@ class Seat:
         self.heard_slot, turn.last_slot = slot, max(turn.last_slot, slot)
         self._heard_slots.append(slot)
         return ended
+
+    def hear_with(self, others: Iterable[int]) -> None:
+        self._together.update(others)
+        self.rivals |= {track for track, hearings in self._together.items() if hearings >= _TOGETHER_HEARINGS}
 
     def add(self, segment: Segment, talker: Hashable | None) -> Turn | None:
         """`talker` is the one whose stream has carried it."""
@@ -90,5 +98,5 @@ class Seat:
         pause_slots = slot - self._ended_slot
         if -_MOST_SLOTS < pause_slots < 0:  # any further back, room time has been set anew
             slot, pause_slots = int(self._ended_slot), 0
-        self.turn, self.turn_slot = Turn(self.track, slot, slot, abs(pause_slots)), slot
+        self.turn, self.turn_slot = Turn(self.track, slot, slot, abs(pause_slots), rivals=self.rivals), slot
         return self.turn

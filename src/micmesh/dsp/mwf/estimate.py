@@ -38,3 +38,4 @@ class Estimate:
     missing_channels: int = 0
     clearer: Mapping[Channel, float] = field(default_factory=dict)  # than the reference: its noise over that one's
     is_anothers: bool = False  # the reference is a mixing desk, and somebody else has taken its microphone
+    is_tracked: bool = False  # the tracker has just heard this talker's place, and the filter hears no other talker

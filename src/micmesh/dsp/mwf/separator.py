@@ -22,6 +22,7 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples, Spectra
 Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream, then node: delay and strength
 
 _MATURE_FRAMES = 24
+_TRACKED_SLOTS = 8  # two of the tracker's refreshes
 _STALE_SLOTS = round(10 / SLOT_S)  # what was learned of a microphone that nothing checks drifts, and is forgotten
 
 
@@ -32,6 +33,7 @@ class _Output:
     features: RiskFeatures = field(default_factory=RiskFeatures)
     tail: Samples | None = None  # what the last window gives to the next frame; None if it was not filtered
     channels: frozenset[Channel] = frozenset()  # that shaped the tail
+    tracked_slots: int = 0  # for which the tracker's last hearing is still news
 
 
 class Separator:
@@ -61,11 +63,13 @@ class Separator:
             self._rearrange(channels, dict(talkers))
 
     def aim(self, paths: Paths) -> None:
-        """Says how each stream's direct sound reaches the nodes, as far as that is known."""
+        """Says how each stream's direct sound reaches the nodes, as far as that is known. Each hearing changes that."""
         if paths != self._paths:
-            renewed = [source for source, s in enumerate(self._talkers) if paths.get(s) != self._paths.get(s)]
+            renewed = [stream for stream in self._talkers if paths.get(stream) != self._paths.get(stream)]
+            for stream in self._outputs.keys() & renewed & self._paths.keys():
+                self._outputs[stream].tracked_slots = _TRACKED_SLOTS
             self._paths = paths
-            self._steer(renewed)
+            self._steer([*map(self._source_of, renewed)])
 
     def push(self, blocks: Mapping[Channel, Samples], repaired: Mapping[Channel, Samples]) -> dict[int, Estimate]:
         """Takes slot n + 1, and blocks of slot n that came late; returns frame n of each wanted stream.
@@ -74,6 +78,8 @@ class Separator:
         """
         self.learn()
         self._channel_gains = None
+        for output in self._outputs.values():
+            output.tracked_slots -= 1
         self._windows.push(self._channels, blocks, repaired)
         energy, present = self._windows.measure()
         found = self._separate(energy, present) if self._outputs and present.sum() > 1 else None
@@ -199,7 +205,9 @@ class Separator:
         assert self._channel_gains is not None
         undo = np.square(self.gains[self._source_of(stream)] / self._channel_gains)
         clearer = {self._channels[mic]: noise * float(undo[mic]) for mic, noise in output.features.clearer.items()}
-        return Estimate(samples[:BLOCK], self._plain(stream), channels, active, usual_energy, outlook, missing, clearer)
+        is_tracked = output.tracked_slots > 0 and self.rivals_chance(stream) < 0.5
+        judged = active, usual_energy, outlook, missing, clearer
+        return Estimate(samples[:BLOCK], self._plain(stream), channels, *judged, is_tracked=is_tracked)
 
     def _unfiltered(self, stream: int, active: float) -> Estimate:
         plain, usual_energy = self._plain(stream), self._outputs[stream].features.usual_energy

@@ -11,7 +11,7 @@ import numpy as np
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 
-_WEIGHTS = np.array([22.1, -17.2, 2.1, 10.6])
+_WEIGHTS = np.array([22.1, -17.2, 2.1, 10.6, -1.4])
 _LEAST_S = 0.1
 
 
@@ -43,7 +43,8 @@ class Voiceprint:
 def score_features(one: Voiceprint, other: Voiceprint) -> Floats:
     first, second = one.sums[..., :-1], other.sums[..., :-1]
     cosine = np.vecdot(first, second) / np.sqrt(np.vecdot(first, first) * np.vecdot(second, second) + 1e-12)
-    shortness = np.sqrt(1 / (abs(one.seconds) + 0.3) + 1 / (abs(other.seconds) + 0.3))
+    noises = 1 / (abs(one.seconds) + 0.3), 1 / (abs(other.seconds) + 0.3)
+    shortness, both_short = np.sqrt(noises[0] + noises[1]), noises[0] * noises[1]
     is_heard = np.minimum(one.seconds, other.seconds) > _LEAST_S
-    features = np.stack([cosine, np.ones_like(cosine), shortness * cosine, shortness], axis=-1)
+    features = np.stack([cosine, np.ones_like(cosine), shortness * cosine, shortness, both_short], axis=-1)
     return np.asarray(features * is_heard[..., None])

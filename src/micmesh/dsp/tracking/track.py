@@ -24,6 +24,8 @@ _MOUTHLESS_WEIGHT = 0.1  # of such a hearing's scores, which know nothing of whe
 _LET_GO_SLOTS = 16  # a holder who is heard unamplified for this long has put the microphone down
 _SHORTFALL_SLOTS, _UNKNOWN_DB = 16, -30.0
 _FEW_NODES = 8
+_SWAY_KEPT, _SWAY_STEP = 0.997, 2.0  # at each hearing; and the most samples between two hearings of one swaying mouth
+_RUN_GAP_SLOTS = 3 * REFRESH_SLOTS
 _STALE_SCORES = 5.0  # samples: a move of this much outdates them
 
 
@@ -42,6 +44,8 @@ class Track:
     hearings: int = 1
     history: int = 1  # bit n: it was heard n refreshes before `heard_slot`
     travel: float = 0.0  # how far it has moved in its last few hearings, in samples
+    sway: float = 0.0  # how far it has been seen to stray within one run of hearings, in samples
+    run_paths: TdoaVector | None = None  # as that run began
     amplified: float = 0.0  # the chance that the loudspeakers carried its last hearing
     held_hearings: int = 0  # in which it held their microphone
     held_slot: int = 0  # the last of those
@@ -105,7 +109,7 @@ class Track:
 
     def widen(self, nodes: int) -> None:
         more = (0, nodes - len(self.scores_db))
-        self.paths = self.paths.widened(nodes)
+        self.paths, self.run_paths = self.paths.widened(nodes), None
         self.scores_db, self.score_weights = np.pad(self.scores_db, more), np.pad(self.score_weights, more)
         self.shortfalls_db = np.pad(self.shortfalls_db, more)
 
@@ -125,6 +129,7 @@ class Track:
             is_first_mouth = later.has_mouth and not self.has_mouth
             self.paths = later.paths if is_first_mouth else followed(self.paths, later.paths, later.weight)
             self.directness = max(later.directness, _MOUTH_KEPT * self.directness)
+        self._note_sway(later, move)
         kept = np.minimum(self.score_weights, _SCORE_MEMORY) * np.exp(-min((move / _STALE_SCORES) ** 2, 6))
         self.score_weights = kept + weights
         self.scores_db = (kept * self.scores_db + weights * later.scores_db) / (self.score_weights + 1e-20)
@@ -141,3 +146,11 @@ class Track:
         )
         self.mouthless_hearings = later.mouthless_hearings + self.mouthless_hearings * (not later.has_mouth)
         self.rank, self.twins = later.rank, later.twins
+
+    def _note_sway(self, later: "Track", move: float) -> None:
+        """Only a mouth that is followed in small steps is known to be the same mouth."""
+        self.sway = max(_SWAY_KEPT * self.sway, later.sway)
+        if self.run_paths is None or later.heard_slot - self.heard_slot > _RUN_GAP_SLOTS or move > _SWAY_STEP:
+            self.run_paths = self.paths
+        strayed = float(spread(changes(self.run_paths, self.paths), self.run_paths, self.paths))
+        self.sway = max(self.sway, strayed * (strayed < STALE_SAMPLES))  # any further is a walk

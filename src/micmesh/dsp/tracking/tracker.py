@@ -41,6 +41,7 @@ class Likeness(NamedTuple):
 
 _AMPLIFIED = Likeness(5.0, 0.4, 9.0)  # a mouth behind loudspeakers has few paths, and may share only one with another
 _FAR = Likeness(1.5, 0.65, 12.0)  # a talker far from every node changes their paths very little by leaning
+_SWAYS = 3.0  # but one who has been seen to sway may stray so many times as far before that counts against them
 
 
 class Thresholds(NamedTuple):
@@ -125,8 +126,10 @@ class Tracker:
             return 0.0
         if heard.is_amplified or known.is_amplified:
             return _AMPLIFIED.log_odds(heard, known)
-        is_far = all(track.nearness_db < self.thresholds.far_db for track in (heard, known))
-        return _FAR.log_odds(heard, known) if is_far else 0.0
+        if any(track.nearness_db >= self.thresholds.far_db for track in (heard, known)):
+            return 0.0
+        swaying = _FAR._replace(sway=max(_FAR.sway, _SWAYS * heard.sway, _SWAYS * known.sway))
+        return max(_FAR.log_odds(heard, known), min(swaying.log_odds(heard, known), 0))
 
     def _assign(self, detections: list[Track]) -> None:
         unassigned, limits = list(detections), self.thresholds

@@ -91,12 +91,12 @@ class Emitter:
     def _decide(self, group: Group, slot: int, estimate: Estimate) -> GuardDecision | None:
         guard = self._guards[group.track]
         if estimate.reference is None:
-            return GuardDecision(None) if guard.may_mute(estimate, self._may_be_elsewhere(group.stream)) else None
+            return GuardDecision(None) if guard.may_mute(estimate, self._may_be_elsewhere(group)) else None
         if self._is_too_thin(group, estimate):
             estimate = replace(estimate, outlook=None)
         clearer = (node for node in group.nodes if (node, 0) in estimate.clearer)
         members = [node for node in clearer if self._jitter_buffer.fallback(node, slot)]
-        return guard.decide(estimate, self._may_be_elsewhere(group.stream), members)
+        return guard.decide(estimate, self._may_be_elsewhere(group), members)
 
     def _ask_for_detail(self, reference: int, slot: int) -> None:
         """In a crowd, only for a talker who may be speaking: fine signals from all references would jam the air."""
@@ -133,8 +133,11 @@ class Emitter:
         is_thin = estimate.missing_channels > max(len(self._assignment.nodes) / 3, 2)
         return all_send and group.reference != self._link.me and is_thin
 
-    def _may_be_elsewhere(self, stream: int) -> bool:
-        tracks = [track for doubted, track in self._plans.doubts if doubted == stream]
+    def _may_be_elsewhere(self, group: Group) -> bool:
+        """Doubts go with the newest plan, which may already have sent the stream to another track."""
+        coming = self._plans.newest.groups if self._plans.newest else ()
+        places = [*self._plans.doubts, *((it.stream, it.track) for it in coming)]
+        tracks = {track for stream, track in places if stream == group.stream} - {group.track}
         return any(self._separator.speaking_chance(track) > _MAYBE_SPEAKING for track in tracks)
 
     def _may_send(self, group: Group, slot: int, decision: GuardDecision) -> bool:
