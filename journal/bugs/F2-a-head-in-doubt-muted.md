@@ -1,6 +1,6 @@
 # F2: The guard muted frames that it knew to be risky
 
-State: partly fixed
+State: fixed
 
 **How it showed.** Runs of muted frames missed the 1 dB promise, most under a head that had not yet heard its talker.
 
@@ -9,9 +9,8 @@ between words, and a head with few microphones ignored its own `active`.
 
 **Fix.** Under a new head the bound stops at 4.8%. A risky rest opens with the microphone, a doubt lasts 0.4 s, and `active` is heeded.
 A first form stopped the bound for every head, and held a doubt for 1 s. That filled resting streams with a hall's loudspeakers.
-A head whose reference changes also forgets its talker's level, and does not count as new. Its effect has not been measured, and no fix has been tried.
+A head that has forgotten its talker's level, as with a new reference, counts as new again.
 
-**Test.** `tests/dsp/test_guard.py::test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented_bound`, and those after it. The rest is
-`tests/dsp/test_guard.py::test_a_head_that_has_forgotten_its_talkers_level_does_not_mute_a_risky_frame` (an expected failure).
+**Test.** `tests/dsp/test_guard.py::test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented_bound`, and those after it.
 
 **Cost.** More of other voices leaks in between turns. [The paired rooms](../fixes.md) have the figures.

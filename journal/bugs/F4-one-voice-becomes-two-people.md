@@ -1,13 +1,15 @@
-# F4: One voice that goes to and fro becomes two people
+# F4: One voice that went to and fro became two people
 
-State: open
+State: fixed
 
-**How it showed.** In twelve scripted turns at two places, one voice ends with two streams, no link and no doubt. Each is silent while the other has the voice.
+**How it showed.** In twelve scripted turns at two places, one voice ends with two streams, no link and no doubt. Each is silent while the other has the voice. In a keynote, a presenter who walked had two streams for 44 s, and one missed 115 frames.
 
-**Cause.** By reading: `evidence.weigh` charges once for a stranger who sounds alike, and anew for each move. `Hypotheses.reunite` never joins two persons whose turns interleave.
+**Cause.** `Hypotheses.reunite` never joined two persons whose turns interleaved, and asked a likelihood ratio of e^8 for one who still had a seat. Under half of one person's pairs reach that.
+Once all 16 hypotheses had two persons, no doubt was listed either.
 
-**Fix.** Nothing has been tried. Next: list a doubt whenever two whole voiceprints match, and measure what that leaks between people who sound alike.
+**Fix.** Whole voiceprints that match by e^5 are joined, unless the tracker has heard their two tracks at once for 2 s. In 10 rooms, 998 in 1,000 pairs of two people stayed under e^1; the made-up voices reach e^3.3.
+And a voice that matches makes a doubt, whatever the hypotheses say. So a double that is not yet joined carries its microphone.
 
-**Test.** `tests/dsp/test_talkers.py::test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people` (an expected failure)
+**Test.** `tests/dsp/test_talkers.py::test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people`, and the two after it.
 
-**Cost.** None yet.
+**Cost.** Twins who never speak at once come to share a stream. People who only sound alike leak into each other's. [The paired rooms](../fixes.md#the-second-batch) have the figures.

@@ -1,13 +1,16 @@
 # F6: A passthrough can miss the 1 dB promise
 
-State: open
+State: partly fixed
 
 **How it showed.** Three of 85 misses in calm rooms were passthroughs, 1.2 to 2.5 dB short, each beside a silent or filtered frame.
 
-**Cause.** By reading: `fragile_ends` trusts the noise that the head foretells, which is too high when it takes its talker for another. The test shows that, and not a miss in a whole room.
+**Cause.** A cut beside a loud frame rings into it. `fragile_ends` trusts the noise that the head foretells, which is too high when it takes its talker for another. In 17 calm rooms, all three such misses were in a double's opened rest.
 
-**Fix.** Nothing has been tried. Next: judge the ends by the noise floor while the talker may be elsewhere, and measure how many more frames are degraded.
+**Fix.** While a doubt lasts, a passthrough's ends are judged against the noise floor.
+The same for every rest that opens was tried in a replay of those rooms. It would mark the ends of 232 more openings, so up to 460 frames would be degraded beside the 387 that were, and no other miss was there to be saved.
+That would only move frames out of the promise, so it was left out. A frame that names one node may not be faded. Left to try: a rest that opens and closes through one filtered frame, which may.
 
-**Test.** `tests/dsp/test_guard.py::test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_for_another` (an expected failure)
+**Test.** `tests/dsp/test_guard.py::test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_for_another`. The rest is
+`tests/dsp/test_guard.py::test_a_loud_rest_that_opens_on_its_risk_alone_has_fragile_ends` (an expected failure).
 
-**Cost.** None yet.
+**Cost.** By that replay, up to three more degraded frames in a room's two minutes.

@@ -10,7 +10,11 @@ which adds to the odds that far talkers are one, is the suspect.
 
 **Fix.** Two tracks whose whole voiceprints differ are never merged. The two halls went from 9 and 8 streams to 6 and 7, for six talkers. The other 23 had no such merge.
 As a whole mesh, the hall that first showed it now has no change of stream, where it had five, and its worst talker gains 7.8 dB, not -9.7.
-Not tried yet: to give a track of their own to a stranger who takes turns with its holder, or to let the silent one keep a stream. No hall had a presenter who walks.
+
+A track was then split whenever a second person took it, with the true talker standing in for the voice, and the two halves were kept from merging. That failed. In four rooms with nodes at one end,
+tracks changed hands 23 times, against 26, and 26 people had 38 tracks, against 21. The tracker cannot tell which half a hearing belongs to, which is why they shared one.
+Nor can the silent neighbour simply keep a stream. The filter has one source for both, so the right stream would be muted until the voice is known, at each turn. A stream that ends and is linked misses nothing.
+In six more halls the tracker alone had no track change hands twice. In the three of those where the presenter walks twice, it found one more track for each walk, and no other.
 
 **Test.** `tests/dsp/test_tracker.py::test_two_tracks_whose_voices_differ_are_not_joined_though_they_sound_as_one_place`. The rest is
 `tests/dsp/test_talkers.py::test_two_neighbours_whom_the_tracker_hears_as_one_place_each_keep_their_stream` (an expected failure).

@@ -1,16 +1,19 @@
-# X5: Three talkers get up to eight streams, and their heads are overloaded
+# X5: Three talkers got up to eight streams, and their heads were overloaded
 
-State: open
+State: fixed
 
 **How it showed.** In [the check of seed 850001](../promise-checks.md), a room of 12 nodes had up to eight streams at once. Its three talkers sway by 15 cm and turn their heads, and it
 echoes for 0.5 s. Two heads had three or four streams each, on cores that were 95% busy, and rested 34 times. Four streams were still degraded, or degraded again, 30 s after the last fault.
 [C8](C8-A9-a-resting-head-keeps-its-streams.md) moves nothing while every head is queueing. On virtual time no head rests, and both 0b20f5c and 3d6d4c4 reach seven streams.
 
-**Cause.** The tracker, with no fault and no radio, finds seven places in that recording's first 30 s. Why was not traced.
+**Cause.** The tracker takes two sets of paths of a far talker for two people if they differ by over 1.5 samples, which is 3 cm. With 12 nodes most talkers are far, and these sway by 15 cm.
+So a turn that began a little way off began a track, against the association net's odds. [F4](F4-one-voice-becomes-two-people.md) then kept both streams.
 
-**Fix.** Nothing has been tried. Next: see what `same_talker` gives for two turns of one head in such a room, and whether the rooms that it learned from had any.
+**Fix.** A track measures how far its mouth strays within a run of hearings, and three times that no longer counts against it. That only takes away a penalty: it never draws two tracks together.
+Two more such rooms of three readers, given to the tracker alone, went from 9 and 10 tracks in 90 s to 4 and 3. Three others kept one or two spare tracks, which identity must join by voice.
 
-**Test.** The expected failure `tests/audit/test_echoing_room.py::test_talkers_who_sway_and_turn_in_an_echoing_room_have_one_stream_each`. It has the same room, but one reader's voice for all
-three talkers. It shows the streams, and not the overload.
+**Test.** `tests/audit/test_echoing_room.py::test_talkers_who_sway_and_turn_in_an_echoing_room_have_one_stream_each`, and `tests/dsp/test_tracker.py::test_a_far_talker_who_was_seen_to_sway_may_begin_again_a_few_samples_off`.
+The factor of three was chosen with the first test's room among ten.
 
-**Cost.** None yet.
+**Cost.** A swaying far talker is less well told from a neighbour: of four rooms with nodes at one end, one found six tracks for eight people, where it had found seven. A new coordinator measures the sway afresh.
+The overload was not run again as real processes.

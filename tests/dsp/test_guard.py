@@ -235,7 +235,9 @@ def test_a_head_that_has_lost_microphones_does_not_mute_a_talker_who_may_be_spea
 
 
 @pytest.mark.parametrize(("quiet_frames", "opens"), [(14, False), (24, True)])
-def test_a_stream_opens_if_the_tracker_hears_its_place_long_after_the_filter_did(quiet_frames: int, opens: bool) -> None:
+def test_a_stream_opens_if_the_tracker_hears_its_place_long_after_the_filter_did(
+    quiet_frames: int, opens: bool
+) -> None:
     guard, tracked = Guard(1), replace(between_turns(), is_tracked=True)
     for estimate in [estimate_at(0.1, 0)] * 40 + [between_turns()] * quiet_frames:
         guard.decide(estimate)

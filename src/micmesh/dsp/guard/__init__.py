@@ -61,7 +61,7 @@ class Guard:
         return decision
 
     def _note_the_level(self, estimate: Estimate) -> None:
-        """Only speech teaches a talker's level. One that falls in a rest has been forgotten, as with a new reference."""
+        """Only speech teaches a talker's level. One that falls in a rest was forgotten, as with a new reference."""
         if estimate.active > 0.5:
             self._usual_energy = estimate.usual_energy
         elif estimate.usual_energy < self._usual_energy / 2:

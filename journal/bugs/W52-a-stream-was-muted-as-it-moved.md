@@ -1,0 +1,13 @@
+# W52: A stream was muted as it moved
+
+State: fixed
+
+**How it showed.** Two or three frames were muted just before a stream went to its talker's new track.
+
+**Cause.** A doubt holds as soon as it is heard, and a plan from a later slot. In between, the doubt was of the place that the stream had not yet left.
+
+**Fix.** A head also doubts the track that the newest plan gives its stream.
+
+**Test.** `tests/node/test_head.py::test_a_resting_stream_carries_its_microphone_while_a_place_sounds_where_its_talker_may_be`, its last case.
+
+**Cost.** None.
