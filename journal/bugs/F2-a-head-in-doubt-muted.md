@@ -9,7 +9,7 @@ between words, and a head with few microphones ignored its own `active`.
 
 **Fix.** Under a new head the bound stops at 4.8%. A risky rest opens with the microphone, a doubt lasts 0.4 s, and `active` is heeded.
 A first form stopped the bound for every head, and held a doubt for 1 s. That filled resting streams with a hall's loudspeakers.
-A head that has forgotten its talker's level, as with a new reference, counts as new again.
+A head that has forgotten its talker's level, as with a new reference, counts as new again. No other head's bound rises over 15%.
 
 **Test.** `tests/dsp/test_guard.py::test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented_bound`, and those after it.
 

@@ -205,17 +205,21 @@ def test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented
     assert at_rest().decide(loud).samples is loud.reference
 
 
-def mutes_after_a_turn(level: float, usual_level: float) -> bool:
-    """The turn was at a level of 0.1. Silence now has a risk of 6%."""
+def mutes_after_a_turn(level: float, usual_level: float, risk: float = 0.06) -> bool:
+    """The turn was at a level of 0.1. Silence now has that risk."""
     guard = Guard(1)
     for estimate in [estimate_at(0.1, 0)] * 40 + [between_turns()] * 20:
         guard.decide(estimate)
-    sound = replace(estimate_at(level, 0), active=0.2, outlook=outlook_of([0.1, 0.1, 0.9], [0.06, 0.06]))
+    sound = replace(estimate_at(level, 0), active=0.2, outlook=outlook_of([0.1, 0.1, 0.9], [risk, risk]))
     return guard.decide(replace(sound, usual_energy=BLOCK * usual_level**2)).samples is None
 
 
 def test_a_head_that_knows_its_talker_keeps_out_a_loudspeaker_that_is_far_louder() -> None:
     assert mutes_after_a_turn(level=0.4, usual_level=0.1)
+
+
+def test_no_loudspeaker_makes_an_open_rest_take_a_risk_of_one_in_five() -> None:
+    assert not mutes_after_a_turn(level=0.4, usual_level=0.1, risk=0.2)
 
 
 def test_a_head_that_has_forgotten_its_talkers_level_does_not_mute_a_risky_frame() -> None:
