@@ -75,7 +75,7 @@ def _run(job: Job) -> list[list[_Seen]]:
     class Tapped(Emitter):
         def _decide(self, group: Group, slot: int, estimate: Estimate) -> GuardDecision | None:
             if group.head == self._link.me and estimate.reference is not None and not group.is_candidate:
-                elsewhere = self._may_be_elsewhere(group.stream)
+                elsewhere = self._may_be_elsewhere(group)
                 streams[group.stream][slot] = _Seen(slot, group.reference, estimate, elsewhere)
             return super()._decide(group, slot, estimate)
 
