@@ -11,10 +11,13 @@ from micmesh.dsp.tracking.places import TrackNews
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
+from micmesh.node.coordinator.blindness import Blindness
 from micmesh.node.coordinator.election import Election
+from micmesh.protocol.plan_follower import PlanFollower
 from tests.gateway.test_failover import assert_all_is_saved
 from tests.gateway.test_outages import spooled
 from tests.gateway.test_owed_sound import heard_s, holes_s, times_by_talker
+from tests.protocol.bare_link import BareLink
 
 
 @pytest.fixture(autouse=True)
@@ -106,6 +109,15 @@ def test_a_talker_who_begins_well_after_a_jam_does_not_go_back_to_it() -> None:
         jam(room, 8)
         room.run(40)
         assert max(map(min, times_by_talker(room))) > 38
+
+
+def test_a_blind_spell_of_an_earlier_time_base_is_forgotten() -> None:
+    blindness = Blindness(PlanFollower(BareLink(0)), 0.0)
+    for now_s in (0.0, 5.0):
+        blindness.step(9000 + round(now_s / SLOT_S), False, False, now_s)
+    assert blindness.from_slot is not None and blindness.from_slot > 8000
+    blindness.step(1000, False, False, 5.1)
+    assert blindness.from_slot is not None and 900 < blindness.from_slot < 1000, "it is still blind"
 
 
 def speak_only_in_a_jam(room: StubbedRoom, is_served: bool) -> int:

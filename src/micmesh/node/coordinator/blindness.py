@@ -56,6 +56,8 @@ class Blindness:
     def step(self, slot: int, has_orphans: bool, hears_someone: bool, now_s: float) -> None:
         if self._saw_at_s == -math.inf:
             self._saw_at_s = now_s
+        if max(self.from_slot or 0, self._until_slot - _NOTICED_SLOTS) > slot + _NOTICED_SLOTS:  # time has begun anew
+            self.from_slot, self._covered_until, self._pause_until_slot, self._until_slot = None, {}, 0, 0
         blind_slots = round(min(now_s - self._saw_at_s, SPOOL_S) / SLOT_S)
         if blind_slots > _LEAST_SLOTS or (self.from_slot is not None and not self._until_slot):
             if self.from_slot is None:
