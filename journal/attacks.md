@@ -304,3 +304,23 @@ Two rooms linked across meetings with and without the fix: [X20](bugs/X20-a-link
 A stolen gateway can delete its own room, forge its sound and status, and leave its clock years ahead.
 
 **Not tried:** what a WebRTC peer sends after its handshake, pages over TLS in a browser, `--hosts` on three machines beyond its own test, and a gateway's crash on what a thief has stored in its room's archive.
+
+## Lost and repeated speech
+On virtual time. Besides the explorer, 70 stubbed rooms each had two to four of these: jams, reboots of every node, splits, mutes, a new meeting, and a gateway that was killed, wiped, cut off or set back.
+Each moment had to be in as many streams as there were talkers, with its true sound, and in none if it was muted.
+
+**What broke.** Each is mended, but for the last.
+- A plan that was made without room time cut a stream short: [R50](bugs/R50-an-undated-plan-cut-a-stream-short.md).
+- A gateway's wrong clock made nodes erase the speech around a mute: [R52](bugs/R52-a-wrong-clock-misplaced-a-missed-mute.md).
+- A meeting that opened within 3 s of a close lacked its first words, and over 16 mutes in one outage lost all of it. The last 16 spans are now fetched, and no more: [A2](bugs/A2-a-mute-in-an-outage.md).
+
+**What held.**
+- The explorer: 500 brief, 60 lasting and 120 split schedules from seed 753000, before or between these fixes.
+- No muted sound came with a clock that had gone back by 40 s, with or without a reboot of every node. Nothing was lost when every node rebooted in a jam of 50 s.
+
+**Limits.**
+- A new talker who begins while the streams from before a reboot still run, and near their nodes, is only in those streams until they end.
+- A talker's tombstone in an outage makes the nodes erase that span for everybody, so the others' frames of it are `lost`.
+- A gateway whose clock has gone back cannot know how long every node was off, and is behind by about that much afterwards.
+
+**Not tried:** any of this with real processes.

@@ -270,6 +270,22 @@ def test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them() -
         assert_all_is_saved(room)
 
 
+@pytest.mark.parametrize("ahead_s", [-40, 40])
+def test_nodes_erase_only_the_mute_though_the_gateway_that_tells_of_it_has_a_wrong_clock(ahead_s: float) -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        order(room, ListeningState(1, "m", STARTED_AT - 5))
+        room.run(7)
+        room.strike(do="kill", target="gateway", for_s=20)
+        room.world.clocks_ahead_s[GATEWAY_ID] += ahead_s
+        room.run(20.01)
+        for _ in range(120):
+            if GATEWAY_ID in room.world.processes:
+                order(room, ListeningState(3, "m", STARTED_AT + 15, earlier=((STARTED_AT - 5, STARTED_AT + 10),)))
+            room.run(0.1)
+        assert holes_s(heard_s(room)) == [pytest.approx((9.8, 15.1), abs=0.15)]
+        assert all(has_its_sound(it) for it, _ in room.frames if 8 < it.captured_at - STARTED_AT < 25)
+
+
 def restart_the_gateway_in_a_mute(room: StubbedRoom) -> None:
     """The room is muted from 10 s to 15 s. Its streams have ended and been saved when the gateway dies."""
     order(room, ListeningState(1, "m", began := room.now - 5))
