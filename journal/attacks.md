@@ -324,3 +324,25 @@ Each moment had to be in as many streams as there were talkers, with its true so
 - A gateway whose clock has gone back cannot know how long every node was off, and is behind by about that much afterwards.
 
 **Not tried:** any of this with real processes.
+**Every story with real processes, again.** Two ran at once on three cores, with the machine's load at 60 to 80. The floods ran alone. [floods.md](floods.md#with-a-held-line) has the benchmark.
+
+| Story | At 100feb9 | At e0e4a09 |
+|---|---|---|
+| A mute while the proxy cannot reach the gateway, with a desk, a phone and an export | No frame of it anywhere | The same |
+| A mute through a gateway that has lost its roster and its radio | Not confirmed, which is true | The same |
+| A mute, and a deletion, through a gateway whose clock is behind | Nothing earlier erased; erased | The same |
+| The proxy's folder restored a meeting later | Both meetings whole | The same |
+| The proxy's date, or the gateway's, a year ahead | Kept | Kept |
+| An expired meeting's last minute | Not served | Not served |
+| Long paths and idle connections at the gateway; volleys at the proxy | Not run | No frame late; the mute took effect |
+| A mute and an unmute in a split | **One breach** (1) | Clean |
+| A mute in a split, with one battery flat | Clean | Clean, but see (2) |
+| A revocation, a close and a new meeting in a split | Clean | Clean |
+| A mute and an unmute while the only gateway is unplugged | Clean | Clean |
+| A mute while the leader is unplugged | Clean, but see (3) | Clean, twice |
+| A standby that has missed a mute, or a close | Clean | Clean |
+
+1. `Client.frames` began a stream at `seq` 105. That stream had opened in the mute, and `Client.events` got a `gap` for its first 105 frames. So the story's judge was wrong: it excuses such a gap only after a frame.
+2. 0.6 s are in no stream, from just before the split. The nodes logged 29 slips of their sound, and nearly every frame was degraded, also before any fault. That was not traced.
+   A story that had 69% of its frames degraded beside another had 11% when it ran alone.
+3. The room had a false alarm throughout: [S60](bugs/S60-a-room-in-the-lobbys-groups.md), which is mended.

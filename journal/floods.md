@@ -48,3 +48,23 @@ spells of 8 s, on three cores that the floods and other work shared. Steady gree
 
 No frame was late, but for 2 of 366 with the earlier order. **From other addresses than the operator's, every mute took under 1 s.**
 A flood from the operator's own that never pauses still delays or blocks a mute ([S2](bugs/S2-a-flood-from-the-operators-address.md)).
+
+## With a held line
+
+At dabeba7, with TLS, five nodes and spells of 8 s. Nodes, servers and floods shared three cores of a machine whose load was about 75. Each column is one run.
+Each cell has the frames' delay at the 99th percentile, one mute over [a line that was held](../docs/api.md#meetings), and the slowest of ten over new connections.
+
+| Spell | From 200 addresses | From the operator's address |
+|---|---|---|
+| calm | 227 ms, 0.06 s, 0.18 s | 228 ms, 0.10 s, 0.16 s |
+| idle connections | **294 ms**, 0.08 s, 0.20 s | 198 ms, 0.12 s, 0.31 s |
+| deep paths | 199 ms, 0.06 s, 0.20 s | 184 ms, 0.14 s, 0.35 s |
+| chunked bodies | 233 ms, 0.12 s, 0.16 s | 203 ms, 0.12 s, 0.26 s |
+| whole bodies | 192 ms, 0.09 s, 0.19 s | 241 ms, 0.08 s, 0.17 s |
+| sending WHEP offer | 243 ms, 0.13 s, 0.12 s | 208 ms, 0.21 s, 0.28 s |
+| TLS greetings | 241 ms, 0.08 s, 0.23 s | 207 ms, 0.11 s, 0.15 s |
+| steady greetings | 232 ms, 0.32 s, 0.32 s | **279 ms**, 0.16 s, **3.0 s** |
+| all | 248 ms, 0.16 s, 0.87 s | 217 ms, 0.10 s, **most fail** |
+
+**Every mute over a held line took at most 0.32 s.** Both runs exited with 1. Of 6,083 frames 26 were late: 7 under idle connections and 3 under all floods from 200 addresses, and
+15 under steady greetings and 1 under whole bodies from the operator's. The floods took their time from the nodes' own cores, which may be why. That was not traced, and no run had the seven cores that the benchmark wants.
