@@ -18,6 +18,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | 3d6d4c4 | [850001](#seed-850001-at-3d6d4c4) | 10 | 13 | 43 | 105,746 | 0 |
 | dfdfa36 | [850002](#seed-850002-at-dfdfa36) | 10 | 12 | 44 | 98,101 | 0 |
 | 6a475fe | [850003](#seed-850003-at-6a475fe) | 10 | 12 | 44 | 103,799 | 0 |
+| 57b24ba | [860001](#seed-860001-at-57b24ba) | 10 | 16 | 40 | 100,314 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -181,3 +182,89 @@ Seventeen broke nothing. In all 19, no saved frame of 39,740 was lost or changed
 | A power cut, after which all comes back in the worst order | `Client.frames` skipped about 26 ms at both talkers' takeovers (P54). | [R31](bugs/R31-a-seam-where-room-time-began-anew.md) |
 | The same | 30 frames were `lost`, from the last second before every node lost power. | None: no living node had them, so P41 allows it. |
 | The same, and the story in which each machine loses power in turn | A client that never pings heard no more once the proxy's machine had lost power. | No server can help that ([I5](bugs/I5-J4-a-gateway-that-lost-power.md)). The API's example now pings. |
+
+## Seed 860001, at 57b24ba
+
+There were 297 faults, 161 takeovers and 100,517 frames. The large room had crashes. The run had 8 of a machine's 32 cores, and other work filled the rest: the load average was about 70.
+Heads rested 125 times in the first two parts, and never in the large room. All three parts gave their own verdicts. Fixes for X4, C8, L11, L12 and L2 landed just after this commit.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Bug |
+|---|--:|---|---|
+| P24: every live frame ends up in the archive | 2 of 10 | 17 frames. Other streams have all their moments. | [X57](bugs/X57-live-frames-with-no-copy.md), new: the rest of B13 |
+| P25: only faults take a live frame | 1 of 10 | 4 of those, which left in a jam as the archive went away, 1.2 to 1.3 s before their gateway was wiped | X57 |
+| P7: no gap | 1 of 10 | 1 `damaged` gap in history, for 3 of those | X57 |
+| P28: no `saved` is passed over | 1 of 10 | 16 times, over all readers, for frames of P24 | X57 |
+| P29: `saved` comes soon | 1 of 10 | 3 frames behind such a hole waited until the room closed, up to 94 s | X57 |
+| P50: resuming misses nothing | 1 of 9 | The `saved` of P25's 4 frames | X57 |
+| P4: a saved frame is on two nodes | 2 of 10 | 168 frames were first called saved on a node that had lost them 0.55 to 3.7 s before. The archive has them. | [A11](bugs/A11-wiped-keepers-and-booted-leaders.md) |
+| P40: a late frame is marked | 1 of 10 | 5 frames reached a client that had just resumed after up to 0.49 s | [X56](bugs/X56-a-frame-behind-a-burst-of-saved.md), new |
+| P11: a degraded frame is its node's recording | 1 of 10 | 1 frame, in a jam, matched by only 9.4 dB | Not traced. It is like [L11](bugs/L11-breaches-that-were-not-traced.md)'s fifth case. |
+| P43: a takeover keeps the talker | 1 of 10 | 2 successors carry another talker, in the room of jams | Not traced |
+| P20: a fault costs no right answer | 1 of 10 | P11's frame, P43's successors and P50's `saved` | As above |
+| P15: a talker's streams are linked | 2 of 9 | 5 talkers. Three after every node rebooted while the gateway was away, and two in the room whose nodes reboot in jams. | [H2](bugs/H2-A12-a-link-was-never-told.md); not traced further |
+| P13: never 1 dB below the best microphone | 8 of 10 | 239 of 15,698 frames in the audits, and 1 of 6,615 in the large room | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
+| P12: a fallback is the best microphone | 7 of 9 | 12 of 591 seconds were over 6 dB below it, and the worst 13.6 dB | [X4](bugs/X4-the-best-microphone-coordinates.md) |
+| P48: live again within 30 s | 2 of 8 | 8 streams, in rooms whose heads rested 16 and 18 times | [C8](bugs/C8-A9-a-resting-head-keeps-its-streams.md) |
+| P10: no frame is withheld | 9 of 10 | 7,362 frames in 320 spells, up to 19 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+- P4's 165 in one room were an earlier gateway's frames. Of the three that were read, two had just been synced again by other keepers, but their `saved` named the keepers of the archive's older copy.
+  The third was saved again before the wipe, and its `saved` waited behind those.
+- P13's audits have 386 misses by the old rule. Of the 239, 220 are in three of the aimed rooms, and most of those are muted frames. The single misses were not traced, nor were P12's.
+- Of P10's frames, 3,904 were catching up, 2,983 were in a fault of the radio, 296 followed struck nodes, 12 waited for the lease, and 167 had no fault.
+
+### What held
+
+No saved frame was lost or changed, no label was wrong, no epoch fell, and no process crashed. No speech that a living node had recorded was missing, and no takeover or plain link left a gap.
+Mutes and erasures held in the 2 rooms that had them, and tokens in 1. The large room gained 9.0 dB, 0.02% of its frames were late, and its worst second offered 3,681 kbps.
+
+- **Broken in 850003, and held here:** P23.
+- **Held in 850003, and broken here:** P4, P11, P40, P43 and P48. That run's machine was far less busy.
+
+### Did a fix cause any of it?
+
+Nothing was played at an earlier commit for comparison. Earlier runs lost 102 to 408 live frames, where this one lost 17.
+
+### What this run does not cover
+
+The same as 850001; the stories below cover those faults. `audit/strict/` judged the same ten records, and found the same number of each kind of breach in every room.
+
+## The new stories, from d13e6eb to eadb3ac
+
+The [stories](../audit/PROMISES.md#the-stories) for the 31 promises that had no check were played as they were written, on two or three cores each, while fixes were landing.
+
+| Promise | What a story found | Bug |
+|---|---|---|
+| P71 | A restored folder let a revoked token and a replaced code in again. | [X51](bugs/X51-a-restore-revives-tokens.md) |
+| P71 | A revocation on a full disk was undone by a later restart. | [X50](bugs/X50-a-revocation-on-a-full-disk.md) |
+| P38, P58 | A proxy whose clock was ahead set a new room's clock as far ahead. | [X53](bugs/X53-the-proxy-sets-a-new-rooms-clock.md) |
+| P72 | The access log lacked what was done on a full disk. | [X52](bugs/X52-the-access-log-on-a-full-disk.md) |
+| P56 | A refusal had the status 507. | [X54](bugs/X54-refusals-with-other-statuses.md) |
+| P21 | Nodes that started on overloaded cores exited. | [X55](bugs/X55-a-node-that-starts-on-a-busy-machine.md) |
+| P54 | `Client.frames` again jumped at the takeover after a power cut. | R31 |
+
+The stories of X50, X51 and X52 passed after their fixes. Every other failure is here:
+
+- **Starved cores.** Four plays failed only for `lost` frames where the nodes logged that their sound had slipped, and three of those were not played again. In a fifth, on shared cores, not all of 25 TLS clients came back
+  in 30 s and a close was late; it passed on cores of its own. `make audit` now gives each story at least three cores.
+- **Seven new checks asked for more than the promise, and were corrected.** A new gateway cannot know what is unsaved while the archive is away. A resuming client is not owed what a successor repeats.
+  A takeover is timed at the gateway, not at a client. `listen` waits 15 s before it exits. A close that the proxy could not write is given again. A torn file may take the only copy of the last frame.
+  A change that is answered with an error may be in force all the same. One story also gave a command a bad argument.
+
+Bugs were planted in copies of the source, to see that the stories can fail:
+
+| Planted | The story of |
+|---|---|
+| One server's write is enough | P31 |
+| A frame that is half a day old is not rescued | P32 |
+| A failed write is reported as synced | P33 |
+| A client that leaves streams out is taken to have joined long ago | P53 |
+| Plain PCM does not follow a takeover | P57 |
+| `standby_down` is never raised | P58 |
+| A keeper's log ignores tombstones | P65 |
+| Captions are not withdrawn | P66 |
+| The proxy does not follow the room's clock | P67 |
+| `archive delete` does not wait for `--yes` | P80 |
+
+All ten were caught. Two more were missed at first. A keeper that releases frames as soon as it has offered them does no harm in P32's story. A proxy that ignores links by voice passed P68's story, whose nodes now also reboot in the mute.
