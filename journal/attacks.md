@@ -346,3 +346,28 @@ Each moment had to be in as many streams as there were talkers, with its true so
 2. 0.6 s are in no stream, from just before the split. The nodes logged 29 slips of their sound, and nearly every frame was degraded, also before any fault. That was not traced.
    A story that had 69% of its frames degraded beside another had 11% when it ran alone.
 3. The room had a false alarm throughout: [S60](bugs/S60-a-room-in-the-lobbys-groups.md), which is mended.
+## An hour's running, and the limits
+
+`micmesh host` ran for over 65 minutes at d13e6eb (`benchmarks/soak.py`), with five piped microphones on two hosts, captions, an Ogg output and a client. It held eight meetings, with exports and deletions,
+and every two minutes a process was killed or paused, or a link cut. Other work shared its three cores, so it says nothing sure of how soon a room mends: 14% of frames were degraded, in spells that did not follow the faults.
+
+| Megabytes, as medians of five minutes | At 10 minutes | At 30 | At 60 |
+|---|--:|--:|--:|
+| A NATS server that was never restarted | 83 | 80 | 113 |
+| The gateway; the proxy | 128; 79 | 128; 82 | 131; 84 |
+| A node that was never restarted | 172 | 173 | 173 |
+| The recogniser; the encoder | 423; 90 | 407; 90 | 360; 91 |
+
+NATS rises and falls, between 63 and 137 MB after its first five minutes, and did not rise in the last twenty. `--memory-mb` bounds it. The proxy gained 2 MB in the last half hour. Open files stayed level. The client saw no gap or repeat, and no log has a traceback.
+
+**What broke.**
+- A gateway did not notice a hard jam, and offered five times what the channel carried: [X4](bugs/X4-the-best-microphone-coordinates.md).
+- With 34 talkers or 250 nodes, a room was past its limits and said nothing: [V51](bugs/V51-limits-with-no-alarm.md).
+- `micmesh host` ran one room's folder under another name, with no microphones: [V50](bugs/V50-a-rooms-folder-under-another-name.md). IPv6 addresses in `--hosts` were remembered, and then stopped every start; they are now refused.
+
+**What held.**
+- With stubbed sound and sketches of their true size, 130 nodes and 8 talkers offered 3,200 kbps, with no late frame. With 250 nodes or 34 talkers, the streams that there were stayed on time, and no datagram was too long.
+- A second `micmesh host` on one machine is refused. A gateway serves on `::1`. The radio is IPv4 only.
+- A standby that was started beside `micmesh host` took over when the host's gateway was killed, and gave way when that was back. A mute was then confirmed. It is of no use, since that proxy knows one gateway.
+
+**Not tried:** over 60 nodes or 30 talkers with real sound or as real processes, so the tracker's time in such rooms; the hour with the fixes since d13e6eb; two nodes with one key, beyond [the earlier trial](#the-product-as-its-guides-tell).

@@ -1,13 +1,19 @@
 # L12: A room can offer over 4,000 kbps in its worst second
 
-State: open
+State: partly fixed
 
 **How it showed.** In 1 of 100 calm rooms, and 2 of 4 under faults. Their means stayed under 3,000 kbps.
 
-**Cause.** Traced only in part. While the gateway catches up, the nodes send little and repairs take the rest. When full rates return, `RepairBudget` needs about a second to learn of it. A room of 40 nodes offered 3,780 kbps in that second, where it offers 2,700 otherwise. The calm room was not traced: nothing caps live traffic until a queue shows.
+**Cause.** (1) While the gateway catches up, the nodes send little and repairs take the rest. When full rates returned, `RepairBudget` needed about a second to learn of it.
+(2) When a room splits, the coordinator's side fills its 24 seats again within half a second, while the senders on the other side go on by the old plan. Both peaks over 4,000 in a storm of 60 nodes were of that kind: 4,570 and 4,114 kbps.
+The calm room was not kept, and three tidy rooms stayed under 3,000. Nothing caps live traffic until a queue shows.
 
-**Fix.** Letting the estimate of live traffic rise at once took 70 and 210 kbps off that second, in two runs of that room. It was not kept, since the nodes report late as well, and its cost to backfill was not measured. Left to try: reserve the air of full rates whenever the congestion level falls.
+**Fix.** For (1), repairs get only their least share for 0.8 s whenever the congestion level falls, and a rise of live traffic is believed at once. The worst second of a stubbed room of 60 nodes, after a gateway's restart, fell from 3,860 to 3,617 kbps.
 
-**Test.** `tests/gateway/test_repair_budget.py::test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return`, an expected failure. It is of the budget alone.
+**Open:** (2). A node that had heard neither coordinator nor gateway for 0.45 s was made to go to level 3 by itself. That peak then fell to 3,685 kbps. It was not kept: a member reads its datagrams only every 0.2 s, so one lost heartbeat could
+stop its signal in a healthy room, and the other side's new coordinator still brought the senders back to 34. Left to try: let a coordinator that has just lost many nodes leave their seats empty for 2 s.
 
-**Cost.** None yet.
+**Test.** `tests/gateway/test_repair_budget.py::test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return`. The expected failure is
+`tests/protocol/test_rate_control.py::test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel`.
+
+**Cost.** That room took a second longer to catch up, and had 871 late frames for 810.

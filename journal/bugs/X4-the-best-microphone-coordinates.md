@@ -20,7 +20,8 @@ answers other requests, a node is asked 32 times. (4) Steadiness does not count 
 A frame whose best signal the radio has dropped can be on time or the best, but not both. It goes out on time.
 
 **Open:** a node is in one group only, and a head's own degraded frames and single misses stay on the stream's reference, since a change is a splice. In 5 of the 9 the worst frame was a head's own. In three the tracker's ranking
-was wrong, or of another place, and in one the better nodes had just been struck. Left to try: let a head pass through a node that it borrows.
+was wrong, or of another place, and in one the better nodes had just been struck. One room was played again with all of the fixes, and with others' since. It had 4 such seconds, all in one jam, in which a worse node stayed the reference. Why was not traced.
+Left to try: let a head pass through a node that it borrows.
 
 **Test.** `tests/gateway/test_best_microphone.py`, of which the last is an expected failure. `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`,
 `::test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left`.

@@ -6,6 +6,7 @@ import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.grouping import SENDERS
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import MAX_CONGESTION_LEVEL, ReplicaSet, Signal
 from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
@@ -207,3 +208,16 @@ def test_a_whole_room_finds_by_round_trips_that_its_lossy_radio_has_no_queue(mon
     with StubbedRoom(loss=0.15) as room:
         room.run(25)
         assert room.node(0)._plans.congestion_level <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: as a room splits, both sides send at full rates")
+def test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel() -> None:
+    with StubbedRoom(nodes=40, talkers=3) as room:
+        room.strike(do="partition", target="half", for_s=5)
+        room.run(0.4)
+        senders = []
+        for _ in range(12):
+            room.run(0.1)
+            slot = int(room.gateway._context.time.room_s(room.now) / SLOT_S)
+            senders.append(sum(room.node(node)._member.sends(slot) for node in range(40)))
+        assert max(senders) <= SENDERS
