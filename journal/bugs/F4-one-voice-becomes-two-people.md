@@ -7,9 +7,10 @@ State: fixed
 **Cause.** `Hypotheses.reunite` never joined two persons whose turns interleaved, and asked a likelihood ratio of e^8 for one who still had a seat. Under half of one person's pairs reach that.
 Once all 16 hypotheses had two persons, no doubt was listed either.
 
-**Fix.** Whole voiceprints that match by e^5 are joined, unless the tracker has heard their two tracks at once for 2 s. In 10 rooms, 998 in 1,000 pairs of two people stayed under e^1; the made-up voices reach e^3.3.
+**Fix.** Voiceprints of 1.5 s or more that match by e^5 are joined, unless the tracker has heard their two tracks at once for 2 s. In 10 rooms, 998 in 1,000 pairs of two people stayed under e^1; the made-up voices reach e^3.3.
 And a voice that matches makes a doubt, whatever the hypotheses say. So a double that is not yet joined carries its microphone.
+A first form waited for 3 s, and gave a voice with shorter turns a new stream in one turn of four.
 
-**Test.** `tests/dsp/test_talkers.py::test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people`, and the two after it.
+**Test.** `tests/dsp/test_talkers.py::test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people`, and the three after it.
 
-**Cost.** Twins who never speak at once come to share a stream. People who only sound alike leak into each other's. [The paired rooms](../fixes.md#the-second-batch) have the figures.
+**Cost.** Twins who never speak at once come to share a stream, and may be linked; in a script that happened from a match of e^3. People who only sound alike leak into each other's streams. [The paired rooms](../fixes.md#the-second-batch) have the figures.

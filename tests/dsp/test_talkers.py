@@ -262,6 +262,12 @@ def test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people(room: Room)
     assert len(room.streams) == 2
 
 
+def test_one_voice_that_goes_to_and_fro_in_short_turns_keeps_one_stream(room: Room) -> None:
+    for track in [3, 1] * 8:
+        room.talk({track: ANN}, 2)
+        assert {*room.streams.values()} == {FIRST, SECOND}
+
+
 def test_two_alike_voices_that_have_spoken_at_once_keep_their_streams_and_doubt_nothing(room: Room) -> None:
     room.talk({1: ANN, 3: CAT}, 3)
     for track in [3, 1] * 6:

@@ -25,10 +25,11 @@ _LEAST_LOG_WEIGHT = -16.0
 _ONE_PLACE = 5.0  # log odds that two tracks which prove to be one place were one person's
 _LEAST_ASSUMED_S = 5.0  # for which a stream that was taken over counts as having carried its talker
 LEAST_COMPARED_S = 3.0  # of speech, in a voiceprint that is compared as a whole
+LEAST_MATCHED_S = 1.5  # and in one that counts only if it matches well
 _HANDOVER_SLOTS = 32  # for which two tracks of one walker may both be heard
 _WHOLE_WEIGHT = 2.0  # whole voiceprints are surer than the calibration on turns says
 _REUNION = -2.0  # a log-likelihood ratio that hardly any two real people reach
-_STILL_SEATED = -3.0  # for somebody who still has a seat, since some voices are alike
+_LESS_SURE = -3.0  # if one has said little, or the other still has a seat, since some voices are alike
 _LEAST_FUSED = -4.0  # log odds
 _LONG_AGO = -(2**20)  # a slot
 _PERSON = np.dtype(
@@ -134,11 +135,11 @@ class Hypotheses:
         persons, speakers = self.persons, self.occupant(turn.track)
         theirs = persons[self.rows, speakers, None]
         ratios = self.voiceprints.log_likelihood_ratio(Voiceprint(theirs["voice"]))
-        is_heard = np.minimum(self.voiceprints.seconds, theirs["voice"][..., -1]) > LEAST_COMPARED_S
+        seconds = np.minimum(self.voiceprints.seconds, theirs["voice"][..., -1])
         has_spoken_since = persons["spoke_slot"] > theirs["first_slot"] + _HANDOVER_SLOTS
-        ratios[~is_heard | (has_spoken_since & np.isin(persons["home"], [*turn.rivals]))] = -np.inf
+        ratios[(seconds <= LEAST_MATCHED_S) | (has_spoken_since & np.isin(persons["home"], [*turn.rivals]))] = -np.inf
         ratios[self.rows, speakers] = -np.inf
-        ratios += _STILL_SEATED * (self.homes() != 0)
+        ratios += _LESS_SURE * ((self.homes() != 0) | (seconds <= LEAST_COMPARED_S))
         log_odds = _WHOLE_WEIGHT * (_REUNION + ratios.max(axis=1))
         if len(rows := np.flatnonzero((speakers != VACANT) & (log_odds > _LEAST_FUSED))):
             self._fuse(rows, speakers[rows], ratios[rows].argmax(axis=1), log_odds[rows])

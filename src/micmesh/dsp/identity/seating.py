@@ -7,12 +7,12 @@ import numpy as np
 from scipy.special import expit
 
 from micmesh.dsp.identity.beliefs import Beliefs, Talker
+from micmesh.dsp.identity.hypotheses import LEAST_MATCHED_S
 from micmesh.dsp.identity.seats import Seat, Turn
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.speaker.scoring import Voiceprint
 
 _UNREPORTED_HEARINGS = 8  # after which a candidate is believed, though no head has reported on it
-_LEAST_VOICE_S = 1.5  # on each side, for a doubt by voice alone
 _ONE_VOICE = -4.0  # log odds that another track has a talker's voice, before it is heard
 _MOST_DOUBTS = 8  # so that a heartbeat fits its datagram
 
@@ -97,10 +97,10 @@ def _chances_by_voice(seats: Mapping[int, Seat], speakers: Mapping[int, Talker],
         return []
     wholes = {track: beliefs.voiceprints.get(talker, Voiceprint()) for track, talker in speakers.items()}
     turns = {track: seat.turn.voiceprint if seat.turn else Voiceprint() for track, seat in seats.items()}
-    voices = [it if it.seconds >= _LEAST_VOICE_S else wholes.get(track, it) for track, it in turns.items()]
+    voices = [it if it.seconds >= LEAST_MATCHED_S else wholes.get(track, it) for track, it in turns.items()]
     theirs = Voiceprint(np.array([[it.sums] for it in wholes.values()]))
     there = Voiceprint(np.array([it.sums for it in voices]))
-    is_heard = np.minimum(theirs.seconds, there.seconds) >= _LEAST_VOICE_S
+    is_heard = np.minimum(theirs.seconds, there.seconds) >= LEAST_MATCHED_S
     chances: list[list[float]] = (is_heard * expit(_ONE_VOICE + theirs.log_likelihood_ratio(there))).tolist()
     return chances
 
