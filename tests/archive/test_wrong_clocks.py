@@ -14,12 +14,14 @@ from micmesh.archive.expiry import Expiry
 from micmesh.archive.replica import Retention, Rules, State
 from micmesh.archive.segment import Label, Segment, cut
 from micmesh.archive.servers import are_apart
+from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.union import Union
 from micmesh.events import Frame, Saved
 from micmesh.gateway.failover.calendar import erased_until
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.tombstones import Tombstone
 from tests.archive.fir import archive_command, frames_in, store, this_machines_clock
 from tests.archive.servers import TOKEN, Servers
@@ -189,6 +191,15 @@ def test_sound_that_the_dates_withhold_can_be_deleted(servers: Servers) -> None:
     asyncio.run(Archivist(servers.urls, TOKEN).retain("fir", 1))
     assert asyncio.run(frames_in(servers)) == 0 and archive_command("delete", servers, "--stream", "2", "--yes") == 0
     assert archive_command("retain", servers, "--days", "inf") == 0 and asyncio.run(frames_in(servers)) == 200
+
+
+def test_a_search_for_a_talkers_speech_reads_what_the_dates_withhold(servers: Servers) -> None:
+    """It takes what it is not given for their speech, which is then erased from every stream."""
+    asyncio.run(store(servers, meeting("fir", began_at := time.time() - 80).requests))
+    reader, span = ArchiveReader(servers.urls, TOKEN, None), Span(began_at, began_at + 20)
+    found = asyncio.run(reader.speech("fir", span, ["2"]))
+    asyncio.run(Archivist(servers.urls, TOKEN).retain("fir", 1))
+    assert asyncio.run(frames_in(servers)) == 0 and asyncio.run(reader.speech("fir", span, ["2"])) == found
 
 
 def test_a_gateway_sets_its_clock_on_past_sound_that_has_expired() -> None:
