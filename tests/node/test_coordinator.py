@@ -16,7 +16,7 @@ from micmesh.dsp.identity.segments import Segment
 from micmesh.dsp.identity.talkers import MOST_FILTERED
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.dsp.speaker.embedding import DIMENSIONS
-from micmesh.dsp.tracking.sketch import sketch
+from micmesh.dsp.tracking.sketch import SKETCH_BYTES, sketch
 from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Heartbeat, Outdated, Sketches, SnapshotRequest, Topic, VoiceReport, inbox_topic
@@ -211,3 +211,16 @@ def test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left() -> None
         assert not refresh.called
         coordinator.step(began_s + 0.005, began_s + 0.005 + SLOT_S)
         assert refresh.called
+
+
+def test_a_successor_that_knows_no_place_goes_back_to_the_inherited_reference_once_it_hears_it() -> None:
+    """As when every node has rebooted into a jam, and some are heard later than others."""
+    link, references = BareLink(ME), list[int]()
+    (plans := PlanFollower(link)).adopt(Plan(3, 0, 0, (Group(STREAM, 0, (5, 6), 5, track=TRACK),)))
+    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
+    for slot in range(30):
+        for node in range(4 if slot < 20 else 7):
+            coordinator.receive(Heard(node, Sketches(slot, (bytes(SKETCH_BYTES),), ME, 0, 0), slot * SLOT_S))
+        coordinator.step(slot * SLOT_S)
+        references += plans.newest.groups[0].nodes[:1] if plans.newest else ()
+    assert references[19] != 5 and references[-1] == 5
