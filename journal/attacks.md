@@ -348,7 +348,7 @@ Each moment had to be in as many streams as there were talkers, with its true so
 3. The room had a false alarm throughout: [S60](bugs/S60-a-room-in-the-lobbys-groups.md), which is mended.
 ## An hour's running, and the limits
 
-`micmesh host` ran for over 65 minutes at d13e6eb (`benchmarks/soak.py`), with five piped microphones on two hosts, captions, an Ogg output and a client. It held eight meetings, with exports and deletions,
+`micmesh host` ran for 70 minutes at d13e6eb (`benchmarks/soak.py`), with five piped microphones on two hosts, captions, an Ogg output and a client. It held eight meetings, with exports and deletions,
 and every two minutes a process was killed or paused, or a link cut. Other work shared its three cores, so it says nothing sure of how soon a room mends: 14% of frames were degraded, in spells that did not follow the faults.
 
 | Megabytes, as medians of five minutes | At 10 minutes | At 30 | At 60 |

@@ -12,7 +12,7 @@ own arrival; (3) a `seminar` had a `labels_single_node`. Under faults: (4) 9 of 
 those in order, but `VirtualClient` takes them straight from the core. `benchmarks.stubbed_audit` has the real cursor, and is the rig for that promise.
 
 (3) and (5) were runs of real processes whose records are gone, so **those three frames cannot be traced**. (3) fits G9's knock, and (5) fits [G7](G7-a-click-in-an-early-copy.md)
-or [G3](G3-A13-clocks-kept-their-errors.md). So their kind was hunted instead. The hall with other voices, and the tidy rooms 6400 to 6402, had no such frame. In twelve of the audit's rooms under faults, on virtual time, none of 32,118 frames of one node
+or [G3](G3-A13-clocks-kept-their-errors.md). So their kind was hunted instead. The hall with other voices, and five tidy rooms, one of each kind (6400 to 6402, 6406 and 6407), had no such frame. In twelve of the audit's rooms under faults, on virtual time, none of 32,118 frames of one node
 matched by under 10 dB, and one by under 12. (6) That one, at 10.6 dB, was the system's, by a cause newer than those audits: after every node's reboot, spooled frames are cut anew, and a quiet one had got the coding noise of the onset that followed it.
 
 **Fix.** For (2), a match must stand out from its neighbouring lags too ([changed-checks.md](../changed-checks.md)). For (6), a spooled frame is coded finely enough for the frame before it.

@@ -6,7 +6,7 @@ State: partly fixed
 
 **Cause.** (1) While the gateway catches up, the nodes send little and repairs take the rest. When full rates returned, `RepairBudget` needed about a second to learn of it.
 (2) When a room splits, the coordinator's side fills its 24 seats again within half a second, while the senders on the other side go on by the old plan. Both peaks over 4,000 in a storm of 60 nodes were of that kind: 4,570 and 4,114 kbps.
-The calm room was not kept, and three tidy rooms stayed under 3,000. Nothing caps live traffic until a queue shows.
+The calm room was not kept, and five tidy rooms stayed under 3,500. Nothing caps live traffic until a queue shows.
 
 **Fix.** For (1), repairs get only their least share for 0.8 s whenever the congestion level falls, and a rise of live traffic is believed at once. The worst second of a stubbed room of 60 nodes, after a gateway's restart, fell from 3,860 to 3,617 kbps.
 

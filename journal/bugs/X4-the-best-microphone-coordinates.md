@@ -5,26 +5,28 @@ State: partly fixed
 **How it showed.** In [the check of seed 850001](../promise-checks.md), 35 of 417 seconds of fallback were over 6 dB below the best living microphone, and the worst 12.7 dB.
 Twelve of the audit's rooms under the aimed and the random faults (seeds 755000 to 755011, on virtual time) had 26 of 599. Each was traced, with what the gateway knew as it chose.
 
-**Cause.** There were six.
+**Cause.** There were seven.
 1. The best microphone's node coordinated, and so was in no group.
 2. In a jam the gateway took any node that it had heard.
 3. It often did not notice the jam: its estimate of the round trip rose by 3% with each answer, and few came. So it offered 1,300 kbps to a channel of 250, lost its four requests to the best node, and took another.
 4. A jam unsettles clocks, and an unsteady reference lost its place.
 5. After an outage, the stream went on from whichever node had last stood in.
 6. Another stream had the best node, mostly a second stream of the same talker ([X5](X5-too-many-streams-in-an-echoing-room.md)).
+7. After every node's reboot in a jam, the coordinator knew no place, and kept whichever nodes it had heard first.
 
 **Fix.** (1) Such a coordinator is the reference, but no head, and tracks only after its signal has left. (2) It asks for the best node, unless it has heard one within 3 dB. (3) Four slow answers show a jam, and then, or if it
 answers other requests, a node is asked 32 times. (4) Steadiness does not count while the room has no sketches. (5) Unless keepers tell of a move, it returns to the reference after 2 s.
-(6) A run of late fallbacks goes by the ranking of its time. With an earlier form of (3) and (6), and without (5), those rooms had 9 of 606 seconds, and 34 over 3 dB where they had 79.
+(6) A run of late fallbacks goes by the ranking of its time. (7) It goes by the order of the nodes that it inherited.
+With an earlier form of (3) and (6), and without (5) and (7), those rooms had 9 of 606 seconds, and 34 over 3 dB where they had 79.
 
 A frame whose best signal the radio has dropped can be on time or the best, but not both. It goes out on time.
 
 **Open:** a node is in one group only, and a head's own degraded frames and single misses stay on the stream's reference, since a change is a splice. In 5 of the 9 the worst frame was a head's own. In three the tracker's ranking
-was wrong, or of another place, and in one the better nodes had just been struck. One room was played again with all of the fixes, and with others' since. It had 4 such seconds, all in one jam, in which a worse node stayed the reference. Why was not traced.
-Left to try: let a head pass through a node that it borrows.
+was wrong, or of another place, and in one the better nodes had just been struck. Left to try: let a head pass through a node that it borrows.
 
 **Test.** `tests/gateway/test_best_microphone.py`, of which the last is an expected failure. `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`,
-`::test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left`.
+`::test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left`, `::test_a_successor_that_knows_no_place_goes_back_to_the_inherited_reference_once_it_hears_it`.
 
 **Cost.** Protocol: `Rankings.near`, which older stations ignore; rankings go twice a second, for up to 12 kbps more. In those rooms 25.0% of frames were late, against 25.5%. In a jam of 250 kbps they wait a second longer, on average.
+In five calm pairs of 14 nodes, in which a talker's first best node was made to coordinate, (1) changed the gain by -0.7 to +2.6 dB, and +0.7 in the mean.
 A coordinator that sends repeats a lost signal late while it tracks, which was not measured with real processes.
