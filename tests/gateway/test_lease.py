@@ -15,7 +15,7 @@ from micmesh.lab.fuzz.promises import ON_TIME_S
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.simulator.world import STARTED_AT
-from tests.gateway.test_failover import assert_all_is_saved, assert_seamless, links, streams
+from tests.gateway.test_failover import assert_all_is_saved, assert_seamless, leader_of, links, streams
 from tests.gateway.test_owed_sound import heard_s, holes_s
 from tests.gateway.test_split_rooms import assert_takeovers_repeat_at_most_a_second, repeated_s, takeovers
 
@@ -26,6 +26,14 @@ NO_ARCHIVE: dict[str, Any] = {"do": "partition", "target": "archive", "count": 3
 
 def worst_delay_s(room: StubbedRoom, since: float) -> float:
     return max(at - frame.captured_at for frame, at in room.frames if frame.captured_at > since)
+
+
+def await_the_archive(room: StubbedRoom) -> None:
+    """A frame from the last 50 ms of a gateway that loses its disk may have no copy anywhere."""
+    until = room.now + 0.5
+    while not all(frame.is_stored for frame in leader_of(room).writer.unsaved()):
+        assert room.now < until
+        room.run(0.001)
 
 
 @contextmanager
@@ -80,6 +88,7 @@ def test_a_successor_goes_on_from_the_announcement_that_only_the_archive_has(dis
         room.strike(for_s=5, **UNHEARD)
         room.run(5)
         assert room.frames[-1][1] > room.now - 0.1
+        await_the_archive(room)
         room.strike(do="kill", target="gateway", for_s=0.2, disk=disk)
         room.run(4)
         assert_seamless(room)
@@ -121,6 +130,7 @@ def test_a_stream_that_ends_while_no_node_hears_the_gateway_is_not_taken_over() 
         room.strike(for_s=6, **UNHEARD)
         room.run(6)
         (end,) = (it for it, _ in room.notices if isinstance(it, End))
+        await_the_archive(room)
         room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
         assert_all_is_saved(room)
         room.run(3)

@@ -99,7 +99,7 @@ SABOTAGE = {
     "the second keeper": Sabotage(Unsaved, "needs_copies", property(lambda it: not it.synced_by), "saved_not_synced"),
     "the second server": Sabotage(Union, "store", _store_on_one_server, "before two servers have it"),
     "the deadline": Sabotage(StreamPlayout, "_is_overdue", lambda *_: False, "order_late"),
-    "the lease": Sabotage(Lease, "permits", lambda *_: True, "no catching up", likely_seed=5),
+    "the lease": Sabotage(Lease, "permits", lambda *_: True, "no catching up", likely_seed=32),
     "a frontier that is not ahead": Sabotage(Publisher, "frontier", _frontier_out_by(16), "order_gap: live"),
     "a frontier that is not behind": Sabotage(Publisher, "frontier", _frontier_out_by(-16), "share over 1 s"),
     "successors": Sabotage(Streams, "take_over", _nothing, "no catching up"),
