@@ -17,4 +17,4 @@ Letting young clocks follow every small move of the beacons was built, and did n
 **Test.** `tests/protocol/test_timekeeper.py::test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again`, and the four after it. The expected failure is
 `::test_nodes_that_boot_in_a_long_spell_of_slow_radio_are_never_out`
 
-**Cost.** A station in doubt asks four times a second at first, and then every 2 s. One that gives up its time is away for about half a second. A node may join up to 4 s later; in those rooms, nodes had room time for 0.4% less.
+**Cost.** A station in doubt asks four times a second at first, and then every 2 s. One that gives up its time is away for about half a second. A node may join up to 4 s later; in those rooms, nodes had room time for 0.1% less.
