@@ -61,6 +61,14 @@ The stories and the oracle changed up to 047defe, and again from 20a2f18 to 374d
 | with Q15 and Q17 | 70000 to 70199, and some more | 1 | M32, in seed 70116 |
 | with M32's line too | 100 to 199; real, 0 to 7 | 0; 0 | |
 | | 70200 to 70399, and some more | 1 | Q31, which Q15's fix brought |
+| with time counted | 71000 to 71399 | 3 | M51; two in which the operator did not yet act on the archive's alarm |
+| with every date wrong at once | from 72000, cut short | 1 seen | withheld with no alarm (mended in 52d817f) |
+| 52d817f | 72000 to 72499 | 0 | |
+| 25a5ba0, with more faults | from 73000, cut short | 8 seen | M52 four times, and once more by its words, untraced; flaws in the fixes of Q40 and Q16; most likely own: a keeper was judged too soon |
+| while finding seeds for the safeguards | some 200 | 1 seen | M53, in seed 467 |
+| with frames stored early | from 73000, cut short | 1 seen | M54 |
+| 374d4b0 | from 74000 and 74700, cut short | 2 seen | M55; own: one starved of its core, which passes alone |
+| **d407df47** | **75000 to 75999; real, 76000 to 76029** | **1; 0** | M56, in seed 75331 |
 
-So the last run of a thousand stories did not all pass: one destroyed sound with no order, and two left sound readable. Q17 has been fixed since, and Q15 in part, and Q16 and Q31 are open. The stories that hung
-before 701ada4 were not all traced; Q8 and Q13 explain two, and none has hung since.
+So the last run of a thousand stories did not all pass: one destroyed 28 frames with no order. That was fixed in cbd76f8c, where its seed passes, and a thousand have not been played since.
+The stories that hung before 701ada4 were not all traced; Q8 and Q13 explain two.
