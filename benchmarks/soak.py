@@ -114,7 +114,7 @@ class Soak:
                     named[f"{machine} nats-{Path(words[-1]).parent.name[-1]}"] = process
                 elif "micmesh" in words:
                     command, first, *_ = *words[words.index("micmesh") + 1 :], ""
-                    named[f"{machine} {command}{f'-{first[-1]}' * (command in ('node', 'archive-server'))}"] = process
+                    named[f"{machine} {command}{f'-{first[-1:]}' * (command in ('node', 'archive-server'))}"] = process
         return named
 
     async def _sample(self) -> None:
