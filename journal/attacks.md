@@ -358,7 +358,7 @@ and every two minutes a process was killed or paused, or a link cut. Other work 
 | A node that was never restarted | 172 | 173 | 173 |
 | The recogniser; the encoder | 423; 90 | 407; 90 | 360; 91 |
 
-NATS rises and falls, between 63 and 137 MB after its first five minutes, and did not rise in the last twenty. `--memory-mb` bounds it. The proxy gained 2 MB in the last half hour. Open files stayed level. The client saw no gap or repeat, and no log has a traceback.
+NATS rises and falls, between 63 and 137 MB after its first five minutes, and did not rise in the last twenty. `--memory-mb` bounds it. The proxy gained 2 MB in the last half hour. The first host's own process was not sampled. Open files stayed level. The client saw no gap or repeat, and no log has a traceback.
 
 **What broke.**
 - A gateway did not notice a hard jam, and offered five times what the channel carried: [X4](bugs/X4-the-best-microphone-coordinates.md).

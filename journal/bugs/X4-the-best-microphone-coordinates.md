@@ -17,7 +17,7 @@ Twelve of the audit's rooms under the aimed and the random faults (seeds 755000 
 **Fix.** (1) Such a coordinator is the reference, but no head, and tracks only after its signal has left. (2) It asks for the best node, unless it has heard one within 3 dB. (3) Four slow answers show a jam, and then, or if it
 answers other requests, a node is asked 32 times. (4) Steadiness does not count while the room has no sketches. (5) Unless keepers tell of a move, it returns to the reference after 2 s.
 (6) A run of late fallbacks goes by the ranking of its time. (7) It goes by the order of the nodes that it inherited.
-With an earlier form of (3) and (6), and without (5) and (7), those rooms had 9 of 606 seconds, and 34 over 3 dB where they had 79.
+With an earlier form of (3) and (6), and without (5) and (7), those rooms had 9 of 606 seconds, and 34 over 3 dB where they had 79. With all of them, and others' fixes since, seven of the rooms had 8 of 378, where they had had 25 of 315; in six of those 8 the tracker did not rank the best node first.
 
 A frame whose best signal the radio has dropped can be on time or the best, but not both. It goes out on time.
 
@@ -27,6 +27,6 @@ was wrong, or of another place, and in one the better nodes had just been struck
 **Test.** `tests/gateway/test_best_microphone.py`, of which the last is an expected failure. `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`,
 `::test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left`, `::test_a_successor_that_knows_no_place_goes_back_to_the_inherited_reference_once_it_hears_it`.
 
-**Cost.** Protocol: `Rankings.near`, which older stations ignore; rankings go twice a second, for up to 12 kbps more. In those rooms 25.0% of frames were late, against 25.5%. In a jam of 250 kbps they wait a second longer, on average.
+**Cost.** Protocol: `Rankings.near`, which older stations ignore; rankings go twice a second, for up to 12 kbps more. In those rooms 25.0% of frames were late, against 25.5%; in the seven, 25.7% against 22.6%, which includes sound that is now fetched after jams. In a jam of 250 kbps they wait a second longer, on average.
 In five calm pairs of 14 nodes, in which a talker's first best node was made to coordinate, (1) changed the gain by -0.7 to +2.6 dB, and +0.7 in the mean.
 A coordinator that sends repeats a lost signal late while it tracks, which was not measured with real processes.

@@ -126,6 +126,7 @@ def test_a_node_cannot_make_up_what_the_last_gateway_left_with_it(thief: Thief) 
     for ahead in range(1, 16):
         place = {"seq": last.seq + ahead, "slot": last.slot + ahead, "captured_at": last.captured_at + ahead * SLOT_S}
         keeper._wal.put(replace(last, **place, coded=TONE))
+    room.strike(do="radio", loss=0, for_s=3)  # or one burst of loss spoils the only second that is judged
     room.strike(do="kill", target="gateway", for_s=0.1)
     room.run(3)
     assert room.recovery_s(room.now - 1.5) < 0.5 and max(abs(frame.waveform).max() for frame, _ in room.frames) < 0.5
