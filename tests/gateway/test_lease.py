@@ -191,3 +191,17 @@ def test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_ga
         room.strike(for_s=6, **UNHEARD)
         room.run(5.5)
         assert room.frames[-1][1] > room.now - 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y50: the lease outlasts the archive")
+def test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk() -> None:
+    with StubbedRoom(talkers=1, loss=0) as room:
+        room.run(2)
+        room.strike(for_s=5, **UNHEARD)
+        room.run(2.5)
+        room.strike(for_s=2.5, **NO_ARCHIVE)
+        room.run(2.5)
+        room.strike(do="kill", target="gateway", for_s=0.5, disk="empty")
+        live = {frame.digest for frame, at in room.frames if at < room.now - 1}
+        room.run(6)
+        assert live <= {it.digest for it in room.archived() if isinstance(it, Frame)}
