@@ -230,7 +230,7 @@ Nothing was played at an earlier commit for comparison. Earlier runs lost 102 to
 
 The same as 850001; the stories below cover those faults. `audit/strict/` judged the same ten records, and found the same number of each kind of breach in every room.
 
-## The new stories, from d13e6eb to eadb3ac
+## The new stories, from d13e6eb to 3472f33
 
 The [stories](../audit/PROMISES.md#the-stories) for the 31 promises that had no check were played as they were written, on two or three cores each, while fixes were landing.
 
@@ -265,6 +265,10 @@ Bugs were planted in copies of the source, to see that the stories can fail:
 | A keeper's log ignores tombstones | P65 |
 | Captions are not withdrawn | P66 |
 | The proxy does not follow the room's clock | P67 |
+| The proxy ignores links by voice | P68 |
 | `archive delete` does not wait for `--yes` | P80 |
 
-All ten were caught. Two more were missed at first. A keeper that releases frames as soon as it has offered them does no harm in P32's story. A proxy that ignores links by voice passed P68's story, whose nodes now also reboot in the mute.
+All eleven were caught, P68's only once its story also rebooted the nodes in the mute. A twelfth was not: a keeper that releases frames as soon as it has offered them passes P32's story.
+
+Every story has been played at least once, but `make audit` has not been run whole. Its aimed rooms and its full room were played only with no fault, for 25 and 20 s, on three cores,
+which was too few and too short to say anything of the system. On that record the strict judge's measurements of the sound agreed with the original's.
